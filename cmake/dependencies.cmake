@@ -1,0 +1,10 @@
+find_package(Threads REQUIRED)
+find_package(Boost 1.81 REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+
+foreach(library_name deflate hts hwy isal mimalloc tomlplusplus xxhash z zstd)
+  find_library(${library_name}_LIBRARY ${library_name} REQUIRED)
+endforeach()

@@ -1,0 +1,53 @@
+file(GLOB proto_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/proto/*.proto)
+add_library(fidelis_proto STATIC)
+foreach(proto_file IN LISTS proto_files)
+  cmake_path(GET proto_file STEM proto_name)
+  set(output_prefix ${PROJECT_BINARY_DIR}/generated/proto/${proto_name})
+  add_custom_command(
+    OUTPUT ${output_prefix}.pb.cc ${output_prefix}.pb.h
+    COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR} --cpp_out ${PROJECT_BINARY_DIR}/generated
+            ${proto_file}
+    DEPENDS ${proto_file})
+  target_sources(fidelis_proto PRIVATE ${output_prefix}.pb.cc)
+endforeach()
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
+target_include_directories(fidelis_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
+target_link_libraries(fidelis_proto PUBLIC protobuf::libprotobuf)
+
+# Builds every source file under src/<name> into fidelis_<name>. The remaining arguments are its
+# dependencies.
+function(add_fidelis_library name)
+  file(GLOB_RECURSE source_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cc)
+  if(source_files)
+    add_library(fidelis_${name} STATIC ${source_files})
+    target_include_directories(fidelis_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+    target_link_libraries(fidelis_${name} PUBLIC ${ARGN})
+  else()
+    add_library(fidelis_${name} INTERFACE)
+    target_link_libraries(fidelis_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()
+
+add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog ${isal_LIBRARY}
+                    ${tomlplusplus_LIBRARY} ${xxhash_LIBRARY} ${zstd_LIBRARY})
+add_fidelis_library(codec fidelis_base ${hwy_LIBRARY})
+add_fidelis_library(erasure fidelis_base)
+add_fidelis_library(rpc fidelis_base fidelis_proto Boost::headers OpenSSL::SSL)
+add_fidelis_library(storage fidelis_base fidelis_proto)
+add_fidelis_library(catalog fidelis_rpc fidelis_storage)
+add_fidelis_library(placement fidelis_storage)
+add_fidelis_library(vcf fidelis_codec ${hts_LIBRARY} ${deflate_LIBRARY} ${z_LIBRARY})
+add_fidelis_library(client fidelis_erasure fidelis_rpc fidelis_storage fidelis_vcf)
+add_fidelis_library(node fidelis_client)
+add_fidelis_library(coordinator fidelis_catalog fidelis_client fidelis_placement)
+
+# Libraries of every executable. Sanitizers bring their own allocator.
+set(fidelis_executable_libraries fidelis_coordinator fidelis_node)
+if(NOT FIDELIS_SANITIZERS)
+  list(PREPEND fidelis_executable_libraries ${mimalloc_LIBRARY})
+endif()
+
+file(GLOB_RECURSE cli_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/cli/*.cc)
+add_executable(fidelis ${cli_files})
+target_compile_definitions(fidelis PRIVATE FIDELIS_VERSION="${PROJECT_VERSION}")
+target_link_libraries(fidelis PRIVATE ${fidelis_executable_libraries})

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+/// Returns the number of CPUs that this process may run on.
+unsigned get_cpu_count();
+
+/// Runs tasks in submission order. Threads start on demand, so an unused pool costs nothing.
+/// Thread-safe. The submitter bounds the queue. The destructor runs the queued tasks and joins.
+class ThreadPool {
+ public:
+  explicit ThreadPool(unsigned max_thread_count);
+  ~ThreadPool();
+
+  void submit_task(std::function<void()> task);
+
+  /// Calls `function` for each index below `count` on the pool and on the calling thread, so
+  /// calls may nest. Starts no further index after an error, and returns the first one.
+  Status run_parallel(size_t count, const std::function<Status(size_t index)>& function);
+
+  unsigned get_max_thread_count() const { return max_thread_count_; }
+
+ private:
+  void run_worker();
+
+  const unsigned max_thread_count_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<std::function<void()>> tasks_;
+  std::vector<std::thread> threads_;
+  size_t idle_thread_count_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace fidelis

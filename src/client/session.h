@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/config_file.h"
+#include "rpc/rpc_client.h"
+
+namespace fidelis {
+
+/// The keys that the configuration files of clients, nodes and coordinators share.
+struct SessionConfig {
+  /// `coordinators`: addresses, of which one must answer.
+  std::vector<std::string> coordinator_addresses;
+  /// `tls.ca_file`, `tls.certificate_file`, `tls.key_file`.
+  TlsFiles tls;
+
+  static Result<SessionConfig> parse_config(const ConfigFile& file);
+  /// Reads a client's file; an empty `path` means $FIDELIS_CONFIG.
+  static Result<SessionConfig> load_file(const std::filesystem::path& path);
+};
+
+/// A process's connections to one cluster. Thread-safe.
+class Session {
+ public:
+  /// Opens no connection yet.
+  static Result<std::shared_ptr<Session>> create_session(SessionConfig config,
+                                                         unsigned io_thread_count = 1);
+
+  RpcClient& get_rpc_client() { return *rpc_client_; }
+
+  /// Calls any coordinator. It moves on to another after a retryable error or a silence, until
+  /// `timeout`, so `request` may run more than once, concurrently too, and must be idempotent.
+  template <typename Response>
+  Result<Response> call_coordinator(const google::protobuf::MessageLite& request,
+                                    Duration timeout = 30s) {
+    return FIDELIS_TRY(RpcClient::parse_reply<Response>(call_raw(request, timeout))).message;
+  }
+
+  std::vector<std::string> get_coordinator_addresses() const;
+  /// Records the current voters. The configured addresses remain as a fallback.
+  void set_coordinator_addresses(std::vector<std::string> addresses);
+
+ private:
+  Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client);
+  Result<Reply<Buffer>> call_raw(const google::protobuf::MessageLite& request, Duration timeout);
+
+  const SessionConfig config_;
+  mutable std::mutex mutex_;
+  std::vector<std::string> coordinator_addresses_;
+  std::string preferred_address_;
+  std::unique_ptr<RpcClient> rpc_client_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,21 @@
+#include "codec/cell_block.h"
+
+namespace fidelis {
+
+void CellBlock::allocate_rows() {
+  size_t size_bytes = 0;
+  for (const FieldColumn& column : columns) {
+    for (const FieldShape& shape : column.shapes) size_bytes += shape.get_cell_size();
+  }
+  storage = Buffer::allocate(size_bytes * sample_count);
+  uint8_t* next_row = storage.data();
+  for (FieldColumn& column : columns) {
+    column.rows.resize(site_count);
+    for (uint32_t site = 0; site < site_count; ++site) {
+      column.rows[site] = next_row;
+      next_row += column.shapes[site].get_cell_size() * sample_count;
+    }
+  }
+}
+
+}  // namespace fidelis

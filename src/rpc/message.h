@@ -1,0 +1,26 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace fidelis {
+
+/// A call is a protobuf request whose type name is the method, answered by a protobuf response or
+/// an Error. Either direction may carry an attachment: bulk bytes that protobuf never copies. The
+/// receiver gets the concatenation of the sender's buffers.
+using Attachment = std::vector<Buffer>;
+
+/// Larger frames are refused from their header, before any allocation.
+inline constexpr size_t kMaxMessageBytes = 64 << 20;
+inline constexpr size_t kMaxAttachmentBytes = 32 << 20;
+
+template <typename Message>
+struct Reply {
+  Message message;
+  Buffer attachment;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+#include <string>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "rpc/identity.h"
+#include "rpc/message.h"
+
+namespace fidelis {
+
+struct RpcClientOptions {
+  TlsFiles tls;
+  /// Threads that connect, encrypt, decrypt and run callbacks. They start on demand.
+  unsigned io_thread_count = 1;
+  /// A connection with pending calls is probed; its calls fail with kUnavailable when the peer
+  /// sends nothing for this long. That bounds the cost of a paused or partitioned peer.
+  Duration silence_timeout = 4s;
+};
+
+struct CallOptions {
+  Duration timeout = 30s;
+  Attachment attachment;
+};
+
+/// Cancels a call: its callback gets kCancelled unless it has completed, and the server is told.
+/// Thread-safe, and may be called after the client is destroyed.
+using CancelFunction = std::function<void()>;
+
+/// Calls servers over mutual TLS, with one multiplexed connection per address ("host:port"),
+/// opened on first use. Only a peer with the server role is accepted. Calls are never retried.
+/// Thread-safe. The destructor fails pending calls with kCancelled and waits for their callbacks.
+class RpcClient {
+ public:
+  static Result<std::unique_ptr<RpcClient>> create_client(RpcClientOptions options);
+  ~RpcClient();
+
+  /// `callback` runs exactly once, on an I/O thread, never inside this call; it must not block.
+  /// Errors: the server's; kUnavailable; kTimeout; kCancelled; kPermissionDenied from TLS.
+  template <typename Response>
+  CancelFunction start_call(const std::string& address,
+                            const google::protobuf::MessageLite& request, CallOptions options,
+                            std::function<void(Result<Reply<Response>>)> callback) {
+    return start_raw_call(address, request, std::move(options),
+                          [callback = std::move(callback)](Result<Reply<Buffer>> raw) {
+                            callback(parse_reply<Response>(std::move(raw)));
+                          });
+  }
+
+  /// As start_call(), for a caller that starts several calls and then waits.
+  template <typename Response>
+  std::future<Result<Reply<Response>>> submit_call(const std::string& address,
+                                                   const google::protobuf::MessageLite& request,
+                                                   CallOptions options = {}) {
+    auto promise = std::make_shared<std::promise<Result<Reply<Response>>>>();
+    auto future = promise->get_future();
+    start_call<Response>(address, request, std::move(options),
+                         [promise](auto reply) { promise->set_value(std::move(reply)); });
+    return future;
+  }
+
+  /// Blocks, and drops the response's attachment. Not for use on an I/O thread.
+  template <typename Response>
+  Result<Response> call_method(const std::string& address,
+                               const google::protobuf::MessageLite& request,
+                               CallOptions options = {}) {
+    return FIDELIS_TRY(submit_call<Response>(address, request, std::move(options)).get()).message;
+  }
+
+  CancelFunction start_raw_call(const std::string& address,
+                                const google::protobuf::MessageLite& request, CallOptions options,
+                                std::function<void(Result<Reply<Buffer>>)> callback);
+
+  /// Returns for how long `address` has sent nothing although calls are pending, else zero. A
+  /// live peer answers probes even while its disk is busy, so this tells paused from slow.
+  Duration get_silence_duration(const std::string& address) const;
+
+  template <typename Response>
+  static Result<Reply<Response>> parse_reply(Result<Reply<Buffer>> raw) {
+    if (!raw) return raw.get_error();
+    Reply<Response> reply{.attachment = std::move(raw->attachment)};
+    if (!reply.message.ParseFromArray(raw->message.data(), static_cast<int>(raw->message.size()))) {
+      return make_error(ErrorCode::kCorruption, "invalid {}", reply.message.GetTypeName());
+    }
+    return reply;
+  }
+
+ private:
+  struct State;
+  explicit RpcClient(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace fidelis
