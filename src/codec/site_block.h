@@ -1,0 +1,96 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/bytes.h"
+#include "codec/cell_block.h"
+
+namespace fidelis {
+
+/// One byte string per site, stored back to back.
+struct ByteColumn {
+  /// Value i is bytes[offsets[i], offsets[i + 1]).
+  std::vector<uint32_t> offsets = {0};
+  Bytes bytes;
+
+  ByteSpan get_value(size_t site_index) const {
+    return {bytes.data() + offsets[site_index], bytes.data() + offsets[site_index + 1]};
+  }
+  /// Ends a value that consists of the bytes appended to `bytes` since the previous value.
+  void finish_value() { offsets.push_back(static_cast<uint32_t>(bytes.size())); }
+  void append_value(ByteSpan value) {
+    bytes.insert(bytes.end(), value.begin(), value.end());
+    finish_value();
+  }
+  bool operator==(const ByteColumn&) const = default;
+};
+
+/// Per site, INFO as in a BCF record: pairs of a typed key and a typed value.
+struct InfoColumn {
+  std::vector<uint16_t> pair_counts;
+  ByteColumn pairs;
+
+  bool operator==(const InfoColumn&) const = default;
+};
+
+struct RecordField {
+  FieldId field_id = 0;
+  FieldShape shape;
+
+  bool operator==(const RecordField&) const = default;
+};
+
+/// The FORMAT keys of a record, in the record's order. No field_id occurs twice.
+using RecordFormat = std::vector<RecordField>;
+
+/// Consecutive sites of one batch on one contig, ascending by position. Each column has one element
+/// per site, or none when it was not requested (SiteColumn in site_chunk.h). "Typed" is BCF's typed
+/// value encoding (typed_value.h). FILTER and INFO hold the dictionary indexes of the batch's
+/// header. The shared part of a BCF record is its 24 fixed bytes followed by ids, alleles, filters
+/// and info.pairs.
+struct SiteBlock {
+  /// Index into Manifest.contigs, which is also the header's contig dictionary.
+  uint32_t contig_index = 0;
+
+  /// Zero-based; -1 for POS 0.
+  std::vector<int64_t> positions;
+  /// BCF's rlen: the exclusive end, which is INFO/END where that is valid, minus the position.
+  std::vector<uint32_t> reference_lengths;
+  /// REF included.
+  std::vector<uint16_t> allele_counts;
+  /// Indexes into `formats`.
+  std::vector<uint32_t> format_indexes;
+  std::vector<RecordFormat> formats;
+
+  /// allele_counts[site] typed strings in the shortest encoding, so equal alleles have equal bytes
+  /// in every batch.
+  ByteColumn alleles;
+  /// One typed string.
+  ByteColumn ids;
+  /// The bits of a float.
+  std::vector<uint32_t> quality_bits;
+  /// One typed integer vector.
+  ByteColumn filters;
+
+  /// For the row key: equal SVLEN values have equal bytes in every batch. Empty without SVLEN.
+  ByteColumn sv_lengths;
+  /// The END, SVLEN and SVTYPE pairs of `info`, in the same order.
+  InfoColumn structural_info;
+  /// All of INFO.
+  InfoColumn info;
+
+  uint32_t get_site_count() const { return static_cast<uint32_t>(positions.size()); }
+  /// Exclusive, and greater than the position, so that every record overlaps its own position.
+  int64_t get_end(size_t site_index) const {
+    const uint32_t length = reference_lengths[site_index];
+    return positions[site_index] + (length == 0 ? 1 : length);
+  }
+  const RecordFormat& get_format(size_t site_index) const {
+    return formats[format_indexes[site_index]];
+  }
+  size_t get_memory_size() const;
+  bool operator==(const SiteBlock&) const = default;
+};
+
+}  // namespace fidelis
