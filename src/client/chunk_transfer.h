@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "proto/node.pb.h"
+#include "rpc/rpc_client.h"
+#include "storage/page_format.h"
+
+/// Moves chunks to and from nodes in pipelined parts. The functions block and are thread-safe;
+/// they are not for use on an I/O thread.
+namespace fidelis {
+
+using NodeEndpoints = google::protobuf::RepeatedPtrField<proto::NodeEndpoint>;
+
+struct TransferOptions {
+  proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
+  /// Polled between parts; true ends the transfer with kCancelled. May be empty.
+  std::function<bool()> is_cancelled;
+};
+
+/// Errors: kUnavailable when `nodes` lacks `node_id`.
+Result<std::string> find_node_address(const NodeEndpoints& nodes, uint32_t node_id);
+
+/// Writes `payload` as the given chunk of `stripe`, with the generation recorded there, and
+/// returns once it is durable. Repeating a write succeeds.
+/// Errors: kResourceExhausted for a full disk; kIoError for a failed one; kFailedPrecondition for
+/// a removed attempt or a tombstoned generation; kCorruption when the digest differs; the RPC's.
+Status write_chunk(RpcClient& rpc_client, const std::string& address, const proto::Stripe& stripe,
+                   uint32_t slot_index, bool is_secondary, ByteSpan payload,
+                   const TransferOptions& options);
+
+/// Returns `payload_range` of a chunk after verifying its page checksums. A mismatch is reported
+/// to the node. Errors: kNotFound; kCorruption; the RPC's.
+Result<Buffer> read_chunk_range(RpcClient& rpc_client, const std::string& address,
+                                const ChunkKey& chunk, ByteRange payload_range,
+                                const TransferOptions& options);
+
+/// Reads a whole chunk from its location in `stripe`, and verifies its digest too.
+/// Errors: as read_chunk_range(); kUnavailable when the chunk has no location.
+Result<Buffer> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                          const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
+                          const TransferOptions& options);
+
+/// Asks the node to verify `chunk`, and does not wait. May be called on an I/O thread.
+void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk);
+
+}  // namespace fidelis
