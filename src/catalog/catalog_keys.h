@@ -1,0 +1,44 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace fidelis {
+
+// The keys of docs/format/catalog.md. Other components keep theirs under other prefixes.
+
+inline const std::string kBatchPrefix = "batches/";
+inline const std::string kEventPrefix = "events/";
+inline const std::string kFreezePrefix = "freezes/";
+inline const std::string kHeadKey = "head";
+inline const std::string kLeasePrefix = "leases/";
+inline const std::string kNodePrefix = "nodes/";
+inline const std::string kStripePrefix = "stripes/";
+
+inline std::string make_batch_key(uint64_t attempt_id) {
+  return fmt::format("{}{:016x}", kBatchPrefix, attempt_id);
+}
+inline std::string make_event_key(uint64_t sequence) {
+  return fmt::format("{}{:010}", kEventPrefix, sequence);
+}
+/// Exists exactly while the attempt is ingesting; each renewal rewrites it.
+inline std::string make_lease_key(uint64_t attempt_id) {
+  return fmt::format("{}{:016x}", kLeasePrefix, attempt_id);
+}
+inline std::string make_manifest_prefix(uint64_t attempt_id) {
+  return fmt::format("manifests/{:016x}/", attempt_id);
+}
+inline std::string make_node_key(uint32_t node_id) {
+  return fmt::format("{}{:010}", kNodePrefix, node_id);
+}
+inline std::string make_stripe_prefix(uint64_t attempt_id) {
+  return fmt::format("{}{:016x}/", kStripePrefix, attempt_id);
+}
+inline std::string make_stripe_key(uint64_t attempt_id, uint32_t stripe_index) {
+  return fmt::format("{}{:08}", make_stripe_prefix(attempt_id), stripe_index);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <google/protobuf/repeated_ptr_field.h>
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "base/periodic_task.h"
+#include "catalog/catalog.h"
+#include "proto/coordinator.pb.h"
+
+namespace fidelis {
+
+struct NodeStatus {
+  proto::NodeRecord record;
+  /// The latest one; empty when this coordinator has received none.
+  proto::HeartbeatRequest heartbeat;
+  /// Since the latest heartbeat, or since this coordinator began to expect one.
+  Duration silence_duration{};
+  /// A heartbeat arrived within the liveness timeout.
+  bool is_live = false;
+};
+
+/// Keeps the nodes' heartbeats in memory, and writes a node's record to the catalog when it is
+/// new or its address or disk has changed. Thread-safe.
+class NodeRegistry {
+ public:
+  NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout);
+
+  /// Does not block. Errors: kFailedPrecondition for another cluster's node, or for a node ID
+  /// that belongs to another machine.
+  Status record_heartbeat(const proto::HeartbeatRequest& heartbeat);
+
+  /// Returns the registered nodes in ID order.
+  std::vector<NodeStatus> list_nodes() const;
+  void add_endpoints(google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const;
+
+ private:
+  struct Contact {
+    proto::HeartbeatRequest heartbeat;
+    TimePoint time;
+  };
+
+  void register_nodes();
+
+  Catalog& catalog_;
+  const std::string cluster_id_;
+  const Duration liveness_timeout_;
+  mutable std::mutex mutex_;
+  /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.
+  std::optional<TimePoint> first_contact_time_;
+  std::map<uint32_t, Contact> contacts_;
+  PeriodicTask registration_task_;
+};
+
+}  // namespace fidelis
