@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "proto/stripe.pb.h"
+
+namespace fidelis {
+
+/// Zero-based and half-open. The default is a whole contig.
+struct PositionRange {
+  int64_t start = 0;
+  int64_t end = std::numeric_limits<int64_t>::max();
+
+  auto operator<=>(const PositionRange&) const = default;
+};
+
+/// Returns the elements of the sorted, disjoint `ranges` that overlap `query`.
+std::span<const PositionRange> find_overlapping_ranges(std::span<const PositionRange> ranges,
+                                                       PositionRange query);
+
+/// Genomic regions, sorted and merged per contig. Immutable.
+class RegionSet {
+ public:
+  using RangesByContig = std::map<std::string, std::vector<PositionRange>, std::less<>>;
+
+  /// Selects nothing.
+  RegionSet() = default;
+  /// The ranges may be unsorted, overlapping or empty. One that starts at 0 is extended to -1, so
+  /// that it includes records with POS 0.
+  explicit RegionSet(RangesByContig ranges);
+  RegionSet(const std::string& contig, PositionRange range)
+      : RegionSet(RangesByContig{{contig, {range}}}) {}
+
+  /// Sorted, disjoint and non-adjacent.
+  std::span<const PositionRange> get_ranges(std::string_view contig) const;
+
+  /// Returns a cover of the regions that names every contig. It closes the smallest gaps until at
+  /// most `max_gap_count` remain.
+  std::vector<proto::Interval> make_coarse_intervals(size_t max_gap_count) const;
+
+ private:
+  RangesByContig ranges_;
+};
+
+}  // namespace fidelis

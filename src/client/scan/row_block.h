@@ -1,0 +1,55 @@
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <vector>
+
+#include "codec/cell_block.h"
+#include "codec/site_block.h"
+
+namespace fidelis {
+
+/// Marks a row that a batch does not list.
+inline constexpr uint32_t kNoSite = std::numeric_limits<uint32_t>::max();
+
+/// Consecutive sites of a site group, and so of its tiles.
+struct SiteRun {
+  uint32_t site_group_index = 0;
+  uint32_t first_site_index = 0;
+  uint32_t site_count = 0;
+};
+
+/// The records that one batch contributes to a RowBlock. Site i of `sites` is site i of `cells`,
+/// and each belongs to exactly one row.
+struct BatchRows {
+  /// Never null; without sites when the batch lists none of the rows. It has at least the
+  /// requested columns, and may be shared with other scans.
+  std::shared_ptr<const SiteBlock> sites;
+  /// The samples of ScanBatch::sample_indexes and the columns of ScanBatch::field_ids. Rows need
+  /// not be adjacent. Buffer::kPaddingBytes after each are readable.
+  CellBlock cells;
+  /// Per row, its site or kNoSite. Rows at one position need not be in site order when an earlier
+  /// batch lists them in another order.
+  std::vector<uint32_t> site_indexes;
+  /// Where the sites are stored; the runs' concatenation is `sites`.
+  std::vector<SiteRun> site_runs;
+  /// Keeps the rows of `cells` alive.
+  std::vector<Buffer> cell_storage;
+};
+
+/// Consecutive rows of the merged matrix, on one contig. The rows of one position are never split
+/// between blocks. Records of different batches are one row when position, reference length,
+/// alleles and SVLEN agree; duplicates pair up in input order. Rows at one position are in the
+/// order of batch and input. A block owns its data, and may outlive the scan.
+struct RowBlock {
+  /// Counts the scan's blocks from 0, in row order.
+  uint64_t sequence_number = 0;
+  /// Index into ScanSnapshot::contigs.
+  uint32_t contig_index = 0;
+  /// At least 1.
+  uint32_t row_count = 0;
+  /// One per element of ScanSnapshot::batches.
+  std::vector<BatchRows> batches;
+};
+
+}  // namespace fidelis

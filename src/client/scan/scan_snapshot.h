@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "codec/cell_block.h"
+#include "proto/coordinator.pb.h"
+
+namespace fidelis {
+
+/// A batch with a selected sample.
+struct ScanBatch {
+  std::shared_ptr<const proto::Manifest> manifest;
+  /// Ascending indexes into manifest->sample_names(). Sample j of this batch's CellBlocks is
+  /// sample_indexes[j].
+  std::vector<uint32_t> sample_indexes;
+  /// The requested fields that the batch defines, ascending. They index manifest->format_keys(),
+  /// and are the columns of this batch's CellBlocks.
+  std::vector<FieldId> field_ids;
+  /// The site slots that may overlap the regions, and their tiles with selected samples.
+  std::vector<proto::LocatedSlot> slots;
+  /// Site chunks may still hold AC, AN and AF that count a withdrawn sample.
+  bool has_unerased_samples = false;
+
+  bool selects_all_samples() const {
+    return sample_indexes.size() == static_cast<size_t>(manifest->sample_names_size());
+  }
+};
+
+/// The catalog content that a scan pins. It reflects every change that was acknowledged before
+/// the scan was opened. Chunk locations are those of that moment.
+struct ScanSnapshot {
+  uint64_t revision = 0;
+  /// In commit order.
+  std::vector<ScanBatch> batches;
+  /// In output order.
+  std::vector<proto::Contig> contigs;
+  /// The FORMAT keys of all batches, selected or not.
+  std::vector<proto::KeyDefinition> format_keys;
+  google::protobuf::RepeatedPtrField<proto::NodeEndpoint> nodes;
+};
+
+}  // namespace fidelis

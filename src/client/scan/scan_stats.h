@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace fidelis {
+
+/// Bytes received from nodes, by the kind of chunk that held them. They are whole pages with their
+/// checksums, and include indexes, hedged reads and the sources of parity decodes.
+struct ChunkKindBytes {
+  uint64_t sample_major = 0;
+  uint64_t position_major = 0;
+  uint64_t site = 0;
+  uint64_t parity = 0;
+
+  uint64_t get_total() const { return sample_major + position_major + site + parity; }
+};
+
+struct NodeReadStats {
+  std::string machine;
+  uint64_t bytes_read = 0;
+  uint64_t request_count = 0;
+  uint64_t failed_request_count = 0;
+  /// The sum of the requests' latencies.
+  double request_seconds = 0;
+};
+
+struct ScanStats {
+  /// The catalog lookup in open_scan().
+  double plan_seconds = 0;
+  /// From the start of open_scan() until the first block was consumed, and until the end.
+  double first_block_seconds = 0;
+  double total_seconds = 0;
+  /// Worker time, summed over the threads.
+  double decode_seconds = 0;
+  double process_seconds = 0;
+
+  uint64_t row_count = 0;
+  /// Selected samples times sites, summed over the batches.
+  uint64_t cell_count = 0;
+
+  ChunkKindBytes bytes_read;
+  std::map<uint32_t, NodeReadStats> nodes;
+  /// The compressed bytes of the decoded units of cells and site columns: no index, page
+  /// rounding, gap, hedge or parity source. For a read from the costlier layout, only the share
+  /// of the selected cells counts. Cached site columns do not count.
+  uint64_t useful_bytes = 0;
+
+  /// Second reads that were started because the first was slow.
+  uint64_t hedged_read_count = 0;
+  /// Reads that the cheapest source did not serve, and those of them decoded from parity.
+  uint64_t degraded_read_count = 0;
+  uint64_t parity_read_count = 0;
+  /// Reads that failed a checksum or found a chunk that its node knows to be corrupt.
+  uint64_t corrupt_read_count = 0;
+};
+
+}  // namespace fidelis
