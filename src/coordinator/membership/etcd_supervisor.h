@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/config_file.h"
+#include "base/result.h"
+#include "rpc/identity.h"
+
+namespace fidelis {
+
+/// Runs this machine's etcd member as a child process, starts it only when an old or empty disk
+/// cannot lose a key, and replaces dead or drained voters with standby machines. Supervisors talk
+/// to each other on a port of their own. Thread-safe.
+class EtcdSupervisor {
+ public:
+  /// Reads `cluster_id`, `machine`, `advertise_address`, `data_directory` and `[etcd]`, and
+  /// returns at once: etcd starts in the background.
+  static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(const ConfigFile& file);
+  /// Ends etcd. It also ends when this process is killed.
+  ~EtcdSupervisor();
+
+  /// False on a standby. The value changes when a voter is replaced; a coordinator serves only
+  /// while it is true, because nodes send heartbeats only to voters.
+  bool is_voter() const;
+
+  /// The client addresses ("host:port") of the voters, this machine's first while it runs.
+  std::vector<std::string> get_etcd_endpoints() const;
+  /// Credentials for those endpoints. They are signed by a CA that signs nothing but these.
+  const TlsFiles& get_etcd_tls_files() const;
+
+  /// The `advertise_address` of each voter's coordinator.
+  std::vector<std::string> get_coordinator_addresses() const;
+  std::vector<std::string> get_voter_machines() const;
+
+  /// Increases when a member is started without a running quorum, the first start included. The
+  /// catalog may then lack acknowledged keys, and must be compared with the commit records.
+  uint64_t get_cold_start_count() const;
+
+  /// Whether so many voters have lost their data that a quorum cannot form without
+  /// reset_etcd_cluster(). When all of them have, an empty cluster forms by itself.
+  bool needs_reset() const;
+  /// Starts an empty etcd cluster on live machines, and keeps the former data on disk. Returns
+  /// before it is ready. Errors: kFailedPrecondition while a quorum runs; kUnavailable with too
+  /// few live machines.
+  Status reset_etcd_cluster();
+
+  /// Voters among `machines` are replaced, and standbys among them are not promoted.
+  void set_drained_machines(std::set<std::string> machines);
+
+ private:
+  struct State;
+  explicit EtcdSupervisor(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace fidelis
