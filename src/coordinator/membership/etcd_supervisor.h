@@ -1,14 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
-#include "base/config_file.h"
 #include "base/result.h"
-#include "rpc/identity.h"
+#include "coordinator/membership/etcd_config.h"
 
 namespace fidelis {
 
@@ -17,20 +17,12 @@ namespace fidelis {
 /// to each other on a port of their own. Thread-safe.
 class EtcdSupervisor {
  public:
-  /// Reads `cluster_id`, `machine`, `advertise_address`, `data_directory` and `[etcd]`, and
-  /// returns at once: etcd starts in the background.
-  static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(const ConfigFile& file);
+  /// Returns at once: etcd starts in the background. `report_member_state` is called on the
+  /// supervisor's thread with true after the local member starts, and with false after it ends.
+  static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(
+      EtcdConfig config, std::function<void(bool is_running)> report_member_state);
   /// Ends etcd. It also ends when this process is killed.
   ~EtcdSupervisor();
-
-  /// False on a standby. The value changes when a voter is replaced; a coordinator serves only
-  /// while it is true, because nodes send heartbeats only to voters.
-  bool is_voter() const;
-
-  /// The client addresses ("host:port") of the voters, this machine's first while it runs.
-  std::vector<std::string> get_etcd_endpoints() const;
-  /// Credentials for those endpoints. They are signed by a CA that signs nothing but these.
-  const TlsFiles& get_etcd_tls_files() const;
 
   /// The `advertise_address` of each voter's coordinator.
   std::vector<std::string> get_coordinator_addresses() const;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/config_file.h"
+#include "base/time.h"
+#include "rpc/identity.h"
+
+namespace fidelis {
+
+/// Any 3 lost machines leave a majority of this many voters.
+inline constexpr int kVoterCount = 7;
+
+/// The `[etcd]` table of coordinator.toml, and the top-level keys that the supervisor needs.
+/// docs/configuration.md describes each key.
+struct EtcdConfig {
+  std::string cluster_id;
+  std::string machine;
+  std::string coordinator_address;
+  /// Holds etcd/, etcd.pid and the last known membership.
+  std::filesystem::path data_directory;
+
+  /// Advertised as "host:port", and bound on `listen_host`.
+  std::string client_address;
+  std::string peer_address;
+  std::string supervisor_address;
+  std::string listen_host;
+  /// Supervisor addresses.
+  std::vector<std::string> initial_voters;
+  std::vector<std::string> standbys;
+  /// Signed by a CA that signs nothing but the coordinators' etcd certificates.
+  TlsFiles tls;
+
+  std::filesystem::path program;
+  Duration election_timeout{};
+  /// A voter that is silent for this long is replaced by a standby.
+  Duration replacement_timeout{};
+  uint64_t quota_bytes = 0;
+
+  static Result<EtcdConfig> parse_config(const ConfigFile& file);
+};
+
+}  // namespace fidelis

@@ -1,0 +1,45 @@
+#include "rpc/metrics_endpoint.h"
+
+#include <sys/resource.h>
+
+#include "base/files.h"
+#include "base/metrics.h"
+#include "rpc/certificate_authority.h"
+
+namespace fidelis {
+namespace {
+
+Result<int64_t> read_certificate_expiry(const std::filesystem::path& certificate_file) {
+  const std::string certificate = FIDELIS_TRY(read_file(certificate_file));
+  return FIDELIS_TRY(parse_certificate(certificate)).expiry_unix_seconds;
+}
+
+void update_process_metrics(const std::filesystem::path& certificate_file) {
+  const auto expiry = read_certificate_expiry(certificate_file);
+  get_gauge("fidelis_certificate_expiry_timestamp_seconds",
+            "When this process's certificate expires; 0 when it is unreadable.")
+      .set_value(expiry ? static_cast<double>(*expiry) : 0);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  get_counter("process_cpu_seconds_total", "User and system CPU time.")
+      .set_value(static_cast<double>(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+                 static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec) / 1e6);
+  get_gauge("fidelis_peak_resident_memory_bytes", "The largest resident set of this process.")
+      .set_value(static_cast<double>(usage.ru_maxrss) * 1024);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<HttpServer>> start_metrics_endpoint(
+    const std::string& address, const TlsFiles& tls,
+    std::map<std::string, HttpResource> other_resources) {
+  if (address.empty()) return nullptr;
+  other_resources["/metrics"] = {"text/plain; version=0.0.4",
+                                 [certificate_file = tls.certificate_file] {
+                                   update_process_metrics(certificate_file);
+                                   return format_metrics();
+                                 }};
+  return HttpServer::start_server(address, std::move(other_resources));
+}
+
+}  // namespace fidelis
