@@ -13,7 +13,7 @@ namespace fidelis {
 /// Builds the command tree, and holds what all commands share.
 class CommandLine {
  public:
-  explicit CommandLine(CLI::App& application) : application_(application) {}
+  CommandLine(CLI::App& application, std::string default_config_path);
 
   /// Adds the command at `path`, such as "view" or "admin scrub", with the option --config.
   /// `action` runs after parsing; its error is printed and makes the exit code 1. Add the

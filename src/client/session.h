@@ -30,6 +30,9 @@ class Session {
   static Result<std::shared_ptr<Session>> create_session(SessionConfig config,
                                                          unsigned io_thread_count = 1);
 
+  /// Enough threads to decrypt what this machine's cores can decode.
+  static unsigned get_default_io_thread_count();
+
   RpcClient& get_rpc_client() { return *rpc_client_; }
 
   /// Calls any coordinator. It moves on to another after a retryable error or a silence, until
@@ -47,6 +50,8 @@ class Session {
  private:
   Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client);
   Result<Reply<Buffer>> call_raw(const google::protobuf::MessageLite& request, Duration timeout);
+  /// The coordinator that answered last, the other voters, then the configured addresses.
+  std::vector<std::string> get_call_order() const;
 
   const SessionConfig config_;
   mutable std::mutex mutex_;

@@ -16,8 +16,8 @@ struct RpcClientOptions {
   TlsFiles tls;
   /// Threads that connect, encrypt, decrypt and run callbacks. They start on demand.
   unsigned io_thread_count = 1;
-  /// A connection with pending calls is probed; its calls fail with kUnavailable when the peer
-  /// sends nothing for this long. That bounds the cost of a paused or partitioned peer.
+  /// A server sends a keepalive every 40 ms while it owes a response. Pending calls fail with
+  /// kUnavailable when it sends nothing for this long, as when it is paused or partitioned.
   Duration silence_timeout = 4s;
 };
 
@@ -32,7 +32,8 @@ using CancelFunction = std::function<void()>;
 
 /// Calls servers over mutual TLS, with one multiplexed connection per address ("host:port"),
 /// opened on first use. Only a peer with the server role is accepted. Calls are never retried.
-/// Thread-safe. The destructor fails pending calls with kCancelled and waits for their callbacks.
+/// Thread-safe. The destructor fails pending calls with kCancelled and waits for their callbacks,
+/// so it must not run inside one.
 class RpcClient {
  public:
   static Result<std::unique_ptr<RpcClient>> create_client(RpcClientOptions options);
@@ -75,7 +76,7 @@ class RpcClient {
                                 std::function<void(Result<Reply<Buffer>>)> callback);
 
   /// Returns for how long `address` has sent nothing although calls are pending, else zero. A
-  /// live peer answers probes even while its disk is busy, so this tells paused from slow.
+  /// live peer sends keepalives even while its disk is busy, so this tells paused from slow.
   Duration get_silence_duration(const std::string& address) const;
 
   template <typename Response>

@@ -1,0 +1,130 @@
+#include "base/files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/random.h"
+
+namespace fidelis {
+namespace {
+
+std::filesystem::path get_directory(const std::filesystem::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
+
+}  // namespace
+
+Error make_errno_error(std::string_view operation, const std::filesystem::path& path) {
+  const int number = errno;
+  ErrorCode code = ErrorCode::kIoError;
+  if (number == ENOENT) code = ErrorCode::kNotFound;
+  if (number == ENOSPC || number == EDQUOT) code = ErrorCode::kResourceExhausted;
+  return make_error(code, "cannot {} {}: {}", operation, path.string(),
+                    std::generic_category().message(number));
+}
+
+Result<File> File::open_path(const std::filesystem::path& path, int flags, int mode) {
+  const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, mode));
+  if (descriptor < 0) return make_errno_error("open", path);
+  return File(descriptor, path);
+}
+
+Result<File> File::create_temporary(const std::filesystem::path& directory) {
+  std::string path = (directory / "fidelis-XXXXXX").string();
+  const int descriptor = mkostemp(path.data(), O_CLOEXEC);
+  if (descriptor < 0) return make_errno_error("create a temporary file in", directory);
+  unlink(path.c_str());
+  return File(descriptor, path);
+}
+
+File::~File() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Status File::read_at(uint64_t offset, MutableByteSpan destination) const {
+  while (!destination.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        pread(descriptor_, destination.data(), destination.size(), static_cast<off_t>(offset)));
+    if (count < 0) return make_errno_error("read", path_);
+    if (count == 0) {
+      return make_error(ErrorCode::kCorruption, "{} is truncated: no data at offset={}",
+                        path_.string(), offset);
+    }
+    offset += count;
+    destination = destination.subspan(count);
+  }
+  return {};
+}
+
+Status File::write_at(uint64_t offset, ByteSpan bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+    if (count < 0) return make_errno_error("write", path_);
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+  return {};
+}
+
+Status File::sync_to_disk() const {
+  if (fsync(descriptor_) != 0) return make_errno_error("fsync", path_);
+  return {};
+}
+
+Result<uint64_t> File::get_size() const {
+  struct stat attributes{};
+  if (fstat(descriptor_, &attributes) != 0) return make_errno_error("stat", path_);
+  return static_cast<uint64_t>(attributes.st_size);
+}
+
+Result<std::string> read_file(const std::filesystem::path& path) {
+  const File file = FIDELIS_TRY(File::open_path(path, O_RDONLY));
+  std::string content;
+  char block[16384];
+  while (true) {
+    const ssize_t count = TEMP_FAILURE_RETRY(read(file.get_descriptor(), block, sizeof(block)));
+    if (count < 0) return make_errno_error("read", path);
+    if (count == 0) return content;
+    content.append(block, count);
+  }
+}
+
+Status write_file_atomically(const std::filesystem::path& path, std::string_view content,
+                             int mode) {
+  const std::string temporary_path =
+      fmt::format("{}.{:x}.tmp", path.string(), generate_random_id());
+  const auto write_and_rename = [&]() -> Status {
+    const File file =
+        FIDELIS_TRY(File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
+    FIDELIS_TRY(file.write_at(0, view_as_bytes(content)));
+    FIDELIS_TRY(file.sync_to_disk());
+    if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_error("replace", path);
+    return {};
+  };
+  if (Status status = write_and_rename(); !status) {
+    unlink(temporary_path.c_str());
+    return status;
+  }
+  return sync_directory(get_directory(path));
+}
+
+Status sync_directory(const std::filesystem::path& path) {
+  return FIDELIS_TRY(File::open_path(path, O_RDONLY | O_DIRECTORY)).sync_to_disk();
+}
+
+Status create_directories(const std::filesystem::path& path) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) return {};
+  FIDELIS_TRY(fidelis::create_directories(get_directory(path)));
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
+    return make_errno_error("create directory", path);
+  }
+  return sync_directory(get_directory(path));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,144 @@
+#include "client/session.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <cstdlib>
+#include <map>
+#include <optional>
+
+#include "base/random.h"
+#include "base/thread_pool.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kPollInterval = 25ms;
+/// A coordinator that has sent nothing for this long is probably paused or cut off.
+constexpr Duration kHedgeSilence = 150ms;
+constexpr Duration kMinRetryDelay = 50ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+/// The calls of one request, at most one per coordinator at a time.
+struct Attempts {
+  std::mutex mutex;
+  std::condition_variable condition;
+  std::map<std::string, CancelFunction> pending_calls;
+  std::optional<Result<Reply<Buffer>>> final_reply;
+  std::string final_address;
+  Error last_error{ErrorCode::kTimeout, "no reply"};
+
+  void record_reply(const std::string& address, Result<Reply<Buffer>> reply) {
+    const std::lock_guard lock(mutex);
+    pending_calls.erase(address);
+    if (!reply && reply.get_error().is_retryable()) {
+      last_error = reply.get_error();
+    } else if (!final_reply) {
+      final_reply = std::move(reply);
+      final_address = address;
+    }
+    condition.notify_all();
+  }
+};
+
+}  // namespace
+
+Result<SessionConfig> SessionConfig::parse_config(const ConfigFile& file) {
+  SessionConfig config;
+  config.coordinator_addresses = FIDELIS_TRY(file.get_strings("coordinators"));
+  config.tls.ca_file = FIDELIS_TRY(file.get_path("tls.ca_file"));
+  config.tls.certificate_file = FIDELIS_TRY(file.get_path("tls.certificate_file"));
+  config.tls.key_file = FIDELIS_TRY(file.get_path("tls.key_file"));
+  return config;
+}
+
+Result<SessionConfig> SessionConfig::load_file(const std::filesystem::path& path) {
+  const char* const environment_path = std::getenv("FIDELIS_CONFIG");
+  if (path.empty() && (environment_path == nullptr || *environment_path == '\0')) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no client configuration: pass --config FILE or set FIDELIS_CONFIG");
+  }
+  const ConfigFile file =
+      FIDELIS_TRY(ConfigFile::load_file(path.empty() ? environment_path : path));
+  SessionConfig config = FIDELIS_TRY(parse_config(file));
+  FIDELIS_TRY(file.check_unknown_keys());
+  return config;
+}
+
+Result<std::shared_ptr<Session>> Session::create_session(SessionConfig config,
+                                                         unsigned io_thread_count) {
+  if (config.coordinator_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "configuration key coordinators is empty");
+  }
+  auto rpc_client = FIDELIS_TRY(
+      RpcClient::create_client({.tls = config.tls, .io_thread_count = io_thread_count}));
+  return std::shared_ptr<Session>(new Session(std::move(config), std::move(rpc_client)));
+}
+
+unsigned Session::get_default_io_thread_count() { return std::clamp(get_cpu_count() / 2, 1U, 8U); }
+
+Session::Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client)
+    : config_(std::move(config)),
+      coordinator_addresses_(config_.coordinator_addresses),
+      preferred_address_(
+          coordinator_addresses_[generate_random_id() % coordinator_addresses_.size()]),
+      rpc_client_(std::move(rpc_client)) {}
+
+std::vector<std::string> Session::get_coordinator_addresses() const {
+  const std::lock_guard lock(mutex_);
+  return coordinator_addresses_;
+}
+
+void Session::set_coordinator_addresses(std::vector<std::string> addresses) {
+  const std::lock_guard lock(mutex_);
+  if (!addresses.empty()) coordinator_addresses_ = std::move(addresses);
+}
+
+std::vector<std::string> Session::get_call_order() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> addresses = coordinator_addresses_;
+  std::ranges::rotate(addresses, std::ranges::find(addresses, preferred_address_));
+  for (const std::string& address : config_.coordinator_addresses) {
+    if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+  }
+  return addresses;
+}
+
+Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& request,
+                                        Duration timeout) {
+  const TimePoint deadline = Clock::now() + timeout;
+  const auto attempts = std::make_shared<Attempts>();
+  std::vector<std::string> addresses = get_call_order();
+  size_t next_index = 0;
+  Duration retry_delay = kMinRetryDelay;
+  const auto is_silent = [&](const auto& call) {
+    return rpc_client_->get_silence_duration(call.first) > kHedgeSilence;
+  };
+
+  std::unique_lock lock(attempts->mutex);
+  while (!attempts->final_reply && Clock::now() < deadline) {
+    if (!std::ranges::all_of(attempts->pending_calls, is_silent)) {
+      attempts->condition.wait_for(lock, kPollInterval);
+    } else if (next_index == addresses.size()) {
+      attempts->condition.wait_for(lock, std::min(retry_delay, deadline - Clock::now()),
+                                   [&] { return attempts->final_reply.has_value(); });
+      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+      addresses = get_call_order();
+      next_index = 0;
+    } else if (const std::string& address = addresses[next_index++];
+               !attempts->pending_calls.contains(address)) {
+      attempts->pending_calls[address] = rpc_client_->start_raw_call(
+          address, request, {.timeout = deadline - Clock::now()},
+          [attempts, address](auto reply) { attempts->record_reply(address, std::move(reply)); });
+    }
+  }
+  for (const auto& [address, cancel_call] : attempts->pending_calls) cancel_call();
+  if (!attempts->final_reply) {
+    return attempts->last_error.add_context(fmt::format(
+        "no coordinator completed the request within {:.0f} s", convert_to_seconds(timeout)));
+  }
+  const std::lock_guard session_lock(mutex_);
+  preferred_address_ = attempts->final_address;
+  return *attempts->final_reply;
+}
+
+}  // namespace fidelis

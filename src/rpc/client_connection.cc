@@ -1,0 +1,151 @@
+#include "rpc/client_connection.h"
+
+#include <boost/asio/connect.hpp>
+
+#include "rpc/host_port.h"
+
+namespace fidelis {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+/// After this process was itself paused, its timers fire before it has read its sockets.
+constexpr Duration kConfirmationDelay = 100ms;
+
+}  // namespace
+
+ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
+                                   std::string address, Duration silence_timeout)
+    : context_(context),
+      tls_(std::move(tls)),
+      address_(std::move(address)),
+      silence_timeout_(silence_timeout),
+      silence_timer_(context) {}
+
+void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
+                                  Callback callback) {
+  if (is_stopped_) {
+    callback(Error{ErrorCode::kCancelled, "the client is closing"});
+    return;
+  }
+  if (pending_calls_.empty()) silence_start_ = Clock::now();
+  PendingCall& call = pending_calls_
+                          .emplace(call_id, PendingCall{std::move(callback),
+                                                        asio::steady_timer(context_, deadline)})
+                          .first->second;
+  call.timer.async_wait([self = shared_from_this(), call_id](error_code error) {
+    if (error) return;
+    self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
+  });
+  if (!is_watching_silence_) watch_silence(silence_timeout_, false);
+  if (!channel_) open_channel();
+  if (channel_) channel_->send_frame(std::move(request));
+}
+
+void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {
+  if (!pending_calls_.contains(call_id)) return;
+  // Calls that always end before the silence timeout would otherwise keep a dead connection, and
+  // its growing queue, for as long as TCP retransmits.
+  const bool is_abandoned =
+      pending_calls_.size() == 1 && get_silence_duration() > silence_timeout_ / 8;
+  channel_->send_frame(encode_empty_frame(FrameKind::kCancel, call_id));
+  finish_call(call_id, error);
+  if (is_abandoned) fail_connection(error);
+}
+
+void ClientConnection::stop_connection() {
+  is_stopped_ = true;
+  silence_timer_.cancel();
+  fail_connection({ErrorCode::kCancelled, "the client is closing"});
+}
+
+Duration ClientConnection::get_silence_duration() const {
+  const TimePoint start = silence_start_;
+  return start == TimePoint::max() ? Duration::zero() : Clock::now() - start;
+}
+
+Status ClientConnection::handle_handshake(const PeerIdentity& peer) {
+  handle_input();
+  if (peer.role == Role::kServer) return {};
+  return make_error(ErrorCode::kPermissionDenied, "peer \"{}\" has role {}, expected server",
+                    peer.name, get_role_name(peer.role));
+}
+
+void ClientConnection::handle_input() {
+  if (!pending_calls_.empty()) silence_start_ = Clock::now();
+}
+
+void ClientConnection::handle_frame(Frame frame) {
+  if (frame.header.kind == FrameKind::kResponse) {
+    finish_call(frame.header.call_id, Reply<Buffer>{frame.get_message(), frame.attachment});
+  } else if (frame.header.kind == FrameKind::kError) {
+    finish_call(frame.header.call_id, frame.get_error());
+  }
+}
+
+void ClientConnection::handle_close(const Error& error) {
+  channel_ = nullptr;
+  while (!pending_calls_.empty()) {
+    finish_call(pending_calls_.begin()->first, error.add_context(address_));
+  }
+}
+
+void ClientConnection::open_channel() {
+  const Result<HostPort> target = parse_host_port(address_);
+  if (!target) return handle_close(target.get_error());
+  channel_ = std::make_shared<Channel>(tcp::socket(context_), tls_->create_connection());
+
+  error_code error;
+  const asio::ip::address numeric_address = asio::ip::make_address(target->host, error);
+  if (!error) return connect_to_endpoints({{numeric_address, target->port}});
+  auto resolver = std::make_shared<tcp::resolver>(context_);
+  resolver->async_resolve(
+      target->host, std::to_string(target->port),
+      [self = shared_from_this(), channel = channel_, resolver](
+          error_code error, const tcp::resolver::results_type& results) {
+        if (self->channel_ != channel) return;
+        if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
+        self->connect_to_endpoints({results.begin(), results.end()});
+      });
+}
+
+void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints) {
+  asio::async_connect(
+      channel_->get_socket(), std::move(endpoints),
+      [self = shared_from_this(), channel = channel_](error_code error, const tcp::endpoint&) {
+        if (self->channel_ != channel) return;
+        if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
+        channel->start_channel(Channel::Side::kClient, self);
+      });
+}
+
+void ClientConnection::fail_connection(const Error& error) {
+  if (const std::shared_ptr<Channel> channel = channel_) channel->close_channel(error);
+  // A channel that is still connecting has no listener to notify.
+  handle_close(error);
+}
+
+void ClientConnection::finish_call(uint64_t call_id, Result<Reply<Buffer>> reply) {
+  const auto call = pending_calls_.extract(call_id);
+  if (call.empty()) return;
+  if (pending_calls_.empty()) silence_start_ = TimePoint::max();
+  call.mapped().callback(std::move(reply));
+}
+
+void ClientConnection::watch_silence(Duration delay, bool is_confirmation) {
+  is_watching_silence_ = true;
+  silence_timer_.expires_after(delay);
+  silence_timer_.async_wait([self = shared_from_this(), is_confirmation](error_code) {
+    self->is_watching_silence_ = false;
+    if (self->pending_calls_.empty()) return;
+    const Duration remaining = self->silence_timeout_ - self->get_silence_duration();
+    if (remaining > Duration::zero()) return self->watch_silence(remaining, false);
+    if (!is_confirmation) return self->watch_silence(kConfirmationDelay, true);
+    self->fail_connection(make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
+                                     convert_to_seconds(self->silence_timeout_)));
+  });
+}
+
+}  // namespace fidelis

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+
+#include "base/time.h"
+#include "rpc/channel.h"
+
+namespace fidelis {
+
+/// The calls to one address. It connects whenever there is a call and no connection. Use it only
+/// on its event loop, except for get_silence_duration().
+class ClientConnection : public Channel::Listener,
+                         public std::enable_shared_from_this<ClientConnection> {
+ public:
+  using Callback = std::function<void(Result<Reply<Buffer>>)>;
+
+  ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
+                   std::string address, Duration silence_timeout);
+
+  void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline, Callback callback);
+  /// Fails a pending call with `error` and tells the server.
+  void cancel_call(uint64_t call_id, const Error& error);
+  /// Fails the pending calls and all later ones.
+  void stop_connection();
+  Duration get_silence_duration() const;
+
+  Status handle_handshake(const PeerIdentity& peer) override;
+  void handle_input() override;
+  void handle_frame(Frame frame) override;
+  void handle_close(const Error& error) override;
+
+ private:
+  struct PendingCall {
+    Callback callback;
+    boost::asio::steady_timer timer;
+  };
+
+  void open_channel();
+  void connect_to_endpoints(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
+  void fail_connection(const Error& error);
+  void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
+  void watch_silence(Duration delay, bool is_confirmation);
+
+  boost::asio::io_context& context_;
+  const std::shared_ptr<TlsContext> tls_;
+  const std::string address_;
+  const Duration silence_timeout_;
+  boost::asio::steady_timer silence_timer_;
+  std::shared_ptr<Channel> channel_;
+  std::map<uint64_t, PendingCall> pending_calls_;
+  /// When the server last sent something or a call began to wait; max() when none waits.
+  std::atomic<TimePoint> silence_start_ = TimePoint::max();
+  bool is_watching_silence_ = false;
+  bool is_stopped_ = false;
+};
+
+}  // namespace fidelis

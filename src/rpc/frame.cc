@@ -1,0 +1,107 @@
+#include "rpc/frame.h"
+
+#include <algorithm>
+
+#include "base/byte_io.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kHeaderSize = sizeof(FrameHeader);
+/// Lets a node hand received pages to O_DIRECT without a copy.
+constexpr size_t kAttachmentAlignment = 4096;
+
+Status check_sizes(size_t message_size, size_t attachment_size) {
+  if (message_size <= kMaxMessageBytes && attachment_size <= kMaxAttachmentBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "frame too large: message_size={} (limit {}) attachment_size={} (limit {})",
+                    message_size, kMaxMessageBytes, attachment_size, kMaxAttachmentBytes);
+}
+
+Status check_header(const FrameHeader& header) {
+  if (header.magic != FrameHeader::kMagic || header.version != FrameHeader::kVersion ||
+      header.kind < FrameKind::kRequest || header.kind > FrameKind::kKeepalive) {
+    return make_error(ErrorCode::kUnsupported, "unknown frame: magic={:#06x} version={} kind={}",
+                      header.magic, header.version, static_cast<int>(header.kind));
+  }
+  return check_sizes(header.message_size, header.attachment_size);
+}
+
+/// Returns the header followed by `prefix` and room for the rest of the body.
+Buffer allocate_frame(const FrameHeader& header, std::string_view prefix) {
+  Buffer buffer = Buffer::allocate(kHeaderSize + header.method_size + header.message_size);
+  store_unaligned(buffer.data(), header);
+  std::ranges::copy(prefix, buffer.data() + kHeaderSize);
+  return buffer;
+}
+
+}  // namespace
+
+Error Frame::get_error() const {
+  const auto code = static_cast<ErrorCode>(header.error_code);
+  const bool is_known = code >= ErrorCode::kInvalidArgument && code <= ErrorCode::kInternal;
+  return {is_known ? code : ErrorCode::kInternal, std::string(view_as_text(get_message()))};
+}
+
+Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
+                                          const google::protobuf::MessageLite& message,
+                                          Attachment attachment) {
+  const std::string method = kind == FrameKind::kRequest ? message.GetTypeName() : "";
+  const size_t message_size = message.ByteSizeLong();
+  size_t attachment_size = 0;
+  for (const Buffer& part : attachment) attachment_size += part.size();
+  FIDELIS_TRY(check_sizes(message_size, attachment_size));
+
+  Buffer head = allocate_frame({.kind = kind,
+                                .method_size = static_cast<uint8_t>(method.size()),
+                                .message_size = static_cast<uint32_t>(message_size),
+                                .attachment_size = static_cast<uint32_t>(attachment_size),
+                                .call_id = call_id},
+                               method);
+  message.SerializeWithCachedSizesToArray(head.data() + kHeaderSize + method.size());
+  attachment.insert(attachment.begin(), std::move(head));
+  return attachment;
+}
+
+EncodedFrame encode_error_frame(uint64_t call_id, const Error& error) {
+  const std::string_view text = std::string_view(error.message).substr(0, kMaxMessageBytes);
+  return {allocate_frame({.kind = FrameKind::kError,
+                          .error_code = static_cast<uint8_t>(error.code),
+                          .message_size = static_cast<uint32_t>(text.size()),
+                          .call_id = call_id},
+                         text)};
+}
+
+EncodedFrame encode_empty_frame(FrameKind kind, uint64_t call_id) {
+  return {allocate_frame({.kind = kind, .call_id = call_id}, "")};
+}
+
+MutableByteSpan FrameParser::get_free_space() {
+  if (received_bytes_ < kHeaderSize) {
+    return MutableByteSpan(reinterpret_cast<uint8_t*>(&frame_.header), kHeaderSize)
+        .subspan(received_bytes_);
+  }
+  const size_t offset = received_bytes_ - kHeaderSize;
+  return offset < frame_.body.size()
+             ? frame_.body.get_span().subspan(offset)
+             : frame_.attachment.get_span().subspan(offset - frame_.body.size());
+}
+
+Result<std::optional<Frame>> FrameParser::commit_bytes(size_t size_bytes) {
+  received_bytes_ += size_bytes;
+  if (received_bytes_ == kHeaderSize && size_bytes > 0) {
+    const FrameHeader& header = frame_.header;
+    FIDELIS_TRY(check_header(header));
+    frame_.body = Buffer::allocate(header.method_size + header.message_size);
+    if (header.attachment_size > 0) {
+      frame_.attachment = Buffer::allocate(header.attachment_size, kAttachmentAlignment);
+    }
+  }
+  if (received_bytes_ < kHeaderSize + frame_.body.size() + frame_.attachment.size()) {
+    return std::nullopt;
+  }
+  received_bytes_ = 0;
+  return std::exchange(frame_, {});
+}
+
+}  // namespace fidelis

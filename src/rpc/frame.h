@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "rpc/message.h"
+
+/// The frames of docs/format/wire.md.
+namespace fidelis {
+
+enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel, kKeepalive };
+
+struct FrameHeader {
+  static constexpr uint16_t kMagic = 0x4446;
+  static constexpr uint8_t kVersion = 1;
+
+  uint16_t magic = kMagic;
+  uint8_t version = kVersion;
+  FrameKind kind{};
+  uint8_t error_code = 0;
+  uint8_t method_size = 0;
+  uint16_t reserved = 0;
+  uint32_t message_size = 0;
+  uint32_t attachment_size = 0;
+  uint64_t call_id = 0;
+};
+static_assert(sizeof(FrameHeader) == 24);
+
+struct Frame {
+  FrameHeader header;
+  /// The method name, then the message.
+  Buffer body;
+  Buffer attachment;
+
+  std::string_view get_method() const { return view_as_text(body).substr(0, header.method_size); }
+  Buffer get_message() const { return body.get_slice(header.method_size, header.message_size); }
+  Error get_error() const;
+};
+
+/// A frame ready to be sent.
+using EncodedFrame = std::vector<Buffer>;
+
+/// `kind` is kRequest or kResponse. Errors: kInvalidArgument past a limit of rpc/message.h.
+Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
+                                          const google::protobuf::MessageLite& message,
+                                          Attachment attachment);
+EncodedFrame encode_error_frame(uint64_t call_id, const Error& error);
+EncodedFrame encode_empty_frame(FrameKind kind, uint64_t call_id);
+
+/// Parses a byte stream that the caller reads directly into the frames' own buffers.
+class FrameParser {
+ public:
+  /// Returns the non-empty space for the next bytes of the stream.
+  MutableByteSpan get_free_space();
+  /// Accounts for `size_bytes` written to get_free_space(), and returns the frame that they
+  /// complete. The stream is unusable after an error.
+  Result<std::optional<Frame>> commit_bytes(size_t size_bytes);
+  bool has_partial_frame() const { return received_bytes_ > 0; }
+
+ private:
+  Frame frame_;
+  size_t received_bytes_ = 0;
+};
+
+}  // namespace fidelis

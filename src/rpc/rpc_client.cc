@@ -1,0 +1,94 @@
+#include "rpc/rpc_client.h"
+
+#include <boost/asio/post.hpp>
+#include <unordered_map>
+
+#include "rpc/client_connection.h"
+#include "rpc/io_threads.h"
+
+namespace fidelis {
+
+struct RpcClient::State {
+  struct Peer {
+    std::shared_ptr<boost::asio::io_context> context;
+    std::shared_ptr<ClientConnection> connection;
+  };
+
+  const Duration silence_timeout;
+  const std::shared_ptr<TlsContext> tls;
+  IoThreads io_threads;
+  std::atomic<uint64_t> next_call_id = 1;
+  std::mutex mutex;
+  std::unordered_map<std::string, Peer> peers;
+  bool is_stopping = false;
+
+  State(const RpcClientOptions& options, std::shared_ptr<TlsContext> tls_context)
+      : silence_timeout(options.silence_timeout),
+        tls(std::move(tls_context)),
+        io_threads(options.io_thread_count) {}
+
+  /// The reference stays valid: peers are never removed.
+  const Peer& get_peer(const std::string& address) {
+    const std::lock_guard lock(mutex);
+    Peer& peer = peers[address];
+    if (!peer.connection) {
+      peer.context = io_threads.get_next_context();
+      peer.connection =
+          std::make_shared<ClientConnection>(*peer.context, tls, address, silence_timeout);
+      if (is_stopping) peer.connection->stop_connection();
+    }
+    return peer;
+  }
+};
+
+Result<std::unique_ptr<RpcClient>> RpcClient::create_client(RpcClientOptions options) {
+  auto tls = FIDELIS_TRY(TlsContext::create_context(options.tls));
+  return std::unique_ptr<RpcClient>(
+      new RpcClient(std::make_unique<State>(options, std::move(tls))));
+}
+
+RpcClient::RpcClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+RpcClient::~RpcClient() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->is_stopping = true;
+    for (const auto& [address, peer] : state_->peers) {
+      boost::asio::post(*peer.context,
+                        [connection = peer.connection] { connection->stop_connection(); });
+    }
+  }
+  state_->io_threads.join_threads();
+}
+
+CancelFunction RpcClient::start_raw_call(const std::string& address,
+                                         const google::protobuf::MessageLite& request,
+                                         CallOptions options,
+                                         std::function<void(Result<Reply<Buffer>>)> callback) {
+  const State::Peer& peer = state_->get_peer(address);
+  const uint64_t call_id = state_->next_call_id++;
+  boost::asio::post(
+      *peer.context, [connection = peer.connection, call_id, callback = std::move(callback),
+                      deadline = Clock::now() + std::min<Duration>(options.timeout, 24h * 365),
+                      frame = encode_message_frame(FrameKind::kRequest, call_id, request,
+                                                   std::move(options.attachment))]() mutable {
+        if (!frame) return callback(frame.get_error());
+        connection->start_call(call_id, frame.take_value(), deadline, std::move(callback));
+      });
+  return [context = peer.context, weak_connection = std::weak_ptr(peer.connection), call_id] {
+    boost::asio::post(*context, [weak_connection, call_id] {
+      if (const auto connection = weak_connection.lock()) {
+        connection->cancel_call(call_id, {ErrorCode::kCancelled, "the call was cancelled"});
+      }
+    });
+  };
+}
+
+Duration RpcClient::get_silence_duration(const std::string& address) const {
+  const std::lock_guard lock(state_->mutex);
+  const auto found = state_->peers.find(address);
+  return found == state_->peers.end() ? Duration::zero()
+                                      : found->second.connection->get_silence_duration();
+}
+
+}  // namespace fidelis

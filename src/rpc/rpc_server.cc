@@ -1,0 +1,133 @@
+#include "rpc/rpc_server.h"
+
+#include <boost/asio/post.hpp>
+
+#include "base/log.h"
+#include "rpc/host_port.h"
+#include "rpc/io_threads.h"
+#include "rpc/server_connection.h"
+
+namespace fidelis {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+struct RpcServer::State {
+  struct Entry {
+    std::shared_ptr<asio::io_context> context;
+    std::shared_ptr<ServerConnection> connection;
+  };
+
+  const std::shared_ptr<TlsContext> tls;
+  IoThreads io_threads;
+  const std::shared_ptr<asio::io_context> accept_context = io_threads.get_next_context();
+  tcp::acceptor acceptor{*accept_context};
+  asio::steady_timer accept_retry_timer{*accept_context};
+  uint16_t port = 0;
+  MethodTable method_table;
+  std::mutex mutex;
+  std::map<uint64_t, Entry> connections;
+  uint64_t next_connection_id = 1;
+
+  State(std::shared_ptr<TlsContext> tls_context, unsigned io_thread_count)
+      : tls(std::move(tls_context)), io_threads(io_thread_count) {}
+
+  Status bind_address(const std::string& address) {
+    const HostPort target = FIDELIS_TRY(parse_host_port(address));
+    try {
+      const tcp::endpoint endpoint =
+          *tcp::resolver(*accept_context).resolve(target.host, std::to_string(target.port)).begin();
+      acceptor.open(endpoint.protocol());
+      fcntl(acceptor.native_handle(), F_SETFD, FD_CLOEXEC);
+      acceptor.set_option(tcp::acceptor::reuse_address(true));
+      acceptor.bind(endpoint);
+      acceptor.listen();
+      port = acceptor.local_endpoint().port();
+    } catch (const boost::system::system_error& error) {
+      return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address,
+                        error.code().message());
+    }
+    return {};
+  }
+
+  void accept_next() {
+    auto context = io_threads.get_next_context();
+    acceptor.async_accept(*context, [this, context](boost::system::error_code error, auto socket) {
+      if (!acceptor.is_open()) return;
+      if (!error) {
+        add_connection(context, std::move(socket));
+        return accept_next();
+      }
+      log_warning("cannot accept a connection: {}", error.message());
+      accept_retry_timer.expires_after(100ms);
+      accept_retry_timer.async_wait([this](boost::system::error_code) { accept_next(); });
+    });
+  }
+
+  void add_connection(const std::shared_ptr<asio::io_context>& context, tcp::socket socket) {
+    auto channel = std::make_shared<Channel>(std::move(socket), tls->create_connection());
+    const std::lock_guard lock(mutex);
+    const uint64_t id = next_connection_id++;
+    auto connection = std::make_shared<ServerConnection>(context, std::move(channel), method_table,
+                                                         id, [this, id] {
+                                                           const std::lock_guard lock(mutex);
+                                                           connections.erase(id);
+                                                         });
+    connections[id] = {context, connection};
+    asio::post(*context, [connection] { connection->start_connection(); });
+  }
+
+  void close_connections(const std::function<bool(const ServerConnection&)>& predicate) {
+    const std::lock_guard lock(mutex);
+    for (const auto& [id, entry] : connections) {
+      asio::post(*entry.context, [connection = entry.connection, predicate] {
+        if (predicate(*connection)) connection->close_connection({ErrorCode::kCancelled, "closed"});
+      });
+    }
+  }
+};
+
+Result<std::unique_ptr<RpcServer>> RpcServer::create_server(RpcServerOptions options) {
+  auto state = std::make_shared<State>(FIDELIS_TRY(TlsContext::create_context(options.tls)),
+                                       options.io_thread_count);
+  std::unique_ptr<RpcServer> server(new RpcServer(state));
+  FIDELIS_TRY(state->bind_address(options.listen_address));
+  return server;
+}
+
+RpcServer::RpcServer(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+RpcServer::~RpcServer() { stop_serving(); }
+
+void RpcServer::add_raw_method(std::string name, Access access, RawHandler handler) {
+  const bool is_new = state_->method_table.methods
+                          .emplace(std::move(name), MethodTable::Method{access, std::move(handler)})
+                          .second;
+  FIDELIS_CHECK(is_new);
+}
+
+void RpcServer::set_authorizer(std::function<Status(const PeerIdentity&)> authorizer) {
+  state_->method_table.authorizer = std::move(authorizer);
+}
+
+void RpcServer::close_connections(std::function<bool(const PeerIdentity&)> predicate) {
+  state_->close_connections([predicate = std::move(predicate)](const ServerConnection& connection) {
+    return connection.get_peer() != nullptr && predicate(*connection.get_peer());
+  });
+}
+
+void RpcServer::start_serving() {
+  asio::post(*state_->accept_context, [state = state_.get()] { state->accept_next(); });
+}
+
+void RpcServer::stop_serving() {
+  asio::post(*state_->accept_context, [state = state_.get()] {
+    state->acceptor.close();
+    state->close_connections([](const ServerConnection&) { return true; });
+  });
+  state_->io_threads.join_threads();
+}
+
+uint16_t RpcServer::get_port() const { return state_->port; }
+
+}  // namespace fidelis

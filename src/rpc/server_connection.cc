@@ -1,0 +1,160 @@
+#include "rpc/server_connection.h"
+
+#include <boost/asio/post.hpp>
+
+namespace fidelis {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr Duration kHandshakeTimeout = 20s;
+constexpr Duration kKeepaliveInterval = 40ms;
+constexpr size_t kMaxOpenCallCount = 1024;
+constexpr size_t kMaxOpenCallBytes = 128 << 20;
+constexpr size_t kMaxUnsentBytes = 32 << 20;
+
+}  // namespace
+
+/// Used on any thread, so it reaches its connection only by posting to the event loop.
+class ServerConnection::Call : public ServerCall {
+ public:
+  Call(ServerConnection& connection, const Frame& request, const OpenCall& open_call)
+      : context_(connection.context_),
+        connection_(connection.weak_from_this()),
+        peer_(connection.peer_),
+        connection_id_(connection.connection_id_),
+        call_id_(request.header.call_id),
+        attachment_(request.attachment),
+        is_cancelled_(open_call.is_cancelled) {}
+  ~Call() override {
+    if (is_answered_) return;
+    send_reply(encode_error_frame(call_id_, {ErrorCode::kUnavailable, "the request was dropped"}));
+  }
+
+  const PeerIdentity& get_peer() const override { return *peer_; }
+  uint64_t get_connection_id() const override { return connection_id_; }
+  const Buffer& get_attachment() const override { return attachment_; }
+  bool is_cancelled() const override { return *is_cancelled_; }
+
+  void send_response(const google::protobuf::MessageLite& response,
+                     Attachment attachment) override {
+    auto frame =
+        encode_message_frame(FrameKind::kResponse, call_id_, response, std::move(attachment));
+    frame ? send_reply(frame.take_value()) : send_error(frame.get_error());
+  }
+  void send_error(const Error& error) override { send_reply(encode_error_frame(call_id_, error)); }
+
+ private:
+  void send_reply(EncodedFrame reply) {
+    const auto context = context_.lock();
+    if (is_answered_.exchange(true) || !context) return;
+    asio::post(*context, [weak_connection = connection_, call_id = call_id_,
+                          reply = std::move(reply)]() mutable {
+      if (const auto connection = weak_connection.lock()) {
+        connection->finish_call(call_id, std::move(reply));
+      }
+    });
+  }
+
+  const std::weak_ptr<asio::io_context> context_;
+  const std::weak_ptr<ServerConnection> connection_;
+  const std::shared_ptr<const PeerIdentity> peer_;
+  const uint64_t connection_id_;
+  const uint64_t call_id_;
+  const Buffer attachment_;
+  const std::shared_ptr<std::atomic<bool>> is_cancelled_;
+  std::atomic<bool> is_answered_ = false;
+};
+
+ServerConnection::ServerConnection(const std::shared_ptr<asio::io_context>& context,
+                                   std::shared_ptr<Channel> channel,
+                                   const MethodTable& method_table, uint64_t connection_id,
+                                   std::function<void()> on_close)
+    : context_(context),
+      channel_(std::move(channel)),
+      method_table_(method_table),
+      connection_id_(connection_id),
+      on_close_(std::move(on_close)),
+      timer_(*context) {}
+
+void ServerConnection::start_connection() {
+  timer_.expires_after(kHandshakeTimeout);
+  timer_.async_wait([self = shared_from_this()](boost::system::error_code) {
+    if (!self->peer_) self->close_connection({ErrorCode::kTimeout, "the handshake timed out"});
+  });
+  channel_->start_channel(Channel::Side::kServer, shared_from_this());
+}
+
+Status ServerConnection::handle_handshake(const PeerIdentity& peer) {
+  peer_ = std::make_shared<const PeerIdentity>(peer);
+  timer_.cancel();
+  return {};
+}
+
+void ServerConnection::handle_frame(Frame frame) {
+  const uint64_t call_id = frame.header.call_id;
+  const auto existing = open_calls_.find(call_id);
+  if (frame.header.kind == FrameKind::kCancel) {
+    if (existing != open_calls_.end()) *existing->second.is_cancelled = true;
+    return;
+  }
+  if (frame.header.kind != FrameKind::kRequest || existing != open_calls_.end()) {
+    return close_connection({ErrorCode::kInvalidArgument, "unexpected frame"});
+  }
+  const auto method = authorize_method(frame.get_method());
+  if (!method) return channel_->send_frame(encode_error_frame(call_id, method.get_error()));
+
+  const OpenCall& open_call = open_calls_[call_id] = {std::make_shared<std::atomic<bool>>(false),
+                                                      frame.body.size() + frame.attachment.size()};
+  open_call_bytes_ += open_call.size_bytes;
+  (*method)->handler(frame.get_message(), std::make_shared<Call>(*this, frame, open_call));
+}
+
+void ServerConnection::handle_close(const Error&) {
+  is_closed_ = true;
+  timer_.cancel();
+  for (const auto& [call_id, call] : open_calls_) *call.is_cancelled = true;
+  on_close_();
+}
+
+bool ServerConnection::is_accepting_frames() const {
+  return open_calls_.size() < kMaxOpenCallCount && open_call_bytes_ < kMaxOpenCallBytes &&
+         channel_->get_unsent_bytes() < kMaxUnsentBytes;
+}
+
+Result<const MethodTable::Method*> ServerConnection::authorize_method(std::string_view name) const {
+  const auto found = method_table_.methods.find(name);
+  if (found == method_table_.methods.end()) {
+    return make_error(ErrorCode::kUnsupported, "unknown method {}", name);
+  }
+  if ((static_cast<uint8_t>(found->second.access) & static_cast<uint8_t>(peer_->role)) == 0) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: user \"{}\" with role {} may not send {}", peer_->name,
+                      get_role_name(peer_->role), name);
+  }
+  if (method_table_.authorizer) FIDELIS_TRY(method_table_.authorizer(*peer_));
+  return &found->second;
+}
+
+void ServerConnection::finish_call(uint64_t call_id, EncodedFrame reply) {
+  const auto call = open_calls_.extract(call_id);
+  open_call_bytes_ -= call.mapped().size_bytes;
+  if (*call.mapped().is_cancelled) return channel_->resume_reading();
+  channel_->send_frame(std::move(reply));
+}
+
+void ServerConnection::schedule_keepalive() {
+  if (std::exchange(is_keepalive_scheduled_, true)) return;
+  timer_.expires_after(kKeepaliveInterval);
+  timer_.async_wait([self = shared_from_this()](boost::system::error_code) {
+    self->is_keepalive_scheduled_ = false;
+    Channel& channel = *self->channel_;
+    if (self->is_closed_ || (self->open_calls_.empty() && !channel.has_partial_frame())) return;
+    if (channel.get_unsent_bytes() == 0) {
+      channel.send_frame(encode_empty_frame(FrameKind::kKeepalive, 0));
+    }
+    self->schedule_keepalive();
+  });
+}
+
+}  // namespace fidelis

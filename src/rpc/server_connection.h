@@ -1,0 +1,67 @@
+#pragma once
+
+#include <atomic>
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+
+#include "base/time.h"
+#include "rpc/channel.h"
+#include "rpc/rpc_server.h"
+
+namespace fidelis {
+
+/// Immutable while the server runs.
+struct MethodTable {
+  struct Method {
+    Access access;
+    RpcServer::RawHandler handler;
+  };
+  std::map<std::string, Method, std::less<>> methods;
+  std::function<Status(const PeerIdentity&)> authorizer;
+};
+
+/// Dispatches the requests of one accepted connection. Use it only on its event loop.
+class ServerConnection : public Channel::Listener,
+                         public std::enable_shared_from_this<ServerConnection> {
+ public:
+  ServerConnection(const std::shared_ptr<boost::asio::io_context>& context,
+                   std::shared_ptr<Channel> channel, const MethodTable& method_table,
+                   uint64_t connection_id, std::function<void()> on_close);
+
+  void start_connection();
+  void close_connection(const Error& error) { channel_->close_channel(error); }
+  /// Null until the handshake is complete.
+  const PeerIdentity* get_peer() const { return peer_.get(); }
+
+  Status handle_handshake(const PeerIdentity& peer) override;
+  void handle_input() override { schedule_keepalive(); }
+  void handle_frame(Frame frame) override;
+  void handle_close(const Error& error) override;
+  bool is_accepting_frames() const override;
+
+ private:
+  class Call;
+  struct OpenCall {
+    std::shared_ptr<std::atomic<bool>> is_cancelled;
+    size_t size_bytes;
+  };
+
+  Result<const MethodTable::Method*> authorize_method(std::string_view name) const;
+  void finish_call(uint64_t call_id, EncodedFrame reply);
+  void schedule_keepalive();
+
+  const std::weak_ptr<boost::asio::io_context> context_;
+  const std::shared_ptr<Channel> channel_;
+  const MethodTable& method_table_;
+  const uint64_t connection_id_;
+  const std::function<void()> on_close_;
+  /// Limits the handshake, and then paces the keepalives.
+  boost::asio::steady_timer timer_;
+  std::shared_ptr<const PeerIdentity> peer_;
+  std::map<uint64_t, OpenCall> open_calls_;
+  size_t open_call_bytes_ = 0;
+  bool is_keepalive_scheduled_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <array>
+#include <memory>
+#include <mutex>
+
+#include "base/result.h"
+#include "rpc/identity.h"
+
+namespace fidelis {
+
+using SslPointer = std::unique_ptr<SSL, decltype(&SSL_free)>;
+
+/// Mutual TLS 1.3 against one CA. Thread-safe.
+class TlsContext {
+ public:
+  static Result<std::shared_ptr<TlsContext>> create_context(TlsFiles files);
+
+  /// Reads the files again if they have changed. While they are invalid, as in the middle of a
+  /// renewal, the previous certificate stays in use.
+  SslPointer create_connection();
+
+ private:
+  using ContextPointer = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
+  using FileTimes = std::array<std::filesystem::file_time_type, 3>;
+
+  explicit TlsContext(TlsFiles files) : files_(std::move(files)) {}
+  Status reload_if_changed();
+
+  const TlsFiles files_;
+  std::mutex mutex_;
+  FileTimes file_times_{};
+  ContextPointer context_{nullptr, SSL_CTX_free};
+};
+
+/// Returns the identity in the certificate of a completed handshake.
+Result<PeerIdentity> get_peer_identity(const SSL& connection);
+
+/// Describes and clears this thread's OpenSSL errors.
+std::string take_openssl_error();
+
+}  // namespace fidelis

@@ -1,0 +1,51 @@
+#include "rpc/frame.h"
+
+#include <gtest/gtest.h>
+
+#include "base/byte_io.h"
+#include "proto/node.pb.h"
+
+namespace fidelis {
+namespace {
+
+Result<std::optional<Frame>> parse_header(const FrameHeader& header) {
+  FrameParser parser;
+  store_unaligned(parser.get_free_space().data(), header);
+  return parser.commit_bytes(sizeof(header));
+}
+
+TEST(Frame, ParsesOneByteAtATime) {
+  proto::GetRecordRequest request;
+  request.set_name("x");
+  const auto encoded = encode_message_frame(FrameKind::kRequest, 7, request,
+                                            {Buffer::copy_from(view_as_bytes("pages"))});
+  FrameParser parser;
+  std::optional<Frame> frame;
+  for (const Buffer& part : *encoded) {
+    for (const uint8_t byte : part) {
+      ASSERT_FALSE(frame);
+      parser.get_free_space()[0] = byte;
+      frame = parser.commit_bytes(1).take_value();
+    }
+  }
+  ASSERT_TRUE(frame);
+  EXPECT_EQ(frame->header.call_id, 7U);
+  EXPECT_EQ(frame->get_method(), "fidelis.proto.GetRecordRequest");
+  EXPECT_EQ(view_as_text(frame->get_message()), "\x0a\x01x");
+  EXPECT_EQ(view_as_text(frame->attachment), "pages");
+}
+
+TEST(Frame, HeaderPastALimitIsRefusedBeforeItsBody) {
+  EXPECT_TRUE(parse_header({.kind = FrameKind::kRequest, .message_size = kMaxMessageBytes}));
+  EXPECT_FALSE(parse_header({.kind = FrameKind::kRequest, .message_size = kMaxMessageBytes + 1}));
+  EXPECT_FALSE(
+      parse_header({.kind = FrameKind::kRequest, .attachment_size = kMaxAttachmentBytes + 1}));
+}
+
+TEST(Frame, UnknownVersionIsRefused) {
+  EXPECT_TRUE(
+      parse_header({.version = 2, .kind = FrameKind::kRequest}).has_code(ErrorCode::kUnsupported));
+}
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,201 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <latch>
+
+#include "base/digest.h"
+#include "base/random.h"
+#include "proto/node.pb.h"
+#include "rpc/certificate_authority.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::HasSubstr;
+using EchoRequest = proto::GetRecordRequest;
+using HoldRequest = proto::ListRecordsRequest;
+using AdminRequest = proto::ScrubNodeRequest;
+
+template <typename Condition>
+bool wait_until(Condition condition, Duration timeout = 30s) {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (!condition() && Clock::now() < deadline) std::this_thread::sleep_for(1ms);
+  return condition();
+}
+
+Buffer make_random_buffer(size_t size_bytes, uint64_t seed) {
+  Buffer buffer = Buffer::allocate(size_bytes);
+  for (uint8_t& byte : buffer) byte = static_cast<uint8_t>(mix_bits(++seed));
+  return buffer;
+}
+
+class RpcTest : public ::testing::Test {
+ protected:
+  void SetUp() override { start_server("127.0.0.1:0", Role::kServer); }
+  void TearDown() override {
+    server_.reset();
+    std::filesystem::remove_all(directory_);
+  }
+
+  TlsFiles issue_files(const std::string& name, Role role, const std::string& authority = "ca") {
+    const TlsFiles files{directory_ / name / "ca.crt", directory_ / name / "tls.crt",
+                         directory_ / name / "tls.key"};
+    CertificateAuthority::open_directory(directory_ / authority)
+        ->issue_certificate({.name = name, .role = role}, files)
+        .take_value();
+    return files;
+  }
+
+  void start_server(const std::string& address, Role role) {
+    server_.reset();
+    server_ = RpcServer::create_server({address, issue_files("server", role), 2}).take_value();
+    address_ = fmt::format("127.0.0.1:{}", server_->get_port());
+    server_->add_async_method<EchoRequest>(Access::kAnyRole, [](EchoRequest request, auto call) {
+      request.set_name(call->get_peer().name + request.name());
+      call->send_response(request, {call->get_attachment()});
+    });
+    server_->add_async_method<HoldRequest>(Access::kAnyRole, [this](const auto&, auto call) {
+      const std::lock_guard lock(mutex_);
+      held_call_ = std::move(call);
+    });
+    server_->add_method<AdminRequest>(Access::kAdminOrServer, pool_,
+                                      [](const auto&, auto&) -> Result<proto::Empty> {
+                                        return Error{ErrorCode::kNotFound, "no chunk"};
+                                      });
+    server_->start_serving();
+  }
+
+  std::unique_ptr<RpcClient> create_client(Role role = Role::kReader, Duration silence = 30s) {
+    return RpcClient::create_client({issue_files("alice", role), 2, silence}).take_value();
+  }
+
+  std::shared_ptr<ServerCall> wait_for_held_call() {
+    std::shared_ptr<ServerCall> call;
+    EXPECT_TRUE(wait_until([&] {
+      const std::lock_guard lock(mutex_);
+      return (call = held_call_) != nullptr;
+    }));
+    return call;
+  }
+
+  const std::filesystem::path directory_ =
+      std::filesystem::temp_directory_path() / fmt::format("rpc-test-{:x}", generate_random_id());
+  std::mutex mutex_;
+  std::shared_ptr<ServerCall> held_call_;
+  ThreadPool pool_{2};
+  std::unique_ptr<RpcServer> server_;
+  std::string address_;
+};
+
+TEST_F(RpcTest, ConcurrentCallsReturnTheirOwnAttachments) {
+  const auto client = create_client();
+  std::vector<Buffer> buffers;
+  std::vector<std::future<Result<Reply<EchoRequest>>>> replies;
+  for (size_t index = 0; index < 3000; ++index) {
+    const Buffer buffer = make_random_buffer(index % 250 == 1 ? 7'000'001 : index, index);
+    const size_t split = buffer.size() / 3;
+    EchoRequest request;
+    request.set_name(std::to_string(index));
+    buffers.push_back(buffer);
+    replies.push_back(client->submit_call<EchoRequest>(
+        address_, request,
+        {120s, {buffer.get_slice(0, split), buffer.get_slice(split, buffer.size() - split)}}));
+  }
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const auto reply = replies[index].get();
+    ASSERT_TRUE(reply) << reply.get_error().message;
+    EXPECT_EQ(reply->message.name(), fmt::format("alice{}", index));
+    EXPECT_EQ(compute_digest(reply->attachment), compute_digest(buffers[index]));
+  }
+}
+
+TEST_F(RpcTest, RoleDecidesAccessAndErrorsKeepTheirCode) {
+  const auto refused =
+      create_client(Role::kIngester)->call_method<proto::Empty>(address_, AdminRequest());
+  EXPECT_TRUE(refused.has_code(ErrorCode::kPermissionDenied));
+  const auto allowed =
+      create_client(Role::kAdmin)->call_method<proto::Empty>(address_, AdminRequest());
+  ASSERT_TRUE(allowed.has_code(ErrorCode::kNotFound));
+  EXPECT_EQ(allowed.get_error().message, "no chunk");
+}
+
+TEST_F(RpcTest, CertificateOfAnotherAuthorityIsRefused) {
+  TlsFiles files = issue_files("mallory", Role::kAdmin, "other-ca");
+  files.ca_file = directory_ / "ca" / "ca.crt";
+  const auto client = RpcClient::create_client({files}).take_value();
+  const auto reply = client->call_method<EchoRequest>(address_, EchoRequest());
+  EXPECT_TRUE(reply.has_code(ErrorCode::kPermissionDenied)) << reply.get_error().message;
+}
+
+TEST_F(RpcTest, UserCertificateCannotActAsServer) {
+  start_server("127.0.0.1:0", Role::kAdmin);
+  const auto reply = create_client()->call_method<EchoRequest>(address_, EchoRequest());
+  ASSERT_TRUE(reply.has_code(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(reply.get_error().message, HasSubstr("expected server"));
+}
+
+TEST_F(RpcTest, OversizedAttachmentIsRefusedAndConnectionStaysUsable) {
+  const auto client = create_client();
+  EXPECT_TRUE(
+      client
+          ->call_method<EchoRequest>(address_, EchoRequest(),
+                                     {.attachment = {Buffer::allocate(kMaxAttachmentBytes + 1)}})
+          .has_code(ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(client->call_method<EchoRequest>(address_, EchoRequest()));
+}
+
+TEST_F(RpcTest, CancellationReachesBothSides) {
+  const auto client = create_client();
+  std::latch done(1);
+  const CancelFunction cancel_call =
+      client->start_call<proto::Empty>(address_, HoldRequest(), {}, [&](const auto& reply) {
+        EXPECT_TRUE(reply.has_code(ErrorCode::kCancelled));
+        done.count_down();
+      });
+  const auto call = wait_for_held_call();
+  EXPECT_FALSE(call->is_cancelled());
+  cancel_call();
+  done.wait();
+  EXPECT_TRUE(wait_until([&] { return call->is_cancelled(); }));
+}
+
+TEST_F(RpcTest, SlowServerTimesOutWithoutCountingAsSilent) {
+  const auto reply = create_client(Role::kReader, 2s)
+                         ->call_method<proto::Empty>(address_, HoldRequest(), {.timeout = 3s});
+  EXPECT_TRUE(reply.has_code(ErrorCode::kTimeout)) << reply.get_error().message;
+}
+
+TEST_F(RpcTest, SilentServerIsUnavailable) {
+  boost::asio::io_context context;
+  const boost::asio::ip::tcp::acceptor listener(context,
+                                                {boost::asio::ip::address_v4::loopback(), 0});
+  const auto reply =
+      create_client(Role::kReader, 100ms)
+          ->call_method<EchoRequest>(fmt::format("127.0.0.1:{}", listener.local_endpoint().port()),
+                                     EchoRequest());
+  ASSERT_TRUE(reply.has_code(ErrorCode::kUnavailable));
+  EXPECT_THAT(reply.get_error().message, HasSubstr("no response"));
+}
+
+TEST_F(RpcTest, ClientReconnectsAfterServerRestart) {
+  const auto client = create_client();
+  auto pending = client->submit_call<proto::Empty>(address_, HoldRequest());
+  const auto call = wait_for_held_call();
+  start_server(address_, Role::kServer);
+  EXPECT_TRUE(pending.get().has_code(ErrorCode::kUnavailable));
+  call->send_response(proto::Empty());
+  EXPECT_TRUE(client->call_method<EchoRequest>(address_, EchoRequest()));
+}
+
+TEST_F(RpcTest, DestroyingTheClientCancelsPendingCalls) {
+  auto client = create_client();
+  auto pending = client->submit_call<proto::Empty>(address_, HoldRequest());
+  client.reset();
+  EXPECT_TRUE(pending.get().has_code(ErrorCode::kCancelled));
+}
+
+}  // namespace
+}  // namespace fidelis
