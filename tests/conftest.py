@@ -1,0 +1,52 @@
+"""Fixtures that start real clusters."""
+
+import contextlib
+import shutil
+
+import pytest
+from harness import Cluster
+
+SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")
+
+
+@contextlib.contextmanager
+def run_checked_cluster(directory, **options):
+    """Runs a cluster, and fails afterwards if a server hit a sanitizer or an invariant."""
+    with Cluster(directory, **options) as cluster:
+        yield cluster
+    shutil.rmtree(directory / "machines", ignore_errors=True)
+    for path in sorted((directory / "logs").rglob("*.log")):
+        text = path.read_text(errors="replace")
+        for marker in SANITIZER_MARKERS:
+            assert marker not in text, f"{path}: {text[text.index(marker) :][:4000]}"
+
+
+@contextlib.contextmanager
+def open_cluster_factory(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+
+        def start_cluster(**options):
+            directory = tmp_path_factory.mktemp("cluster")
+            return stack.enter_context(run_checked_cluster(directory, **options))
+
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """A function that takes Cluster's options and returns a cluster that runs for this test."""
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory):
+    """As start_cluster, for a cluster that the tests of a module share."""
+    with open_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """An empty cluster of 7 machines."""
+    return start_cluster()

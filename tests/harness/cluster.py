@@ -1,0 +1,133 @@
+"""A local cluster of real processes."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, Self
+
+from harness.cohort import split_records
+from harness.commands import get_program_path, run_program, wait_until
+
+
+def is_process_running(process_id: int) -> bool:
+    """A zombie counts as running only while another of its threads still holds its files."""
+    try:
+        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    state, thread_count = fields[0], int(fields[17])
+    return state not in "ZX" or thread_count > 1
+
+
+class Cluster:
+    """Wraps `fidelis cluster up DIRECTORY`. As a context manager it starts and stops it."""
+
+    def __init__(
+        self,
+        directory: Path,
+        machine_count: int = 7,
+        nodes_per_machine: int = 1,
+        node_options: Mapping[str, object] | None = None,
+        coordinator_options: Mapping[str, object] | None = None,
+        environment: Mapping[str, str] | None = None,
+    ) -> None:
+        self.directory = directory
+        self.machine_count = machine_count
+        self.nodes_per_machine = nodes_per_machine
+        self.node_options = dict(node_options or {})
+        self.coordinator_options = dict(coordinator_options or {})
+        self.config_path = directory / "client.toml"
+        # Of every command, and so of the servers that it starts.
+        self.environment = {
+            **os.environ,
+            "FIDELIS_CONFIG": str(self.config_path),
+            **(environment or {}),
+        }
+
+    def __enter__(self) -> Self:
+        try:
+            self.start_cluster()
+        except BaseException:
+            self.run_command("cluster", "down", self.directory, check=False)
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop_cluster()
+
+    def start_cluster(self, *arguments: object) -> None:
+        """Starts whatever is not running. `arguments` are further options of `cluster up`."""
+        options = [f"--machines={self.machine_count}"]
+        options.append(f"--nodes-per-machine={self.nodes_per_machine}")
+        for kind, values in (("node", self.node_options), ("coordinator", self.coordinator_options)):
+            options += [f"--{kind}-option={key}={json.dumps(value)}" for key, value in values.items()]
+        self.run_command("cluster", "up", self.directory, *options, *arguments)
+
+    def stop_cluster(self) -> None:
+        self.run_command("cluster", "down", self.directory)
+
+    def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[Any]:
+        """Runs `fidelis ARGUMENTS` as the administrator; `options` are those of run_program."""
+        return run_program(get_program_path(), *arguments, **{"env": self.environment, **options})
+
+    def start_command(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
+        """Starts `fidelis ARGUMENTS`; `options` are those of subprocess.Popen."""
+        command = [str(argument) for argument in (get_program_path(), *arguments)]
+        return subprocess.Popen(command, **{"env": self.environment, **options})
+
+    def ingest_batch(self, batch_name: str, *arguments: object, wait: bool = False) -> None:
+        self.run_command("ingest", "--batch", batch_name, *arguments)
+        if wait:
+            self.wait_for_chunks()
+
+    def wait_for_chunks(self, timeout: int = 300) -> None:
+        self.run_command("wait", "--timeout", timeout, timeout=timeout + 60)
+
+    def view_records(self, *arguments: object) -> list[str]:
+        """Returns the #CHROM line and the records of `fidelis view ARGUMENTS`."""
+        return split_records(self.run_command("view", *arguments).stdout)
+
+    def get_status(self) -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(self.run_command("status", "--json").stdout)
+        return status
+
+    def get_machine_names(self) -> list[str]:
+        return sorted(path.name for path in (self.directory / "config").glob("machine-*"))
+
+    def get_machine_directory(self, machine: str) -> Path:
+        return self.directory / "machines" / machine
+
+    def get_process_ids(self, machine: str, pattern: str = "*") -> list[int]:
+        """Returns the running processes whose pid file matches `pattern`, such as "etcd"."""
+        process_ids = []
+        for path in sorted(self.get_machine_directory(machine).glob(f"{pattern}.pid")):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
+                process_id = int(path.read_text().split()[0])
+                # The id in a stale file may belong to an unrelated process by now.
+                if bytes(self.directory.resolve()) in Path(f"/proc/{process_id}/cmdline").read_bytes():
+                    process_ids.append(process_id)
+        return process_ids
+
+    def signal_machines(self, machines: Iterable[str], signal_number: int) -> list[int]:
+        """Signals every process of `machines`, and returns their ids."""
+        process_ids = [pid for machine in machines for pid in self.get_process_ids(machine)]
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
+        return process_ids
+
+    def kill_machines(self, machines: Iterable[str]) -> None:
+        process_ids = self.signal_machines(machines, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_running, process_ids)), description="exit")
+
+    def wipe_machines(self, machines: Iterable[str]) -> None:
+        """Kills `machines` and deletes their disks."""
+        names = list(machines)
+        self.kill_machines(names)
+        for machine in names:
+            shutil.rmtree(self.get_machine_directory(machine))

@@ -1,0 +1,56 @@
+"""Synthetic input, and reference output from bcftools."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.commands import get_program_path, run_program
+
+
+@dataclass(frozen=True)
+class Cohort:
+    """Parameters of fidelis-generate. One gene is always chr17:43000001-43200000."""
+
+    samples_per_batch: int = 100
+    site_count: int = 2000
+    # "all" (GT:AD:DP:GQ:PL), "gt" or "dosage" (GT:DS).
+    profile: str = "all"
+    # Zero for one gene per 4,000 sites. Genes lie on chr17, chr18, ... chr22, chr1, ...
+    gene_count: int = 0
+    seed: int = 1
+
+    def get_options(self) -> list[str]:
+        return [
+            f"--samples={self.samples_per_batch}",
+            f"--sites={self.site_count}",
+            f"--profile={self.profile}",
+            f"--genes={self.gene_count}",
+            f"--seed={self.seed}",
+        ]
+
+    def get_generate_command(self, batch_index: int) -> list[str]:
+        """Returns the command that writes a batch to stdout as BCF."""
+        program = str(get_program_path("fidelis-generate"))
+        return [program, *self.get_options(), f"--batch-index={batch_index}"]
+
+    def write_batch(self, directory: Path, batch_index: int = 0, *, index: bool = True) -> Path:
+        """Writes `directory`/batch-N.bcf, and with `index` its CSI index."""
+        directory.mkdir(parents=True, exist_ok=True)
+        path = directory / f"batch-{batch_index}.bcf"
+        run_program(*self.get_generate_command(batch_index), "-o", path, timeout=None)
+        if index:
+            run_program("bcftools", "index", "--force", "--threads=4", path, timeout=None)
+        return path
+
+    def get_sample_names(self, batch_index: int = 0) -> list[str]:
+        first_index = batch_index * self.samples_per_batch
+        return [f"S{first_index + index:07}" for index in range(self.samples_per_batch)]
+
+
+def split_records(vcf_text: str) -> list[str]:
+    """Returns the #CHROM line, if there is one, and the records."""
+    return [line for line in vcf_text.splitlines() if not line.startswith("##")]
+
+
+def read_bcftools_records(*arguments: object) -> list[str]:
+    """Returns the #CHROM line and the records of `bcftools view ARGUMENTS`."""
+    return split_records(run_program("bcftools", "view", *arguments).stdout)
