@@ -12,20 +12,16 @@ namespace {
 class PageChecksummer {
  public:
   explicit PageChecksummer(const ChunkKey& chunk) {
-    store_unaligned(&prefix_[0], chunk.attempt_id);
-    store_unaligned(&prefix_[8], chunk.stripe_index);
-    store_unaligned(&prefix_[12], chunk.slot_index);
-    store_unaligned(&prefix_[16], uint32_t{chunk.is_secondary});
-    store_unaligned(&prefix_[20], chunk.version);
+    std::ranges::copy(encode_chunk_key(chunk), prefix_.begin());
   }
 
   uint32_t compute_checksum(uint64_t page_index, const uint8_t* page) {
-    store_unaligned(&prefix_[24], page_index);
+    store_unaligned(&prefix_[kEncodedChunkKeyBytes], page_index);
     return compute_crc32c({page, kPagePayloadBytes}, compute_crc32c(prefix_));
   }
 
  private:
-  std::array<uint8_t, 32> prefix_{};
+  std::array<uint8_t, kEncodedChunkKeyBytes + sizeof(uint64_t)> prefix_{};
 };
 
 }  // namespace

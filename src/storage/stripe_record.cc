@@ -1,7 +1,6 @@
 #include "storage/stripe_record.h"
 
-#include <array>
-
+#include "base/byte_io.h"
 #include "storage/page_format.h"
 
 namespace fidelis {
@@ -28,6 +27,22 @@ proto::ChunkId make_chunk_id(const ChunkKey& key) {
 
 proto::ChunkId make_chunk_id(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary) {
   return make_chunk_id(make_chunk_key(stripe, slot_index, is_secondary));
+}
+
+std::array<uint8_t, kEncodedChunkKeyBytes> encode_chunk_key(const ChunkKey& key) {
+  std::array<uint8_t, kEncodedChunkKeyBytes> bytes{};
+  store_unaligned(&bytes[0], key.attempt_id);
+  store_unaligned(&bytes[8], key.stripe_index);
+  store_unaligned(&bytes[12], key.slot_index);
+  store_unaligned(&bytes[16], uint32_t{key.is_secondary});
+  store_unaligned(&bytes[20], key.version);
+  return bytes;
+}
+
+ChunkKey decode_chunk_key(std::span<const uint8_t, kEncodedChunkKeyBytes> bytes) {
+  return {load_unaligned<uint64_t>(&bytes[0]), load_unaligned<uint32_t>(&bytes[8]),
+          load_unaligned<uint32_t>(&bytes[12]), load_unaligned<uint32_t>(&bytes[16]) != 0,
+          load_unaligned<uint32_t>(&bytes[20])};
 }
 
 std::string format_chunk_key(const ChunkKey& key) {

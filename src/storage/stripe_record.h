@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <functional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -27,6 +29,11 @@ ChunkKey make_chunk_key(const proto::ChunkId& chunk_id);
 ChunkKey make_chunk_key(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary);
 proto::ChunkId make_chunk_id(const ChunkKey& key);
 proto::ChunkId make_chunk_id(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary);
+
+/// The fields in order, little-endian, `is_secondary` as 4 bytes.
+inline constexpr size_t kEncodedChunkKeyBytes = 24;
+std::array<uint8_t, kEncodedChunkKeyBytes> encode_chunk_key(const ChunkKey& key);
+ChunkKey decode_chunk_key(std::span<const uint8_t, kEncodedChunkKeyBytes> bytes);
 
 /// Returns "attempt_id=... stripe_index=... slot_index=... is_secondary=... version=...".
 std::string format_chunk_key(const ChunkKey& key);

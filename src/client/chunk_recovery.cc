@@ -1,0 +1,197 @@
+#include "client/chunk_recovery.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/digest.h"
+#include "base/failpoint.h"
+#include "codec/tile_encoder.h"
+
+namespace fidelis {
+namespace {
+
+/// About a tenth of a contended CPU: background work yields to scans but is never starved.
+constexpr int kBackgroundNiceValue = 10;
+
+/// Uses a thread of its own because a nice value cannot be lowered again, and is inherited by
+/// each pool thread that the caller happens to start.
+Result<Buffer> transpose_at_low_priority(const Buffer& chunk, const Digest& cell_digest) {
+  return std::async(std::launch::async,
+                    [&] {
+                      setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);
+                      return transpose_chunk(chunk, cell_digest);
+                    })
+      .get();
+}
+
+class ChunkRecovery {
+ public:
+  ChunkRecovery(RpcClient& rpc_client, const NodeEndpoints& nodes, const proto::Stripe& stripe,
+                const TransferOptions& options)
+      : rpc_client_(rpc_client), nodes_(nodes), stripe_(stripe), options_(options) {}
+
+  Result<RecoveredChunk> recover_chunk(uint32_t slot_index, bool is_secondary) {
+    std::optional<Buffer> payload = load_from_slot(slot_index, is_secondary);
+    if (!payload) {
+      payload = decode_primary(slot_index);
+      if (payload && is_secondary) payload = convert_to_counterpart(slot_index, *payload, true);
+    }
+    if (!payload) return describe_failure(make_chunk_key(stripe_, slot_index, is_secondary));
+    return RecoveredChunk{
+        *payload, bytes_read_, {source_node_ids_.begin(), source_node_ids_.end()}};
+  }
+
+ private:
+  const proto::Slot& get_slot(uint32_t slot_index) const {
+    return stripe_.slots(static_cast<int>(slot_index));
+  }
+
+  bool is_readable(uint32_t slot_index, bool is_secondary) const {
+    return get_chunk(stripe_, slot_index, is_secondary).node_id() != 0 &&
+           !failures_.contains({slot_index, is_secondary});
+  }
+
+  bool has_usable_counterpart(uint32_t slot_index, bool is_secondary) const {
+    return (is_secondary || has_complete_secondary(get_slot(slot_index))) &&
+           is_readable(slot_index, !is_secondary);
+  }
+
+  bool has_recorded_digest(uint32_t slot_index, bool is_secondary, const Buffer& payload) const {
+    return compute_digest(payload.get_span()) ==
+           Digest::parse_bytes(get_chunk(stripe_, slot_index, is_secondary).digest());
+  }
+
+  std::optional<Buffer> read_stored_chunk(uint32_t slot_index, bool is_secondary) {
+    if (!is_readable(slot_index, is_secondary)) return std::nullopt;
+    auto payload = read_chunk(rpc_client_, nodes_, stripe_, slot_index, is_secondary, options_);
+    if (!payload) {
+      failures_.emplace(std::pair(slot_index, is_secondary), payload.get_error());
+      return std::nullopt;
+    }
+    bytes_read_ += payload->size();
+    source_node_ids_.insert(get_chunk(stripe_, slot_index, is_secondary).node_id());
+    return *payload;
+  }
+
+  /// Returns the chunk `is_secondary` of the slot, given the other one.
+  std::optional<Buffer> convert_to_counterpart(uint32_t slot_index, const Buffer& source,
+                                               bool is_secondary) {
+    const proto::Slot& slot = get_slot(slot_index);
+    Result<Buffer> payload = source;
+    if (slot.kind() == proto::SLOT_KIND_TILE) {
+      const Digest cell_digest = Digest::parse_bytes(slot.cell_digest());
+      payload = options_.traffic_class == proto::TRAFFIC_CLASS_SCAN
+                    ? transpose_chunk(source, cell_digest)
+                    : transpose_at_low_priority(source, cell_digest);
+      hit_failpoint("build_after_transposition");
+    }
+    if (payload && has_recorded_digest(slot_index, is_secondary, *payload)) return *payload;
+    failures_.emplace(std::pair(slot_index, !is_secondary),
+                      payload ? make_error(ErrorCode::kCorruption, "digest mismatch of counterpart")
+                              : payload.get_error());
+    return std::nullopt;
+  }
+
+  std::optional<Buffer> load_from_slot(uint32_t slot_index, bool is_secondary) {
+    if (auto payload = read_stored_chunk(slot_index, is_secondary)) return payload;
+    if (!has_usable_counterpart(slot_index, is_secondary)) return std::nullopt;
+    const auto counterpart = read_stored_chunk(slot_index, !is_secondary);
+    if (!counterpart) return std::nullopt;
+    hit_failpoint("build_after_source_read");
+    return convert_to_counterpart(slot_index, *counterpart, is_secondary);
+  }
+
+  bool is_on_live_node(uint32_t slot_index) const {
+    const auto node = std::ranges::find(nodes_, get_slot(slot_index).primary().node_id(),
+                                        &proto::NodeEndpoint::node_id);
+    return node != nodes_.end() && node->is_live();
+  }
+
+  /// Returns up to k usable slots, the cheapest first. Bit i of `excluded_parity_mask` excludes
+  /// parity slot i.
+  std::vector<uint32_t> choose_sources(uint32_t target_slot, uint32_t excluded_parity_mask) const {
+    const uint32_t data_slot_count = get_data_slot_count(stripe_);
+    const uint32_t excluded_mask = excluded_parity_mask << data_slot_count | 1U << target_slot;
+    std::vector<uint32_t> slots;
+    for (uint32_t slot = 0; slot < get_slot_count(stripe_); ++slot) {
+      if ((excluded_mask >> slot & 1) != 0) continue;
+      if (is_readable(slot, false) || has_usable_counterpart(slot, false)) slots.push_back(slot);
+    }
+    std::ranges::sort(slots, {}, [&](uint32_t slot) {
+      return std::tuple(!is_readable(slot, false), !is_on_live_node(slot), slot);
+    });
+    slots.resize(std::min<size_t>(slots.size(), data_slot_count));
+    return slots;
+  }
+
+  /// Returns nothing when a source fails; choose_sources() then omits it.
+  std::optional<Buffer> decode_from_sources(uint32_t target_slot,
+                                            std::span<const uint32_t> sources) {
+    SlotDecoder decoder =
+        SlotDecoder::create_decoder(get_data_slot_count(stripe_), sources, {&target_slot, 1},
+                                    get_slot(target_slot).primary().size_bytes())
+            .take_value();
+    for (const uint32_t slot : sources) {
+      const auto primary = load_from_slot(slot, false);
+      if (!primary) return std::nullopt;
+      decoder.add_source(slot, primary->get_span());
+    }
+    hit_failpoint("build_after_parity_decode");
+    return decoder.get_targets().front();
+  }
+
+  /// Each source matches its digest, so a wrong result means that a parity chunk was computed
+  /// wrongly. The masks try each subset of the parity chunks.
+  std::optional<Buffer> decode_primary(uint32_t slot_index) {
+    std::set<std::vector<uint32_t>> mismatched_sources;
+    for (uint32_t mask = 0; mask < 1U << kParitySlotCount;) {
+      const std::vector<uint32_t> sources = choose_sources(slot_index, mask);
+      if (sources.size() < get_data_slot_count(stripe_) || mismatched_sources.contains(sources)) {
+        ++mask;
+      } else if (auto payload = decode_from_sources(slot_index, sources)) {
+        if (has_recorded_digest(slot_index, false, *payload)) return payload;
+        mismatched_sources.insert(sources);
+        has_decoded_mismatch_ = true;
+      }
+    }
+    return std::nullopt;
+  }
+
+  Error describe_failure(const ChunkKey& target) const {
+    Error error = make_error(
+        ErrorCode::kCorruption, "cannot recover {}: {}", format_chunk_key(target),
+        has_decoded_mismatch_ ? "digest mismatch after parity decoding" : "too few usable chunks");
+    for (const auto& [chunk, failure] : failures_) {
+      if (failure.code == ErrorCode::kCancelled) return failure;
+      if (failure.is_retryable()) error.code = ErrorCode::kUnavailable;
+      error.message += fmt::format("; slot_index={} is_secondary={}: {}", chunk.first, chunk.second,
+                                   failure.message);
+    }
+    return error;
+  }
+
+  RpcClient& rpc_client_;
+  const NodeEndpoints& nodes_;
+  const proto::Stripe& stripe_;
+  const TransferOptions& options_;
+  /// Keyed by slot index and is_secondary.
+  std::map<std::pair<uint32_t, bool>, Error> failures_;
+  std::set<uint32_t> source_node_ids_;
+  uint64_t bytes_read_ = 0;
+  bool has_decoded_mismatch_ = false;
+};
+
+}  // namespace
+
+Result<RecoveredChunk> recover_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                                     const proto::Stripe& stripe, uint32_t slot_index,
+                                     bool is_secondary, const TransferOptions& options) {
+  FIDELIS_TRY(validate_stripe_chunk(stripe, slot_index, is_secondary));
+  return ChunkRecovery(rpc_client, nodes, stripe, options).recover_chunk(slot_index, is_secondary);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,106 @@
+#include "node/build_service.h"
+
+#include "base/failpoint.h"
+#include "client/chunk_recovery.h"
+
+namespace fidelis {
+namespace {
+
+/// Bounds a verification's memory to this many chunks besides the 3 parity chunks.
+constexpr unsigned kVerifySourceCount = 4;
+
+Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
+                                              const proto::BuildChunkRequest& request,
+                                              const ServerCall& call) {
+  const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE,
+                                [&] { return call.is_cancelled(); }};
+  const RecoveredChunk chunk =
+      FIDELIS_TRY(recover_chunk(context.rpc_client, request.nodes(), request.stripe(),
+                                request.slot_index(), request.is_secondary(), options));
+  FIDELIS_TRY(context.store.store_chunk(request.stripe(), request.slot_index(),
+                                        request.is_secondary(), request.generation(),
+                                        chunk.payload.get_span()));
+  hit_failpoint("build_before_response");
+  get_counter("fidelis_node_built_chunks_total", "Chunks transposed, rebuilt or moved here.")
+      .add_value();
+
+  proto::BuildChunkResponse response;
+  response.set_bytes_read(chunk.bytes_read);
+  response.mutable_source_node_ids()->Add(chunk.source_node_ids.begin(),
+                                          chunk.source_node_ids.end());
+  return response;
+}
+
+/// Reads every primary and adds the data slots to `encoder`. Returns which slots are corrupt.
+Result<std::vector<bool>> read_primaries(const NodeContext& context,
+                                         const proto::VerifyStripeRequest& request,
+                                         const TransferOptions& options, SlotDecoder& encoder) {
+  const proto::Stripe& stripe = request.stripe();
+  std::vector<bool> is_corrupt(get_slot_count(stripe));
+  std::mutex mutex;
+  const auto read_primary = [&](size_t index) -> Status {
+    const auto slot = static_cast<uint32_t>(index);
+    const bool is_data_slot = slot < get_data_slot_count(stripe);
+    auto payload = read_chunk(context.rpc_client, request.nodes(), stripe, slot, false, options);
+    if (payload.has_code(ErrorCode::kCorruption)) {
+      std::unique_lock lock(mutex);
+      is_corrupt[slot] = true;
+      lock.unlock();
+      if (!is_data_slot) return {};
+      payload = FIDELIS_TRY(recover_chunk(context.rpc_client, request.nodes(), stripe, slot, false,
+                                          options))
+                    .payload;
+    }
+    if (!payload) {
+      return make_error(ErrorCode::kUnavailable, "cannot read slot_index={}: {}", slot,
+                        payload.get_error().message);
+    }
+    const std::lock_guard lock(mutex);
+    if (is_data_slot) encoder.add_source(slot, payload->get_span());
+    return {};
+  };
+  FIDELIS_TRY(ThreadPool(kVerifySourceCount - 1).run_parallel(is_corrupt.size(), read_primary));
+  return is_corrupt;
+}
+
+Result<proto::VerifyStripeResponse> verify_stripe(const NodeContext& context,
+                                                  const proto::VerifyStripeRequest& request,
+                                                  const ServerCall& call) {
+  const proto::Stripe& stripe = request.stripe();
+  FIDELIS_TRY(validate_stripe(stripe));
+  const uint32_t data_slot_count = get_data_slot_count(stripe);
+  uint64_t parity_size_bytes = 0;
+  for (uint32_t slot = 0; slot < data_slot_count; ++slot) {
+    parity_size_bytes = std::max(parity_size_bytes, get_chunk(stripe, slot, false).size_bytes());
+  }
+  SlotDecoder encoder =
+      FIDELIS_TRY(SlotDecoder::create_parity_encoder(data_slot_count, parity_size_bytes));
+  std::vector<bool> is_mismatched = FIDELIS_TRY(read_primaries(
+      context, request, {request.traffic_class(), [&] { return call.is_cancelled(); }}, encoder));
+
+  proto::VerifyStripeResponse response;
+  for (uint32_t index = 0; index < kParitySlotCount; ++index) {
+    const std::string digest =
+        compute_digest(encoder.get_targets()[index].get_span()).serialize_bytes();
+    response.add_parity_digests(digest);
+    if (digest != get_chunk(stripe, data_slot_count + index, false).digest()) {
+      is_mismatched[data_slot_count + index] = true;
+    }
+  }
+  for (uint32_t slot = 0; slot < is_mismatched.size(); ++slot) {
+    if (is_mismatched[slot]) response.add_mismatched_slot_indexes(slot);
+  }
+  return response;
+}
+
+}  // namespace
+
+void add_build_methods(const NodeContext& context) {
+  context.server.add_method<proto::BuildChunkRequest>(Access::kServerOnly, context.build_pool,
+                                                      std::bind_front(build_chunk, context));
+  // An ingest waits for its verifications, so they do not queue behind transpositions.
+  context.server.add_method<proto::VerifyStripeRequest>(
+      Access::kIngesterOrAbove, context.verify_pool, std::bind_front(verify_stripe, context));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,107 @@
+#include "node/heartbeat_sender.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+/// Without an answer for this long, every voter may have been replaced.
+constexpr Duration kStandbyDelay = 5s;
+/// Used between the start and the first answer, for at most kStandbyDelay.
+constexpr Duration kStartupInterval = 250ms;
+
+}  // namespace
+
+HeartbeatSender::HeartbeatSender(Session& session, RevocationList& revocations,
+                                 std::vector<std::string> standby_addresses, Duration interval,
+                                 std::function<proto::HeartbeatRequest()> make_request)
+    : session_(session),
+      revocations_(revocations),
+      standby_addresses_(std::move(standby_addresses)),
+      interval_(interval),
+      make_request_(std::move(make_request)),
+      thread_([this] { run_loop(); }) {}
+
+HeartbeatSender::~HeartbeatSender() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->is_stopping = true;
+  }
+  state_->condition.notify_all();
+  thread_.join();
+}
+
+void HeartbeatSender::trigger_heartbeat() {
+  const std::lock_guard lock(state_->mutex);
+  state_->is_triggered = true;
+  state_->condition.notify_all();
+}
+
+void HeartbeatSender::wait_for_first_response(Duration timeout) {
+  std::unique_lock lock(state_->mutex);
+  state_->condition.wait_for(lock, timeout, [&] { return state_->has_applied_response; });
+}
+
+void HeartbeatSender::run_loop() {
+  TimePoint next_send_time = Clock::now();
+  while (true) {
+    std::unique_lock lock(state_->mutex);
+    state_->condition.wait_until(lock, next_send_time, [&] {
+      return state_->is_stopping || state_->is_triggered || !state_->responses.empty();
+    });
+    if (state_->is_stopping) return;
+    const bool is_due =
+        std::exchange(state_->is_triggered, false) || Clock::now() >= next_send_time;
+    const auto responses = std::exchange(state_->responses, {});
+    lock.unlock();
+
+    for (const proto::HeartbeatResponse& response : responses) apply_response(response);
+    if (!is_due) continue;
+    send_heartbeats();
+    const bool is_starting =
+        applied_revision_ == 0 && Clock::now() < last_response_time_ + kStandbyDelay;
+    next_send_time =
+        Clock::now() + (is_starting ? std::min(kStartupInterval, interval_) : interval_);
+  }
+}
+
+void HeartbeatSender::send_heartbeats() {
+  std::vector<std::string> addresses = session_.get_coordinator_addresses();
+  if (Clock::now() > last_response_time_ + kStandbyDelay + interval_) {
+    addresses.insert(addresses.end(), standby_addresses_.begin(), standby_addresses_.end());
+  }
+  const proto::HeartbeatRequest request = make_request_();
+  for (const std::string& address : addresses) {
+    std::unique_lock lock(state_->mutex);
+    if (!state_->pending_addresses.insert(address).second) continue;
+    lock.unlock();
+    session_.get_rpc_client().start_call<proto::HeartbeatResponse>(
+        address, request, {.timeout = kCallTimeout}, [state = state_, address](auto reply) {
+          const std::lock_guard callback_lock(state->mutex);
+          state->pending_addresses.erase(address);
+          if (!reply) return;
+          state->responses.push_back(std::move(reply->message));
+          state->condition.notify_all();
+        });
+  }
+}
+
+void HeartbeatSender::apply_response(const proto::HeartbeatResponse& response) {
+  const auto& serial_numbers = response.revoked_serial_numbers();
+  revocations_.add_serial_numbers({serial_numbers.begin(), serial_numbers.end()});
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (!std::exchange(state_->has_applied_response, true)) state_->condition.notify_all();
+  }
+
+  // A partitioned coordinator answers with an old list of voters. A catalog that was recovered
+  // starts at a low revision, which is accepted once no other has answered for a while.
+  const bool is_current = response.revision() >= applied_revision_ ||
+                          Clock::now() > last_response_time_ + kStandbyDelay;
+  const auto& addresses = response.coordinator_addresses();
+  if (!is_current || addresses.empty()) return;
+  session_.set_coordinator_addresses({addresses.begin(), addresses.end()});
+  applied_revision_ = response.revision();
+  last_response_time_ = Clock::now();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "client/session.h"
+#include "proto/coordinator.pb.h"
+#include "rpc/revocation_list.h"
+
+namespace fidelis {
+
+/// Sends heartbeats to all coordinators in parallel, so that a dead one delays no other, and
+/// applies the revocations and coordinator addresses in their answers. Thread-safe.
+class HeartbeatSender {
+ public:
+  /// `standby_addresses` are tried as well while no voter answers. The first heartbeat is sent at
+  /// once. `session` and `revocations` must outlive the sender.
+  HeartbeatSender(Session& session, RevocationList& revocations,
+                  std::vector<std::string> standby_addresses, Duration interval,
+                  std::function<proto::HeartbeatRequest()> make_request);
+  ~HeartbeatSender();
+
+  /// Sends the next heartbeat without waiting for the interval.
+  void trigger_heartbeat();
+  /// Returns once an answer has been applied, or after `timeout`.
+  void wait_for_first_response(Duration timeout);
+
+ private:
+  /// Shared with the callbacks of calls, which may outlive the sender.
+  struct State {
+    std::mutex mutex;
+    std::condition_variable condition;
+    std::set<std::string> pending_addresses;
+    std::vector<proto::HeartbeatResponse> responses;
+    bool has_applied_response = false;
+    bool is_triggered = false;
+    bool is_stopping = false;
+  };
+
+  void run_loop();
+  void send_heartbeats();
+  void apply_response(const proto::HeartbeatResponse& response);
+
+  Session& session_;
+  RevocationList& revocations_;
+  const std::vector<std::string> standby_addresses_;
+  const Duration interval_;
+  const std::function<proto::HeartbeatRequest()> make_request_;
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+  /// These two are used only by `thread_`.
+  TimePoint last_response_time_ = Clock::now();
+  uint64_t applied_revision_ = 0;
+  std::thread thread_;
+};
+
+}  // namespace fidelis

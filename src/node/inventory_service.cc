@@ -1,0 +1,156 @@
+#include "node/inventory_service.h"
+
+#include <sys/resource.h>
+
+namespace fidelis {
+namespace {
+
+Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
+                                                  const proto::GetInventoryRequest& request,
+                                                  const ServerCall&) {
+  // The version is read before the list, so a change in between is sent again by the next call.
+  const uint64_t version = context.store.get_summary().inventory_version;
+  proto::GetInventoryResponse response;
+  response.set_incarnation_id(context.incarnation_id);
+  response.set_inventory_version(version);
+  response.set_is_unchanged(request.known_incarnation_id() == context.incarnation_id &&
+                            request.known_inventory_version() == version);
+  if (response.is_unchanged()) return response;
+  for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
+    if (request.attempt_id() != 0 && chunk->key.attempt_id != request.attempt_id()) continue;
+    proto::InventoryEntry& entry = *response.add_chunks();
+    *entry.mutable_chunk_id() = make_chunk_id(chunk->key);
+    entry.set_generation(chunk->generation);
+    entry.set_is_corrupt(chunk->health != ChunkHealth::kIntact);
+  }
+  return response;
+}
+
+Result<proto::GetDescriptorsResponse> get_descriptors(const NodeContext& context,
+                                                      const proto::GetDescriptorsRequest& request,
+                                                      const ServerCall&) {
+  proto::GetDescriptorsResponse response;
+  for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
+    if (chunk->key.attempt_id != request.attempt_id()) continue;
+    if (auto descriptor = context.store.read_descriptor(*chunk)) {
+      *response.add_descriptors() = descriptor.take_value();
+    } else {
+      context.scrubber.schedule_verification(chunk);
+    }
+  }
+  return response;
+}
+
+Result<proto::Empty> delete_chunks(const NodeContext& context,
+                                   const proto::DeleteChunksRequest& request, const ServerCall&) {
+  std::vector<ChunkFileName> tombstones;
+  for (const proto::Tombstone& tombstone : request.tombstones()) {
+    // Another node may be listening at the address that the sender had for the tombstone's node.
+    if (tombstone.node_id() != context.node_id) {
+      return make_error(ErrorCode::kInvalidArgument, "tombstone has node_id={} expected={}",
+                        tombstone.node_id(), context.node_id);
+    }
+    tombstones.push_back({make_chunk_key(tombstone.chunk_id()), tombstone.generation()});
+  }
+  const std::vector<uint64_t> attempt_ids(request.removed_attempt_ids().begin(),
+                                          request.removed_attempt_ids().end());
+  FIDELIS_TRY(context.store.delete_chunks(tombstones, attempt_ids));
+  return proto::Empty();
+}
+
+Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
+                                            const proto::ScrubNodeRequest&,
+                                            const ServerCall& call) {
+  proto::ScrubNodeResponse response;
+  for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
+    const bool is_intact =
+        FIDELIS_TRY(context.scrubber.verify_chunk(*chunk, [&] { return call.is_cancelled(); }));
+    response.set_chunk_count(response.chunk_count() + 1);
+    response.set_size_bytes(response.size_bytes() + chunk->file_size_bytes);
+    if (!is_intact) response.set_corrupt_chunk_count(response.corrupt_chunk_count() + 1);
+  }
+  return response;
+}
+
+Result<proto::Empty> put_record(const NodeContext& context, const proto::PutRecordRequest& request,
+                                const ServerCall& call) {
+  FIDELIS_TRY(context.store.record_write_status(
+      context.records.put_record(request.name(), call.get_attachment().get_span())));
+  return proto::Empty();
+}
+
+Result<proto::ListRecordsResponse> list_records(const NodeContext& context,
+                                                const proto::ListRecordsRequest&,
+                                                const ServerCall&) {
+  proto::ListRecordsResponse response;
+  for (const std::string& name : FIDELIS_TRY(context.records.list_records())) {
+    response.add_names(name);
+  }
+  return response;
+}
+
+void send_record(const NodeContext& context, const proto::GetRecordRequest& request,
+                 const std::shared_ptr<ServerCall>& call) {
+  context.control_pool.submit_task([&records = context.records, name = request.name(), call] {
+    const Result<Buffer> content = records.get_record(name);
+    content ? call->send_response(proto::Empty(), {*content})
+            : call->send_error(content.get_error());
+  });
+}
+
+uint64_t get_count(const Metric& counter) { return static_cast<uint64_t>(counter.get_value()); }
+
+double convert_timeval(const timeval& time) {
+  return convert_to_seconds(std::chrono::seconds(time.tv_sec) +
+                            std::chrono::microseconds(time.tv_usec));
+}
+
+Result<proto::GetNodeStatsResponse> get_node_stats(const NodeContext& context,
+                                                   const proto::GetNodeStatsRequest& request,
+                                                   const ServerCall&) {
+  if (request.drops_cache()) context.store.get_reader().clear_cache();
+  proto::GetNodeStatsResponse response;
+  for (int index = 0; index < proto::TrafficClass_ARRAYSIZE; ++index) {
+    const TrafficCounters& counters = get_traffic_counters(static_cast<proto::TrafficClass>(index));
+    proto::TrafficStats& stats = *response.add_traffic();
+    stats.set_disk_bytes_read(get_count(counters.disk_bytes_read));
+    stats.set_disk_bytes_written(get_count(counters.disk_bytes_written));
+    stats.set_disk_request_count(get_count(counters.disk_request_count));
+    stats.set_bytes_sent(get_count(counters.bytes_sent));
+    stats.set_read_request_count(get_count(counters.read_request_count));
+  }
+  response.set_cache_hit_bytes(get_count(context.store.get_reader().get_hit_bytes()));
+  const ChunkStoreSummary summary = context.store.get_summary();
+  response.set_chunk_count(summary.chunk_count);
+  response.set_used_bytes(summary.used_bytes);
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  response.set_cpu_seconds(convert_timeval(usage.ru_utime) + convert_timeval(usage.ru_stime));
+  response.set_peak_memory_bytes(static_cast<uint64_t>(usage.ru_maxrss) << 10);
+  return response;
+}
+
+}  // namespace
+
+void add_inventory_methods(const NodeContext& context) {
+  RpcServer& server = context.server;
+  ThreadPool& pool = context.control_pool;
+  server.add_method<proto::GetInventoryRequest>(Access::kAdminOrServer, pool,
+                                                std::bind_front(get_inventory, context));
+  server.add_method<proto::GetNodeStatsRequest>(Access::kAdminOrServer, pool,
+                                                std::bind_front(get_node_stats, context));
+  server.add_method<proto::DeleteChunksRequest>(Access::kServerOnly, pool,
+                                                std::bind_front(delete_chunks, context));
+  server.add_method<proto::GetDescriptorsRequest>(Access::kAdminOrServer, pool,
+                                                  std::bind_front(get_descriptors, context));
+  server.add_method<proto::ScrubNodeRequest>(Access::kAdminOrServer, context.verify_pool,
+                                             std::bind_front(scrub_node, context));
+  server.add_method<proto::PutRecordRequest>(Access::kServerOnly, pool,
+                                             std::bind_front(put_record, context));
+  server.add_method<proto::ListRecordsRequest>(Access::kAdminOrServer, pool,
+                                               std::bind_front(list_records, context));
+  server.add_async_method<proto::GetRecordRequest>(Access::kAdminOrServer,
+                                                   std::bind_front(send_record, context));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+#include "storage/chunk_scrubber.h"
+#include "storage/chunk_store.h"
+#include "storage/record_store.h"
+
+namespace fidelis {
+
+/// What a node's services share. All of it outlives every handler and pool task.
+struct NodeContext {
+  RpcServer& server;
+  /// For calls to other nodes.
+  RpcClient& rpc_client;
+  ChunkStore& store;
+  ChunkScrubber& scrubber;
+  RecordStore& records;
+  /// For methods that answer within a few disk requests.
+  ThreadPool& control_pool;
+  /// For methods that build chunks, at most `build_thread_count` at once.
+  ThreadPool& build_pool;
+  /// For scrubs and stripe verifications.
+  ThreadPool& verify_pool;
+  /// For scan-class methods that compute; one thread per CPU.
+  ThreadPool& compute_pool;
+  uint32_t node_id;
+  /// Changes when the process starts.
+  uint64_t incarnation_id;
+};
+
+/// Returns the flow that the disk requests of `call` are charged to.
+/// Errors: kInvalidArgument for an unknown class.
+inline Result<DiskFlow> make_disk_flow(const ServerCall& call, proto::TrafficClass traffic_class) {
+  if (!proto::TrafficClass_IsValid(traffic_class)) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown traffic_class={}",
+                      static_cast<int>(traffic_class));
+  }
+  return DiskFlow{traffic_class, call.get_peer().name, call.get_connection_id()};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,185 @@
+#include "node/read_service.h"
+
+#include <future>
+
+namespace fidelis {
+namespace {
+
+using PagesResult = Result<std::vector<Buffer>>;
+
+Histogram& get_scan_latency() {
+  static Histogram& histogram =
+      get_histogram("fidelis_node_scan_read_seconds", "Time to answer a scan's read request.");
+  return histogram;
+}
+
+/// Fills in `request.chunk` and starts the read. A failed read makes the scrubber look at the file.
+void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadRequest request) {
+  const auto chunk = context.store.find_chunk(key);
+  if (!chunk) return request.callback(chunk.get_error());
+  if ((*chunk)->health == ChunkHealth::kWrongContent) {
+    return request.callback(
+        make_error(ErrorCode::kCorruption, "digest mismatch: {}", format_chunk_key(key)));
+  }
+  request.chunk = *chunk;
+  request.callback = [&scrubber = context.scrubber, chunk = *chunk,
+                      callback = std::move(request.callback)](PagesResult pages) {
+    if (!pages && !pages.has_code(ErrorCode::kCancelled)) scrubber.schedule_verification(chunk);
+    callback(std::move(pages));
+  };
+  context.store.get_reader().start_read(std::move(request));
+}
+
+Status validate_read_request(const proto::ReadChunksRequest& request) {
+  uint64_t page_count = 0;
+  for (const proto::ChunkRead& read : request.reads()) {
+    if (read.first_pages_size() != read.page_counts_size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "first_pages has {} elements but page_counts has {}",
+                        read.first_pages_size(), read.page_counts_size());
+    }
+    // Empty reads and runs count too, so that their number is bounded.
+    page_count += read.first_pages().empty() ? 1 : 0;
+    for (int index = 0; index < read.first_pages_size(); ++index) {
+      if (read.first_pages(index) > get_page_count(kMaxChunkBytes)) {
+        return make_error(ErrorCode::kInvalidArgument, "first_page={} is past the largest chunk",
+                          read.first_pages(index));
+      }
+      page_count += std::max(1U, read.page_counts(index));
+    }
+  }
+  if (page_count > kMaxReadPageCount) {
+    return make_error(ErrorCode::kInvalidArgument, "read too large: page_count={} limit={}",
+                      page_count, kMaxReadPageCount);
+  }
+  return {};
+}
+
+/// Collects the reads of one request. The last of them to finish releases it, which answers.
+class ReadResponder {
+ public:
+  ReadResponder(std::shared_ptr<ServerCall> call, const proto::ReadChunksRequest& request)
+      : call_(std::move(call)),
+        traffic_class_(request.traffic_class()),
+        results_(request.reads_size(), std::vector<Buffer>()) {}
+
+  ~ReadResponder() {
+    proto::ReadChunksResponse response;
+    Attachment attachment;
+    size_t size_bytes = 0;
+    for (PagesResult& result : results_) {
+      proto::ReadOutcome& outcome = *response.add_outcomes();
+      if (!result) {
+        outcome.set_error_code(static_cast<uint32_t>(result.get_error().code));
+        outcome.set_error_message(result.get_error().message);
+        continue;
+      }
+      for (Buffer& pages : *result) {
+        size_bytes += pages.size();
+        attachment.push_back(std::move(pages));
+      }
+    }
+    if (call_->is_cancelled()) return;
+    get_traffic_counters(traffic_class_).bytes_sent.add_value(static_cast<double>(size_bytes));
+    get_traffic_counters(traffic_class_).read_request_count.add_value();
+    if (traffic_class_ == proto::TRAFFIC_CLASS_SCAN) {
+      get_scan_latency().record_seconds(get_elapsed_seconds(start_time_));
+    }
+    call_->send_response(response, std::move(attachment));
+  }
+
+  /// Thread-safe for distinct indexes.
+  void set_result(size_t read_index, PagesResult result) {
+    results_[read_index] = std::move(result);
+  }
+
+ private:
+  const std::shared_ptr<ServerCall> call_;
+  const proto::TrafficClass traffic_class_;
+  const TimePoint start_time_ = Clock::now();
+  std::vector<PagesResult> results_;
+};
+
+Status start_reads(const NodeContext& context, const proto::ReadChunksRequest& request,
+                   const std::shared_ptr<ServerCall>& call) {
+  FIDELIS_TRY(validate_read_request(request));
+  const DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
+  const auto responder = std::make_shared<ReadResponder>(call, request);
+  for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
+    const proto::ChunkRead& read = request.reads(read_index);
+    PageReadRequest page_read{.flow = flow};
+    for (int index = 0; index < read.first_pages_size(); ++index) {
+      page_read.runs.push_back({read.first_pages(index), read.page_counts(index)});
+    }
+    page_read.is_cancelled = [call] { return call->is_cancelled(); };
+    page_read.callback = [responder, read_index](PagesResult pages) {
+      responder->set_result(read_index, std::move(pages));
+    };
+    start_chunk_read(context, make_chunk_key(read.chunk_id()), std::move(page_read));
+  }
+  return {};
+}
+
+/// Copies the payload of `run` from the buffers at `next_pages`, and advances past them.
+Result<Buffer> extract_run(const ChunkKey& key, PageRange run,
+                           std::vector<Buffer>::const_iterator& next_pages) {
+  Buffer payload = Buffer::allocate(run.get_payload_range().size);
+  for (uint64_t page_offset = 0; page_offset < run.page_count; ++next_pages) {
+    const PageRange part{page_offset, next_pages->size() / kPageBytes};
+    const auto [offset, size_bytes] = part.get_payload_range();
+    FIDELIS_TRY(extract_payload(key, run.first_page + page_offset, next_pages->get_span(),
+                                payload.get_span().subspan(offset, size_bytes)));
+    page_offset = part.get_end_page();
+  }
+  return payload;
+}
+
+void verify_suspect_chunk(const NodeContext& context, const ChunkKey& key) {
+  if (const auto chunk = context.store.find_chunk(key)) {
+    context.scrubber.schedule_verification(*chunk);
+  }
+}
+
+}  // namespace
+
+void add_read_methods(const NodeContext& context) {
+  context.server.add_async_method<proto::ReadChunksRequest>(
+      Access::kAnyRole, [context](const auto& request, const auto& call) {
+        if (const Status status = start_reads(context, request, call); !status) {
+          call->send_error(status.get_error());
+        }
+      });
+  context.server.add_async_method<proto::ReportCorruptionRequest>(
+      Access::kAnyRole, [context](const auto& request, const auto& call) {
+        verify_suspect_chunk(context, make_chunk_key(request.chunk_id()));
+        call->send_response(proto::Empty());
+      });
+}
+
+double get_scan_request_seconds() { return get_scan_latency().sum_seconds.get_value(); }
+
+Result<ChunkFragments> read_local_ranges(const NodeContext& context, const ChunkKey& key,
+                                         std::span<const ByteRange> payload_ranges,
+                                         const ServerCall& call) {
+  std::vector<PageRange> runs;
+  std::ranges::transform(payload_ranges, std::back_inserter(runs), get_page_range);
+  const auto promise = std::make_shared<std::promise<PagesResult>>();
+  start_chunk_read(
+      context, key,
+      {.runs = runs,
+       .flow = FIDELIS_TRY(make_disk_flow(call, proto::TRAFFIC_CLASS_SCAN)),
+       .is_cancelled = [&call] { return call.is_cancelled(); },
+       .callback = [promise](PagesResult pages) { promise->set_value(std::move(pages)); }});
+  const std::vector<Buffer> pages = FIDELIS_TRY(promise->get_future().get());
+
+  ChunkFragments fragments;
+  auto next_pages = pages.begin();
+  for (const PageRange& run : runs) {
+    auto payload = extract_run(key, run, next_pages);
+    if (!payload) verify_suspect_chunk(context, key);
+    fragments.add_fragment(run.get_payload_range().offset, FIDELIS_TRY(payload));
+  }
+  return fragments;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,114 @@
+#include "node/storage_node.h"
+
+#include "base/log.h"
+#include "node/build_service.h"
+#include "node/inventory_service.h"
+#include "node/read_service.h"
+
+namespace fidelis {
+namespace {
+
+/// Coordinators that restart without a quorum read the nodes' records before they serve.
+constexpr Duration kFirstResponseTimeout = 1s;
+constexpr unsigned kControlThreadCount = 8;
+/// A scrub takes one for hours.
+constexpr unsigned kVerifyThreadCount = 3;
+
+void publish_gauges(const proto::HeartbeatRequest& heartbeat, const ChunkStoreSummary& summary) {
+  const auto set_gauge = [](std::string_view name, std::string_view help, uint64_t value) {
+    get_gauge(name, help).set_value(static_cast<double>(value));
+  };
+  set_gauge("fidelis_node_disk_available_bytes", "Free space beyond the reserve.",
+            heartbeat.available_bytes());
+  set_gauge("fidelis_node_disk_capacity_bytes", "Bytes of chunks plus available bytes.",
+            heartbeat.available_bytes() + summary.used_bytes);
+  set_gauge("fidelis_node_writable", "1 unless the disk is full or a write has just failed.",
+            heartbeat.is_writable() ? 1 : 0);
+  set_gauge("fidelis_node_chunks", "Stored chunks.", summary.chunk_count);
+  set_gauge("fidelis_node_damaged_chunks", "Stored chunks that await repair.",
+            summary.corrupt_chunk_count);
+}
+
+}  // namespace
+
+StorageNode::StorageNode(NodeConfig config, DataDirectory directory)
+    : config_(std::move(config)),
+      directory_(std::move(directory)),
+      incarnation_id_(generate_random_id()),
+      records_(config_.data_directory / "records"),
+      control_pool_(kControlThreadCount),
+      build_pool_(static_cast<unsigned>(config_.build_thread_count)),
+      verify_pool_(kVerifyThreadCount),
+      compute_pool_(get_cpu_count()) {}
+
+Result<std::unique_ptr<StorageNode>> StorageNode::start_node(NodeConfig config) {
+  DataDirectory directory = FIDELIS_TRY(
+      DataDirectory::open_directory(config.data_directory, config.cluster_id, config.node_id));
+  std::unique_ptr<StorageNode> node(new StorageNode(std::move(config), std::move(directory)));
+  FIDELIS_TRY(node->start_components());
+  return node;
+}
+
+Status StorageNode::start_components() {
+  const TlsFiles& tls = config_.session.tls;
+  store_ = FIDELIS_TRY(ChunkStore::open_store(config_.data_directory, config_.store));
+  session_ = FIDELIS_TRY(Session::create_session(config_.session));
+  server_ = FIDELIS_TRY(RpcServer::create_server(
+      {config_.listen_address, tls, static_cast<unsigned>(config_.io_thread_count)}));
+  revocations_ = FIDELIS_TRY(RevocationList::attach_to_server(
+      *server_, config_.data_directory / "revoked_serial_numbers"));
+  metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
+  heartbeat_sender_ = std::make_unique<HeartbeatSender>(
+      *session_, *revocations_, std::vector<std::string>(), config_.heartbeat_interval,
+      [this] { return make_heartbeat(); });
+  scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
+                                              [this] { heartbeat_sender_->trigger_heartbeat(); });
+
+  const NodeContext context{*server_,       session_->get_rpc_client(),
+                            *store_,        *scrubber_,
+                            records_,       control_pool_,
+                            build_pool_,    verify_pool_,
+                            compute_pool_,  config_.node_id,
+                            incarnation_id_};
+  write_service_ = std::make_unique<WriteService>(context);
+  add_read_methods(context);
+  add_build_methods(context);
+  add_inventory_methods(context);
+
+  // A user may have been revoked while this node was down.
+  heartbeat_sender_->wait_for_first_response(kFirstResponseTimeout);
+  server_->start_serving();
+  log_info("node started: node_id={} address={} chunk_count={}", config_.node_id,
+           config_.advertise_address, store_->get_summary().chunk_count);
+  return {};
+}
+
+StorageNode::~StorageNode() {
+  if (server_) server_->stop_serving();
+  // The callbacks of reads use the scrubber, which is destroyed before the store.
+  if (store_) store_->get_reader().wait_for_pending_reads();
+}
+
+proto::HeartbeatRequest StorageNode::make_heartbeat() const {
+  const ChunkStoreSummary summary = store_->get_summary();
+  const TrafficCounters& scans = get_traffic_counters(proto::TRAFFIC_CLASS_SCAN);
+  proto::HeartbeatRequest heartbeat;
+  heartbeat.set_node_id(config_.node_id);
+  heartbeat.set_machine(config_.machine);
+  heartbeat.set_address(config_.advertise_address);
+  heartbeat.set_cluster_id(config_.cluster_id);
+  heartbeat.set_disk_id(directory_.get_disk_id());
+  heartbeat.set_incarnation_id(incarnation_id_);
+  heartbeat.set_inventory_version(summary.inventory_version);
+  heartbeat.set_used_bytes(summary.used_bytes);
+  heartbeat.set_available_bytes(store_->get_available_bytes());
+  heartbeat.set_scan_bytes_sent(static_cast<uint64_t>(scans.bytes_sent.get_value()));
+  heartbeat.set_scan_request_count(static_cast<uint64_t>(scans.read_request_count.get_value()));
+  heartbeat.set_scan_request_seconds(get_scan_request_seconds());
+  heartbeat.set_corrupt_chunk_count(static_cast<uint64_t>(get_corrupt_chunk_counter().get_value()));
+  heartbeat.set_is_writable(store_->is_writable());
+  publish_gauges(heartbeat, summary);
+  return heartbeat;
+}
+
+}  // namespace fidelis

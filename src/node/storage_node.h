@@ -1,0 +1,45 @@
+#pragma once
+
+#include "node/heartbeat_sender.h"
+#include "node/node_config.h"
+#include "node/write_service.h"
+#include "rpc/metrics_endpoint.h"
+#include "storage/data_directory.h"
+
+namespace fidelis {
+
+/// One running node: it wires the store of one disk to the RPC server and to the coordinators.
+/// The destructor stops it.
+class StorageNode {
+ public:
+  /// Returns once the inventory is loaded and the node serves.
+  static Result<std::unique_ptr<StorageNode>> start_node(NodeConfig config);
+  ~StorageNode();
+
+  uint16_t get_port() const { return server_->get_port(); }
+
+ private:
+  StorageNode(NodeConfig config, DataDirectory directory);
+  Status start_components();
+  proto::HeartbeatRequest make_heartbeat() const;
+
+  /// Each member may use those above it.
+  const NodeConfig config_;
+  const DataDirectory directory_;
+  const uint64_t incarnation_id_;
+  RecordStore records_;
+  std::unique_ptr<ChunkStore> store_;
+  std::shared_ptr<Session> session_;
+  std::unique_ptr<RpcServer> server_;
+  std::unique_ptr<RevocationList> revocations_;
+  std::unique_ptr<HttpServer> metrics_endpoint_;
+  std::unique_ptr<HeartbeatSender> heartbeat_sender_;
+  std::unique_ptr<ChunkScrubber> scrubber_;
+  std::unique_ptr<WriteService> write_service_;
+  ThreadPool control_pool_;
+  ThreadPool build_pool_;
+  ThreadPool verify_pool_;
+  ThreadPool compute_pool_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,206 @@
+#include "storage/chunk_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <charconv>
+
+#include "base/byte_io.h"
+#include "base/failpoint.h"
+#include "base/random.h"
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint32_t kChunkFileVersion = 1;
+constexpr uint32_t kChunkFileMagic = 0x4b434446;  // "FDCK"
+constexpr size_t kMaxDescriptorBytes = 1 << 20;
+
+/// The last bytes of the file.
+struct Footer {
+  uint32_t magic;
+  uint32_t format_version;
+  uint32_t descriptor_size_bytes;
+  /// CRC32C of all the trailer's other bytes.
+  uint32_t checksum;
+};
+
+uint64_t get_trailer_page_count(uint64_t descriptor_size_bytes) {
+  return (descriptor_size_bytes + sizeof(Footer) + kPageBytes - 1) / kPageBytes;
+}
+
+uint32_t compute_trailer_checksum(ByteSpan trailer) {
+  return compute_crc32c(trailer.first(trailer.size() - sizeof(Footer::checksum)));
+}
+
+Result<Bytes> encode_trailer(const proto::ChunkDescriptor& descriptor) {
+  const std::string serialized = descriptor.SerializeAsString();
+  if (serialized.size() > kMaxDescriptorBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "descriptor too large: size_bytes={} limit={}",
+                      serialized.size(), kMaxDescriptorBytes);
+  }
+  Bytes trailer(serialized.begin(), serialized.end());
+  trailer.resize(get_trailer_page_count(serialized.size()) * kPageBytes - sizeof(Footer));
+  append_fixed(trailer, Footer{kChunkFileMagic, kChunkFileVersion,
+                               static_cast<uint32_t>(serialized.size()), 0});
+  store_unaligned(&trailer[trailer.size() - sizeof(Footer::checksum)],
+                  compute_trailer_checksum(trailer));
+  return trailer;
+}
+
+/// Verifies `pages` and adds their payload, up to the chunk's `size_bytes`, to `digest`.
+Status digest_pages(const ChunkKey& key, uint64_t first_page, ByteSpan pages, uint64_t size_bytes,
+                    DigestBuilder& digest) {
+  FIDELIS_TRY(verify_pages(key, first_page, pages));
+  for (uint64_t index = 0; index < pages.size() / kPageBytes; ++index) {
+    const uint64_t remaining_bytes = size_bytes - (first_page + index) * kPagePayloadBytes;
+    digest.add_bytes(
+        pages.subspan(index * kPageBytes, std::min<uint64_t>(kPagePayloadBytes, remaining_bytes)));
+  }
+  return {};
+}
+
+template <typename Integer>
+Integer parse_leading_integer(std::string_view text, int base = 10) {
+  Integer value = 0;
+  std::from_chars(text.data(), text.data() + text.size(), value, base);
+  return value;
+}
+
+}  // namespace
+
+std::string format_chunk_file_name(const ChunkFileName& name) {
+  return fmt::format("{:016x}-{}-{}-{}-{}-{}.chunk", name.key.attempt_id, name.key.stripe_index,
+                     name.key.slot_index, name.key.is_secondary ? "secondary" : "primary",
+                     name.key.version, name.generation);
+}
+
+std::optional<ChunkFileName> parse_chunk_file_name(const std::string& text) {
+  const std::vector<std::string_view> parts = split_text(text, '-');
+  if (parts.size() != 6) return std::nullopt;
+  const ChunkFileName name{
+      {parse_leading_integer<uint64_t>(parts[0], 16), parse_leading_integer<uint32_t>(parts[1]),
+       parse_leading_integer<uint32_t>(parts[2]), parts[3] == "secondary",
+       parse_leading_integer<uint32_t>(parts[4])},
+      parse_leading_integer<uint64_t>(parts[5])};
+  if (format_chunk_file_name(name) != text) return std::nullopt;
+  return name;
+}
+
+const proto::Chunk& get_described_chunk(const proto::ChunkDescriptor& descriptor) {
+  return get_chunk(descriptor.stripe(), descriptor.chunk_id().slot_index(),
+                   descriptor.chunk_id().is_secondary());
+}
+
+ChunkFileWriter::ChunkFileWriter(Disk& disk, std::filesystem::path path, File file,
+                                 const ChunkKey& key, DiskFlow flow)
+    : disk_(disk),
+      path_(std::move(path)),
+      file_(std::move(file)),
+      key_(key),
+      flow_(std::move(flow)) {}
+
+Result<std::unique_ptr<ChunkFileWriter>> ChunkFileWriter::create_writer(
+    Disk& disk, const std::filesystem::path& directory, const ChunkKey& key, DiskFlow flow) {
+  std::filesystem::path path =
+      directory / fmt::format("{:016x}{}", generate_random_id(), kExtension);
+  File file = FIDELIS_TRY(open_direct_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  return std::unique_ptr<ChunkFileWriter>(
+      new ChunkFileWriter(disk, std::move(path), std::move(file), key, std::move(flow)));
+}
+
+ChunkFileWriter::~ChunkFileWriter() { unlink(path_.c_str()); }
+
+Status ChunkFileWriter::append_pages(ByteSpan pages) {
+  if ((page_count_ + pages.size() / kPageBytes) * kPagePayloadBytes > kMaxChunkBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "chunk too large: {} limit_bytes={}",
+                      format_chunk_key(key_), kMaxChunkBytes);
+  }
+  FIDELIS_TRY(digest_pages(key_, page_count_, pages, kMaxChunkBytes, digest_));
+  FIDELIS_TRY(disk_.write_pages(file_, page_count_, pages, flow_));
+  page_count_ += pages.size() / kPageBytes;
+  return {};
+}
+
+Status ChunkFileWriter::finish_file(ByteSpan last_pages, const proto::ChunkDescriptor& descriptor) {
+  const proto::Chunk& record = get_described_chunk(descriptor);
+  const uint64_t page_count = page_count_ + last_pages.size() / kPageBytes;
+  if (page_count != fidelis::get_page_count(record.size_bytes())) {
+    return make_error(ErrorCode::kCorruption, "size mismatch: {} page_count={} size_bytes={}",
+                      format_chunk_key(key_), page_count, record.size_bytes());
+  }
+  FIDELIS_TRY(digest_pages(key_, page_count_, last_pages, record.size_bytes(), digest_));
+  if (const Digest expected = Digest::parse_bytes(record.digest());
+      digest_.get_digest() != expected) {
+    return make_error(ErrorCode::kCorruption, "digest mismatch: {} expected={} actual={}",
+                      format_chunk_key(key_), expected.format_hex(),
+                      digest_.get_digest().format_hex());
+  }
+  Bytes tail(last_pages.begin(), last_pages.end());
+  append_bytes(tail, FIDELIS_TRY(encode_trailer(descriptor)));
+  FIDELIS_TRY(disk_.write_pages(file_, page_count_, tail, flow_));
+  hit_failpoint(flow_.traffic_class == proto::TRAFFIC_CLASS_INGEST ? "write_before_file_sync"
+                                                                   : "build_before_file_sync");
+  return file_.sync_to_disk();
+}
+
+Result<proto::ChunkDescriptor> read_chunk_descriptor(Disk& disk, const File& file,
+                                                     const ChunkKey& key) {
+  const uint64_t size_bytes = FIDELIS_TRY(file.get_size());
+  const auto describe_damage = [&](std::string_view damage) {
+    return make_error(ErrorCode::kCorruption, "{}: {} file_size_bytes={}", damage,
+                      format_chunk_key(key), size_bytes);
+  };
+  const uint64_t page_count = size_bytes / kPageBytes;
+  if (page_count == 0 || size_bytes % kPageBytes != 0) return describe_damage("truncated file");
+
+  Buffer trailer = FIDELIS_TRY(disk.read_pages(file, {page_count - 1, 1}, {}));
+  const auto footer = load_unaligned<Footer>(trailer.end() - sizeof(Footer));
+  const uint64_t trailer_page_count = get_trailer_page_count(footer.descriptor_size_bytes);
+  if (footer.magic != kChunkFileMagic || footer.descriptor_size_bytes > kMaxDescriptorBytes ||
+      trailer_page_count > page_count) {
+    return describe_damage("invalid footer");
+  }
+  const uint64_t data_page_count = page_count - trailer_page_count;
+  if (trailer_page_count > 1) {
+    trailer = FIDELIS_TRY(disk.read_pages(file, {data_page_count, trailer_page_count}, {}));
+  }
+  if (compute_trailer_checksum(trailer.get_span()) != footer.checksum) {
+    return describe_damage("trailer checksum mismatch");
+  }
+  if (footer.format_version != kChunkFileVersion) {
+    return make_error(ErrorCode::kUnsupported, "unknown chunk file format: {} format_version={}",
+                      format_chunk_key(key), footer.format_version);
+  }
+
+  proto::ChunkDescriptor descriptor;
+  if (!descriptor.ParseFromArray(trailer.data(), static_cast<int>(footer.descriptor_size_bytes)) ||
+      make_chunk_key(descriptor.chunk_id()) != key ||
+      !validate_stripe_chunk(descriptor.stripe(), key.slot_index, key.is_secondary) ||
+      get_page_count(get_described_chunk(descriptor).size_bytes()) != data_page_count) {
+    return describe_damage("the trailer describes another chunk");
+  }
+  return descriptor;
+}
+
+Result<Digest> compute_chunk_file_digest(Disk& disk, const File& file,
+                                         const proto::ChunkDescriptor& descriptor,
+                                         const std::function<bool()>& is_cancelled) {
+  const ChunkKey key = make_chunk_key(descriptor.chunk_id());
+  const uint64_t size_bytes = get_described_chunk(descriptor).size_bytes();
+  const DiskFlow flow;
+  DigestBuilder digest;
+  for (uint64_t first_page = 0; first_page < get_page_count(size_bytes);) {
+    if (is_cancelled()) return make_error(ErrorCode::kCancelled, "verification cancelled");
+    const uint64_t page_count =
+        std::min(get_page_count(size_bytes) - first_page,
+                 disk.get_scheduler().get_request_page_count(flow.traffic_class));
+    const Buffer pages = FIDELIS_TRY(disk.read_pages(file, {first_page, page_count}, flow));
+    FIDELIS_TRY(digest_pages(key, first_page, pages.get_span(), size_bytes, digest));
+    first_page += page_count;
+  }
+  return digest.get_digest();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,202 @@
+#include "storage/chunk_reader.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+namespace fidelis {
+
+/// The members after `request` are guarded by the reader's mutex until the count reaches zero.
+struct PendingRead {
+  PageReadRequest request;
+  /// Ascending and disjoint; they cover the runs.
+  std::vector<std::shared_ptr<Extent>> extents;
+  size_t awaited_extent_count = 0;
+  Status status;
+};
+
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 512;
+
+/// Joins runs whose gap is cheaper to read than to skip.
+std::vector<PageRange> coalesce_runs(const std::vector<PageRange>& runs, uint64_t max_gap_pages) {
+  std::vector<ByteRange> ranges;
+  ranges.reserve(runs.size());
+  for (const PageRange& run : runs) ranges.push_back({run.first_page, run.page_count});
+  std::vector<PageRange> joined_runs;
+  for (const ByteRange& range : coalesce_ranges(std::move(ranges), max_gap_pages)) {
+    joined_runs.push_back({range.offset, range.size});
+  }
+  return joined_runs;
+}
+
+std::vector<Buffer> slice_runs(const PendingRead& read) {
+  std::vector<Buffer> slices;
+  for (const PageRange& run : read.request.runs) {
+    auto extent = std::ranges::upper_bound(read.extents, run.first_page, {},
+                                           [](const auto& e) { return e->pages.get_end_page(); });
+    for (uint64_t page = run.first_page; page < run.get_end_page(); ++extent) {
+      const PageRange& pages = (*extent)->pages;
+      const uint64_t end_page = std::min(run.get_end_page(), pages.get_end_page());
+      slices.push_back((*extent)->bytes.get_slice((page - pages.first_page) * kPageBytes,
+                                                  (end_page - page) * kPageBytes));
+      page = end_page;
+    }
+  }
+  return slices;
+}
+
+void complete_read(PendingRead& read) {
+  // A queued duplicate request may keep `read` alive; it must not keep the call or the pages.
+  const auto callback = std::exchange(read.request.callback, nullptr);
+  read.request.is_cancelled = nullptr;
+  Result<std::vector<Buffer>> result =
+      read.status ? Result<std::vector<Buffer>>(slice_runs(read)) : read.status.get_error();
+  read.extents.clear();
+  callback(std::move(result));
+}
+
+}  // namespace
+
+ChunkReader::ChunkReader(Disk& disk, const ChunkReaderOptions& options)
+    : disk_(disk),
+      shares_reads_(options.shares_reads),
+      hit_bytes_(get_counter("fidelis_cache_hit_bytes_total",
+                             "Bytes served from RAM or from another read's disk request.")),
+      cached_bytes_(get_gauge("fidelis_cache_bytes", "Bytes in the RAM cache.")),
+      cache_(options.cache_size_bytes) {}
+
+void ChunkReader::wait_for_pending_reads() {
+  std::unique_lock lock(mutex_);
+  idle_condition_.wait(lock, [&] { return pending_request_count_ == 0; });
+}
+
+void ChunkReader::start_read(PageReadRequest request) {
+  const auto read = std::make_shared<PendingRead>(PendingRead{.request = std::move(request)});
+  const std::vector<PageRange> joined_runs = coalesce_runs(
+      read->request.runs, disk_.get_scheduler().get_request_cost_bytes() / kPageBytes);
+
+  std::vector<std::shared_ptr<Extent>> queued_extents;
+  std::unique_lock lock(mutex_);
+  for (const PageRange& run : joined_runs) {
+    std::ranges::move(attach_extents(read, run), std::back_inserter(queued_extents));
+  }
+  const bool is_complete = read->awaited_extent_count == 0;
+  pending_request_count_ += queued_extents.size();
+  lock.unlock();
+
+  if (is_complete) complete_read(*read);
+  // Each read of a queued extent requests it in its own flow, and the first turn serves them all.
+  // So a lookup never waits for an export's turn, nor fails when the export is cancelled.
+  for (const auto& extent : queued_extents) {
+    disk_.get_scheduler().submit_request(read->request.flow, extent->pages.page_count * kPageBytes,
+                                         [this, read, extent] {
+                                           run_disk_request(read, extent);
+                                           const std::lock_guard count_lock(mutex_);
+                                           if (--pending_request_count_ == 0)
+                                             idle_condition_.notify_all();
+                                         });
+  }
+}
+
+std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
+    const std::shared_ptr<PendingRead>& read, PageRange pages) {
+  const PageReadRequest& request = read->request;
+  const bool is_shared = shares_reads_ && !request.chunk->is_removed &&
+                         request.flow.traffic_class == proto::TRAFFIC_CLASS_SCAN;
+  const uint64_t max_page_count =
+      disk_.get_scheduler().get_request_page_count(request.flow.traffic_class);
+  const uint64_t end_page = pages.get_end_page();
+
+  std::vector<std::shared_ptr<Extent>> queued_extents;
+  for (uint64_t page = pages.first_page; page < end_page;) {
+    auto extent = is_shared ? cache_.find_next_extent(request.chunk->file_id, page) : nullptr;
+    if (extent && extent->pages.first_page <= page) {
+      const uint64_t page_count = std::min(end_page, extent->pages.get_end_page()) - page;
+      cache_.record_hit(extent, page_count);
+      hit_bytes_.add_value(static_cast<double>(page_count * kPageBytes));
+    } else {
+      const uint64_t gap_end = extent ? std::min(end_page, extent->pages.first_page) : end_page;
+      extent = std::make_shared<Extent>(
+          Extent{request.chunk->file_id, {page, std::min(gap_end - page, max_page_count)}});
+      if (is_shared) cache_.add_pending_extent(extent);
+    }
+    page = extent->pages.get_end_page();
+    if (!read->extents.empty() && read->extents.back() == extent) continue;
+    read->extents.push_back(extent);
+    if (extent->state == Extent::State::kDone) continue;
+    extent->waiting_reads.push_back(read);
+    ++read->awaited_extent_count;
+    if (extent->state == Extent::State::kQueued) queued_extents.push_back(extent);
+  }
+  return queued_extents;
+}
+
+void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
+                                   const std::shared_ptr<Extent>& extent) {
+  std::unique_lock lock(mutex_);
+  if (extent->state != Extent::State::kQueued) return;
+
+  std::vector<std::shared_ptr<PendingRead>> answered_reads = {read};
+  Result<Buffer> bytes = Error{ErrorCode::kCancelled, "read cancelled"};
+  if (read->request.is_cancelled()) {
+    std::erase(extent->waiting_reads, read);
+    if (extent->waiting_reads.empty()) cache_.remove_extent(extent);
+  } else {
+    extent->state = Extent::State::kReading;
+    lock.unlock();
+    bytes = read_extent(read->request, extent->pages);
+    lock.lock();
+    extent->state = Extent::State::kDone;
+    answered_reads = std::exchange(extent->waiting_reads, {});
+    if (bytes) extent->bytes = *bytes;
+    bytes ? cache_.admit_extent(extent) : cache_.remove_extent(extent);
+    cached_bytes_.set_value(static_cast<double>(cache_.get_size_bytes()));
+  }
+
+  std::erase_if(answered_reads, [&](const auto& answered_read) {
+    if (!bytes) answered_read->status = bytes.get_error();
+    return --answered_read->awaited_extent_count != 0;
+  });
+  lock.unlock();
+  for (const auto& completed_read : answered_reads) complete_read(*completed_read);
+}
+
+Result<Buffer> ChunkReader::read_extent(const PageReadRequest& request, PageRange pages) {
+  const auto file = FIDELIS_TRY(get_open_file(*request.chunk));
+  return disk_.perform_read(*file, pages, request.flow.traffic_class);
+}
+
+Result<std::shared_ptr<const File>> ChunkReader::get_open_file(const StoredChunk& chunk) {
+  std::unique_lock lock(mutex_);
+  if (const auto found = open_files_.find(chunk.file_id); found != open_files_.end()) {
+    return found->second;
+  }
+  lock.unlock();
+  auto file = std::make_shared<const File>(FIDELIS_TRY(open_direct_file(chunk.path, O_RDONLY)));
+  lock.lock();
+  if (!chunk.is_removed && open_files_.emplace(chunk.file_id, file).second) {
+    open_file_order_.push_back(chunk.file_id);
+    if (open_file_order_.size() > kMaxOpenFileCount) {
+      open_files_.erase(open_file_order_.front());
+      open_file_order_.pop_front();
+    }
+  }
+  return file;
+}
+
+void ChunkReader::evict_file(uint64_t file_id) {
+  // Closing a deleted file frees its blocks, which is slow, so it happens after the unlock.
+  decltype(open_files_)::node_type open_file;
+  const std::lock_guard lock(mutex_);
+  cache_.remove_file(file_id);
+  open_file = open_files_.extract(file_id);
+}
+
+void ChunkReader::clear_cache() {
+  const std::lock_guard lock(mutex_);
+  cache_.remove_all_extents();
+}
+
+}  // namespace fidelis

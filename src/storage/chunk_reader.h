@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "storage/disk.h"
+#include "storage/extent_cache.h"
+#include "storage/stored_chunk.h"
+
+namespace fidelis {
+
+struct ChunkReaderOptions {
+  uint64_t cache_size_bytes = 256 << 20;
+  /// False makes each read go to the disk. It exists to measure what sharing gains
+  /// (journal/disk-scheduler-and-cache.md).
+  bool shares_reads = true;
+};
+
+struct PageReadRequest {
+  StoredChunkPointer chunk;
+  /// In any order; they may overlap.
+  std::vector<PageRange> runs;
+  DiskFlow flow;
+  /// Checked before each disk request.
+  std::function<bool()> is_cancelled;
+  /// Gets the pages of `runs` in order. It runs once, on any thread, possibly inside start_read().
+  std::function<void(Result<std::vector<Buffer>>)> callback;
+};
+
+/// Reads pages without blocking. It joins nearby runs into one disk request, and scans share each
+/// pending request and a cache; other classes bypass both. It does not verify checksums, because
+/// the receiver does. Thread-safe. The destructor waits for pending reads.
+class ChunkReader {
+ public:
+  ChunkReader(Disk& disk, const ChunkReaderOptions& options);
+  ~ChunkReader() { wait_for_pending_reads(); }
+
+  /// Errors: kNotFound; kCorruption for pages past the end of the file; kIoError; kCancelled.
+  void start_read(PageReadRequest request);
+  void wait_for_pending_reads();
+
+  /// Drops the cached pages and the cached descriptor of a file.
+  void evict_file(uint64_t file_id);
+  void clear_cache();
+
+  /// Bytes that were served without a disk request of their own.
+  const Metric& get_hit_bytes() const { return hit_bytes_; }
+
+ private:
+  /// Needs `mutex_`. Returns the extents that `read` must request from the scheduler.
+  std::vector<std::shared_ptr<Extent>> attach_extents(const std::shared_ptr<PendingRead>& read,
+                                                      PageRange pages);
+  void run_disk_request(const std::shared_ptr<PendingRead>& read,
+                        const std::shared_ptr<Extent>& extent);
+  Result<Buffer> read_extent(const PageReadRequest& request, PageRange pages);
+  Result<std::shared_ptr<const File>> get_open_file(const StoredChunk& chunk);
+
+  Disk& disk_;
+  const bool shares_reads_;
+  Metric& hit_bytes_;
+  Metric& cached_bytes_;
+  std::mutex mutex_;
+  ExtentCache cache_;
+  std::unordered_map<uint64_t, std::shared_ptr<const File>> open_files_;
+  std::deque<uint64_t> open_file_order_;
+  size_t pending_request_count_ = 0;
+  std::condition_variable idle_condition_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+
+#include "base/periodic_task.h"
+#include "base/thread_pool.h"
+#include "storage/chunk_store.h"
+
+namespace fidelis {
+
+/// Counts the chunk files that this process has found damaged or missing.
+Metric& get_corrupt_chunk_counter();
+
+/// Finds damaged and missing chunk files, and records them in the store's inventory. In the
+/// background it checks each file's existence and size, and the trailer of any file that it has
+/// not seen before. Thread-safe.
+class ChunkScrubber {
+ public:
+  /// `on_damage` runs on any thread after the inventory has changed.
+  ChunkScrubber(ChunkStore& store, Duration file_check_interval, std::function<void()> on_damage);
+  ~ChunkScrubber() { is_stopping_ = true; }
+
+  /// Reads the whole file from the disk and records its health. Returns whether it is intact.
+  /// Errors: kCancelled once `is_cancelled` holds.
+  Result<bool> verify_chunk(StoredChunk& chunk, const std::function<bool()>& is_cancelled);
+
+  /// Verifies a chunk that a read found suspect. Does not block, and ignores repeated requests.
+  void schedule_verification(const StoredChunkPointer& chunk);
+
+ private:
+  void check_files();
+  /// Returns whether `chunk` counts as intact: it does when it was deleted meanwhile.
+  bool record_failure(StoredChunk& chunk, const Error& error, ChunkHealth health);
+
+  ChunkStore& store_;
+  const std::function<void()> on_damage_;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex mutex_;
+  std::set<uint64_t> scheduled_file_ids_;
+  ThreadPool verification_pool_{1};
+  PeriodicTask file_check_task_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,249 @@
+#include "storage/chunk_store.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "storage/directory_listing.h"
+
+namespace fidelis {
+namespace {
+
+/// A later write uses a new file, so it is safe; the pause only steers placement elsewhere.
+constexpr Duration kUnwritableDuration = 10s;
+constexpr uint64_t kStorePartBytes = 512 * kPagePayloadBytes;
+
+}  // namespace
+
+ChunkStore::ChunkStore(std::filesystem::path directory, const ChunkStoreOptions& options,
+                       TombstoneLog tombstones)
+    : directory_(std::move(directory)),
+      reserved_bytes_(options.reserved_bytes),
+      disk_(options.disk),
+      reader_(disk_, options.reader),
+      tombstones_(std::move(tombstones)) {}
+
+Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem::path& directory,
+                                                           const ChunkStoreOptions& options) {
+  TombstoneLog tombstones = FIDELIS_TRY(TombstoneLog::load_log(directory / "tombstones.log"));
+  std::unique_ptr<ChunkStore> store(new ChunkStore(directory, options, std::move(tombstones)));
+  FIDELIS_TRY(store->load_inventory());
+  // The previous process may have ended between a rename and the directory's fsync.
+  FIDELIS_TRY(sync_directory(directory));
+  return store;
+}
+
+Status ChunkStore::load_inventory() {
+  for (const std::filesystem::path& path : FIDELIS_TRY(list_directory(directory_))) {
+    if (path.extension() == ChunkFileWriter::kExtension) FIDELIS_TRY(remove_file(path));
+    const auto name = parse_chunk_file_name(path.filename());
+    if (!name) continue;
+    // A replacement that was interrupted leaves two generations.
+    const auto other = find_chunk(name->key);
+    if (tombstones_.is_deleted(name->key, name->generation) ||
+        (other && (*other)->generation > name->generation)) {
+      FIDELIS_TRY(remove_file(path));
+      continue;
+    }
+    if (other) FIDELIS_TRY(remove_file((*other)->path));
+    FIDELIS_TRY(add_to_inventory(*name));
+  }
+  return {};
+}
+
+Result<StoredChunkPointer> ChunkStore::find_chunk(const ChunkKey& key) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = chunks_.find(key); found != chunks_.end()) return found->second;
+  return make_error(ErrorCode::kNotFound, "no such chunk: {}", format_chunk_key(key));
+}
+
+std::vector<StoredChunkPointer> ChunkStore::list_chunks() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<StoredChunkPointer> chunks;
+  chunks.reserve(chunks_.size());
+  for (const auto& [key, chunk] : chunks_) chunks.push_back(chunk);
+  return chunks;
+}
+
+ChunkStoreSummary ChunkStore::get_summary() const {
+  const std::lock_guard lock(mutex_);
+  return summary_;
+}
+
+uint64_t ChunkStore::get_available_bytes() const {
+  struct statvfs file_system{};
+  if (statvfs(directory_.c_str(), &file_system) != 0) return 0;
+  const uint64_t free_bytes = uint64_t{file_system.f_bavail} * file_system.f_frsize;
+  return free_bytes - std::min(free_bytes, reserved_bytes_);
+}
+
+Status ChunkStore::check_free_space(uint64_t size_bytes) const {
+  const uint64_t available_bytes = get_available_bytes();
+  if (size_bytes < available_bytes) return {};
+  return make_error(ErrorCode::kResourceExhausted,
+                    "disk full: data_directory={} size_bytes={} available_bytes={} "
+                    "reserved_bytes={}",
+                    directory_.string(), size_bytes, available_bytes, reserved_bytes_);
+}
+
+bool ChunkStore::is_writable() const {
+  return Clock::now() >= unwritable_until_.load() && get_available_bytes() > 0;
+}
+
+Status ChunkStore::record_write_status(Status status) {
+  if (status.has_code(ErrorCode::kIoError) || status.has_code(ErrorCode::kResourceExhausted)) {
+    log_error("write failed: {}", status.get_error().message);
+    get_counter("fidelis_disk_write_errors_total", "Failed writes and fsyncs.").add_value();
+    unwritable_until_ = Clock::now() + kUnwritableDuration;
+  }
+  return status;
+}
+
+Result<std::unique_ptr<ChunkFileWriter>> ChunkStore::create_writer(const ChunkKey& key,
+                                                                   const DiskFlow& flow) {
+  return ChunkFileWriter::create_writer(disk_, directory_, key, flow);
+}
+
+Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
+                               uint64_t generation, ByteSpan payload) {
+  FIDELIS_TRY(validate_stripe_chunk(stripe, slot_index, is_secondary));
+  const ChunkKey key = make_chunk_key(stripe, slot_index, is_secondary);
+  proto::ChunkDescriptor descriptor;
+  *descriptor.mutable_chunk_id() = make_chunk_id(key);
+  descriptor.set_generation(generation);
+  *descriptor.mutable_stripe() = stripe;
+
+  return record_write_status([&]() -> Status {
+    FIDELIS_TRY(check_free_space(payload.size()));
+    const auto writer = FIDELIS_TRY(create_writer(key, {}));
+    for (; payload.size() > kStorePartBytes; payload = payload.subspan(kStorePartBytes)) {
+      FIDELIS_TRY(writer->append_pages(
+          seal_pages(key, writer->get_page_count(), payload.first(kStorePartBytes)).get_span()));
+    }
+    return publish_chunk(*writer, seal_pages(key, writer->get_page_count(), payload).get_span(),
+                         descriptor, Overwrite::kReplaceExisting);
+  }());
+}
+
+Status ChunkStore::publish_chunk(ChunkFileWriter& writer, ByteSpan last_pages,
+                                 const proto::ChunkDescriptor& descriptor, Overwrite overwrite) {
+  FIDELIS_TRY(writer.finish_file(last_pages, descriptor));
+  ChunkFileName name{make_chunk_key(descriptor.chunk_id()), descriptor.generation()};
+
+  const std::lock_guard lock(mutation_mutex_);
+  if (tombstones_.is_deleted(name.key, name.generation)) {
+    return make_error(ErrorCode::kFailedPrecondition, "chunk was deleted: {} generation={}",
+                      format_chunk_key(name.key), name.generation);
+  }
+  const auto found = find_chunk(name.key);
+  const StoredChunkPointer existing = found ? *found : nullptr;
+  // A delayed write must not expose a later placement to an earlier placement's tombstone.
+  if (existing) name.generation = std::max(name.generation, existing->generation);
+  if (existing && overwrite == Overwrite::kKeepExisting) {
+    FIDELIS_TRY(check_same_content(*existing, descriptor));
+    return install_file(existing->path, name, existing);
+  }
+  return install_file(writer.get_path(), name, existing);
+}
+
+Status ChunkStore::check_same_content(const StoredChunk& existing,
+                                      const proto::ChunkDescriptor& descriptor) {
+  const auto stored = read_descriptor(existing);
+  if (stored && existing.health == ChunkHealth::kIntact &&
+      get_described_chunk(*stored).digest() == get_described_chunk(descriptor).digest()) {
+    return {};
+  }
+  return make_error(ErrorCode::kAlreadyExists, "a different or damaged chunk exists: {}",
+                    format_chunk_key(existing.key));
+}
+
+Status ChunkStore::install_file(const std::filesystem::path& source, const ChunkFileName& name,
+                                const StoredChunkPointer& existing) {
+  const std::filesystem::path path = directory_ / format_chunk_file_name(name);
+  hit_failpoint("write_before_rename");
+  if (rename(source.c_str(), path.c_str()) != 0) return make_errno_error("rename", path);
+  hit_failpoint("write_before_directory_sync");
+  if (Status status = sync_directory(directory_); !status) {
+    // A new name may not be durable, so it is never listed. A stored chunk keeps its old name.
+    if (!existing || existing->path != path) rename(path.c_str(), source.c_str());
+    return status;
+  }
+  hit_failpoint("write_after_directory_sync");
+  FIDELIS_TRY(add_to_inventory(name));
+  return existing && existing->path != path ? remove_file(existing->path) : Status();
+}
+
+Status ChunkStore::add_to_inventory(const ChunkFileName& name) {
+  const auto chunk = std::make_shared<StoredChunk>();
+  chunk->key = name.key;
+  chunk->generation = name.generation;
+  chunk->path = directory_ / format_chunk_file_name(name);
+  chunk->file_id = ++last_file_id_;
+  struct stat file_status{};
+  if (stat(chunk->path.c_str(), &file_status) != 0) return make_errno_error("stat", chunk->path);
+  chunk->file_size_bytes = static_cast<uint64_t>(file_status.st_size);
+  set_inventory_entry(name.key, chunk);
+  return {};
+}
+
+void ChunkStore::set_inventory_entry(const ChunkKey& key, const StoredChunkPointer& chunk) {
+  std::unique_lock lock(mutex_);
+  const StoredChunkPointer previous = std::exchange(chunks_[key], chunk);
+  if (chunk) {
+    summary_.used_bytes += chunk->file_size_bytes;
+  } else {
+    chunks_.erase(key);
+  }
+  summary_.chunk_count = chunks_.size();
+  ++summary_.inventory_version;
+  if (!previous) return;
+  previous->is_removed = true;
+  summary_.used_bytes -= previous->file_size_bytes;
+  if (previous->health != ChunkHealth::kIntact) --summary_.corrupt_chunk_count;
+  lock.unlock();
+  reader_.evict_file(previous->file_id);
+}
+
+Status ChunkStore::delete_chunks(std::span<const ChunkFileName> tombstones,
+                                 std::span<const uint64_t> removed_attempt_ids) {
+  const std::lock_guard lock(mutation_mutex_);
+  for (const auto& [key, generation] : tombstones) tombstones_.add_tombstone(key, generation);
+  for (const uint64_t attempt_id : removed_attempt_ids) tombstones_.add_removed_attempt(attempt_id);
+  // The files go first, which makes room for the log on a full disk.
+  for (const StoredChunkPointer& chunk : list_chunks()) {
+    if (!tombstones_.is_deleted(chunk->key, chunk->generation)) continue;
+    FIDELIS_TRY(remove_file(chunk->path));
+    set_inventory_entry(chunk->key, nullptr);
+  }
+  hit_failpoint("delete_before_sync");
+  FIDELIS_TRY(tombstones_.sync_entries());
+  return sync_directory(directory_);
+}
+
+Result<proto::ChunkDescriptor> ChunkStore::read_descriptor(const StoredChunk& chunk) {
+  const File file = FIDELIS_TRY(open_direct_file(chunk.path, O_RDONLY));
+  proto::ChunkDescriptor descriptor = FIDELIS_TRY(read_chunk_descriptor(disk_, file, chunk.key));
+  descriptor.set_generation(chunk.generation);
+  return descriptor;
+}
+
+void ChunkStore::set_chunk_health(StoredChunk& chunk, ChunkHealth health) {
+  // With this lock, no replacement is between its rename and its inventory entry.
+  const std::scoped_lock lock(mutation_mutex_, mutex_);
+  if (chunk.is_removed || chunk.health == health) return;
+  if (chunk.health == ChunkHealth::kIntact) ++summary_.corrupt_chunk_count;
+  if (health == ChunkHealth::kIntact) --summary_.corrupt_chunk_count;
+  chunk.health = health;
+  ++summary_.inventory_version;
+}
+
+void ChunkStore::forget_missing_chunk(StoredChunk& chunk) {
+  const std::lock_guard lock(mutation_mutex_);
+  std::error_code ignored;
+  if (chunk.is_removed || std::filesystem::exists(chunk.path, ignored)) return;
+  set_inventory_entry(chunk.key, nullptr);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "storage/chunk_file.h"
+#include "storage/chunk_reader.h"
+#include "storage/tombstone_log.h"
+
+namespace fidelis {
+
+struct ChunkStoreOptions {
+  DiskOptions disk;
+  ChunkReaderOptions reader;
+  /// Chunks are refused when less space than this would remain, so that records, tombstones and
+  /// an etcd member on the same disk can still be written.
+  uint64_t reserved_bytes = 256 << 20;
+};
+
+struct ChunkStoreSummary {
+  /// Changes when a chunk is added or removed, or its health changes.
+  uint64_t inventory_version = 0;
+  uint64_t chunk_count = 0;
+  uint64_t corrupt_chunk_count = 0;
+  uint64_t used_bytes = 0;
+};
+
+/// What publishing does when the store already has the chunk.
+enum class Overwrite : bool {
+  /// Succeed if the stored chunk has the same digest and no known damage; it takes the higher
+  /// generation. Otherwise fail with kAlreadyExists.
+  kKeepExisting,
+  kReplaceExisting,
+};
+
+/// The immutable chunk files of one directory. Thread-safe. Only find_chunk(), list_chunks() and
+/// get_summary() never wait for the disk.
+class ChunkStore {
+ public:
+  /// Loads the inventory from the file names, and removes partial and tombstoned files.
+  static Result<std::unique_ptr<ChunkStore>> open_store(const std::filesystem::path& directory,
+                                                        const ChunkStoreOptions& options);
+
+  /// Errors: kNotFound.
+  Result<StoredChunkPointer> find_chunk(const ChunkKey& key) const;
+  /// Ascending by key.
+  std::vector<StoredChunkPointer> list_chunks() const;
+  ChunkStoreSummary get_summary() const;
+
+  Result<std::unique_ptr<ChunkFileWriter>> create_writer(const ChunkKey& key, const DiskFlow& flow);
+  /// Errors: kResourceExhausted when writing `size_bytes` would use the reserve.
+  Status check_free_space(uint64_t size_bytes) const;
+  /// Finishes the file and makes it visible; it is durable on success. Errors: those of
+  /// finish_file(); kFailedPrecondition when a tombstone covers it; kAlreadyExists.
+  Status publish_chunk(ChunkFileWriter& writer, ByteSpan last_pages,
+                       const proto::ChunkDescriptor& descriptor, Overwrite overwrite);
+  /// Writes and publishes a chunk of `stripe` in the maintenance class, replacing any other copy.
+  Status store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
+                     uint64_t generation, ByteSpan payload);
+
+  /// Deletes the covered chunks and their cached pages, and refuses them from now on. Durable on
+  /// success.
+  Status delete_chunks(std::span<const ChunkFileName> tombstones,
+                       std::span<const uint64_t> removed_attempt_ids);
+
+  /// Returns the trailer's descriptor, with the current generation.
+  Result<proto::ChunkDescriptor> read_descriptor(const StoredChunk& chunk);
+  /// These do nothing to a chunk that has been removed or replaced.
+  void set_chunk_health(StoredChunk& chunk, ChunkHealth health);
+  void forget_missing_chunk(StoredChunk& chunk);
+
+  /// Free space beyond the reserve.
+  uint64_t get_available_bytes() const;
+  /// False when the disk is full, and for a while after a failed write.
+  bool is_writable() const;
+  /// Passes `status` through, and notes a failure of the disk for is_writable().
+  Status record_write_status(Status status);
+
+  Disk& get_disk() { return disk_; }
+  ChunkReader& get_reader() { return reader_; }
+
+ private:
+  ChunkStore(std::filesystem::path directory, const ChunkStoreOptions& options,
+             TombstoneLog tombstones);
+
+  /// These need `mutation_mutex_`.
+  Status load_inventory();
+  Status check_same_content(const StoredChunk& existing, const proto::ChunkDescriptor& descriptor);
+  Status install_file(const std::filesystem::path& source, const ChunkFileName& name,
+                      const StoredChunkPointer& existing);
+  Status add_to_inventory(const ChunkFileName& name);
+  /// A null `chunk` removes the entry.
+  void set_inventory_entry(const ChunkKey& key, const StoredChunkPointer& chunk);
+
+  const std::filesystem::path directory_;
+  const uint64_t reserved_bytes_;
+  Disk disk_;
+  ChunkReader reader_;
+  std::atomic<TimePoint> unwritable_until_{};
+
+  /// Held while the directory or the tombstones change, fsync included. Taken before `mutex_`.
+  std::mutex mutation_mutex_;
+  TombstoneLog tombstones_;
+  uint64_t last_file_id_ = 0;
+
+  mutable std::mutex mutex_;
+  std::map<ChunkKey, StoredChunkPointer> chunks_;
+  ChunkStoreSummary summary_;
+};
+
+}  // namespace fidelis

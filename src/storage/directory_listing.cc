@@ -1,0 +1,31 @@
+#include "storage/directory_listing.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/files.h"
+
+namespace fidelis {
+
+Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    paths.push_back(entry->path());
+  }
+  if (error) {
+    errno = error.value();
+    return make_errno_error("list", directory);
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Status remove_file(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_errno_error("unlink", path);
+  return {};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+/// Returns the paths of the entries of `directory`, sorted.
+Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& directory);
+
+/// Succeeds when the file is absent. Not durable until the directory is synced.
+Status remove_file(const std::filesystem::path& path);
+
+}  // namespace fidelis

@@ -1,0 +1,102 @@
+#include "storage/disk.h"
+
+#include <fcntl.h>
+
+#include <future>
+#include <thread>
+
+namespace fidelis {
+namespace {
+
+TrafficCounters create_traffic_counters(const char* class_name) {
+  const MetricLabels labels = {{"class", class_name}};
+  return {get_counter("fidelis_disk_read_bytes_total", "Bytes read from the disk.", labels),
+          get_counter("fidelis_disk_written_bytes_total", "Bytes written to the disk.", labels),
+          get_counter("fidelis_disk_requests_total", "Disk reads and writes.", labels),
+          get_counter("fidelis_node_sent_bytes_total", "Chunk bytes sent to readers.", labels),
+          get_counter("fidelis_node_read_requests_total", "Read requests answered.", labels)};
+}
+
+template <typename Function>
+auto run_scheduled(DiskScheduler& scheduler, const DiskFlow& flow, uint64_t size_bytes,
+                   Function function) {
+  auto task = std::make_shared<std::packaged_task<decltype(function())()>>(std::move(function));
+  auto result = task->get_future();
+  scheduler.submit_request(flow, size_bytes, [task] { (*task)(); });
+  return result.get();
+}
+
+}  // namespace
+
+const TrafficCounters& get_traffic_counters(proto::TrafficClass traffic_class) {
+  static const std::array kCounters = {create_traffic_counters("scan"),
+                                       create_traffic_counters("ingest"),
+                                       create_traffic_counters("maintenance")};
+  FIDELIS_CHECK(proto::TrafficClass_IsValid(traffic_class));
+  return kCounters[traffic_class];
+}
+
+Result<File> open_direct_file(const std::filesystem::path& path, int flags) {
+  File file = FIDELIS_TRY(File::open_path(path, flags));
+  // Fails with EINVAL on a file system without direct I/O, where the kernel's cache is used.
+  fcntl(file.get_descriptor(), F_SETFL, O_DIRECT);
+  return file;
+}
+
+Status Disk::run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
+                          const std::function<Status()>& transfer) {
+  get_traffic_counters(traffic_class).disk_request_count.add_value();
+  double emulated_seconds = 0;
+  if (options_.emulated_bytes_per_second > 0) {
+    emulated_seconds += static_cast<double>(size_bytes) / options_.emulated_bytes_per_second;
+  }
+  if (options_.emulated_requests_per_second > 0) {
+    emulated_seconds += 1 / options_.emulated_requests_per_second;
+  }
+  if (emulated_seconds == 0) return transfer();
+
+  std::unique_lock lock(mutex_);
+  const TimePoint end_time =
+      std::max(emulated_busy_until_, Clock::now()) + convert_from_seconds(emulated_seconds);
+  emulated_busy_until_ = end_time;
+  lock.unlock();
+  Status status = transfer();
+  std::this_thread::sleep_until(end_time);
+  return status;
+}
+
+Result<Buffer> Disk::perform_read(const File& file, PageRange pages,
+                                  proto::TrafficClass traffic_class) {
+  Buffer bytes = Buffer::allocate(pages.page_count * kPageBytes, kPageBytes);
+  FIDELIS_TRY(run_transfer(bytes.size(), traffic_class, [&] {
+    return file.read_at(pages.first_page * kPageBytes, bytes.get_span());
+  }));
+  get_traffic_counters(traffic_class).disk_bytes_read.add_value(static_cast<double>(bytes.size()));
+  return bytes;
+}
+
+Result<Buffer> Disk::read_pages(const File& file, PageRange pages, const DiskFlow& flow) {
+  return run_scheduled(scheduler_, flow, pages.page_count * kPageBytes,
+                       [&] { return perform_read(file, pages, flow.traffic_class); });
+}
+
+Status Disk::write_pages(const File& file, uint64_t first_page, ByteSpan pages,
+                         const DiskFlow& flow) {
+  for (size_t offset = 0; offset < pages.size();) {
+    const size_t size_bytes = std::min<size_t>(
+        pages.size() - offset, scheduler_.get_request_page_count(flow.traffic_class) * kPageBytes);
+    const Buffer aligned_pages = Buffer::allocate(size_bytes, kPageBytes);
+    std::ranges::copy(pages.subspan(offset, size_bytes), aligned_pages.data());
+    FIDELIS_TRY(run_scheduled(scheduler_, flow, size_bytes, [&] {
+      return run_transfer(size_bytes, flow.traffic_class, [&] {
+        return file.write_at(first_page * kPageBytes + offset, aligned_pages.get_span());
+      });
+    }));
+    get_traffic_counters(flow.traffic_class)
+        .disk_bytes_written.add_value(static_cast<double>(size_bytes));
+    offset += size_bytes;
+  }
+  return {};
+}
+
+}  // namespace fidelis

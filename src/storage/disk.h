@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+
+#include "base/files.h"
+#include "base/metrics.h"
+#include "storage/disk_scheduler.h"
+#include "storage/page_format.h"
+
+namespace fidelis {
+
+struct DiskOptions {
+  DiskSchedulerOptions scheduler;
+  /// When not zero, each request is delayed until a disk with these rates would have finished it.
+  /// That only slows a node, so it is off; set them to benchmark many nodes on one device
+  /// (journal/disk-scheduler-and-cache.md).
+  double emulated_bytes_per_second = 0;
+  double emulated_requests_per_second = 0;
+};
+
+/// Totals of the process for one traffic class.
+struct TrafficCounters {
+  Metric& disk_bytes_read;
+  Metric& disk_bytes_written;
+  Metric& disk_request_count;
+  Metric& bytes_sent;
+  Metric& read_request_count;
+};
+
+const TrafficCounters& get_traffic_counters(proto::TrafficClass traffic_class);
+
+/// Opens with O_DIRECT where the file system has it, so that the scheduler sees every transfer and
+/// a scrub reads the device and not the kernel's cache.
+Result<File> open_direct_file(const std::filesystem::path& path, int flags);
+
+/// Scheduled page transfers on one disk. Thread-safe.
+class Disk {
+ public:
+  explicit Disk(const DiskOptions& options) : options_(options), scheduler_(options.scheduler) {}
+
+  DiskScheduler& get_scheduler() { return scheduler_; }
+
+  /// Reads at once: call it from a request of the scheduler.
+  /// Errors: kCorruption when the file is too short; kIoError.
+  Result<Buffer> perform_read(const File& file, PageRange pages, proto::TrafficClass traffic_class);
+
+  /// These wait for their turn. A read is one request; a write is split into several.
+  Result<Buffer> read_pages(const File& file, PageRange pages, const DiskFlow& flow);
+  Status write_pages(const File& file, uint64_t first_page, ByteSpan pages, const DiskFlow& flow);
+
+ private:
+  /// Runs `transfer`, and returns no sooner than the emulated disk would.
+  Status run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
+                      const std::function<Status()>& transfer);
+
+  const DiskOptions options_;
+  std::mutex mutex_;
+  TimePoint emulated_busy_until_;
+  DiskScheduler scheduler_;
+};
+
+}  // namespace fidelis

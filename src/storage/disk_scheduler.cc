@@ -1,0 +1,75 @@
+#include "storage/disk_scheduler.h"
+
+#include "storage/page_format.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kScanActivityDuration = 2s;
+constexpr uint64_t kBackgroundSizeDivisor = 4;
+/// One request transfers while the next one waits at the device.
+constexpr uint64_t kFullSizeRequestCount = 2;
+
+}  // namespace
+
+DiskScheduler::DiskScheduler(const DiskSchedulerOptions& options)
+    : options_(options), workers_(static_cast<unsigned>(options.queue_depth)) {}
+
+void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
+                                   std::function<void()> perform_io) {
+  const bool is_scan = flow.traffic_class == proto::TRAFFIC_CLASS_SCAN;
+  if (is_scan) scans_active_until_ = Clock::now() + kScanActivityDuration;
+  const double weight = is_scan ? 1 - options_.background_share : options_.background_share / 2;
+  // A background request counts as a full-size one, so that small ones cannot fill the queue.
+  Request request{static_cast<double>(size_bytes + options_.request_cost_bytes),
+                  is_scan ? size_bytes : options_.request_size_bytes, std::move(perform_io)};
+
+  const std::lock_guard lock(mutex_);
+  queue_.get_flow_queue(flow.traffic_class, weight)
+      .get_flow_queue(flow.user_name)
+      .get_flow_queue(flow.connection_id)
+      .push_item(std::move(request));
+  start_workers();
+}
+
+uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class) const {
+  const bool yields_to_scans =
+      traffic_class != proto::TRAFFIC_CLASS_SCAN && Clock::now() < scans_active_until_.load();
+  const uint64_t size_bytes =
+      options_.request_size_bytes / (yields_to_scans ? kBackgroundSizeDivisor : 1);
+  return std::max<uint64_t>(1, size_bytes / kPageBytes);
+}
+
+std::optional<DiskScheduler::Request> DiskScheduler::admit_request() {
+  if (active_request_count_ >= options_.queue_depth ||
+      occupied_bytes_ >= kFullSizeRequestCount * options_.request_size_bytes || queue_.is_empty()) {
+    return std::nullopt;
+  }
+  Request request = queue_.pop_item();
+  ++active_request_count_;
+  occupied_bytes_ += request.occupied_bytes;
+  return request;
+}
+
+void DiskScheduler::start_workers() {
+  while (auto request = admit_request()) {
+    workers_.submit_task(
+        [this, request = std::move(*request)]() mutable { run_worker(std::move(request)); });
+  }
+}
+
+void DiskScheduler::run_worker(Request request) {
+  while (true) {
+    // The function and what it holds are released before the lock is taken.
+    std::exchange(request.perform_io, nullptr)();
+    const std::lock_guard lock(mutex_);
+    --active_request_count_;
+    occupied_bytes_ -= request.occupied_bytes;
+    auto next_request = admit_request();
+    if (!next_request) return;
+    request = std::move(*next_request);
+    start_workers();
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+#include "storage/stripe_record.h"
+
+namespace fidelis {
+
+enum class ChunkHealth : uint8_t {
+  kIntact,
+  /// Some bytes are damaged or unreadable. The other pages are still served.
+  kDamaged,
+  /// The pages have valid checksums but not the recorded digest. No reader could tell, so none
+  /// are served.
+  kWrongContent,
+};
+
+/// One published chunk file. Publishing the same chunk again creates another object.
+struct StoredChunk {
+  ChunkKey key;
+  uint64_t generation = 0;
+  std::filesystem::path path;
+  uint64_t file_size_bytes = 0;
+  /// Unique within the process; the key of cached descriptors and pages.
+  uint64_t file_id = 0;
+  std::atomic<ChunkHealth> health = ChunkHealth::kIntact;
+  /// Set once the store no longer lists this file; nothing may cache it from then on.
+  std::atomic<bool> is_removed = false;
+  /// The inode whose trailer was last found valid, or 0.
+  std::atomic<uint64_t> checked_inode = 0;
+};
+
+using StoredChunkPointer = std::shared_ptr<StoredChunk>;
+
+}  // namespace fidelis

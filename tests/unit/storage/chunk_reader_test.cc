@@ -1,0 +1,146 @@
+#include <future>
+#include <random>
+
+#include "base/byte_io.h"
+#include "tests/unit/storage/store_fixture.h"
+
+namespace fidelis {
+namespace {
+
+using PagesFuture = std::future<Result<std::vector<Buffer>>>;
+
+class ChunkReaderTest : public StoreFixture {
+ protected:
+  void open_reader(const ChunkReaderOptions& options = {}) {
+    reopen_store({.disk = {.scheduler = {.queue_depth = 1}}, .reader = options});
+    chunk_ = add_chunk(0);
+  }
+
+  PagesFuture start_read(std::vector<PageRange> runs, bool is_cancelled = false,
+                         proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN) {
+    auto promise = std::make_shared<std::promise<Result<std::vector<Buffer>>>>();
+    PagesFuture future = promise->get_future();
+    store_->get_reader().start_read({chunk_,
+                                     std::move(runs),
+                                     {traffic_class},
+                                     [=] { return is_cancelled; },
+                                     [promise](auto pages) { promise->set_value(pages); }});
+    return future;
+  }
+
+  void check_pages(PagesFuture future, const std::vector<PageRange>& runs) {
+    Bytes actual;
+    for (const Buffer& pages : future.get().take_value()) append_bytes(actual, pages.get_span());
+    Bytes expected;
+    for (const PageRange& run : runs) {
+      append_bytes(expected, expected_pages_.get_span().subspan(run.first_page * kPageBytes,
+                                                                run.page_count * kPageBytes));
+    }
+    EXPECT_TRUE(actual == expected);
+  }
+
+  /// Returns how many pages scans have read from the disk since the previous call.
+  uint64_t take_disk_page_count() {
+    const double bytes =
+        get_traffic_counters(proto::TRAFFIC_CLASS_SCAN).disk_bytes_read.get_value();
+    return static_cast<uint64_t>(bytes - std::exchange(previous_disk_bytes_, bytes)) / kPageBytes;
+  }
+
+  uint64_t read_and_count(const std::vector<PageRange>& runs) {
+    take_disk_page_count();
+    check_pages(start_read(runs), runs);
+    return take_disk_page_count();
+  }
+
+  /// No disk request runs until the result is destroyed.
+  std::promise<void> block_disk() {
+    std::promise<void> release;
+    store_->get_disk().get_scheduler().submit_request(
+        {}, 0, [released = release.get_future().share()] { released.wait(); });
+    take_disk_page_count();
+    return release;
+  }
+
+  const Buffer expected_pages_ = seal_pages(get_key(0), 0, stripe_.payloads[0]);
+  StoredChunkPointer chunk_;
+  double previous_disk_bytes_ = 0;
+};
+
+TEST_F(ChunkReaderTest, ConcurrentRandomReadsReturnTheirPagesWhileTheCacheEvicts) {
+  open_reader({.cache_size_bytes = 100 * kPageBytes});
+  std::vector<std::jthread> threads;
+  for (unsigned seed = 0; seed < 4; ++seed) {
+    threads.emplace_back([this, seed] {
+      std::mt19937 random(seed);
+      for (int iteration = 0; iteration < 100; ++iteration) {
+        std::vector<PageRange> runs(random() % 4);
+        for (PageRange& run : runs) run = {random() % 560, random() % 40};
+        PagesFuture cancelled = start_read(runs, true);
+        check_pages(start_read(runs), runs);
+        cancelled.wait();
+      }
+    });
+  }
+}
+
+TEST_F(ChunkReaderTest, OnlyUncachedPagesAndSmallGapsAreRead) {
+  open_reader();
+  EXPECT_EQ(read_and_count({{10, 1}, {100, 16}}), 17);
+  EXPECT_EQ(read_and_count({{90, 30}}), 14);
+  EXPECT_EQ(read_and_count({{200, 1}, {203, 1}}), 4);
+}
+
+TEST_F(ChunkReaderTest, ConcurrentReadsOfOneRangeShareOneDiskRead) {
+  for (const bool shares_reads : {true, false}) {
+    open_reader({.cache_size_bytes = 0, .shares_reads = shares_reads});
+    std::vector<PagesFuture> futures;
+    {
+      const auto release = block_disk();
+      for (int index = 0; index < 8; ++index) futures.push_back(start_read({{5, 300}}));
+    }
+    for (PagesFuture& future : futures) check_pages(std::move(future), {{5, 300}});
+    EXPECT_EQ(take_disk_page_count(), shares_reads ? 300 : 8 * 300);
+  }
+}
+
+TEST_F(ChunkReaderTest, CancelledReadCostsNoDiskReadAndFailsNoOtherRead) {
+  open_reader();
+  auto release = block_disk();
+  PagesFuture cancelled = start_read({{0, 10}, {100, 10}}, true);
+  PagesFuture joined = start_read({{0, 10}});
+  release.set_value();
+  EXPECT_TRUE(cancelled.get().has_code(ErrorCode::kCancelled));
+  check_pages(std::move(joined), {{0, 10}});
+  EXPECT_EQ(take_disk_page_count(), 10);
+}
+
+TEST_F(ChunkReaderTest, ExportDoesNotEvictAHotRange) {
+  open_reader({.cache_size_bytes = 100 * kPageBytes});
+  EXPECT_EQ(read_and_count({{0, 20}}), 20);
+  EXPECT_EQ(read_and_count({{0, 20}}), 0);
+  for (uint64_t page = 30; page < 580; page += 10) read_and_count({{page, 11}});
+  EXPECT_EQ(read_and_count({{0, 20}}), 0);
+  EXPECT_EQ(read_and_count({{30, 10}}), 10);
+}
+
+TEST_F(ChunkReaderTest, MaintenanceReadsAreNotCached) {
+  open_reader();
+  check_pages(start_read({{0, 20}}, false, proto::TRAFFIC_CLASS_MAINTENANCE), {{0, 20}});
+  EXPECT_EQ(read_and_count({{0, 20}}), 20);
+}
+
+TEST_F(ChunkReaderTest, DeletionDropsCachedPagesAndTheDescriptor) {
+  open_reader();
+  read_and_count({{0, 20}});
+  ASSERT_TRUE(store_->delete_chunks({}, {{chunk_->key.attempt_id}}));
+  EXPECT_TRUE(start_read({{0, 20}}).get().has_code(ErrorCode::kNotFound));
+}
+
+TEST_F(ChunkReaderTest, ReadPastTheEndFails) {
+  open_reader();
+  EXPECT_TRUE(start_read({{590, 100}}).get().has_code(ErrorCode::kCorruption));
+  EXPECT_EQ(read_and_count({{590, 5}}), 5);
+}
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,63 @@
+#include "storage/chunk_scrubber.h"
+
+#include <fcntl.h>
+
+#include "tests/unit/storage/store_fixture.h"
+
+namespace fidelis {
+namespace {
+
+class ChunkScrubberTest : public StoreFixture {
+ protected:
+  bool verify_chunk(StoredChunk& chunk) {
+    return ChunkScrubber(*store_, 1h, [] {}).verify_chunk(chunk, [] { return false; }).take_value();
+  }
+};
+
+TEST_F(ChunkScrubberTest, FlippedBitInAnyPartOfTheFileIsFound) {
+  for (const uint64_t offset : {0, 4095, 12'000, 12'288, 16'000, 16'370, 16'376, 16'383}) {
+    const StoredChunkPointer chunk = add_chunk(1);
+    ASSERT_TRUE(verify_chunk(*chunk));
+    ASSERT_EQ(store_->get_summary().corrupt_chunk_count, 0);
+    flip_file_bit(chunk->path, offset);
+    EXPECT_FALSE(verify_chunk(*chunk)) << "offset=" << offset;
+    EXPECT_EQ(chunk->health, ChunkHealth::kDamaged);
+    EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 1);
+  }
+}
+
+TEST_F(ChunkScrubberTest, WrongContentUnderValidChecksumsIsFound) {
+  const StoredChunkPointer chunk = add_chunk(2);
+  const Buffer page = seal_pages(chunk->key, 0, make_random_bytes(kPagePayloadBytes, 5));
+  std::fstream(chunk->path, std::ios::in | std::ios::out) << view_as_text(page.get_span());
+  EXPECT_FALSE(verify_chunk(*chunk));
+  EXPECT_EQ(chunk->health, ChunkHealth::kWrongContent);
+}
+
+TEST_F(ChunkScrubberTest, TruncatedSwappedAndMissingFilesAreNoticedWithoutAScrub) {
+  const std::vector chunks = {add_chunk(0), add_chunk(1), add_chunk(2), add_chunk(3), add_chunk(4)};
+  std::atomic<int> damage_count = 0;
+  const ChunkScrubber scrubber(*store_, 5ms, [&] { ++damage_count; });
+  ASSERT_TRUE(wait_until([&] { return chunks.back()->checked_inode != 0; }));
+
+  std::filesystem::resize_file(chunks[0]->path, 100 * kPageBytes);
+  std::filesystem::remove(chunks[1]->path);
+  ASSERT_EQ(renameat2(AT_FDCWD, chunks[2]->path.c_str(), AT_FDCWD, chunks[3]->path.c_str(),
+                      RENAME_EXCHANGE),
+            0);
+  ASSERT_TRUE(wait_until([&] { return damage_count == 4; }));
+  EXPECT_FALSE(store_->find_chunk(get_key(1)));
+  EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 3);
+  EXPECT_EQ(chunks[4]->health, ChunkHealth::kIntact);
+}
+
+TEST_F(ChunkScrubberTest, ChunkThatWasReplacedMeanwhileIsNotReported) {
+  const StoredChunkPointer replaced = add_chunk(1);
+  ASSERT_TRUE(store_slot(1, 2));
+  EXPECT_TRUE(verify_chunk(*replaced));
+  EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 0);
+  EXPECT_TRUE(store_->find_chunk(get_key(1)));
+}
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,80 @@
+#include "storage/disk_scheduler.h"
+
+#include <future>
+
+#include "tests/unit/storage/test_support.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint64_t kLargeBytes = 1 << 20;
+
+/// Queues requests behind a blocked one, then records the order in which they run.
+class DiskSchedulerTest : public testing::Test {
+ protected:
+  DiskSchedulerTest() {
+    scheduler_->submit_request({}, 0,
+                               [released = release_.get_future().share()] { released.wait(); });
+  }
+
+  void submit_requests(char label, size_t count, const DiskFlow& flow,
+                       uint64_t size_bytes = kLargeBytes) {
+    for (size_t index = 0; index < count; ++index) {
+      scheduler_->submit_request(flow, size_bytes, [this, label] { order_ += label; });
+    }
+  }
+
+  std::string run_requests() {
+    release_.set_value();
+    scheduler_.reset();
+    return order_;
+  }
+
+  std::string order_;
+  std::promise<void> release_;
+  std::unique_ptr<DiskScheduler> scheduler_ =
+      std::make_unique<DiskScheduler>(DiskSchedulerOptions{.queue_depth = 1});
+};
+
+TEST_F(DiskSchedulerTest, LookupDoesNotWaitBehindAnExport) {
+  submit_requests('e', 100, {proto::TRAFFIC_CLASS_SCAN, "exporter", 1});
+  submit_requests('l', 10, {proto::TRAFFIC_CLASS_SCAN, "researcher", 2}, 4096);
+  EXPECT_EQ(run_requests().rfind('l'), 10);
+}
+
+TEST_F(DiskSchedulerTest, MoreConnectionsGiveAUserNoLargerShare) {
+  for (uint64_t connection_id = 0; connection_id < 10; ++connection_id) {
+    submit_requests('a', 10, {proto::TRAFFIC_CLASS_SCAN, "alice", connection_id});
+  }
+  submit_requests('b', 100, {proto::TRAFFIC_CLASS_SCAN, "bob", 99});
+  EXPECT_EQ(std::ranges::count(run_requests().substr(0, 100), 'b'), 50);
+}
+
+TEST_F(DiskSchedulerTest, ConnectionsOfOneUserShareEqually) {
+  submit_requests('a', 50, {proto::TRAFFIC_CLASS_SCAN, "alice", 1});
+  submit_requests('b', 50, {proto::TRAFFIC_CLASS_SCAN, "alice", 2});
+  EXPECT_EQ(std::ranges::count(run_requests().substr(0, 20), 'b'), 10);
+}
+
+TEST_F(DiskSchedulerTest, BackgroundGetsItsShareAndThenAllIdleTime) {
+  submit_requests('i', 100, {proto::TRAFFIC_CLASS_INGEST});
+  submit_requests('m', 100, {proto::TRAFFIC_CLASS_MAINTENANCE});
+  submit_requests('s', 200, {proto::TRAFFIC_CLASS_SCAN});
+  const std::string order = run_requests();
+  EXPECT_NEAR(std::ranges::count(order.substr(0, 200), 'i'), 10, 1);
+  EXPECT_NEAR(std::ranges::count(order.substr(0, 200), 'm'), 10, 1);
+  EXPECT_EQ(order.size(), 400);
+}
+
+TEST_F(DiskSchedulerTest, FlowWithOneRequestAtATimeGetsOnlyItsShare) {
+  std::function<void()> submit_next = [&, scheduler = scheduler_.get()] {
+    order_ += 'm';
+    if (order_.size() < 200) scheduler->submit_request({}, kLargeBytes, submit_next);
+  };
+  scheduler_->submit_request({}, kLargeBytes, submit_next);
+  submit_requests('s', 200, {proto::TRAFFIC_CLASS_SCAN});
+  EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 190), 'm'), 10, 1);
+}
+
+}  // namespace
+}  // namespace fidelis
