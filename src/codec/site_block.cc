@@ -1,7 +1,29 @@
 #include "codec/site_block.h"
 
+#include <algorithm>
+
 namespace fidelis {
 namespace {
+
+template <typename T>
+void append_range(std::vector<T>& output, const std::vector<T>& source, size_t first,
+                  size_t count) {
+  output.insert(output.end(), source.begin() + first, source.begin() + first + count);
+}
+
+void append_range(ByteColumn& output, const ByteColumn& source, size_t first, size_t count) {
+  const uint32_t start = source.offsets[first];
+  const uint32_t output_start = output.offsets.back();
+  append_range(output.bytes, source.bytes, start, source.offsets[first + count] - start);
+  for (size_t index = first + 1; index <= first + count; ++index) {
+    output.offsets.push_back(output_start + (source.offsets[index] - start));
+  }
+}
+
+void append_range(InfoColumn& output, const InfoColumn& source, size_t first, size_t count) {
+  append_range(output.pair_counts, source.pair_counts, first, count);
+  append_range(output.pairs, source.pairs, first, count);
+}
 
 template <typename... Vectors>
 size_t sum_capacities(const Vectors&... vectors) {
@@ -21,6 +43,31 @@ size_t SiteBlock::get_memory_size() const {
   }
   for (const RecordFormat& format : formats) size_bytes += sum_capacities(format);
   return size_bytes;
+}
+
+uint32_t SiteBlock::add_format(const RecordFormat& format) {
+  const auto index = static_cast<uint32_t>(std::ranges::find(formats, format) - formats.begin());
+  if (index == formats.size()) formats.push_back(format);
+  return index;
+}
+
+void SiteBlock::append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count) {
+  contig_index = source.contig_index;
+  const auto append_columns = [&](auto... columns) {
+    (append_range(this->*columns, source.*columns, first_site, site_count), ...);
+  };
+  append_columns(&SiteBlock::positions, &SiteBlock::reference_lengths, &SiteBlock::allele_counts,
+                 &SiteBlock::alleles, &SiteBlock::ids, &SiteBlock::quality_bits,
+                 &SiteBlock::filters, &SiteBlock::sv_lengths, &SiteBlock::structural_info,
+                 &SiteBlock::info);
+
+  constexpr uint32_t kUnmapped = UINT32_MAX;
+  std::vector<uint32_t> mapped_indexes(source.formats.size(), kUnmapped);
+  for (uint32_t site = first_site; site < first_site + site_count; ++site) {
+    uint32_t& mapped_index = mapped_indexes[source.format_indexes[site]];
+    if (mapped_index == kUnmapped) mapped_index = add_format(source.get_format(site));
+    format_indexes.push_back(mapped_index);
+  }
 }
 
 }  // namespace fidelis

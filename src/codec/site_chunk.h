@@ -31,7 +31,7 @@ constexpr SiteColumnMask kAllSiteColumns = (1U << kSiteColumnCount) - 1;
 
 /// Limits of one page, which bound the memory that decoding it takes.
 constexpr uint32_t kMaxPageSiteCount = 1U << 16;
-constexpr size_t kMaxPageColumnSizeBytes = size_t{1} << 30;
+constexpr size_t kMaxPageColumnSizeBytes = size_t{1} << 27;
 
 /// Consecutive sites of one SiteSpan of the manifest.
 struct SitePage {

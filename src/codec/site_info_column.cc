@@ -1,0 +1,104 @@
+#include <unordered_map>
+
+#include "codec/site_chunk.h"
+#include "codec/site_streams.h"
+#include "codec/typed_value.h"
+
+namespace fidelis {
+namespace {
+
+/// A site's key list holds one of these per pair; keys are numbered by first use in the page.
+using KeyNumber = uint16_t;
+constexpr size_t kMaxKeyCount = size_t{1} << 16;
+/// A typed key and a type descriptor.
+constexpr size_t kMinPairSizeBytes = 3;
+
+template <typename Function>
+void visit_keys(const DictionaryColumn& key_lists, uint32_t entry_index, Function function) {
+  const ByteSpan keys = key_lists.entries.get_value(entry_index);
+  for (size_t offset = 0; offset + sizeof(KeyNumber) <= keys.size(); offset += sizeof(KeyNumber)) {
+    function(load_unaligned<KeyNumber>(keys.data() + offset));
+  }
+}
+
+/// Returns how many pairs each key has in the page.
+std::vector<size_t> count_pairs(const DictionaryColumn& key_lists) {
+  std::vector<size_t> site_counts(key_lists.entries.offsets.size() - 1);
+  for (const uint32_t entry_index : key_lists.entry_indexes) ++site_counts[entry_index];
+  std::vector<size_t> pair_counts;
+  for (uint32_t entry_index = 0; entry_index < site_counts.size(); ++entry_index) {
+    visit_keys(key_lists, entry_index, [&](size_t key) {
+      if (key >= pair_counts.size()) pair_counts.resize(key + 1);
+      pair_counts[key] += site_counts[entry_index];
+    });
+  }
+  return pair_counts;
+}
+
+void interleave_pairs(const DictionaryColumn& key_lists,
+                      const std::vector<DictionaryColumn>& pairs_by_key, InfoColumn& column) {
+  std::vector<size_t> next_indexes(pairs_by_key.size());
+  uint8_t* const start = column.pairs.bytes.data();
+  uint8_t* destination = start;
+  for (size_t site = 0; site < key_lists.entry_indexes.size(); ++site) {
+    uint16_t pair_count = 0;
+    visit_keys(key_lists, key_lists.entry_indexes[site], [&](size_t key) {
+      destination = pairs_by_key[key].copy_value(next_indexes[key]++, destination);
+      ++pair_count;
+    });
+    column.pair_counts[site] = pair_count;
+    column.pairs.offsets[site + 1] = static_cast<uint32_t>(destination - start);
+  }
+}
+
+}  // namespace
+
+Status append_info_column(Bytes& output, const InfoColumn& column) {
+  std::unordered_map<int32_t, size_t> key_numbers;
+  std::vector<std::vector<ByteSpan>> pairs_by_key;
+  ByteColumn key_lists;
+  for (size_t site = 0; site < column.pair_counts.size(); ++site) {
+    ByteReader reader(column.pairs.get_value(site));
+    for (size_t index = 0; index < column.pair_counts[site]; ++index) {
+      const std::optional<InfoPair> pair = read_info_pair(reader);
+      if (!pair || pairs_by_key.size() == kMaxKeyCount) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "INFO pair {} of site {} is malformed, or the page has {} keys", index,
+                          site, kMaxKeyCount);
+      }
+      const auto [found, is_new] = key_numbers.try_emplace(pair->key_index, pairs_by_key.size());
+      if (is_new) pairs_by_key.emplace_back();
+      pairs_by_key[found->second].push_back(pair->bytes);
+      append_fixed(key_lists.bytes, static_cast<KeyNumber>(found->second));
+    }
+    key_lists.finish_value();
+  }
+  append_byte_column(output, key_lists);
+  for (const std::vector<ByteSpan>& pairs : pairs_by_key) append_values(output, pairs);
+  return {};
+}
+
+Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count) {
+  const DictionaryColumn key_lists =
+      FIDELIS_TRY(read_values(reader, site_count, kMaxPageColumnSizeBytes));
+  std::vector<DictionaryColumn> pairs_by_key;
+  size_t size_bytes = 0;
+  for (const size_t pair_count : count_pairs(key_lists)) {
+    const size_t available_bytes = kMaxPageColumnSizeBytes - size_bytes;
+    if (pair_count * kMinPairSizeBytes > available_bytes) {
+      return make_site_corruption_error("INFO pair count");
+    }
+    pairs_by_key.push_back(FIDELIS_TRY(read_values(reader, pair_count, available_bytes)));
+    size_bytes += pairs_by_key.back().size_bytes;
+  }
+  InfoColumn column;
+  column.pair_counts.resize(site_count);
+  column.pairs.offsets.resize(site_count + 1);
+  if (pairs_by_key.empty()) return column;
+  column.pairs.bytes.resize(size_bytes + DictionaryColumn::kCopySizeBytes);
+  interleave_pairs(key_lists, pairs_by_key, column);
+  column.pairs.bytes.resize(size_bytes);
+  return column;
+}
+
+}  // namespace fidelis

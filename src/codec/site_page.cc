@@ -1,0 +1,186 @@
+#include "codec/site_page.h"
+
+#include "codec/site_streams.h"
+#include "codec/typed_value.h"
+
+namespace fidelis {
+namespace {
+
+/// BCF counts a record's FORMAT keys in one byte.
+constexpr size_t kMaxFieldCount = 255;
+
+void append_formats(Bytes& output, const std::vector<RecordFormat>& formats) {
+  Bytes table;
+  for (const RecordFormat& format : formats) {
+    append_varint(table, format.size());
+    for (const RecordField& field : format) {
+      append_fixed(table, field.field_id);
+      append_type_descriptor(table, field.shape);
+    }
+  }
+  append_stream(output, table);
+}
+
+Result<std::vector<RecordFormat>> read_formats(ByteReader& page_reader) {
+  const Buffer table = FIDELIS_TRY(read_stream(page_reader, kMaxPageColumnSizeBytes));
+  ByteReader reader(table);
+  std::vector<RecordFormat> formats;
+  while (!reader.get_remaining().empty()) {
+    const uint64_t field_count = reader.read_varint();
+    if (field_count > kMaxFieldCount || formats.size() == kMaxPageSiteCount) {
+      return make_site_corruption_error("format table");
+    }
+    for (RecordField& field : formats.emplace_back(field_count)) {
+      field.field_id = reader.read_fixed<FieldId>();
+      const std::optional<FieldShape> shape = read_type_descriptor(reader);
+      if (!shape) return make_site_corruption_error("field shape");
+      field.shape = *shape;
+    }
+  }
+  return formats;
+}
+
+void append_core(Bytes& output, const SiteBlock& sites) {
+  std::vector<uint64_t> gaps(sites.get_site_count());
+  for (size_t site = 1; site < gaps.size(); ++site) {
+    gaps[site] = sites.positions[site] - sites.positions[site - 1];
+  }
+  append_integers(output, gaps);
+  append_integers(output, sites.reference_lengths);
+  append_integers(output, sites.allele_counts);
+  append_formats(output, sites.formats);
+  append_integers(output, sites.format_indexes);
+}
+
+Status read_core(ByteReader& reader, const SitePage& page, SiteBlock& sites) {
+  const auto gaps = FIDELIS_TRY(read_integers<uint64_t>(reader, page.site_count));
+  sites.contig_index = page.contig_index;
+  sites.positions.resize(page.site_count);
+  auto position = static_cast<uint64_t>(page.first_position);
+  uint64_t all_gap_bits = 0;
+  for (size_t site = 0; site < gaps.size(); ++site) {
+    all_gap_bits |= gaps[site];
+    position += gaps[site];
+    sites.positions[site] = static_cast<int64_t>(position);
+  }
+  // With gaps below 2^47, the sum over a page cannot wrap around.
+  if (all_gap_bits >> 47 != 0 || sites.positions.back() != page.last_position) {
+    return make_site_corruption_error("positions");
+  }
+  sites.reference_lengths = FIDELIS_TRY(read_integers<uint32_t>(reader, page.site_count));
+  sites.allele_counts = FIDELIS_TRY(read_integers<uint16_t>(reader, page.site_count));
+  sites.formats = FIDELIS_TRY(read_formats(reader));
+  sites.format_indexes = FIDELIS_TRY(read_integers<uint32_t>(reader, page.site_count));
+  if (std::ranges::max(sites.format_indexes) >= sites.formats.size()) {
+    return make_site_corruption_error("format index");
+  }
+  return {};
+}
+
+Status append_column(Bytes& output, SiteColumn column, const SiteBlock& sites) {
+  switch (column) {
+    case kSiteCore:
+      append_core(output, sites);
+      break;
+    case kSiteAlleles:
+      append_byte_column(output, sites.alleles);
+      break;
+    case kSiteIds:
+      append_byte_column(output, sites.ids);
+      break;
+    case kSiteQualities:
+      append_integers(output, sites.quality_bits);
+      break;
+    case kSiteFilters:
+      append_byte_column(output, sites.filters);
+      break;
+    case kSiteStructuralInfo:
+      append_byte_column(output, sites.sv_lengths);
+      return append_info_column(output, sites.structural_info);
+    case kSiteInfo:
+      return append_info_column(output, sites.info);
+  }
+  return {};
+}
+
+bool has_all_columns(const SiteBlock& sites) {
+  const auto has_site_count = [&](size_t size) { return size == sites.get_site_count(); };
+  const auto is_complete = [&](const ByteColumn* column) {
+    return has_site_count(column->offsets.size() - 1);
+  };
+  return std::ranges::all_of(
+             std::array{sites.reference_lengths.size(), sites.info.pair_counts.size(),
+                        sites.structural_info.pair_counts.size()},
+             has_site_count) &&
+         is_complete(&sites.info.pairs) && is_complete(&sites.structural_info.pairs);
+}
+
+SitePage describe_page(const SiteBlock& sites) {
+  SitePage page{.contig_index = sites.contig_index,
+                .site_count = sites.get_site_count(),
+                .first_position = sites.positions.front(),
+                .last_position = sites.positions.back()};
+  for (size_t site = 0; site < page.site_count; ++site) {
+    page.max_end = std::max(page.max_end, sites.get_end(site));
+  }
+  return page;
+}
+
+}  // namespace
+
+Status decode_site_column(const SitePage& page, SiteColumn column, ByteSpan bytes,
+                          SiteBlock& sites) {
+  ByteReader reader(bytes);
+  switch (column) {
+    case kSiteCore:
+      FIDELIS_TRY(read_core(reader, page, sites));
+      break;
+    case kSiteAlleles:
+      sites.alleles = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      break;
+    case kSiteIds:
+      sites.ids = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      break;
+    case kSiteQualities:
+      sites.quality_bits = FIDELIS_TRY(read_integers<uint32_t>(reader, page.site_count));
+      break;
+    case kSiteFilters:
+      sites.filters = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      break;
+    case kSiteStructuralInfo:
+      sites.sv_lengths = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      sites.structural_info = FIDELIS_TRY(read_info_column(reader, page.site_count));
+      break;
+    case kSiteInfo:
+      sites.info = FIDELIS_TRY(read_info_column(reader, page.site_count));
+      break;
+  }
+  if (!reader.get_remaining().empty()) return make_site_corruption_error("column length");
+  return {};
+}
+
+Result<EncodedSitePage> encode_site_page(const SiteBlock& sites) {
+  const uint32_t site_count = sites.get_site_count();
+  if (site_count == 0 || site_count > kMaxPageSiteCount || !has_all_columns(sites)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a site page needs all columns and 1 to {} sites: site_count={}",
+                      kMaxPageSiteCount, site_count);
+  }
+  EncodedSitePage encoded{.page = describe_page(sites)};
+  SiteBlock decoded;
+  bool is_decodable = true;
+  for (size_t index = 0; index < kSiteColumnCount; ++index) {
+    const SiteColumn column = get_site_column(index);
+    FIDELIS_TRY(append_column(encoded.columns[index], column, sites));
+    is_decodable &=
+        decode_site_column(encoded.page, column, encoded.columns[index], decoded).is_ok();
+  }
+  if (!is_decodable || decoded != sites) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "site page is malformed or too large: contig_index={} first_position={}",
+                      sites.contig_index, sites.positions.front());
+  }
+  return encoded;
+}
+
+}  // namespace fidelis
