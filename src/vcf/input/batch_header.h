@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+struct bcf_hrec_t;
+
+namespace fidelis {
+
+/// The values are those of htslib's BCF_HL_ constants.
+enum class NameKind : uint8_t { kFilter = 0, kInfo = 1, kFormat = 2, kContig = 3 };
+
+struct HeaderKey {
+  std::string name;
+  std::string type;
+  std::string number;
+};
+
+struct HeaderContig {
+  std::string name;
+  /// Zero when the header gives none.
+  uint64_t length = 0;
+};
+
+/// Translates the dictionary indexes of one file's records into those of the batch. An element is
+/// -1 where the file's header declares nothing of that kind.
+struct DictionaryMap {
+  /// By NameKind. FORMAT keys map to their FieldId.
+  std::array<std::vector<int32_t>, 4> indexes;
+  /// The batch's indexes of the INFO keys END, SVLEN and SVTYPE, or -1.
+  int32_t end_index = -1;
+  int32_t sv_length_index = -1;
+  int32_t sv_type_index = -1;
+
+  int32_t map_index(NameKind kind, int32_t file_index) const {
+    const std::vector<int32_t>& mapped = indexes[static_cast<size_t>(kind)];
+    return static_cast<size_t>(file_index) < mapped.size() ? mapped[file_index] : -1;
+  }
+};
+
+/// An htslib header, opaque outside this directory.
+struct ParsedHeader;
+
+/// The union of the headers of a batch's files, completed with the names that records use without
+/// a declaration. Indexes never change once assigned. Const methods may run concurrently.
+class BatchHeader {
+ public:
+  BatchHeader();
+  ~BatchHeader();
+
+  /// Adds a file's "##" lines; from later files only the structured ones. Returns the map for the
+  /// file's BCF records. Errors: kInvalidArgument when a Type or a contig conflicts with an
+  /// earlier file's.
+  Result<DictionaryMap> merge_lines(const std::string& meta_lines);
+
+  /// Sets the definitions that declare_name() prefers to String.
+  void set_default_keys(NameKind kind, std::span<const HeaderKey> keys);
+  bool is_declared(NameKind kind, const std::string& name) const;
+  /// Errors: kInvalidArgument for a name that a header line cannot hold.
+  Status declare_name(NameKind kind, const std::string& name);
+  /// The names that declare_name() added, such as "INFO/RUN".
+  const std::vector<std::string>& get_added_names() const { return added_names_; }
+
+  /// Returns the map for records that were parsed with this header's own dictionaries.
+  DictionaryMap make_identity_map() const;
+  /// Without the #CHROM line, with IDX attributes.
+  std::string format_text() const;
+  /// Returns the kind, name and Type of each declaration, in header order.
+  std::vector<std::string> list_declarations() const;
+  /// In dictionary order.
+  const std::vector<HeaderContig>& get_contigs() const { return contigs_; }
+  /// Indexed by FieldId.
+  const std::vector<HeaderKey>& get_format_keys() const { return format_keys_; }
+  const std::vector<HeaderKey>& get_info_keys() const { return info_keys_; }
+
+ private:
+  Status merge_record(const ParsedHeader& source, bcf_hrec_t& record);
+  Status check_contig_alias(const std::string& name, const ParsedHeader* source) const;
+  Status synchronize_lists();
+  DictionaryMap make_map(const ParsedHeader& source) const;
+
+  std::unique_ptr<ParsedHeader> header_;
+  bool has_merged_file_ = false;
+  std::map<std::pair<NameKind, std::string>, HeaderKey> default_keys_;
+  std::vector<std::string> added_names_;
+  int listed_record_count_ = 0;
+  std::vector<HeaderContig> contigs_;
+  std::vector<HeaderKey> format_keys_;
+  std::vector<HeaderKey> info_keys_;
+};
+
+}  // namespace fidelis
