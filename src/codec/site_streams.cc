@@ -104,7 +104,9 @@ std::vector<ByteSpan> assign_codes(std::vector<DistinctValue>& distinct_values) 
   for (DistinctValue& value : distinct_values) {
     if (value.occurrence_count > 1) repeated_values.push_back(&value);
   }
-  std::ranges::stable_sort(repeated_values, std::greater(), &DistinctValue::occurrence_count);
+  std::ranges::sort(repeated_values, [](const DistinctValue* left, const DistinctValue* right) {
+    return std::pair(right->occurrence_count, left) < std::pair(left->occurrence_count, right);
+  });
   std::vector<ByteSpan> entries;
   for (DistinctValue* value : repeated_values) {
     entries.push_back(value->bytes);

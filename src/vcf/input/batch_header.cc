@@ -99,7 +99,7 @@ Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record)
   if (key.number != earlier_key.number && earlier_key.number != ".") {
     earlier_key.number = ".";
     bcf_hrec_t* earlier = bcf_hdr_get_hrec(header, record.type, "ID", name.c_str(), nullptr);
-    bcf_hrec_set_val(earlier, bcf_hrec_find_key(earlier, "Number"), ".", 1, 0);
+    FIDELIS_CHECK(bcf_hrec_set_val(earlier, bcf_hrec_find_key(earlier, "Number"), ".", 1, 0) == 0);
   }
   return {};
 }
