@@ -1,11 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
 
 #include "catalog/catalog_snapshot.h"
+#include "catalog/catalog_watcher.h"
 #include "catalog/etcd_client.h"
+#include "catalog/revision_reader.h"
 
 namespace fidelis {
 
@@ -15,23 +18,23 @@ namespace fidelis {
 class Catalog {
  public:
   /// Starts inactive. `etcd` must outlive the catalog.
-  explicit Catalog(EtcdClient& etcd);
-  ~Catalog();
+  explicit Catalog(EtcdClient& etcd) : etcd_(etcd), revision_reader_(etcd), watcher_(etcd) {}
 
   /// An inactive catalog sends nothing, holds an empty snapshot, and fails with kUnavailable. An
   /// active one connects and reconnects by itself.
-  void set_active(bool is_active);
+  void set_active(bool is_active) { watcher_.set_active(is_active); }
 
   /// Never blocks and is never null, but may be stale or empty.
-  SnapshotPointer get_snapshot() const;
+  SnapshotPointer get_snapshot() const { return watcher_.get_snapshot(); }
 
   /// Returns a snapshot with every change that was acknowledged before the call. Concurrent
-  /// callers share one linearizable revision check. Errors: kUnavailable.
+  /// callers share one linearizable revision check. Errors: kUnavailable; kFailedPrecondition
+  /// while the catalog awaits recovery.
   Result<SnapshotPointer> synchronize_snapshot();
 
   /// Returns the new revision once get_snapshot() reflects it. Errors: kConflict when a guard
   /// does not hold; kUnavailable or kTimeout when the outcome is unknown.
-  Result<int64_t> commit_transaction(const Transaction& transaction);
+  Result<int64_t> commit_transaction(Transaction transaction);
 
   /// Replaces a stripe record whose mod revision is `expected_mod_revision` (0 creates it), and
   /// applies `transaction` with it, typically the leader's fence. Returns the new mod revision.
@@ -48,12 +51,44 @@ class Catalog {
 
   /// `listener` runs on the watch thread after each new snapshot. It must not block or write to
   /// the catalog. It is called no more once the returned subscription is destroyed.
-  [[nodiscard]] std::shared_ptr<void> add_listener(
-      std::function<void(const SnapshotPointer&)> listener);
+  [[nodiscard]] std::shared_ptr<void> add_listener(CatalogWatcher::Listener listener) {
+    return watcher_.add_listener(std::move(listener));
+  }
+
+  /// A member that has just started may lack acknowledged keys, so each load of the catalog is an
+  /// epoch that is refused with kUnavailable until admit_epoch(). Errors: kUnavailable.
+  Result<uint64_t> get_epoch() const { return watcher_.get_epoch(); }
+  bool is_admitted(uint64_t epoch) const { return admitted_epoch_ == epoch; }
+  void admit_epoch(uint64_t epoch) { admitted_epoch_ = epoch; }
+  /// As synchronize_snapshot(), but also before admission and while kRecoveryKey exists.
+  Result<SnapshotPointer> synchronize_epoch(uint64_t epoch);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  Result<uint64_t> get_admitted_epoch() const;
+
+  EtcdClient& etcd_;
+  RevisionReader revision_reader_;
+  CatalogWatcher watcher_;
+  std::atomic<uint64_t> admitted_epoch_ = 0;
 };
+
+/// Calls `attempt_change` with a synchronized snapshot, and again while it fails with kConflict.
+template <typename Function>
+auto retry_transaction(Catalog& catalog, Function attempt_change)
+    -> std::invoke_result_t<Function, const CatalogSnapshot&> {
+  constexpr int kMaxAttemptCount = 50;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
+    auto result = attempt_change(*snapshot);
+    if (!result.has_code(ErrorCode::kConflict)) return result;
+    if (attempt_count == kMaxAttemptCount) {
+      return Error{ErrorCode::kUnavailable, result.get_error().message};
+    }
+  }
+}
+
+/// Returns the reference that Catalog::write_paged_value() would, and appends the pages' writes.
+proto::PagedValue split_into_pages(const std::string& key_prefix, std::string_view value,
+                                   std::vector<Transaction::Put>& page_writes);
 
 }  // namespace fidelis

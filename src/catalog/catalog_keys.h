@@ -16,6 +16,8 @@ inline const std::string kFreezePrefix = "freezes/";
 inline const std::string kHeadKey = "head";
 inline const std::string kLeasePrefix = "leases/";
 inline const std::string kNodePrefix = "nodes/";
+/// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
+inline const std::string kRecoveryKey = "recovery";
 inline const std::string kStripePrefix = "stripes/";
 
 inline std::string make_batch_key(uint64_t attempt_id) {
@@ -33,6 +35,9 @@ inline std::string make_manifest_prefix(uint64_t attempt_id) {
 }
 inline std::string make_node_key(uint32_t node_id) {
   return fmt::format("{}{:010}", kNodePrefix, node_id);
+}
+inline std::string make_page_key(const std::string& key_prefix, uint32_t page_index) {
+  return fmt::format("{}{:06}", key_prefix, page_index);
 }
 inline std::string make_stripe_prefix(uint64_t attempt_id) {
   return fmt::format("{}{:016x}/", kStripePrefix, attempt_id);

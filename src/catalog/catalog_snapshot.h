@@ -18,13 +18,18 @@ struct Batch {
   int64_t mod_revision = 0;
   /// Never null; empty unless `record` has a manifest.
   std::shared_ptr<const proto::Manifest> manifest = std::make_shared<proto::Manifest>();
+  /// The content of `record.manifest()`. Never null.
+  std::shared_ptr<const std::string> compressed_manifest = std::make_shared<std::string>();
   /// By stripe index. An element is null only while its stripe is not recorded yet.
   std::vector<std::shared_ptr<const StoredStripe>> stripes;
 
   bool is_ingesting() const { return record.state() == proto::BATCH_STATE_INGESTING; }
   bool is_committed() const { return record.state() == proto::BATCH_STATE_COMMITTED; }
   /// Aborted or withdrawn: its chunks are to be deleted.
-  bool is_removed() const { return !is_ingesting() && !is_committed(); }
+  bool is_removed() const {
+    return record.state() == proto::BATCH_STATE_ABORTED ||
+           record.state() == proto::BATCH_STATE_WITHDRAWN;
+  }
   const StoredStripe* find_stripe(uint32_t stripe_index) const {
     return stripe_index < stripes.size() ? stripes[stripe_index].get() : nullptr;
   }
@@ -68,6 +73,14 @@ class CatalogSnapshot {
   /// Errors: kNotFound for a missing page, kCorruption for a wrong digest.
   Result<std::string> read_paged_value(const proto::PagedValue& reference) const;
 
+  /// Parses the value of `key`; an absent key gives the default message.
+  template <typename Message>
+  Message parse_value(std::string_view key) const {
+    Message message;
+    if (const KeyValue* entry = find_value(key)) message.ParseFromString(entry->value);
+    return message;
+  }
+
  private:
   friend class SnapshotBuilder;
   using ValueMap = std::map<std::string, std::shared_ptr<const KeyValue>, std::less<>>;
@@ -79,5 +92,11 @@ class CatalogSnapshot {
 };
 
 using SnapshotPointer = std::shared_ptr<const CatalogSnapshot>;
+
+/// Calls `visit_change` for each stripe record that differs between two snapshots. `before` is
+/// null for a new record, and `after` for a deleted one.
+void visit_stripe_changes(
+    const CatalogSnapshot& previous, const CatalogSnapshot& current,
+    const std::function<void(const StoredStripe* before, const StoredStripe* after)>& visit_change);
 
 }  // namespace fidelis

@@ -22,6 +22,9 @@ struct KeyValue {
   int64_t mod_revision = 0;
 };
 
+/// As a key, the least one; as a range end, no upper bound.
+inline const std::string kAllKeys(1, '\0');
+
 struct RangeRequest {
   std::string key;
   /// Exclusive. Empty selects `key` alone; get_prefix_end() selects a prefix.
@@ -72,7 +75,7 @@ class EtcdClient {
   /// whole revisions. Returns an error when the stream ends, and success once `should_stop`,
   /// which is called several times a second, returns true.
   Status watch_keys(int64_t start_revision,
-                    const std::function<void(std::vector<WatchEvent>)>& consume_events,
+                    const std::function<Status(std::vector<WatchEvent>)>& consume_events,
                     const std::function<bool()>& should_stop);
 
  private:

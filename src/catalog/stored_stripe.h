@@ -2,17 +2,38 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
 
-/// A stripe record, kept serialized because a parsed one takes several times the memory.
+/// A data slot, and where its message lies in the serialized stripe.
+struct SlotExtent {
+  uint32_t site_group_index = 0;
+  uint32_t sample_group_index = 0;
+  uint32_t offset = 0;
+  /// Without `Slot.interval`, which scans do not need.
+  uint16_t size_bytes = 0;
+  bool is_site = false;
+};
+
+/// A stripe record, kept serialized: a parsed one takes several times the memory, and scan plans
+/// copy the slots' bytes as they are.
 struct StoredStripe {
-  std::string serialized_stripe;
-  int64_t mod_revision = 0;
+  /// A record that does not parse gets no data slots.
+  StoredStripe(std::string serialized_record, int64_t record_mod_revision);
 
   proto::Stripe parse_stripe() const;
+  std::string_view get_serialized_slot(const SlotExtent& extent) const {
+    return std::string_view(serialized_stripe).substr(extent.offset, extent.size_bytes);
+  }
+
+  std::string serialized_stripe;
+  int64_t mod_revision;
+  uint32_t erased_sample_count = 0;
+  /// By slot index.
+  std::vector<SlotExtent> data_slots;
 };
 
 }  // namespace fidelis

@@ -41,7 +41,7 @@ struct CoordinatorContext {
   const CoordinatorConfig& config;
   Session& session;
   RpcServer& server;
-  /// For handlers that block.
+  /// Only for handlers that block: it ends before the components do.
   ThreadPool& pool;
   Catalog& catalog;
   NodeRegistry& registry;

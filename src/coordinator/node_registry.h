@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "base/periodic_task.h"
@@ -22,6 +23,8 @@ struct NodeStatus {
   bool is_live = false;
 };
 
+proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat);
+
 /// Keeps the nodes' heartbeats in memory, and writes a node's record to the catalog when it is
 /// new or its address or disk has changed. Thread-safe.
 class NodeRegistry {
@@ -34,6 +37,10 @@ class NodeRegistry {
 
   /// Returns the registered nodes in ID order.
   std::vector<NodeStatus> list_nodes() const;
+  /// Returns the nodes with a recent heartbeat in ID order, registered or not.
+  std::vector<proto::HeartbeatRequest> list_live_nodes() const;
+  /// The time since the first heartbeat arrived; zero before it.
+  Duration get_contact_duration() const;
   void add_endpoints(google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const;
 
  private:
@@ -42,6 +49,7 @@ class NodeRegistry {
     TimePoint time;
   };
 
+  Duration get_silence_duration(uint32_t node_id, TimePoint now) const;
   void register_nodes();
 
   Catalog& catalog_;

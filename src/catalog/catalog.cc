@@ -1,0 +1,108 @@
+#include "catalog/catalog.h"
+
+#include <set>
+
+#include "base/digest.h"
+#include "catalog/catalog_keys.h"
+#include "storage/stripe_record.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kWatchTimeout = 5s;
+constexpr size_t kPageBytes = 512 << 10;
+
+/// Returns "" for a chunk without a location.
+Result<std::string_view> get_machine(const CatalogSnapshot& snapshot, const proto::Chunk& chunk) {
+  if (chunk.node_id() == 0) return std::string_view();
+  if (const proto::NodeRecord* node = snapshot.find_node(chunk.node_id())) return node->machine();
+  return make_error(ErrorCode::kFailedPrecondition, "node_id={} is not registered",
+                    chunk.node_id());
+}
+
+/// A node's machine never changes, so the check needs no guard on the node records.
+Status check_distinct_machines(const CatalogSnapshot& snapshot, const proto::Stripe& stripe) {
+  std::set<std::string_view> primary_machines;
+  for (const proto::Slot& slot : stripe.slots()) {
+    const std::string_view machine = FIDELIS_TRY(get_machine(snapshot, slot.primary()));
+    const std::string_view secondary_machine = FIDELIS_TRY(get_machine(snapshot, slot.secondary()));
+    if (machine.empty()) continue;
+    if (!primary_machines.insert(machine).second || secondary_machine == machine) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "two chunks would share machine={}: attempt_id={:016x} stripe_index={}",
+                        machine, stripe.attempt_id(), stripe.stripe_index());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<SnapshotPointer> Catalog::synchronize_snapshot() {
+  SnapshotPointer snapshot = FIDELIS_TRY(synchronize_epoch(FIDELIS_TRY(get_admitted_epoch())));
+  if (const KeyValue* recovery = snapshot->find_value(kRecoveryKey)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{}; run `fidelis admin recover-catalog` to restore it", recovery->value);
+  }
+  return snapshot;
+}
+
+Result<int64_t> Catalog::commit_transaction(Transaction transaction) {
+  const uint64_t epoch = FIDELIS_TRY(get_admitted_epoch());
+  transaction.require_revision(kRecoveryKey, 0);
+  const int64_t revision = FIDELIS_TRY(etcd_.commit_transaction(transaction));
+  FIDELIS_TRY(watcher_.wait_for_revision(epoch, revision, kWatchTimeout));
+  return revision;
+}
+
+Result<int64_t> Catalog::replace_stripe(const proto::Stripe& stripe, int64_t expected_mod_revision,
+                                        Transaction transaction) {
+  FIDELIS_TRY(get_admitted_epoch());
+  FIDELIS_TRY(validate_stripe(stripe));
+  const SnapshotPointer snapshot = get_snapshot();
+  FIDELIS_TRY(check_distinct_machines(*snapshot, stripe));
+  const std::string key = make_stripe_key(stripe.attempt_id(), stripe.stripe_index());
+  transaction.require_revision(key, expected_mod_revision);
+  return commit_transaction(transaction.put_value(key, stripe.SerializeAsString()));
+}
+
+Result<proto::PagedValue> Catalog::write_paged_value(const std::string& key_prefix,
+                                                     std::string_view value,
+                                                     const Transaction& guards) {
+  std::vector<Transaction::Put> page_writes;
+  proto::PagedValue reference = split_into_pages(key_prefix, value, page_writes);
+  for (Transaction::Put& page : page_writes) {
+    Transaction transaction = guards;
+    transaction.puts.push_back(std::move(page));
+    FIDELIS_TRY(commit_transaction(std::move(transaction)));
+  }
+  return reference;
+}
+
+Result<SnapshotPointer> Catalog::synchronize_epoch(uint64_t epoch) {
+  const int64_t revision = FIDELIS_TRY(revision_reader_.read_revision());
+  return watcher_.wait_for_revision(epoch, revision, kWatchTimeout);
+}
+
+Result<uint64_t> Catalog::get_admitted_epoch() const {
+  const uint64_t epoch = FIDELIS_TRY(get_epoch());
+  if (is_admitted(epoch)) return epoch;
+  return make_error(ErrorCode::kUnavailable,
+                    "the catalog has restarted, and serves once all but 3 machines have answered");
+}
+
+proto::PagedValue split_into_pages(const std::string& key_prefix, std::string_view value,
+                                   std::vector<Transaction::Put>& page_writes) {
+  const Digest digest = compute_digest(view_as_bytes(value));
+  proto::PagedValue reference;
+  reference.set_key_prefix(key_prefix + digest.format_hex() + "/");
+  reference.set_page_count((value.size() + kPageBytes - 1) / kPageBytes);
+  reference.set_digest(digest.serialize_bytes());
+  for (uint32_t page_index = 0; page_index < reference.page_count(); ++page_index) {
+    page_writes.push_back({make_page_key(reference.key_prefix(), page_index),
+                           std::string(value.substr(page_index * kPageBytes, kPageBytes))});
+  }
+  return reference;
+}
+
+}  // namespace fidelis

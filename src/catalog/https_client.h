@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "rpc/identity.h"
+
+namespace fidelis {
+
+/// Posts requests to one server over HTTP/1.1 and mutual TLS, on the calling thread. The server's
+/// certificate must come from the CA; its host name is not compared. Thread-safe.
+/// Errors: kUnavailable, kTimeout.
+class HttpsClient {
+ public:
+  HttpsClient(std::string address, TlsFiles tls);
+  ~HttpsClient();
+
+  /// Returns the response body, whatever the HTTP status.
+  Result<std::string> post_request(std::string_view path, std::string body, Duration timeout);
+
+  /// Passes each line of a streamed response to `consume_line`, and returns its first error.
+  /// Succeeds only when `should_stop` returns true. `timeout` covers sending the request.
+  Status stream_lines(std::string_view path, std::string body, Duration timeout,
+                      const std::function<Status(std::string_view)>& consume_line,
+                      const std::function<bool()>& should_stop);
+
+ private:
+  class Connection;
+
+  Result<std::unique_ptr<Connection>> open_connection(TimePoint deadline) const;
+  Result<std::unique_ptr<Connection>> take_connection(TimePoint deadline);
+
+  const std::string address_;
+  const TlsFiles tls_;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_connections_;
+};
+
+}  // namespace fidelis

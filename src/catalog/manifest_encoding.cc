@@ -1,0 +1,21 @@
+#include "catalog/manifest_encoding.h"
+
+#include "base/compression.h"
+#include "rpc/message.h"
+
+namespace fidelis {
+
+std::string compress_manifest(const proto::Manifest& manifest) {
+  return std::string(view_as_text(compress_zstd(view_as_bytes(manifest.SerializeAsString()))));
+}
+
+Result<proto::Manifest> decompress_manifest(std::string_view frame) {
+  const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxMessageBytes));
+  proto::Manifest manifest;
+  if (!manifest.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorruption, "invalid manifest: size_bytes={}", bytes.size());
+  }
+  return manifest;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,85 @@
+#include "catalog/stored_stripe.h"
+
+#include <limits>
+
+#include "base/byte_io.h"
+
+namespace fidelis {
+namespace {
+
+/// One field of a serialized protobuf message.
+struct WireField {
+  int number = 0;
+  uint64_t varint = 0;
+  ByteSpan bytes;
+};
+
+WireField read_field(ByteReader& reader) {
+  enum WireType : uint8_t { kVarint = 0, kFixed64 = 1, kLengthDelimited = 2, kFixed32 = 5 };
+  const uint64_t tag = reader.read_varint();
+  WireField field{.number = static_cast<int>(tag >> 3)};
+  switch (tag & 7) {
+    case kVarint:
+      field.varint = reader.read_varint();
+      break;
+    case kLengthDelimited:
+      field.bytes = reader.read_bytes(reader.read_varint());
+      break;
+    default:
+      reader.read_bytes((tag & 7) == kFixed64 ? sizeof(uint64_t) : sizeof(uint32_t));
+  }
+  return field;
+}
+
+/// Returns false for a parity slot or an invalid one.
+bool locate_data_slot(ByteSpan slot, SlotExtent& extent) {
+  uint64_t kind = proto::SLOT_KIND_UNSPECIFIED;
+  size_t size_bytes = slot.size();
+  for (ByteReader reader(slot); !reader.get_remaining().empty();) {
+    const size_t field_offset = slot.size() - reader.get_remaining().size();
+    const WireField field = read_field(reader);
+    if (reader.has_failed()) return false;
+    if (field.number == proto::Slot::kKindFieldNumber) {
+      kind = field.varint;
+    } else if (field.number == proto::Slot::kSiteGroupIndexFieldNumber) {
+      extent.site_group_index = field.varint;
+    } else if (field.number == proto::Slot::kSampleGroupIndexFieldNumber) {
+      extent.sample_group_index = field.varint;
+    } else if (field.number == proto::Slot::kIntervalFieldNumber &&
+               reader.get_remaining().empty()) {
+      size_bytes = field_offset;
+    }
+  }
+  extent.size_bytes = size_bytes;
+  extent.is_site = kind == proto::SLOT_KIND_SITE;
+  return (extent.is_site || kind == proto::SLOT_KIND_TILE) &&
+         size_bytes <= std::numeric_limits<uint16_t>::max();
+}
+
+}  // namespace
+
+StoredStripe::StoredStripe(std::string serialized_record, int64_t record_mod_revision)
+    : serialized_stripe(std::move(serialized_record)), mod_revision(record_mod_revision) {
+  const ByteSpan bytes = view_as_bytes(serialized_stripe);
+  for (ByteReader reader(bytes); !reader.get_remaining().empty();) {
+    const WireField field = read_field(reader);
+    SlotExtent extent;
+    if (field.number == proto::Stripe::kErasedSampleCountFieldNumber) {
+      erased_sample_count = field.varint;
+    } else if (field.number == proto::Stripe::kSlotsFieldNumber &&
+               locate_data_slot(field.bytes, extent)) {
+      extent.offset = field.bytes.data() - bytes.data();
+      data_slots.push_back(extent);
+    }
+  }
+  data_slots.shrink_to_fit();
+}
+
+proto::Stripe StoredStripe::parse_stripe() const {
+  proto::Stripe stripe;
+  // Only Catalog::replace_stripe() writes these records, and it validates them.
+  FIDELIS_CHECK(stripe.ParseFromString(serialized_stripe));
+  return stripe;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,57 @@
+#include "client/catalog_queries.h"
+
+namespace fidelis {
+namespace {
+
+Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan_request,
+                            proto::BatchPlan& plan) {
+  proto::GetSlotsRequest request;
+  request.set_attempt_id(plan.attempt_id());
+  *request.mutable_regions() = plan_request.regions();
+  *request.mutable_sample_indexes() = plan.sample_indexes();
+  request.set_selects_all_samples(plan.selects_all_samples());
+  request.set_omits_tiles(plan_request.omits_tiles());
+  while (plan.has_deferred_slots()) {
+    request.set_skipped_slot_count(plan.slots_size());
+    auto page = FIDELIS_TRY(session.call_coordinator<proto::BatchPlan>(request));
+    for (proto::LocatedSlot& slot : *page.mutable_slots()) *plan.add_slots() = std::move(slot);
+    plan.set_has_deferred_slots(page.has_deferred_slots());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<proto::PlanScanResponse> request_scan_plan(Session& session,
+                                                  const proto::PlanScanRequest& request) {
+  auto response = FIDELIS_TRY(session.call_coordinator<proto::PlanScanResponse>(request));
+  for (proto::BatchPlan& plan : *response.mutable_batches()) {
+    if (plan.has_deferred_slots()) FIDELIS_TRY(fetch_deferred_slots(session, request, plan));
+  }
+  return response;
+}
+
+Result<std::vector<proto::BatchSummary>> list_batches(Session& session,
+                                                      const std::string& freeze_name) {
+  proto::ListBatchesRequest request;
+  request.set_freeze_name(freeze_name);
+  const auto response = FIDELIS_TRY(session.call_coordinator<proto::ListBatchesResponse>(request));
+  return std::vector(response.batches().begin(), response.batches().end());
+}
+
+Result<std::vector<std::string>> list_samples(Session& session,
+                                              const std::vector<std::string>& batch_names,
+                                              const std::string& freeze_name) {
+  proto::ListBatchesRequest request;
+  request.mutable_batch_names()->Assign(batch_names.begin(), batch_names.end());
+  request.set_freeze_name(freeze_name);
+  request.set_includes_sample_names(true);
+  const auto response = FIDELIS_TRY(session.call_coordinator<proto::ListBatchesResponse>(request));
+  std::vector<std::string> names;
+  for (const proto::BatchSummary& batch : response.batches()) {
+    names.insert(names.end(), batch.sample_names().begin(), batch.sample_names().end());
+  }
+  return names;
+}
+
+}  // namespace fidelis

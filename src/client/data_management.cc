@@ -1,0 +1,26 @@
+#include "client/data_management.h"
+
+namespace fidelis {
+
+Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& name) {
+  proto::CreateFreezeRequest request;
+  request.set_name(name);
+  return session.call_coordinator<proto::FreezeSummary>(request);
+}
+
+Result<std::vector<proto::FreezeSummary>> list_freezes(Session& session) {
+  const auto response = FIDELIS_TRY(
+      session.call_coordinator<proto::ListFreezesResponse>(proto::ListFreezesRequest()));
+  return std::vector(response.freezes().begin(), response.freezes().end());
+}
+
+Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal) {
+  proto::WithdrawRequest request;
+  request.mutable_sample_names()->Assign(withdrawal.sample_names.begin(),
+                                         withdrawal.sample_names.end());
+  request.set_batch_name(withdrawal.batch_name);
+  request.set_is_dry_run(withdrawal.is_dry_run);
+  return session.call_coordinator<proto::WithdrawResponse>(request);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/session.h"
+#include "proto/coordinator.pb.h"
+
+namespace fidelis {
+
+/// Names the committed batches. It is durable on return, and safe to repeat. Needs the ingester or
+/// admin role. Errors: kAlreadyExists when the name belongs to a freeze of other batches.
+Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& name);
+
+/// In order of creation.
+Result<std::vector<proto::FreezeSummary>> list_freezes(Session& session);
+
+/// Has either samples or a batch.
+struct Withdrawal {
+  std::vector<std::string> sample_names;
+  std::string batch_name;
+  /// Only reports what would be withdrawn.
+  bool is_dry_run = false;
+};
+
+/// On return no new scan has the samples, and the cluster erases them. It cannot be undone, and is
+/// safe to repeat. Needs the admin role. Errors: kNotFound for a name, and nothing is withdrawn.
+Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal);
+
+}  // namespace fidelis

@@ -1,0 +1,52 @@
+#include "coordinator/event_log.h"
+
+#include "catalog/catalog_keys.h"
+
+namespace fidelis {
+namespace {
+
+proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
+                                     const proto::CatalogEvent& event) {
+  proto::EventRecord record;
+  *record.mutable_event() = event;
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    if (batch->record.commit_sequence() == event.sequence()) {
+      record.set_compressed_manifest(*batch->compressed_manifest);
+    }
+  }
+  return record;
+}
+
+}  // namespace
+
+Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transaction transaction) {
+  proto::CatalogEvent event;
+  event.set_sequence(snapshot.get_last_sequence() + 1);
+  for (const Transaction::Put& put : transaction.puts) {
+    proto::CatalogWrite& write = *event.add_writes();
+    write.set_key(put.key);
+    write.set_value(put.value);
+  }
+  proto::CatalogHead head;
+  head.set_last_sequence(event.sequence());
+  transaction.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey))
+      .put_value(kHeadKey, head.SerializeAsString())
+      .put_value(make_event_key(event.sequence()), event.SerializeAsString());
+  FIDELIS_TRY(catalog_.commit_transaction(std::move(transaction)));
+  return event.sequence();
+}
+
+Status EventLog::replicate_events() const {
+  const SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
+  return replicate_events(*snapshot, survey_records());
+}
+
+Status EventLog::replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey) {
+  for (const KeyValue* entry : snapshot.list_values(kEventPrefix)) {
+    const auto event = snapshot.parse_value<proto::CatalogEvent>(entry->key);
+    FIDELIS_TRY(survey.replicate_event(event, [&] { return make_event_record(snapshot, event); }));
+  }
+  return {};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,107 @@
+#include "coordinator/ingest/batch_conflicts.h"
+
+#include <algorithm>
+#include <cctype>
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kMaxNameBytes = 200;
+
+Status check_samples(const proto::Manifest& manifest, const CatalogSnapshot& snapshot,
+                     const MatrixIndex& index) {
+  std::unordered_set<std::string_view> names(manifest.sample_names_size());
+  for (const std::string& name : manifest.sample_names()) {
+    if (!names.insert(name).second) {
+      return make_error(ErrorCode::kInvalidArgument, "sample \"{}\" appears twice", name);
+    }
+    if (const std::optional<SampleLocation> location = index.find_sample(name)) {
+      return make_error(ErrorCode::kAlreadyExists, "sample \"{}\" already exists in batch \"{}\"",
+                        name, location->batch->record.batch_name());
+    }
+  }
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (!batch->is_ingesting() || batch->record.batch_name() == manifest.batch_name()) continue;
+    for (const std::string& name : batch->manifest->sample_names()) {
+      if (!names.contains(name)) continue;
+      return make_error(ErrorCode::kAlreadyExists,
+                        "sample \"{}\" is reserved by the unfinished ingest of batch \"{}\"; if "
+                        "that ingest has died, reuse its batch name or wait until it expires",
+                        name, batch->record.batch_name());
+    }
+  }
+  return {};
+}
+
+Status check_key_types(std::string_view column,
+                       const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& keys,
+                       const std::vector<proto::KeyDefinition>& stored_keys) {
+  for (const proto::KeyDefinition& key : keys) {
+    const auto stored = std::ranges::find(stored_keys, key.name(), &proto::KeyDefinition::name);
+    if (stored != stored_keys.end() && stored->type() != key.type()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} key {} has Type={}, but earlier batches have Type={}", column,
+                        key.name(), key.type(), stored->type());
+    }
+  }
+  return {};
+}
+
+/// Gives the UCSC and the Ensembl name of a contig one form: chr17 and 17, chrM and MT.
+std::string normalize_contig_name(std::string name) {
+  for (char& character : name) character = static_cast<char>(std::tolower(uint8_t(character)));
+  if (name.starts_with("chr")) name.erase(0, 3);
+  return name == "mt" ? "m" : name;
+}
+
+Status check_contigs(const proto::Manifest& manifest, const BatchSet& stored) {
+  std::unordered_map<std::string_view, uint64_t> lengths;
+  std::unordered_map<std::string, std::string_view> names_by_normal_form;
+  for (const proto::Contig& contig : stored.contigs) {
+    lengths.emplace(contig.name(), contig.length());
+    names_by_normal_form.emplace(normalize_contig_name(contig.name()), contig.name());
+  }
+  for (const proto::Contig& contig : manifest.contigs()) {
+    if (const auto length = lengths.find(contig.name()); length != lengths.end()) {
+      if (contig.length() == 0 || length->second == 0 || contig.length() == length->second)
+        continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "contig \"{}\" has length={}, but earlier batches have length={}; is it "
+                        "another reference assembly?",
+                        contig.name(), contig.length(), length->second);
+    }
+    const auto alias = names_by_normal_form.find(normalize_contig_name(contig.name()));
+    if (alias != names_by_normal_form.end()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "contig \"{}\" is named \"{}\" in earlier batches; rename it with "
+                        "`bcftools annotate --rename-chrs`",
+                        contig.name(), alias->second);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_name(std::string_view kind, const std::string& name) {
+  // Names appear in tab-separated output and in comma-separated options.
+  const auto is_refused = [](uint8_t byte) { return std::iscntrl(byte) != 0 || byte == ','; };
+  if (name.empty() || name.size() > kMaxNameBytes || std::ranges::any_of(name, is_refused)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid {} name \"{}\": expected 1 to {} bytes without commas or control "
+                      "characters",
+                      kind, name.substr(0, kMaxNameBytes), kMaxNameBytes);
+  }
+  return {};
+}
+
+Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnapshot& snapshot,
+                             const MatrixIndex& index) {
+  const BatchSet& stored = *FIDELIS_TRY(index.get_batch_set(""));
+  FIDELIS_TRY(check_contigs(manifest, stored));
+  FIDELIS_TRY(check_key_types("FORMAT", manifest.format_keys(), stored.format_keys));
+  FIDELIS_TRY(check_key_types("INFO", manifest.info_keys(), stored.info_keys));
+  return check_samples(manifest, snapshot, index);
+}
+
+}  // namespace fidelis

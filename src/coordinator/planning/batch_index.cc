@@ -1,0 +1,132 @@
+#include "coordinator/planning/batch_index.h"
+
+#include <algorithm>
+#include <limits>
+#include <numeric>
+
+namespace fidelis {
+namespace {
+
+int64_t clamp_position(uint64_t position) {
+  return static_cast<int64_t>(std::min<uint64_t>(position, std::numeric_limits<int64_t>::max()));
+}
+
+}  // namespace
+
+RegionSet::RegionSet(const google::protobuf::RepeatedPtrField<proto::Interval>& regions) {
+  for (const proto::Interval& region : regions) {
+    contigs_[region.contig()].push_back(
+        {clamp_position(region.start()), clamp_position(region.end())});
+  }
+  for (auto& [contig, ranges] : contigs_) {
+    std::ranges::sort(ranges, {}, &Range::start);
+    std::vector<Range> joined;
+    for (const Range& range : ranges) {
+      if (joined.empty() || range.start > joined.back().end) joined.push_back(range);
+      joined.back().end = std::max(joined.back().end, range.end);
+    }
+    ranges = std::move(joined);
+  }
+}
+
+Result<BatchIndex> BatchIndex::build_index(const proto::Manifest& manifest, const Batch& batch) {
+  BatchIndex index;
+  FIDELIS_TRY(index.add_geometry(manifest));
+  FIDELIS_TRY(index.add_slots(batch, manifest.stripe_count()));
+  return index;
+}
+
+Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
+  std::vector<uint32_t>& starts = sample_group_starts_;
+  starts.assign(manifest.sample_group_starts().begin(), manifest.sample_group_starts().end());
+  if (starts.empty()) starts.push_back(0);
+  if (starts.front() != 0 || !std::ranges::is_sorted(starts) ||
+      !std::cmp_equal(starts.back(), manifest.sample_names_size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sample_group_starts must ascend from 0 to sample_count={}",
+                      manifest.sample_names_size());
+  }
+  for (const proto::SiteGroup& group : manifest.site_groups()) {
+    for (const proto::SiteSpan& span : group.spans()) {
+      if (std::cmp_greater_equal(span.contig_index(), manifest.contigs_size())) {
+        return make_error(ErrorCode::kInvalidArgument, "site_group_index={} has contig_index={}",
+                          site_group_count_, span.contig_index());
+      }
+      // A record at POS 0 starts at -1, and belongs to a region that starts at 0.
+      spans_by_contig_[manifest.contigs(static_cast<int>(span.contig_index())).name()].push_back(
+          {span.first_position(), std::max({span.max_end(), span.last_position() + 1, int64_t{1}}),
+           site_group_count_});
+    }
+    ++site_group_count_;
+  }
+  return {};
+}
+
+Status BatchIndex::add_slots(const Batch& batch, uint32_t stripe_count) {
+  size_t slot_count = 0;
+  for (uint32_t index = 0; index < stripe_count; ++index) {
+    if (batch.find_stripe(index) == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument, "stripe_index={} is not recorded", index);
+    }
+    slot_count += batch.stripes[index]->data_slots.size();
+  }
+  const size_t expected_slot_count = get_table_index(site_group_count_, 0);
+  if (batch.stripes.size() != stripe_count || slot_count != expected_slot_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "recorded stripe_count={} slot_count={}, expected {} and {}",
+                      batch.stripes.size(), slot_count, stripe_count, expected_slot_count);
+  }
+  slots_.resize(slot_count);
+  std::vector<bool> is_filled(slot_count);
+  for (uint32_t stripe_index = 0; stripe_index < stripe_count; ++stripe_index) {
+    uint32_t slot_index = 0;
+    for (const SlotExtent& slot : batch.stripes[stripe_index]->data_slots) {
+      const size_t table_index = get_table_index(
+          slot.site_group_index, slot.is_site ? get_sample_group_count() : slot.sample_group_index);
+      if (slot.site_group_index >= site_group_count_ ||
+          (!slot.is_site && slot.sample_group_index >= get_sample_group_count()) ||
+          is_filled[table_index]) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "unexpected slot: stripe_index={} site_group_index={} "
+                          "sample_group_index={}",
+                          stripe_index, slot.site_group_index, slot.sample_group_index);
+      }
+      is_filled[table_index] = true;
+      slots_[table_index] = {stripe_index, slot_index++};
+    }
+  }
+  return {};
+}
+
+std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) const {
+  std::vector<uint32_t> groups;
+  if (regions.get_contigs().empty()) {
+    groups.resize(site_group_count_);
+    std::iota(groups.begin(), groups.end(), 0);
+    return groups;
+  }
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    const auto spans = spans_by_contig_.find(contig);
+    if (spans == spans_by_contig_.end()) continue;
+    for (const Span& span : spans->second) {
+      const auto range = std::ranges::upper_bound(ranges, span.start, {}, &RegionSet::Range::end);
+      if (range != ranges.end() && range->start < span.end) groups.push_back(span.site_group_index);
+    }
+  }
+  std::ranges::sort(groups);
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  return groups;
+}
+
+std::vector<uint32_t> BatchIndex::find_sample_groups(
+    std::span<const uint32_t> sample_indexes) const {
+  std::vector<uint32_t> groups;
+  for (auto sample = sample_indexes.begin(); sample != sample_indexes.end();) {
+    const auto group_end = std::ranges::upper_bound(sample_group_starts_, *sample);
+    groups.push_back(group_end - sample_group_starts_.begin() - 1);
+    sample = std::lower_bound(sample, sample_indexes.end(), *group_end);
+  }
+  return groups;
+}
+
+}  // namespace fidelis

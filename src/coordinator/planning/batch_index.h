@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/catalog_snapshot.h"
+
+namespace fidelis {
+
+/// The regions of a request, sorted and joined.
+class RegionSet {
+ public:
+  struct Range {
+    int64_t start = 0;
+    int64_t end = 0;
+  };
+
+  explicit RegionSet(const google::protobuf::RepeatedPtrField<proto::Interval>& regions);
+
+  /// Empty for the whole genome. The ranges of a contig are ascending and disjoint.
+  const std::map<std::string, std::vector<Range>>& get_contigs() const { return contigs_; }
+
+ private:
+  std::map<std::string, std::vector<Range>> contigs_;
+};
+
+struct SlotPosition {
+  uint32_t stripe_index : 24 = 0;
+  uint32_t slot_index : 8 = 0;
+};
+
+/// Finds a complete batch's site groups by region, and its slots by group. Repair and erasure move
+/// no slot, so it holds for the batch's lifetime. Immutable.
+class BatchIndex {
+ public:
+  static constexpr uint32_t kMaxStripeCount = 1 << 20;
+
+  /// Errors: kInvalidArgument unless the geometry of `manifest` is consistent, and the stripes of
+  /// `batch` hold each of its site groups and tiles exactly once.
+  static Result<BatchIndex> build_index(const proto::Manifest& manifest, const Batch& batch);
+
+  /// These return ascending group indexes. `sample_indexes` must be ascending and in range.
+  std::vector<uint32_t> find_site_groups(const RegionSet& regions) const;
+  std::vector<uint32_t> find_sample_groups(std::span<const uint32_t> sample_indexes) const;
+
+  uint32_t get_sample_group_count() const { return sample_group_starts_.size() - 1; }
+  SlotPosition get_site_slot(uint32_t site_group_index) const {
+    return slots_[get_table_index(site_group_index, get_sample_group_count())];
+  }
+  SlotPosition get_tile_slot(uint32_t site_group_index, uint32_t sample_group_index) const {
+    return slots_[get_table_index(site_group_index, sample_group_index)];
+  }
+
+ private:
+  struct Span {
+    int64_t start;
+    int64_t end;
+    uint32_t site_group_index;
+  };
+
+  Status add_geometry(const proto::Manifest& manifest);
+  Status add_slots(const Batch& batch, uint32_t stripe_count);
+  size_t get_table_index(uint32_t site_group_index, uint32_t column_index) const {
+    return size_t{site_group_index} * sample_group_starts_.size() + column_index;
+  }
+
+  uint32_t site_group_count_ = 0;
+  std::vector<uint32_t> sample_group_starts_;
+  std::unordered_map<std::string, std::vector<Span>> spans_by_contig_;
+  /// A row per site group: its tiles, then its site slot.
+  std::vector<SlotPosition> slots_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,190 @@
+#include "coordinator/planning/matrix_index.h"
+
+#include <algorithm>
+#include <bit>
+#include <set>
+
+#include "base/text.h"
+#include "catalog/catalog_keys.h"
+
+namespace fidelis {
+namespace {
+
+const std::string& get_sample_name(const IndexedBatch& batch, uint32_t sample_index) {
+  return batch.manifest->sample_names(static_cast<int>(sample_index));
+}
+
+void merge_keys(const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& batch_keys,
+                std::vector<proto::KeyDefinition>& keys) {
+  for (const proto::KeyDefinition& key : batch_keys) {
+    const auto known = std::ranges::find(keys, key.name(), &proto::KeyDefinition::name);
+    if (known == keys.end()) {
+      keys.push_back(key);
+    } else if (known->number() != key.number()) {
+      known->set_number(".");
+    }
+  }
+}
+
+BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
+  BatchSet set{.batches = std::move(batches)};
+  std::unordered_map<std::string_view, size_t> contig_indexes;
+  for (const IndexedBatch* batch : set.batches) {
+    for (const proto::Contig& contig : batch->manifest->contigs()) {
+      const auto [entry, is_new] = contig_indexes.try_emplace(contig.name(), set.contigs.size());
+      if (is_new) {
+        set.contigs.push_back(contig);
+        set.contig_names.insert(contig.name());
+      } else if (set.contigs[entry->second].length() == 0) {
+        set.contigs[entry->second].set_length(contig.length());
+      }
+    }
+    merge_keys(batch->manifest->format_keys(), set.format_keys);
+    merge_keys(batch->manifest->info_keys(), set.info_keys);
+  }
+  return set;
+}
+
+}  // namespace
+
+Result<std::vector<const IndexedBatch*>> BatchSet::select_batches(
+    const google::protobuf::RepeatedPtrField<std::string>& batch_names) const {
+  if (batch_names.empty()) return batches;
+  std::set<std::string_view> unknown_names(batch_names.begin(), batch_names.end());
+  std::vector<const IndexedBatch*> selected;
+  std::vector<std::string> known_names;
+  for (const IndexedBatch* batch : batches) {
+    known_names.push_back(batch->record.batch_name());
+    if (unknown_names.erase(known_names.back()) != 0) selected.push_back(batch);
+  }
+  if (unknown_names.empty()) return selected;
+  return make_error(ErrorCode::kNotFound, "unknown batch \"{}\"{}", *unknown_names.begin(),
+                    suggest_near_match(*unknown_names.begin(), known_names));
+}
+
+Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const CatalogSnapshot& snapshot,
+                                                                    const MatrixIndex* previous) {
+  auto index = std::make_shared<MatrixIndex>();
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    if (const Status status = index->add_batch(*batch, previous); !status) {
+      return make_error(ErrorCode::kCorruption, "invalid catalog entry of batch_name={}: {}",
+                        batch->record.batch_name(), status.get_error().message);
+    }
+  }
+  index->add_samples();
+  for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
+    index->freezes_.push_back(snapshot.parse_value<proto::FreezeRecord>(entry->key));
+  }
+  std::ranges::sort(index->freezes_, {}, &proto::FreezeRecord::sequence);
+  return index;
+}
+
+Status MatrixIndex::add_batch(const Batch& batch, const MatrixIndex* previous) {
+  const IndexedBatch* known =
+      previous != nullptr ? previous->find_batch(batch.record.attempt_id()) : nullptr;
+  IndexedBatch indexed{.record = batch.record, .manifest = batch.manifest};
+  // A reload or a recovery gives the manifest a new address.
+  indexed.index = known != nullptr && known->manifest == batch.manifest
+                      ? known->index
+                      : std::make_shared<BatchIndex>(
+                            FIDELIS_TRY(BatchIndex::build_index(*batch.manifest, batch)));
+  std::vector<bool> is_withdrawn(batch.manifest->sample_names_size());
+  for (const uint32_t index : batch.record.withdrawn_sample_indexes()) is_withdrawn[index] = true;
+  indexed.sample_indexes.reserve(is_withdrawn.size());
+  for (uint32_t index = 0; index < is_withdrawn.size(); ++index) {
+    if (!is_withdrawn[index]) indexed.sample_indexes.push_back(index);
+  }
+  batches_.push_back(std::move(indexed));
+  return {};
+}
+
+void MatrixIndex::add_samples() {
+  size_t sample_count = 0;
+  for (const IndexedBatch& batch : batches_) sample_count += batch.sample_indexes.size();
+  sample_table_.resize(std::bit_ceil(2 * sample_count + 1));
+  const size_t mask = sample_table_.size() - 1;
+  for (uint32_t batch_index = 0; batch_index < batches_.size(); ++batch_index) {
+    for (const uint32_t sample_index : batches_[batch_index].sample_indexes) {
+      size_t position =
+          std::hash<std::string_view>()(get_sample_name(batches_[batch_index], sample_index));
+      while (sample_table_[position & mask].batch_number != 0) ++position;
+      sample_table_[position & mask] = {batch_index + 1, sample_index};
+    }
+  }
+}
+
+Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_name) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto set = batch_sets_.find(freeze_name); set != batch_sets_.end()) return &set->second;
+  const auto freeze = std::ranges::find(freezes_, freeze_name, &proto::FreezeRecord::name);
+  if (!freeze_name.empty() && freeze == freezes_.end()) {
+    std::vector<std::string> names;
+    std::ranges::transform(freezes_, std::back_inserter(names), &proto::FreezeRecord::name);
+    return make_error(ErrorCode::kNotFound, "unknown freeze \"{}\"{}", freeze_name,
+                      suggest_near_match(freeze_name, names));
+  }
+  std::vector<const IndexedBatch*> batches;
+  for (const IndexedBatch& batch : batches_) {
+    if (freeze_name.empty() || batch.record.commit_sequence() < freeze->sequence()) {
+      batches.push_back(&batch);
+    }
+  }
+  return &(batch_sets_[freeze_name] = make_batch_set(std::move(batches)));
+}
+
+const IndexedBatch* MatrixIndex::find_batch(uint64_t attempt_id) const {
+  const auto batch = std::ranges::find(
+      batches_, attempt_id, [](const IndexedBatch& entry) { return entry.record.attempt_id(); });
+  return batch == batches_.end() ? nullptr : &*batch;
+}
+
+std::optional<SampleLocation> MatrixIndex::find_sample(std::string_view sample_name) const {
+  for (size_t position = std::hash<std::string_view>()(sample_name);; ++position) {
+    const SampleEntry& entry = sample_table_[position & (sample_table_.size() - 1)];
+    if (entry.batch_number == 0) return std::nullopt;
+    const IndexedBatch& batch = batches_[entry.batch_number - 1];
+    if (get_sample_name(batch, entry.sample_index) == sample_name) {
+      return SampleLocation{&batch, entry.sample_index};
+    }
+  }
+}
+
+Error MatrixIndex::describe_missing_sample(std::string_view sample_name) const {
+  if (list_withdrawn_samples().contains(sample_name)) {
+    return make_error(ErrorCode::kNotFound, "sample \"{}\" has been withdrawn", sample_name);
+  }
+  std::vector<std::string> names;
+  for (const IndexedBatch& batch : batches_) {
+    for (const uint32_t index : batch.sample_indexes) {
+      names.push_back(get_sample_name(batch, index));
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "unknown sample \"{}\"{}", sample_name,
+                    suggest_near_match(sample_name, names));
+}
+
+std::unordered_set<std::string_view> MatrixIndex::list_withdrawn_samples() const {
+  std::unordered_set<std::string_view> names;
+  for (const IndexedBatch& batch : batches_) {
+    for (const uint32_t index : batch.record.withdrawn_sample_indexes()) {
+      names.insert(get_sample_name(batch, index));
+    }
+  }
+  return names;
+}
+
+Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
+    const CatalogSnapshot& snapshot) {
+  // Only events change what the index holds. The whole event identifies the state, because a
+  // recovered catalog may reuse a sequence.
+  const KeyValue* entry = snapshot.find_value(make_event_key(snapshot.get_last_sequence()));
+  const std::string_view last_event = entry != nullptr ? std::string_view(entry->value) : "";
+  const std::lock_guard lock(mutex_);
+  if (!index_ || last_event != last_event_) {
+    index_ = FIDELIS_TRY(MatrixIndex::build_index(snapshot, index_.get()));
+    last_event_ = last_event;
+  }
+  return index_;
+}
+
+}  // namespace fidelis

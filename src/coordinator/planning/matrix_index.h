@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+#include <unordered_set>
+#include <vector>
+
+#include "coordinator/planning/batch_index.h"
+
+namespace fidelis {
+
+/// A committed batch, without what maintenance changes.
+struct IndexedBatch {
+  proto::BatchRecord record;
+  std::shared_ptr<const proto::Manifest> manifest;
+  std::shared_ptr<const BatchIndex> index;
+  /// The samples that are not withdrawn, ascending.
+  std::vector<uint32_t> sample_indexes;
+};
+
+/// The batches of the whole store or of a freeze, with their joint definitions.
+struct BatchSet {
+  /// In commit order.
+  std::vector<const IndexedBatch*> batches;
+  /// In the order of first appearance.
+  std::vector<proto::Contig> contigs;
+  std::vector<proto::KeyDefinition> format_keys;
+  std::vector<proto::KeyDefinition> info_keys;
+  std::unordered_set<std::string_view> contig_names;
+
+  /// Returns the named batches in commit order, or all without a name. Errors: kNotFound.
+  Result<std::vector<const IndexedBatch*>> select_batches(
+      const google::protobuf::RepeatedPtrField<std::string>& batch_names) const;
+};
+
+struct SampleLocation {
+  const IndexedBatch* batch = nullptr;
+  uint32_t sample_index = 0;
+};
+
+/// The lookup tables of the committed batches after one CatalogEvent. Thread-safe.
+class MatrixIndex {
+ public:
+  /// Shares what has not changed with `previous`, which may be null.
+  static Result<std::shared_ptr<const MatrixIndex>> build_index(const CatalogSnapshot& snapshot,
+                                                                const MatrixIndex* previous);
+
+  /// An empty `freeze_name` selects the whole store. Errors: kNotFound.
+  Result<const BatchSet*> get_batch_set(const std::string& freeze_name) const;
+  const IndexedBatch* find_batch(uint64_t attempt_id) const;
+  const std::vector<proto::FreezeRecord>& get_freezes() const { return freezes_; }
+
+  /// Does not find a withdrawn sample.
+  std::optional<SampleLocation> find_sample(std::string_view sample_name) const;
+  /// Returns the kNotFound for a name that find_sample() does not find.
+  Error describe_missing_sample(std::string_view sample_name) const;
+  /// Returns the names of the withdrawn samples of the committed batches.
+  std::unordered_set<std::string_view> list_withdrawn_samples() const;
+
+ private:
+  /// A slot of an open-addressing hash table, which is built several times faster than a map.
+  struct SampleEntry {
+    /// One more than an index into `batches_`; 0 in an empty slot.
+    uint32_t batch_number = 0;
+    uint32_t sample_index = 0;
+  };
+
+  Status add_batch(const Batch& batch, const MatrixIndex* previous);
+  void add_samples();
+
+  std::vector<IndexedBatch> batches_;
+  std::vector<proto::FreezeRecord> freezes_;
+  std::vector<SampleEntry> sample_table_;
+  mutable std::mutex mutex_;
+  mutable std::map<std::string, BatchSet> batch_sets_;
+};
+
+/// Keeps the index of the latest event. Thread-safe.
+class MatrixIndexCache {
+ public:
+  /// Returns the index of `snapshot`, and builds it if needed.
+  Result<std::shared_ptr<const MatrixIndex>> get_index(const CatalogSnapshot& snapshot);
+
+ private:
+  std::mutex mutex_;
+  std::string last_event_;
+  std::shared_ptr<const MatrixIndex> index_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,205 @@
+#include "coordinator/planning/scan_planner.h"
+
+#include <google/protobuf/unknown_field_set.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/byte_io.h"
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+using SamplesByBatch = std::map<const IndexedBatch*, std::vector<uint32_t>>;
+
+struct GroupSelection {
+  std::vector<uint32_t> site_groups;
+  std::vector<uint32_t> sample_groups;
+
+  size_t get_slot_count() const { return site_groups.size() * (sample_groups.size() + 1); }
+};
+
+Status check_contigs(const RegionSet& regions, const BatchSet& set) {
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    if (set.contig_names.contains(contig)) continue;
+    std::vector<std::string> names;
+    std::ranges::transform(set.contigs, std::back_inserter(names), &proto::Contig::name);
+    return make_error(ErrorCode::kNotFound, "unknown contig \"{}\"{}", contig,
+                      suggest_near_match(contig, names));
+  }
+  return {};
+}
+
+/// Returns the ascending indexes of the request's sample names in each of `batches`.
+Result<SamplesByBatch> locate_samples(const MatrixIndex& index,
+                                      const std::vector<const IndexedBatch*>& batches,
+                                      const proto::PlanScanRequest& request) {
+  SamplesByBatch samples;
+  for (const IndexedBatch* batch : batches) samples[batch];
+  // An exclusion list stays valid when one of its samples is withdrawn.
+  const auto ignored_names = request.excludes_samples() ? index.list_withdrawn_samples()
+                                                        : std::unordered_set<std::string_view>();
+  for (const std::string& name : request.sample_names()) {
+    const std::optional<SampleLocation> location = index.find_sample(name);
+    if (!location && ignored_names.contains(name)) continue;
+    if (!location) return index.describe_missing_sample(name);
+    if (const auto entry = samples.find(location->batch); entry != samples.end()) {
+      entry->second.push_back(location->sample_index);
+    } else if (!request.excludes_samples()) {
+      return make_error(ErrorCode::kNotFound,
+                        "sample \"{}\" is in batch \"{}\", which is outside the selected {}", name,
+                        location->batch->record.batch_name(),
+                        request.batch_names().empty() ? "freeze" : "batches");
+    }
+  }
+  for (auto& [batch, indexes] : samples) {
+    std::ranges::sort(indexes);
+    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
+  }
+  return samples;
+}
+
+/// Returns the selected samples of `batch`; they are stored in `named_samples` or in `batch`.
+std::span<const uint32_t> select_samples(const IndexedBatch& batch,
+                                         const proto::PlanScanRequest& request,
+                                         std::vector<uint32_t>& named_samples) {
+  if (!request.sample_names().empty() && !request.excludes_samples()) return named_samples;
+  if (named_samples.empty()) return batch.sample_indexes;
+  std::vector<uint32_t> remaining;
+  std::ranges::set_difference(batch.sample_indexes, named_samples, std::back_inserter(remaining));
+  return named_samples = std::move(remaining);
+}
+
+GroupSelection select_groups(const BatchIndex& index, const RegionSet& regions,
+                             std::span<const uint32_t> sample_indexes, bool omits_tiles) {
+  GroupSelection groups{.site_groups = index.find_site_groups(regions)};
+  if (!omits_tiles) groups.sample_groups = index.find_sample_groups(sample_indexes);
+  return groups;
+}
+
+void add_slots(const Batch& batch, const BatchIndex& index, const GroupSelection& groups,
+               proto::BatchPlan& plan) {
+  constexpr unsigned kWireTypeBits = 3;
+  constexpr unsigned kLengthDelimited = 2;
+  google::protobuf::UnknownFieldSet& fields = *plan.GetReflection()->MutableUnknownFields(&plan);
+  Bytes located_slot;
+  const auto add_slot = [&](SlotPosition position) {
+    const StoredStripe& stripe = *batch.stripes[position.stripe_index];
+    const std::string_view slot =
+        stripe.get_serialized_slot(stripe.data_slots[position.slot_index]);
+    located_slot.clear();
+    append_varint(located_slot, proto::LocatedSlot::kStripeIndexFieldNumber << kWireTypeBits);
+    append_varint(located_slot, position.stripe_index);
+    append_varint(located_slot, proto::LocatedSlot::kSlotIndexFieldNumber << kWireTypeBits);
+    append_varint(located_slot, position.slot_index);
+    append_varint(located_slot,
+                  proto::LocatedSlot::kSlotFieldNumber << kWireTypeBits | kLengthDelimited);
+    append_varint(located_slot, slot.size());
+    append_bytes(located_slot, view_as_bytes(slot));
+    *fields.AddLengthDelimited(proto::BatchPlan::kSlotsFieldNumber) = view_as_text(located_slot);
+  };
+  for (const uint32_t site_group : groups.site_groups) {
+    add_slot(index.get_site_slot(site_group));
+    for (const uint32_t sample_group : groups.sample_groups) {
+      add_slot(index.get_tile_slot(site_group, sample_group));
+    }
+  }
+}
+
+bool has_unerased_samples(const Batch& batch, const BatchIndex& index,
+                          const GroupSelection& groups) {
+  const int withdrawn_count = batch.record.withdrawn_sample_indexes_size();
+  return withdrawn_count != 0 && std::ranges::any_of(groups.site_groups, [&](uint32_t site_group) {
+           const StoredStripe& stripe =
+               *batch.stripes[index.get_site_slot(site_group).stripe_index];
+           return std::cmp_less(stripe.erased_sample_count, withdrawn_count);
+         });
+}
+
+void describe_batch(const Batch& batch, std::span<const uint32_t> sample_indexes,
+                    const std::unordered_set<std::string_view>& cached_digests,
+                    proto::BatchPlan& plan) {
+  plan.set_attempt_id(batch.record.attempt_id());
+  plan.set_manifest_digest(batch.record.manifest().digest());
+  if (!cached_digests.contains(plan.manifest_digest())) {
+    plan.set_compressed_manifest(*batch.compressed_manifest);
+  }
+  plan.set_selects_all_samples(
+      std::cmp_equal(sample_indexes.size(), batch.manifest->sample_names_size()));
+  if (!plan.selects_all_samples()) {
+    plan.mutable_sample_indexes()->Assign(sample_indexes.begin(), sample_indexes.end());
+  }
+}
+
+}  // namespace
+
+Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
+                                          const proto::PlanScanRequest& request,
+                                          size_t max_slot_count) {
+  const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
+  const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
+  const RegionSet regions(request.regions());
+  FIDELIS_TRY(check_contigs(regions, set));
+  SamplesByBatch named_samples = FIDELIS_TRY(locate_samples(index, batches, request));
+  const std::unordered_set<std::string_view> cached_digests(
+      request.cached_manifest_digests().begin(), request.cached_manifest_digests().end());
+
+  proto::PlanScanResponse response;
+  response.set_revision(snapshot.get_revision());
+  response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
+  response.mutable_format_keys()->Assign(set.format_keys.begin(), set.format_keys.end());
+  size_t slot_count = 0;
+  for (const IndexedBatch* indexed : batches) {
+    const auto sample_indexes = select_samples(*indexed, request, named_samples[indexed]);
+    const bool is_sites_only = indexed->manifest->sample_names().empty() &&
+                               (request.sample_names().empty() || request.excludes_samples());
+    if (sample_indexes.empty() && !is_sites_only) continue;
+    const Batch& batch = *snapshot.find_batch(indexed->record.attempt_id());
+    const GroupSelection groups =
+        select_groups(*indexed->index, regions, sample_indexes, request.omits_tiles());
+    proto::BatchPlan& plan = *response.add_batches();
+    describe_batch(batch, sample_indexes, cached_digests, plan);
+    plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));
+    slot_count += groups.get_slot_count();
+    plan.set_has_deferred_slots(slot_count > max_slot_count);
+    if (!plan.has_deferred_slots()) add_slots(batch, *indexed->index, groups, plan);
+  }
+  return response;
+}
+
+Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const MatrixIndex& index,
+                                    const proto::GetSlotsRequest& request, size_t max_slot_count) {
+  const IndexedBatch* indexed = index.find_batch(request.attempt_id());
+  if (indexed == nullptr) {
+    return make_error(ErrorCode::kNotFound, "no committed batch has attempt_id={:016x}",
+                      request.attempt_id());
+  }
+  std::span<const uint32_t> sample_indexes(request.sample_indexes().data(),
+                                           request.sample_indexes_size());
+  const int sample_count = indexed->manifest->sample_names_size();
+  if (!std::ranges::is_sorted(sample_indexes) ||
+      (!sample_indexes.empty() && std::cmp_greater_equal(sample_indexes.back(), sample_count))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sample_indexes must ascend and be less than sample_count={}", sample_count);
+  }
+  GroupSelection groups = select_groups(*indexed->index, RegionSet(request.regions()),
+                                        sample_indexes, request.omits_tiles());
+  if (request.selects_all_samples() && !request.omits_tiles()) {
+    groups.sample_groups.resize(indexed->index->get_sample_group_count());
+    std::iota(groups.sample_groups.begin(), groups.sample_groups.end(), 0);
+  }
+
+  const size_t slots_per_site_group = groups.sample_groups.size() + 1;
+  const size_t skipped_count = std::min<size_t>(request.skipped_slot_count() / slots_per_site_group,
+                                                groups.site_groups.size());
+  groups.site_groups.erase(groups.site_groups.begin(), groups.site_groups.begin() + skipped_count);
+  proto::BatchPlan plan;
+  const size_t max_site_group_count = std::max<size_t>(max_slot_count / slots_per_site_group, 1);
+  plan.set_has_deferred_slots(groups.site_groups.size() > max_site_group_count);
+  if (plan.has_deferred_slots()) groups.site_groups.resize(max_site_group_count);
+  add_slots(*snapshot.find_batch(request.attempt_id()), *indexed->index, groups, plan);
+  return plan;
+}
+
+}  // namespace fidelis

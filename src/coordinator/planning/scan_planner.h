@@ -1,0 +1,24 @@
+#pragma once
+
+#include "coordinator/planning/matrix_index.h"
+#include "proto/coordinator.pb.h"
+
+namespace fidelis {
+
+/// Scan plans as pure functions of a snapshot and its index.
+///
+/// Slots are copied from the stripe records as bytes, so a returned BatchPlan holds `slots` among
+/// its unknown fields: they appear once the message is serialized and parsed.
+
+/// Leaves `nodes` empty. A batch whose slots would exceed `max_slot_count` in total gets
+/// `has_deferred_slots`. Errors: kNotFound for a contig, sample, batch or freeze.
+Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
+                                          const proto::PlanScanRequest& request,
+                                          size_t max_slot_count);
+
+/// Returns the slots of whole site groups, about `max_slot_count` at most.
+/// Errors: kNotFound for a batch that is not committed; kInvalidArgument for a sample index.
+Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const MatrixIndex& index,
+                                    const proto::GetSlotsRequest& request, size_t max_slot_count);
+
+}  // namespace fidelis

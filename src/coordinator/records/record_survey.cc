@@ -1,0 +1,170 @@
+#include "coordinator/records/record_survey.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/digest.h"
+#include "base/random.h"
+#include "coordinator/node_calls.h"
+#include "proto/node.pb.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
+constexpr Duration kRecordTimeout = 10s;
+constexpr std::string_view kEventNamePrefix = "event.";
+const std::string kMachineListName = "machines";
+
+std::string make_record_prefix(uint64_t sequence) {
+  return fmt::format("{}{:010}.", kEventNamePrefix, sequence);
+}
+
+Buffer serialize_record(const google::protobuf::MessageLite& record) {
+  return Buffer::copy_from(view_as_bytes(record.SerializeAsString()));
+}
+
+bool parse_record(const Result<Reply<proto::Empty>>& reply, google::protobuf::MessageLite& record) {
+  return reply && record.ParseFromArray(reply->attachment.data(),
+                                        static_cast<int>(reply->attachment.size()));
+}
+
+}  // namespace
+
+std::string make_record_name(const proto::CatalogEvent& event) {
+  return make_record_prefix(event.sequence()) +
+         compute_digest(view_as_bytes(event.SerializeAsString())).format_hex();
+}
+
+RecordSurvey::RecordSurvey(RpcClient& rpc_client, const NodeList& live_nodes)
+    : rpc_client_(rpc_client) {
+  const auto replies = call_nodes<proto::ListRecordsResponse>(
+      rpc_client, live_nodes, proto::ListRecordsRequest(), {.timeout = kRecordTimeout});
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index]) continue;
+    for (const std::string& name : replies[index]->message.names()) {
+      holders_[name].push_back(nodes_.size());
+    }
+    nodes_.push_back(live_nodes[index]);
+  }
+}
+
+std::set<std::string> RecordSurvey::list_machines() const {
+  std::set<std::string> machines;
+  for (const proto::HeartbeatRequest& node : nodes_) machines.insert(node.machine());
+  return machines;
+}
+
+uint64_t RecordSurvey::get_last_sequence() const {
+  uint64_t last_sequence = 0;
+  for (const auto& [name, holders] : holders_) {
+    if (!name.starts_with(kEventNamePrefix)) continue;
+    std::from_chars(name.data() + kEventNamePrefix.size(), name.data() + name.size(),
+                    last_sequence);
+  }
+  return last_sequence;
+}
+
+std::set<std::string> RecordSurvey::read_machine_list() const {
+  proto::GetRecordRequest request;
+  request.set_name(kMachineListName);
+  std::map<std::set<std::string>, size_t> node_counts;
+  for (const auto& reply :
+       call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRecordTimeout})) {
+    proto::MachineListRecord record;
+    if (parse_record(reply, record)) {
+      ++node_counts[{record.machines().begin(), record.machines().end()}];
+    }
+  }
+  if (node_counts.empty()) return {};
+  return std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; })
+      ->first;
+}
+
+Status RecordSurvey::write_machine_list() const {
+  proto::MachineListRecord record;
+  for (const std::string& machine : list_machines()) record.add_machines(machine);
+  NodeList writable_nodes = nodes_;
+  std::erase_if(writable_nodes, [](const auto& node) { return !node.is_writable(); });
+  for (const auto& reply : put_record(writable_nodes, kMachineListName, serialize_record(record))) {
+    if (!reply) return reply.get_error();
+  }
+  return {};
+}
+
+Result<proto::EventRecord> RecordSurvey::read_event(uint64_t sequence) const {
+  const std::string prefix = make_record_prefix(sequence);
+  std::vector<std::pair<std::string, std::vector<size_t>>> variants;
+  for (auto entry = holders_.lower_bound(prefix);
+       entry != holders_.end() && entry->first.starts_with(prefix); ++entry) {
+    variants.emplace_back(*entry);
+  }
+  // Only the acknowledged variant has been topped up, so it has the most copies.
+  std::ranges::sort(variants, std::greater(),
+                    [](const auto& variant) { return variant.second.size(); });
+  for (const auto& [name, holders] : variants) {
+    proto::GetRecordRequest request;
+    request.set_name(name);
+    for (const size_t index : holders) {
+      proto::EventRecord record;
+      auto call = rpc_client_.submit_call<proto::Empty>(nodes_[index].address(), request);
+      if (parse_record(call.get(), record) && make_record_name(record.event()) == name) {
+        return record;
+      }
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "no live node holds the record of sequence={}", sequence);
+}
+
+Status RecordSurvey::replicate_event(const proto::CatalogEvent& event,
+                                     const std::function<proto::EventRecord()>& make_record) const {
+  const std::string name = make_record_name(event);
+  std::set<std::string> machines;
+  if (const auto holders = holders_.find(name); holders != holders_.end()) {
+    for (const size_t index : holders->second) machines.insert(nodes_[index].machine());
+  }
+  if (machines.size() >= kRecordMachineCount) return {};
+
+  const Buffer content = serialize_record(make_record());
+  NodeList candidates = rank_nodes(event.sequence());
+  while (machines.size() < kRecordMachineCount && !candidates.empty()) {
+    NodeList targets;
+    std::erase_if(candidates, [&](const proto::HeartbeatRequest& node) {
+      if (machines.contains(node.machine())) return true;
+      if (machines.size() + targets.size() == kRecordMachineCount ||
+          std::ranges::count(targets, node.machine(), &proto::HeartbeatRequest::machine) != 0) {
+        return false;
+      }
+      targets.push_back(node);
+      return true;
+    });
+    const auto replies = put_record(targets, name, content);
+    for (size_t index = 0; index < targets.size(); ++index) {
+      if (replies[index]) machines.insert(targets[index].machine());
+    }
+  }
+  if (machines.size() > kToleratedLossCount) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the record of sequence={} is on machine_count={}, and needs {}",
+                    event.sequence(), machines.size(), kToleratedLossCount + 1);
+}
+
+/// Rendezvous hashing: coordinators that replicate one event at once choose the same nodes.
+RecordSurvey::NodeList RecordSurvey::rank_nodes(uint64_t sequence) const {
+  NodeList nodes = nodes_;
+  std::ranges::sort(nodes, {}, [&](const proto::HeartbeatRequest& node) {
+    return mix_bits(mix_bits(sequence) ^ node.node_id());
+  });
+  return nodes;
+}
+
+std::vector<Result<Reply<proto::Empty>>> RecordSurvey::put_record(const NodeList& nodes,
+                                                                  const std::string& name,
+                                                                  const Buffer& content) const {
+  proto::PutRecordRequest request;
+  request.set_name(name);
+  return call_nodes<proto::Empty>(rpc_client_, nodes, request,
+                                  {.timeout = kRecordTimeout, .attachment = {content}});
+}
+
+}  // namespace fidelis

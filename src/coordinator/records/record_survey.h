@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "proto/catalog.pb.h"
+#include "proto/coordinator.pb.h"
+#include "rpc/rpc_client.h"
+
+namespace fidelis {
+
+/// The cluster tolerates this many lost machines.
+inline constexpr size_t kToleratedLossCount = 3;
+
+/// Returns "event.SEQUENCE.DIGEST". The digest tells apart two events with one sequence, which an
+/// event that was lost before its acknowledgment can cause.
+std::string make_record_name(const proto::CatalogEvent& event);
+
+/// Which catalog records the live nodes held at one time, and access to them. Not thread-safe.
+class RecordSurvey {
+ public:
+  /// Asks each of `live_nodes`, and leaves out those that do not answer.
+  RecordSurvey(RpcClient& rpc_client, const std::vector<proto::HeartbeatRequest>& live_nodes);
+
+  const std::vector<proto::HeartbeatRequest>& get_nodes() const { return nodes_; }
+  std::set<std::string> list_machines() const;
+  /// The highest sequence of any record, or 0.
+  uint64_t get_last_sequence() const;
+
+  /// Returns the machine list that most nodes hold; it is empty when none holds one.
+  std::set<std::string> read_machine_list() const;
+  /// Stores list_machines() on every node. Errors: the first node's that fails.
+  Status write_machine_list() const;
+
+  /// Errors: kNotFound when no node holds a valid record of `sequence`.
+  Result<proto::EventRecord> read_event(uint64_t sequence) const;
+  /// Brings an event's record to 7 machines, or to all that accept it; `make_record` is called
+  /// only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold it.
+  Status replicate_event(const proto::CatalogEvent& event,
+                         const std::function<proto::EventRecord()>& make_record) const;
+
+ private:
+  using NodeList = std::vector<proto::HeartbeatRequest>;
+
+  NodeList rank_nodes(uint64_t sequence) const;
+  std::vector<Result<Reply<proto::Empty>>> put_record(const NodeList& nodes,
+                                                      const std::string& name,
+                                                      const Buffer& content) const;
+
+  RpcClient& rpc_client_;
+  NodeList nodes_;
+  /// Indexes into `nodes_` by record name.
+  std::map<std::string, std::vector<size_t>> holders_;
+};
+
+}  // namespace fidelis
