@@ -4,6 +4,7 @@ import contextlib
 import shutil
 
 import pytest
+
 from harness import Cluster
 
 SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")

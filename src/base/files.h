@@ -59,4 +59,7 @@ Status sync_directory(const std::filesystem::path& path);
 /// Creates `path` and its missing parents durably.
 Status create_directories(const std::filesystem::path& path);
 
+/// A client holds a connection to every node, which exceeds the usual soft limit of 1,024.
+void raise_descriptor_limit();
+
 }  // namespace fidelis

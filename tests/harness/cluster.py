@@ -64,8 +64,13 @@ class Cluster:
         """Starts whatever is not running. `arguments` are further options of `cluster up`."""
         options = [f"--machines={self.machine_count}"]
         options.append(f"--nodes-per-machine={self.nodes_per_machine}")
-        for kind, values in (("node", self.node_options), ("coordinator", self.coordinator_options)):
-            options += [f"--{kind}-option={key}={json.dumps(value)}" for key, value in values.items()]
+        for kind, values in (
+            ("node", self.node_options),
+            ("coordinator", self.coordinator_options),
+        ):
+            options += [
+                f"--{kind}-option={key}={json.dumps(value)}" for key, value in values.items()
+            ]
         self.run_command("cluster", "up", self.directory, *options, *arguments)
 
     def stop_cluster(self) -> None:
@@ -109,7 +114,10 @@ class Cluster:
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
                 process_id = int(path.read_text().split()[0])
                 # The id in a stale file may belong to an unrelated process by now.
-                if bytes(self.directory.resolve()) in Path(f"/proc/{process_id}/cmdline").read_bytes():
+                if (
+                    bytes(self.directory.resolve())
+                    in Path(f"/proc/{process_id}/cmdline").read_bytes()
+                ):
                     process_ids.append(process_id)
         return process_ids
 

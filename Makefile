@@ -1,0 +1,40 @@
+# A cluster test runs about 20 processes, so several cores go to each pytest worker.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+PYTHON := build/venv/bin/python
+PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --timeout 1500 -q
+
+.PHONY: build demo test lint test-asan test-tsan fuzz bench
+
+build:
+	scripts/install-packages build
+	cmake --preset release
+	cmake --build build/release
+
+demo: build
+	PYTHONPATH=tests /usr/bin/python3 bench/demo.py
+
+test: build build/venv/test.stamp
+	ctest --test-dir build/release --output-on-failure --parallel $$(nproc)
+	$(PYTEST)
+
+lint: build build/venv/test.stamp
+	scripts/install-packages lint
+	scripts/lint
+
+test-asan test-tsan: test-%: build build/venv/test.stamp
+	scripts/install-packages lint
+	cmake --preset $*
+	cmake --build build/$*
+	ctest --test-dir build/$* --output-on-failure --parallel $$(nproc)
+	FIDELIS_BIN_DIRECTORY=build/$*/bin $(PYTEST) $($*_tests)
+
+# Runs bench/$(NAME).py, as in `make bench NAME=tail_latency ARGS=--machines=48`.
+bench: build build/venv/bench.stamp
+	PATH="$(CURDIR)/build/venv/bin:$$PATH" PYTHONPATH=tests $(PYTHON) bench/$(NAME).py $(ARGS)
+
+build/venv/bench.stamp: build/venv/test.stamp
+build/venv/%.stamp: requirements-%.txt
+	scripts/install-packages $*
+	/usr/bin/python3 -m venv build/venv
+	$(PYTHON) -m pip install --quiet --requirement $<
+	touch $@

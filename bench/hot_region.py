@@ -1,0 +1,57 @@
+"""T8: 80 concurrent scans of one region, with read sharing off and on."""
+
+import time
+
+from loaded_store import LoadedStore, finish_load, make_parser, open_loaded_store
+
+HOT_SCAN_COUNT = 80
+# So steep that every query draws the most popular gene.
+HOT_OPTIONS = ("--classes=region/all", "--zipf=100")
+OTHER_OPTIONS = ("--classes=variant/all,region/gt", "--zipf=0", "--rate=50")
+
+
+def measure_hot_region(store: LoadedStore) -> None:
+    hot_users, other_users = slice(HOT_SCAN_COUNT), slice(HOT_SCAN_COUNT, None)
+    before = store.read_node_counters(drops_caches=True)
+    burst = store.run_load(
+        *HOT_OPTIONS,
+        f"--concurrency={HOT_SCAN_COUNT}",
+        f"--queries={HOT_SCAN_COUNT}",
+        users=hot_users,
+    )
+    after = store.read_node_counters()
+    disk_bytes = sum(after[node].disk_bytes_read - before[node].disk_bytes_read for node in after)
+    sent_bytes = [after[node].bytes_sent - before[node].bytes_sent for node in after]
+    print(
+        f"  {burst.get_seconds():.2f} s; "
+        f"disk bytes / region bytes = {disk_bytes / burst.records[0].useful_bytes:.2f}; "
+        f"busiest egress / mean = {max(sent_bytes) * len(sent_bytes) / sum(sent_bytes):.2f}"
+    )
+
+    store.read_node_counters(drops_caches=True)
+    normal = store.run_load(*OTHER_OPTIONS, users=other_users)
+    store.read_node_counters(drops_caches=True)
+    start_option = f"--start-time={time.time() + 1}"
+    # The hot scans get few cores, so that the other users' own decoding does not starve.
+    hot_load = store.start_load(
+        *HOT_OPTIONS,
+        f"--concurrency={HOT_SCAN_COUNT}",
+        "--threads=8",
+        start_option,
+        users=hot_users,
+    )
+    others = store.run_load(*OTHER_OPTIONS, start_option, users=other_users)
+    finish_load(hot_load)
+    print(f"  other users:\n{others.format_latencies(normal)}")
+
+
+def main() -> None:
+    with open_loaded_store(make_parser(__doc__).parse_args()) as store:
+        for shares_reads in (False, True):
+            print(f"shares_reads={shares_reads}")
+            store.restart_nodes({"shares_reads": shares_reads})
+            measure_hot_region(store)
+
+
+if __name__ == "__main__":
+    main()

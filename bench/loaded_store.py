@@ -1,0 +1,131 @@
+"""A local cluster that holds a synthetic cohort, for the benchmarks that run fidelis-load."""
+
+import argparse
+import contextlib
+import json
+import subprocess
+import tempfile
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from load_records import LoadResult
+
+from harness import Cluster, Cohort, get_program_path, run_program
+
+# Relative frequencies of the query classes: lookups are common and exports are rare.
+QUERY_MIX = (
+    "region/all=10,region/gt=10,genome/all=3,genome/gt=3,variant/all=10,variant/gt=10,exons/all=5,"
+    "exons/gt=5,region-subset/all=5,region-subset/gt=5,genome-subset/all=1,genome-subset/gt=1"
+)
+
+
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    """Returns a parser whose default store has 10 billion cells and takes about 40 GB."""
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--machines", type=int, default=24, help="machines of the cluster")
+    parser.add_argument("--batches", type=int, default=5, help="batches of the store")
+    parser.add_argument("--samples", type=int, default=1024, help="samples per batch")
+    parser.add_argument("--sites", type=int, default=2_200_000, help="distinct sites")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the cohort and the trace")
+    parser.add_argument("--users", type=int, default=120, help="users with a certificate each")
+    parser.add_argument("--seconds", type=float, default=30, help="duration of each run")
+    parser.add_argument("--disk-rate", type=float, default=32, help="emulated MiB/s; 0 for no cap")
+    parser.add_argument("--directory", type=Path, help="parent of the temporary directory")
+    return parser
+
+
+@dataclass(frozen=True)
+class NodeCounters:
+    disk_bytes_read: int
+    bytes_sent: int
+
+
+class LoadedStore:
+    def __init__(self, cluster: Cluster, cohort: Cohort, arguments: argparse.Namespace) -> None:
+        self.cluster = cluster
+        self.cohort = cohort
+        self.batch_count: int = arguments.batches
+        self.seconds: float = arguments.seconds
+        self.disk_bytes_per_second = int(arguments.disk_rate * 2**20)
+        self.user_config_paths: list[Path] = []
+
+    def ingest_batch(self, batch_index: int, batch_name: str = "") -> None:
+        path = self.cohort.write_batch(self.cluster.directory.parent, batch_index, index=False)
+        self.cluster.run_command("ingest", "--batch", batch_name or path.stem, path, timeout=None)
+        path.unlink()
+
+    def add_users(self, user_count: int) -> None:
+        for index in range(user_count):
+            directory = self.cluster.directory.parent / "users" / str(index)
+            self.cluster.run_command(
+                "user", "add", f"user-{index}", "--role=reader", f"--output-directory={directory}"
+            )
+            self.user_config_paths.append(directory / "client.toml")
+
+    def restart_nodes(self, node_options: Mapping[str, object] | None = None) -> None:
+        """Restarts with the emulated disk, and with caches of a tenth of a node's data."""
+        stored_bytes = int(self.cluster.get_status()["storage"]["total_bytes"])
+        self.cluster.stop_cluster()
+        self.cluster.node_options |= {
+            "cache_size_bytes": stored_bytes // self.cluster.machine_count // 10,
+            "disk_bytes_per_second": self.disk_bytes_per_second,
+            **(node_options or {}),
+        }
+        self.cluster.start_cluster()
+        self.cluster.wait_for_chunks(timeout=3600)
+
+    def start_load(self, *options: object, users: slice = slice(None)) -> subprocess.Popen[str]:
+        command = [get_program_path("fidelis-load"), *self.cohort.get_options()]
+        command += [f"--config={path}" for path in self.user_config_paths[users]]
+        command += [f"--batches={self.batch_count}", f"--seconds={self.seconds}"]
+        command += [f"--trace-seed={self.cohort.seed}"]
+        return subprocess.Popen(
+            [*map(str, command), *map(str, options)], stdout=subprocess.PIPE, text=True
+        )
+
+    def run_load(self, *options: object, users: slice = slice(None)) -> LoadResult:
+        return finish_load(self.start_load(*options, users=users))
+
+    def read_node_counters(self, *, drops_caches: bool = False) -> dict[int, NodeCounters]:
+        """Returns the scan traffic of each live node since its start."""
+        command = [get_program_path("fidelis-node-stats"), f"--config={self.cluster.config_path}"]
+        output = run_program(*command, *(["--drop-caches"] if drops_caches else [])).stdout
+        return parse_node_counters(output)
+
+
+def parse_node_counters(output: str) -> dict[int, NodeCounters]:
+    counters = {}
+    for node in map(json.loads, output.splitlines()):
+        scans = node["stats"]["traffic"][0]
+        counters[node["node_id"]] = NodeCounters(
+            int(scans["disk_bytes_read"]), int(scans["bytes_sent"])
+        )
+    return counters
+
+
+def finish_load(process: subprocess.Popen[str]) -> LoadResult:
+    """Raises RuntimeError when a query failed or returned a wrong answer."""
+    result = LoadResult.parse_output(process.communicate()[0])
+    if process.returncode != 0:
+        errors = sorted({record.error for record in result.records if record.error})
+        raise RuntimeError(f"fidelis-load: exit code {process.returncode}: {errors[:5]}")
+    return result
+
+
+@contextlib.contextmanager
+def open_loaded_store(arguments: argparse.Namespace) -> Iterator[LoadedStore]:
+    cohort = Cohort(arguments.samples, arguments.sites, seed=arguments.seed)
+    with (
+        tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory) as directory,
+        Cluster(Path(directory) / "cluster", arguments.machines) as cluster,
+    ):
+        store = LoadedStore(cluster, cohort, arguments)
+        for batch_index in range(arguments.batches):
+            store.ingest_batch(batch_index)
+        cluster.wait_for_chunks(timeout=3600)
+        store.add_users(arguments.users)
+        store.restart_nodes()
+        yield store

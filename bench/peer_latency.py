@@ -1,0 +1,89 @@
+"""T1b: p99 of one trace through the CLI, over that of each single-copy peer.
+
+Every tool runs one query at a time with warm caches and writes uncompressed BCF, or VCF for
+vcztools. Peers read each batch's own file and do not merge the batches, which favours them.
+"""
+
+import subprocess
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from load_records import QueryRecord, get_percentile
+from loaded_store import LoadedStore, make_parser, open_loaded_store
+
+from harness import get_program_path, run_program
+
+Command = list[object]
+
+
+def time_commands(commands: list[Command]) -> float:
+    """Runs `commands` concurrently, and returns the seconds until the last has ended."""
+    start_time = time.monotonic()
+    with ThreadPoolExecutor(len(commands)) as executor:
+        list(executor.map(lambda c: run_program(*c, stdout=subprocess.DEVNULL), commands))
+    return time.monotonic() - start_time
+
+
+def make_tools(store: LoadedStore) -> dict[str, Callable[[QueryRecord], list[Command]]]:
+    cohort = store.cohort
+    directory = store.cluster.directory.parent / "peers"
+    paths = [cohort.write_batch(directory, index) for index in range(store.batch_count)]
+    for path in paths:
+        run_program("vcf2zarr", "convert", "-p", 16, path, path.with_suffix(".vcz"), timeout=None)
+
+    def get_selection(record: QueryRecord) -> Command:
+        if record.regions:
+            return ["-r", ",".join(record.regions)]
+        batch_index, index = divmod(record.sample_indexes[0], cohort.samples_per_batch)
+        return ["-s", cohort.get_sample_names(batch_index)[index]]
+
+    def get_paths(record: QueryRecord) -> list[Path]:
+        if record.regions:
+            return paths
+        return [paths[record.sample_indexes[0] // cohort.samples_per_batch]]
+
+    view: Command = [get_program_path(), "view", f"--config={store.cluster.config_path}", "-Ou"]
+    return {
+        "fidelis": lambda record: [[*view, *get_selection(record)]],
+        "bcftools": lambda record: [
+            ["bcftools", "view", "-Ou", "--threads=6", *get_selection(record), path]
+            for path in get_paths(record)
+        ],
+        "vcztools": lambda record: [
+            ["vcztools", "view", *get_selection(record), path.with_suffix(".vcz")]
+            for path in get_paths(record)
+        ],
+    }
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--region-queries", type=int, default=100, help="region scans per tool")
+    parser.add_argument("--genome-queries", type=int, default=5, help="sample scans per tool")
+    parser.set_defaults(users=1, disk_rate=0)
+    arguments = parser.parse_args()
+    with open_loaded_store(arguments) as store:
+        tools = make_tools(store)
+        counts = {"region/all": arguments.region_queries, "genome/all": arguments.genome_queries}
+        for query_class, count in counts.items():
+            # This run draws the trace, and checks the store's answer to each of its queries.
+            trace = store.run_load(
+                f"--classes={query_class}", f"--queries={count}", "--seconds=1e6"
+            )
+            seconds: dict[str, list[float]] = {name: [] for name in tools}
+            for record in trace.records:
+                for name, make_commands in tools.items():
+                    seconds[name].append(time_commands(make_commands(record)))
+            own_p99 = get_percentile(seconds["fidelis"], 99)
+            for name, values in seconds.items():
+                p50, p99 = get_percentile(values, 50), get_percentile(values, 99)
+                print(
+                    f"{query_class:11}{name:9} p50 {p50:8.3f} s  p99 {p99:8.3f} s  "
+                    f"max {max(values):8.3f} s  fidelis p99 / p99 = {own_p99 / p99:.4f}"
+                )
+
+
+if __name__ == "__main__":
+    main()
