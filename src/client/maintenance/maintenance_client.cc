@@ -1,0 +1,127 @@
+#include "client/maintenance/maintenance_client.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "client/maintenance/status_format.h"
+#include "proto/stripe.pb.h"
+
+namespace fidelis {
+namespace {
+
+/// Spans an election of the maintenance leader after one of etcd's.
+constexpr Duration kRequestTimeout = 60s;
+/// A pause waits for the running transfers.
+constexpr Duration kPauseTimeout = 1h;
+
+Result<proto::ClusterStatus> poll_status(Session& session, Duration timeout) {
+  proto::GetStatusRequest request;
+  request.set_is_fresh(true);
+  request.set_waits_until_settled(true);
+  return session.call_coordinator<proto::ClusterStatus>(request, timeout);
+}
+
+/// Derives progress from the amount of work that remains, which may also grow.
+class RemainderProgress {
+ public:
+  explicit RemainderProgress(const ProgressCallback& progress) : progress_(progress) {}
+
+  void report_remainder(uint64_t remainder) {
+    completed_ += remainder_ - std::min(remainder_, remainder);
+    remainder_ = remainder;
+    if (progress_) progress_(completed_, completed_ + remainder_);
+  }
+
+ private:
+  const ProgressCallback& progress_;
+  uint64_t completed_ = 0;
+  uint64_t remainder_ = 0;
+};
+
+Status set_drained(Session& session, const std::string& machine, bool is_drained) {
+  proto::SetMachineDrainedRequest request;
+  request.set_machine(machine);
+  request.set_is_drained(is_drained);
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(request, kRequestTimeout));
+  return {};
+}
+
+}  // namespace
+
+Result<proto::ClusterStatus> fetch_cluster_status(Session& session) {
+  proto::GetStatusRequest request;
+  request.set_is_fresh(true);
+  return session.call_coordinator<proto::ClusterStatus>(request);
+}
+
+Status wait_until_settled(Session& session, std::optional<Duration> timeout,
+                          const ProgressCallback& progress) {
+  // Even a zero timeout allows one answer.
+  constexpr Duration kMinRequestTimeout = 5s;
+  const TimePoint start_time = Clock::now();
+  RemainderProgress remainder_progress(progress);
+  while (true) {
+    const Duration request_timeout =
+        timeout ? std::max(kMinRequestTimeout, *timeout - (Clock::now() - start_time))
+                : kRequestTimeout;
+    const proto::ClusterStatus status = FIDELIS_TRY(poll_status(session, request_timeout));
+    if (status.is_settled()) return {};
+    if (timeout && Clock::now() - start_time >= *timeout) {
+      return make_error(ErrorCode::kTimeout, "the cluster has not settled: timeout_seconds={}: {}",
+                        convert_to_seconds(*timeout), format_remaining_work(status));
+    }
+    remainder_progress.report_remainder(
+        status.lagging_chunk_count() + status.missing_chunk_count() +
+        status.misplaced_chunk_count() + status.erasure().pending_stripe_count());
+  }
+}
+
+Status request_maintenance_pause(Session& session, bool is_paused) {
+  proto::SetMaintenancePausedRequest request;
+  request.set_is_paused(is_paused);
+  // An unreachable cluster should fail now, not after kPauseTimeout.
+  FIDELIS_TRY(session.call_coordinator<proto::ClusterStatus>(proto::GetStatusRequest()));
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(request, kPauseTimeout));
+  return {};
+}
+
+Result<proto::ScrubStatus> scrub_cluster(Session& session, const ProgressCallback& progress) {
+  proto::ScrubClusterRequest request;
+  request.set_request_id(generate_random_id());
+  while (true) {
+    const auto response = FIDELIS_TRY(
+        session.call_coordinator<proto::ScrubClusterResponse>(request, kRequestTimeout));
+    if (response.is_complete()) return response.status();
+    if (progress) progress(100 * response.completed_fraction(), 100);
+  }
+}
+
+Status drain_machine(Session& session, const std::string& machine,
+                     const ProgressCallback& progress) {
+  FIDELIS_TRY(set_drained(session, machine, true));
+  RemainderProgress remainder_progress(progress);
+  while (true) {
+    const proto::ClusterStatus status = FIDELIS_TRY(poll_status(session, kRequestTimeout));
+    const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
+    if (found == status.machines().end() || !found->is_drained()) {
+      return make_error(ErrorCode::kCancelled, "the drain of machine \"{}\" was cancelled",
+                        machine);
+    }
+    uint64_t chunk_count = 0;
+    for (const proto::NodeStatus& node : found->nodes()) chunk_count += node.chunk_count();
+    if (chunk_count == 0) return {};
+    if (status.is_paused()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "machine \"{}\" is marked as drained, but maintenance is paused: "
+                        "remaining_chunk_count={}",
+                        machine, chunk_count);
+    }
+    remainder_progress.report_remainder(chunk_count);
+  }
+}
+
+Status undrain_machine(Session& session, const std::string& machine) {
+  return set_drained(session, machine, false);
+}
+
+}  // namespace fidelis

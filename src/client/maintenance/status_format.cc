@@ -1,0 +1,167 @@
+#include "client/maintenance/status_format.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using google::protobuf::FieldDescriptor;
+using google::protobuf::Message;
+
+Json convert_message(const Message& message);
+
+/// Covers the field types of proto::ClusterStatus, in which only messages are repeated.
+Json convert_field(const Message& message, const FieldDescriptor* field) {
+  const google::protobuf::Reflection& reflection = *message.GetReflection();
+  if (field->is_repeated()) {
+    Json elements = Json::array();
+    for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
+      elements.push_back(convert_message(reflection.GetRepeatedMessage(message, field, index)));
+    }
+    return elements;
+  }
+  switch (field->cpp_type()) {
+    case FieldDescriptor::CPPTYPE_INT32:
+      return reflection.GetInt32(message, field);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return reflection.GetUInt32(message, field);
+    case FieldDescriptor::CPPTYPE_UINT64:
+      return reflection.GetUInt64(message, field);
+    case FieldDescriptor::CPPTYPE_DOUBLE:
+      return reflection.GetDouble(message, field);
+    case FieldDescriptor::CPPTYPE_BOOL:
+      return reflection.GetBool(message, field);
+    case FieldDescriptor::CPPTYPE_STRING:
+      return reflection.GetString(message, field);
+    default:
+      return convert_message(reflection.GetMessage(message, field));
+  }
+}
+
+Json convert_message(const Message& message) {
+  Json object = Json::object();
+  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
+    const FieldDescriptor* field = message.GetDescriptor()->field(index);
+    object[field->name()] = convert_field(message, field);
+  }
+  return object;
+}
+
+std::string format_machines(const proto::ClusterStatus& status) {
+  std::string text =
+      fmt::format("{} of {} live", status.live_machine_count(), status.machine_count());
+  const auto append_names = [&](std::string_view label, auto predicate) {
+    std::vector<std::string_view> names;
+    for (const proto::MachineStatus& machine : status.machines()) {
+      if (predicate(machine)) names.emplace_back(machine.name());
+    }
+    if (!names.empty()) text += fmt::format("; {}: {}", label, fmt::join(names, " "));
+  };
+  append_names("down", [](const auto& machine) { return !machine.is_live(); });
+  append_names("drained", [](const auto& machine) { return machine.is_drained(); });
+  append_names("not writable", [](const auto& machine) {
+    return machine.is_live() &&
+           !std::ranges::all_of(machine.nodes(), &proto::NodeStatus::is_writable);
+  });
+  return text;
+}
+
+std::string format_margin(const proto::ClusterStatus& status) {
+  if (status.margin() < 0) {
+    return fmt::format("{} stripes are UNREADABLE", status.unreadable_stripe_count());
+  }
+  return fmt::format("the weakest stripe survives {} more machine losses", status.margin());
+}
+
+std::string format_transfers(const proto::TransferTotals& totals) {
+  return fmt::format("{} chunks, {} written, {} read", totals.chunk_count(),
+                     format_byte_count(totals.bytes_written()),
+                     format_byte_count(totals.bytes_read()));
+}
+
+std::string format_erasure(const proto::ErasureStatus& erasure) {
+  if (erasure.is_complete()) {
+    return fmt::format("complete ({} withdrawn samples)", erasure.withdrawn_sample_count());
+  }
+  return fmt::format("pending: {} stripes to rewrite, {} chunks to delete, {} nodes to confirm",
+                     erasure.pending_stripe_count(), erasure.pending_deletion_count(),
+                     erasure.unconfirmed_node_count());
+}
+
+std::string format_activity(const proto::ClusterStatus& status) {
+  if (status.is_paused()) return "paused";
+  if (status.is_settled()) return "settled";
+  return fmt::format("{} transfers running{}", status.repair().active_transfer_count(),
+                     status.is_rebalancing() ? ", rebalancing" : "");
+}
+
+}  // namespace
+
+std::string format_status_text(const proto::ClusterStatus& status) {
+  std::string text;
+  const auto append_line = [&](std::string_view label, std::string_view value) {
+    text += fmt::format("{:<18}{}\n", label, value);
+  };
+  const auto format_chunks = [](uint64_t chunk_count, uint64_t size_bytes) {
+    return fmt::format("{} chunks, {}", chunk_count, format_byte_count(size_bytes));
+  };
+  const proto::StorageStatus& storage = status.storage();
+  append_line("machines", format_machines(status));
+  append_line("batches",
+              fmt::format("{} committed, {} ingesting; {} stripes, {} chunks", status.batch_count(),
+                          status.open_ingest_count(), status.stripe_count(), status.chunk_count()));
+  append_line("margin", format_margin(status));
+  append_line("lag", format_chunks(status.lagging_chunk_count(), status.lagging_bytes()));
+  append_line("missing",
+              fmt::format("{}; {} of them corrupt",
+                          format_chunks(status.missing_chunk_count(), status.missing_bytes()),
+                          status.corrupt_chunk_count()));
+  append_line("stored", fmt::format("{}: {:.2f}x the input, {:.2f}x one layout",
+                                    format_byte_count(storage.total_bytes()),
+                                    storage.ratio_to_input(), storage.ratio_to_one_layout()));
+  append_line("  sample-major", format_byte_count(storage.sample_major_bytes()));
+  append_line("  position-major", format_byte_count(storage.position_major_bytes()));
+  append_line("  site", format_byte_count(storage.site_bytes()));
+  append_line("  parity", format_byte_count(storage.parity_bytes()));
+  append_line("maintenance",
+              fmt::format("{}; leader {}", format_activity(status), status.leader_address()));
+  append_line("  transposed", format_transfers(status.repair().transposed()));
+  append_line("  data repaired", format_transfers(status.repair().repaired_data()));
+  append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));
+  append_line("  moved", format_transfers(status.repair().moved()));
+  append_line("erasure", format_erasure(status.erasure()));
+  const proto::ScrubStatus& scrub = status.scrub();
+  append_line("scrub", !scrub.is_running() && scrub.completed_pass_count() == 0
+                           ? "no pass under this leader"
+                           : format_scrub_status(scrub));
+  return text;
+}
+
+std::string format_status_json(const proto::ClusterStatus& status) {
+  return convert_message(status).dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+std::string format_remaining_work(const proto::ClusterStatus& status) {
+  return fmt::format(
+      "{}lagging_chunk_count={} missing_chunk_count={} misplaced_chunk_count={} "
+      "unerased_stripe_count={} unreadable_stripe_count={} is_rebalancing={}; machines: {}",
+      status.is_paused() ? "maintenance is paused; " : "", status.lagging_chunk_count(),
+      status.missing_chunk_count(), status.misplaced_chunk_count(),
+      status.erasure().pending_stripe_count(), status.unreadable_stripe_count(),
+      status.is_rebalancing(), format_machines(status));
+}
+
+std::string format_scrub_status(const proto::ScrubStatus& status) {
+  return fmt::format(
+      "{}checked {} chunks ({}) and {} stripes; {} corrupt; skipped {} nodes and {} stripes",
+      status.is_running() ? "running; " : "", status.chunk_count(),
+      format_byte_count(status.size_bytes()), status.stripe_count(), status.corrupt_chunk_count(),
+      status.skipped_node_count(), status.skipped_stripe_count());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "rpc/rpc_client.h"
+
+namespace fidelis {
+
+/// Calls that can be cancelled together. Thread-safe. The destructor cancels them and waits for
+/// their callbacks, so declare it after the members that those use.
+class CallGroup {
+ public:
+  explicit CallGroup(RpcClient& rpc_client) : rpc_client_(rpc_client) {}
+  ~CallGroup();
+
+  /// As RpcClient::start_call().
+  template <typename Response>
+  void start_call(const std::string& address, const google::protobuf::MessageLite& request,
+                  Duration timeout, std::function<void(Result<Response>)> callback) {
+    start_raw_call(address, request, timeout, [callback = std::move(callback)](auto raw_reply) {
+      auto reply = RpcClient::parse_reply<Response>(std::move(raw_reply));
+      callback(reply ? Result<Response>(std::move(reply->message)) : reply.get_error());
+    });
+  }
+
+  template <typename Response>
+  std::future<Result<Response>> submit_call(const std::string& address,
+                                            const google::protobuf::MessageLite& request,
+                                            Duration timeout) {
+    auto promise = std::make_shared<std::promise<Result<Response>>>();
+    auto future = promise->get_future();
+    start_call<Response>(address, request, timeout,
+                         [promise](auto response) { promise->set_value(std::move(response)); });
+    return future;
+  }
+
+  /// Cancels the pending calls, and every later one as soon as it starts.
+  void cancel_calls();
+  bool is_cancelled() const;
+
+ private:
+  void start_raw_call(const std::string& address, const google::protobuf::MessageLite& request,
+                      Duration timeout, std::function<void(Result<Reply<Buffer>>)> callback);
+
+  RpcClient& rpc_client_;
+  mutable std::mutex mutex_;
+  std::condition_variable condition_;
+  std::map<uint64_t, CancelFunction> pending_calls_;
+  uint64_t call_count_ = 0;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace fidelis

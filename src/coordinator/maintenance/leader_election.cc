@@ -1,0 +1,66 @@
+#include "coordinator/maintenance/leader_election.h"
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "base/random.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kProbeInterval = 300ms;
+constexpr Duration kProbeTimeout = 2s;
+constexpr unsigned kMaxFailedProbeCount = 3;
+
+}  // namespace
+
+LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener listener)
+    : context_(context),
+      listener_(std::move(listener)),
+      incarnation_id_(generate_random_id()),
+      task_(kProbeInterval, [this] { run_election(); }) {}
+
+void LeaderElection::run_election() {
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  auto leader = snapshot->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
+  const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
+  set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
+  if (term_revision_ != 0 || snapshot->get_revision() == 0) return;
+  if (!has_leader_failed(leader, leader_revision)) return;
+
+  leader.set_address(context_.config.advertise_address);
+  leader.set_incarnation_id(incarnation_id_);
+  const Result<int64_t> revision = context_.catalog.commit_transaction(
+      Transaction()
+          .require_revision(kMaintenanceLeaderKey, leader_revision)
+          .put_value(kMaintenanceLeaderKey, leader.SerializeAsString()));
+  if (!revision) return;
+  hit_failpoint("maintenance_after_election");
+  set_term(*revision);
+}
+
+bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
+                                       int64_t leader_revision) {
+  if (leader_revision == 0 || leader.address() == context_.config.advertise_address) return true;
+  if (std::exchange(probed_revision_, leader_revision) != leader_revision) failed_probe_count_ = 0;
+  const auto reply = context_.session.get_rpc_client().call_method<proto::Empty>(
+      leader.address(), proto::ProbeLeaderRequest(), {.timeout = kProbeTimeout});
+  // While etcd has no quorum every probe fails, through no fault of the leader.
+  const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
+  failed_probe_count_ = has_failed ? failed_probe_count_ + 1 : 0;
+  return failed_probe_count_ >= kMaxFailedProbeCount;
+}
+
+void LeaderElection::set_term(int64_t revision) {
+  const int64_t previous_revision = std::exchange(term_revision_, revision);
+  if (previous_revision == revision) return;
+  if (previous_revision != 0) {
+    log_info("no longer the maintenance leader: term_revision={}", previous_revision);
+    listener_(std::nullopt);
+  }
+  if (revision != 0) {
+    log_info("elected maintenance leader: term_revision={}", revision);
+    listener_(LeaderTerm{revision});
+  }
+}
+
+}  // namespace fidelis

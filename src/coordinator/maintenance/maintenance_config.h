@@ -1,0 +1,17 @@
+#pragma once
+
+#include "base/config_file.h"
+#include "placement/repair_scheduler.h"
+
+namespace fidelis {
+
+/// The [maintenance] table of coordinator.toml (docs/maintenance.md).
+struct MaintenanceConfig {
+  SchedulerOptions scheduler;
+  /// Zero disables the periodic scrub.
+  Duration scrub_interval = 14 * 24h;
+
+  static Result<MaintenanceConfig> parse_config(const ConfigFile& file);
+};
+
+}  // namespace fidelis

@@ -1,0 +1,106 @@
+#include "coordinator/maintenance/maintenance_service.h"
+
+#include "coordinator/maintenance/maintenance_settings.h"
+#include "coordinator/maintenance/scrubber.h"
+
+namespace fidelis {
+namespace {
+
+constexpr unsigned kHandlerThreadCount = 32;
+constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kForwardTimeout = 20s;
+
+Error make_no_leader_error() {
+  return make_error(ErrorCode::kUnavailable, "a maintenance leader is being elected");
+}
+
+}  // namespace
+
+struct MaintenanceService::Leader {
+  Leader(const CoordinatorContext& context, LeaderTerm leader_term, const MaintenanceConfig& config)
+      : catalog(context.catalog),
+        term(leader_term),
+        reconciler(context, term, config.scheduler),
+        scrubber(context, term, reconciler, config.scrub_interval) {}
+
+  Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request) {
+    proto::ClusterStatus status = FIDELIS_TRY(reconciler.get_status(request));
+    *status.mutable_scrub() = scrubber.get_status();
+    return status;
+  }
+
+  Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
+    const int64_t revision =
+        FIDELIS_TRY(set_maintenance_paused(catalog, term, request.is_paused()));
+    if (request.is_paused()) FIDELIS_TRY(reconciler.wait_until_idle(revision, kIdleTimeout));
+    return proto::Empty();
+  }
+
+  Result<proto::Empty> set_drained(const proto::SetMachineDrainedRequest& request) {
+    FIDELIS_TRY(set_machine_drained(catalog, term, request.machine(), request.is_drained()));
+    return proto::Empty();
+  }
+
+  Result<proto::ScrubClusterResponse> scrub_cluster(const proto::ScrubClusterRequest& request) {
+    return scrubber.scrub_cluster(request.request_id());
+  }
+
+  Catalog& catalog;
+  const LeaderTerm term;
+  Reconciler reconciler;
+  Scrubber scrubber;
+};
+
+MaintenanceService::MaintenanceService(const CoordinatorContext& context, MaintenanceConfig config)
+    : context_(context),
+      config_(config),
+      pool_(kHandlerThreadCount),
+      election_(context, [this](std::optional<LeaderTerm> term) { set_term(term); }) {
+  context.server.add_method<proto::ProbeLeaderRequest>(
+      Access::kServerOnly, context.pool, [this](const auto&, ServerCall&) -> Result<proto::Empty> {
+        FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+        if (!is_leader()) return make_no_leader_error();
+        return proto::Empty();
+      });
+  add_leader_method(Access::kAnyRole, &Leader::get_status);
+  add_leader_method(Access::kAdminOrServer, &Leader::set_paused);
+  add_leader_method(Access::kAdminOrServer, &Leader::set_drained);
+  add_leader_method(Access::kAdminOrServer, &Leader::scrub_cluster);
+}
+
+MaintenanceService::~MaintenanceService() = default;
+
+template <typename Request, typename Response>
+void MaintenanceService::add_leader_method(Access access,
+                                           Result<Response> (Leader::*method)(const Request&)) {
+  context_.server.add_method<Request>(
+      access, pool_, [this, access, method](Request request, ServerCall& call) -> Result<Response> {
+        if (access != Access::kAnyRole && call.get_peer().role != Role::kServer) {
+          context_.audit_request(call.get_peer(), request);
+        }
+        if (const std::shared_ptr<Leader> leader = get_leader()) return (*leader.*method)(request);
+        const std::string address =
+            context_.catalog.get_snapshot()
+                ->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey)
+                .address();
+        if (request.is_forwarded() || address.empty()) return make_no_leader_error();
+        request.set_is_forwarded(true);
+        return context_.session.get_rpc_client().call_method<Response>(
+            address, request, {.timeout = kForwardTimeout});
+      });
+}
+
+void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
+  std::shared_ptr<Leader> leader =
+      term ? std::make_shared<Leader>(context_, *term, config_) : nullptr;
+  const std::lock_guard lock(mutex_);
+  // The former leader's threads are joined after the unlock.
+  std::swap(leader_, leader);
+}
+
+std::shared_ptr<MaintenanceService::Leader> MaintenanceService::get_leader() const {
+  const std::lock_guard lock(mutex_);
+  return leader_;
+}
+
+}  // namespace fidelis

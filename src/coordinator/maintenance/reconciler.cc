@@ -1,0 +1,183 @@
+#include "coordinator/maintenance/reconciler.h"
+
+#include "coordinator/maintenance/cluster_placer.h"
+#include "coordinator/maintenance/status_report.h"
+
+namespace fidelis {
+namespace {
+
+/// Heartbeats and timers are noticed this late at most.
+constexpr Duration kIdleRoundInterval = 200ms;
+/// Lets events accumulate, so that a busy leader does not spend a core on rounds.
+constexpr Duration kMinRoundInterval = 2ms;
+constexpr Duration kRefreshTimeout = 2s;
+constexpr Duration kSettleTimeout = 1s;
+/// Spans the gap between two requests of a `wait` command.
+constexpr Duration kGraceSuspensionTime = kRefreshTimeout + 2 * kSettleTimeout;
+
+}  // namespace
+
+Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
+                       const SchedulerOptions& options)
+    : context_(context),
+      term_(term),
+      scheduler_(options),
+      poller_(context.session.get_rpc_client(), events_, scheduler_.get_table()),
+      collector_(context.session.get_rpc_client(), events_,
+                 scheduler_.get_table().get_inventories(), poller_),
+      job_calls_(context.session.get_rpc_client()),
+      job_pool_(options.get_max_job_count()),
+      catalog_subscription_(
+          context.catalog.add_listener([this](const SnapshotPointer&) { events_.post_event(); })),
+      thread_([this](const std::stop_token& stop_token) {
+        for (run_round({}); !stop_token.stop_requested();) {
+          run_round(events_.take_events(kIdleRoundInterval));
+          std::this_thread::sleep_for(kMinRoundInterval);
+        }
+      }) {}
+
+Reconciler::~Reconciler() {
+  thread_.request_stop();
+  events_.post_event();
+  job_calls_.cancel_calls();
+}
+
+Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusRequest& request) {
+  if (request.is_fresh()) {
+    const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+    if (snapshot->get_mod_revision(kMaintenanceLeaderKey) != term_.revision) {
+      return make_error(ErrorCode::kUnavailable, "the maintenance leader has changed");
+    }
+  }
+  std::unique_lock lock(mutex_);
+  if (request.waits_until_settled())
+    grace_suspension_end_time_ = Clock::now() + kGraceSuspensionTime;
+  bool is_refreshed = poller_.get_completed_refresh() != 0;
+  if (request.is_fresh() || !is_refreshed) {
+    const uint64_t refresh = poller_.request_refresh();
+    events_.post_event();
+    is_refreshed = round_condition_.wait_for(
+        lock, kRefreshTimeout, [&] { return poller_.get_completed_refresh() >= refresh; });
+  }
+  if (poller_.get_completed_refresh() == 0) {
+    return make_error(ErrorCode::kUnavailable, "the maintenance leader is reading the inventories");
+  }
+  if (request.waits_until_settled() && is_refreshed &&
+      round_condition_.wait_for(lock, kSettleTimeout, [&] { return is_settled(); })) {
+    grace_suspension_end_time_ = {};
+  }
+
+  proto::ClusterStatus status;
+  status.set_leader_address(context_.config.advertise_address);
+  status.set_is_settled(is_refreshed && is_settled());
+  *status.mutable_repair() = repair_totals_;
+  describe_cluster(*snapshot_, nodes_, scheduler_, status);
+  *status.mutable_erasure() =
+      describe_erasure(*snapshot_, scheduler_.get_table(), collector_.count_remaining_chunks());
+  return status;
+}
+
+Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (round_condition_.wait_for(lock, timeout, [&] {
+        return snapshot_->get_revision() >= revision && scheduler_.get_job_count() == 0;
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "maintenance jobs are still running: job_count={}",
+                    scheduler_.get_job_count());
+}
+
+void Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key) {
+  events_.post_event([this, node_id, key] { scheduler_.get_table().mark_corrupt(node_id, key); });
+}
+
+void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
+  const std::lock_guard lock(mutex_);
+  // The snapshot is taken after the events, so it has the records that finished jobs wrote.
+  apply_catalog_changes();
+  const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot_);
+  apply_node_changes(settings);
+  for (const EventQueue::Event& event : events) event();
+  scheduler_.get_table().assess_changes();
+  collector_.update_remainders(poller_.take_changed_node_ids());
+
+  const bool is_leader = snapshot_->get_mod_revision(kMaintenanceLeaderKey) == term_.revision;
+  // Before every node has been asked once, most would look unavailable as targets.
+  if (is_leader && !settings.is_paused() && poller_.get_completed_refresh() != 0) {
+    const TimePoint now = Clock::now();
+    for (StripeJob& job : scheduler_.plan_jobs(now, now < grace_suspension_end_time_)) {
+      start_job(std::move(job));
+    }
+    collector_.start_deletions(*snapshot_);
+  }
+  request_missing_inventories();
+  const uint64_t completed_refresh = poller_.get_completed_refresh();
+  poller_.poll_nodes(nodes_, snapshot_->get_revision());
+  if (poller_.get_completed_refresh() != completed_refresh) events_.post_event();
+  round_condition_.notify_all();
+}
+
+void Reconciler::apply_catalog_changes() {
+  const SnapshotPointer previous = std::exchange(snapshot_, context_.catalog.get_snapshot());
+  if (previous == snapshot_) return;
+  StripeTable& table = scheduler_.get_table();
+  for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
+    if (batch->is_removed()) collector_.add_removed_attempt(attempt_id);
+    table.update_batch(attempt_id, {.is_committed = batch->is_committed(),
+                                    .withdrawn_sample_count = static_cast<uint32_t>(
+                                        batch->record.withdrawn_sample_indexes_size())});
+  }
+  visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
+    if (after == nullptr) return table.remove_stripe(get_stripe_id(before->parse_stripe()));
+    table.update_stripe({after->serialized_stripe, after->mod_revision});
+  });
+}
+
+void Reconciler::apply_node_changes(const proto::MaintenanceSettings& settings) {
+  nodes_ = context_.registry.list_nodes();
+  std::vector<PlacementNode> nodes;
+  std::set<uint32_t> drained_node_ids;
+  nodes.reserve(nodes_.size());
+  for (const NodeStatus& node : nodes_) {
+    nodes.push_back(make_placement_node(node, settings));
+    if (is_machine_drained(settings, node.record.machine())) {
+      drained_node_ids.insert(node.record.node_id());
+    }
+  }
+  scheduler_.get_table().update_nodes(std::move(nodes), drained_node_ids);
+}
+
+void Reconciler::request_missing_inventories() {
+  const StripeTable& table = scheduler_.get_table();
+  for (const uint32_t node_id : table.list_unconfirmed_nodes())
+    poller_.request_revision(node_id, snapshot_->get_revision());
+  if (table.get_totals()[Total::kUnerasedStripeCount] != 0) return;
+  const int64_t erasure_revision = find_erasure_revision(*snapshot_, table);
+  for (const auto& [node_id, inventory] : table.get_inventories().get_nodes()) {
+    poller_.request_revision(node_id, erasure_revision);
+  }
+}
+
+void Reconciler::start_job(StripeJob job) {
+  job_pool_.submit_task([this, job = std::make_shared<const StripeJob>(std::move(job))] {
+    events_.post_event([this, job, report = execute_job(context_, term_, job_calls_, *job)] {
+      finish_job(*job, report);
+    });
+  });
+}
+
+void Reconciler::finish_job(const StripeJob& job, const JobReport& report) {
+  scheduler_.finish_job(job, report.outcome, Clock::now());
+  add_job_report(job, report, repair_totals_);
+  if (!report.outcome.has_failed) return;
+  // A failure is often the first sign of a dead node, seconds before its heartbeat is missed.
+  for (const Transfer& transfer : job.transfers) {
+    poller_.request_poll(transfer.target_node_id);
+    poller_.request_poll(transfer.source_node_id);
+  }
+  for (const proto::Tombstone& tombstone : job.tombstones)
+    poller_.request_poll(tombstone.node_id());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,147 @@
+#include "placement/load_model.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+std::pair<uint64_t, uint32_t> make_group_key(const proto::Stripe& stripe, const proto::Slot& slot) {
+  return {stripe.attempt_id(),
+          slot.kind() == proto::SLOT_KIND_SITE ? UINT32_MAX : slot.sample_group_index()};
+}
+
+/// Returns the start and end of the slot's interval, which is never empty.
+std::pair<uint64_t, uint64_t> get_bounds(const proto::Slot& slot) {
+  return {slot.interval().start(), std::max(slot.interval().end(), slot.interval().start() + 1)};
+}
+
+bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
+                    ChunkPosition position) {
+  if (position.slot_index >= get_slot_count(other)) return false;
+  const proto::Chunk& chunk = get_chunk(stripe, position);
+  const proto::Chunk& other_chunk = get_chunk(other, position);
+  return chunk.node_id() == other_chunk.node_id() && chunk.size_bytes() == other_chunk.size_bytes();
+}
+
+}  // namespace
+
+void LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
+  for (NodeLoad& load : nodes_) load.accepts_chunks = false;
+  for (const PlacementNode& node : nodes) {
+    const uint32_t node_index = register_node(node.node_id);
+    NodeLoad& load = nodes_[node_index];
+    load.machine_index = register_machine(node.machine);
+    load.accepts_chunks = node.accepts_chunks;
+    load.available_bytes = node.available_bytes;
+  }
+}
+
+void LoadModel::update_stripe(const proto::Stripe& previous, const proto::Stripe& current) {
+  for (const ChunkPosition position : list_chunk_positions(previous)) {
+    if (!has_same_chunk(previous, current, position)) remove_chunk(previous, position);
+  }
+  for (const ChunkPosition position : list_chunk_positions(current)) {
+    if (!has_same_chunk(current, previous, position)) add_chunk(current, position);
+  }
+}
+
+void LoadModel::move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32_t node_id) {
+  remove_chunk(stripe, position);
+  get_mutable_chunk(stripe, position).set_node_id(node_id);
+  add_chunk(stripe, position);
+}
+
+std::vector<double> LoadModel::compute_scan_bytes(const proto::Stripe& stripe,
+                                                  ChunkPosition position) const {
+  std::vector<double> scan_bytes(nodes_.size());
+  const auto add_shares = [&](const Shares& shares, double fraction) {
+    for (const Share& share : shares) scan_bytes[share.node_index] += fraction * share.size_bytes;
+  };
+  const proto::Slot& slot = get_slot(stripe, position);
+  if (slot.kind() == proto::SLOT_KIND_PARITY) return scan_bytes;
+  if (!position.is_secondary) {
+    const auto group = groups_.find(make_group_key(stripe, slot));
+    if (group != groups_.end()) add_shares(group->second, 1);
+    return scan_bytes;
+  }
+  const auto contig = contigs_.find(make_contig_key(stripe, slot));
+  if (contig == contigs_.end()) return scan_bytes;
+  const auto& [intervals, max_length] = contig->second;
+  const auto [start, end] = get_bounds(slot);
+  for (auto entry = intervals.lower_bound({start - std::min(start, max_length), 0});
+       entry != intervals.end() && entry->first.first < end; ++entry) {
+    const auto [other_start, other_end] = entry->first;
+    if (other_end <= start) continue;
+    const uint64_t overlap = std::min(end, other_end) - std::max(start, other_start);
+    add_shares(entry->second,
+               static_cast<double>(overlap) / static_cast<double>(other_end - other_start));
+  }
+  return scan_bytes;
+}
+
+double LoadModel::compute_mean_stored_bytes() const {
+  uint64_t stored_bytes = 0;
+  size_t node_count = 0;
+  for (const NodeLoad& node : nodes_) {
+    if (!node.accepts_chunks) continue;
+    stored_bytes += node.stored_bytes;
+    ++node_count;
+  }
+  return node_count == 0 ? 0 : static_cast<double>(stored_bytes) / static_cast<double>(node_count);
+}
+
+uint32_t LoadModel::register_node(uint32_t node_id) {
+  const auto [entry, is_new] = node_indexes_.try_emplace(node_id, nodes_.size());
+  if (is_new) {
+    const std::string placeholder = fmt::format("<machine of node {}>", node_id);
+    nodes_.push_back({.node_id = node_id, .machine_index = register_machine(placeholder)});
+  }
+  return entry->second;
+}
+
+uint32_t LoadModel::register_machine(const std::string& machine) {
+  return machine_indexes_.try_emplace(machine, machine_indexes_.size()).first->second;
+}
+
+LoadModel::ContigKey LoadModel::make_contig_key(const proto::Stripe& stripe,
+                                                const proto::Slot& slot) const {
+  return {spreads_across_batches_ ? 0 : stripe.attempt_id(), slot.interval().contig()};
+}
+
+LoadModel::Shares& LoadModel::get_shares(const proto::Stripe& stripe, ChunkPosition position) {
+  const proto::Slot& slot = get_slot(stripe, position);
+  if (!position.is_secondary) return groups_[make_group_key(stripe, slot)];
+  ContigLoad& contig = contigs_[make_contig_key(stripe, slot)];
+  const auto bounds = get_bounds(slot);
+  contig.max_length = std::max(contig.max_length, bounds.second - bounds.first);
+  return contig.intervals[bounds];
+}
+
+void LoadModel::add_chunk(const proto::Stripe& stripe, ChunkPosition position) {
+  const proto::Chunk& chunk = get_chunk(stripe, position);
+  if (chunk.node_id() == 0) return;
+  const uint32_t node_index = register_node(chunk.node_id());
+  nodes_[node_index].stored_bytes += chunk.size_bytes();
+  ++nodes_[node_index].chunk_count;
+  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
+  get_shares(stripe, position).push_back({node_index, static_cast<float>(chunk.size_bytes())});
+}
+
+void LoadModel::remove_chunk(const proto::Stripe& stripe, ChunkPosition position) {
+  const proto::Chunk& chunk = get_chunk(stripe, position);
+  if (chunk.node_id() == 0) return;
+  const uint32_t node_index = get_node_index(chunk.node_id());
+  nodes_[node_index].stored_bytes -= chunk.size_bytes();
+  --nodes_[node_index].chunk_count;
+  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
+  Shares& shares = get_shares(stripe, position);
+  const auto share = std::ranges::find_if(shares, [&](const Share& candidate) {
+    return candidate.node_index == node_index &&
+           candidate.size_bytes == static_cast<float>(chunk.size_bytes());
+  });
+  if (share == shares.end()) return;
+  *share = shares.back();
+  shares.pop_back();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "placement/chunk_position.h"
+
+namespace fidelis {
+
+struct PlacementNode {
+  uint32_t node_id = 0;
+  std::string machine;
+  /// Live, writable, and not on a drained machine.
+  bool accepts_chunks = false;
+  uint64_t available_bytes = 0;
+};
+
+struct NodeLoad {
+  uint32_t node_id = 0;
+  /// Below get_machine_count(). A node that is not registered counts as a machine of its own.
+  uint32_t machine_index = 0;
+  bool accepts_chunks = false;
+  uint64_t available_bytes = 0;
+  uint64_t stored_bytes = 0;
+  uint64_t chunk_count = 0;
+};
+
+/// The bytes on each node: in total, by sample group and by genomic interval. An update costs time
+/// in proportion to the chunks that it moves. Not thread-safe.
+class LoadModel {
+ public:
+  /// Without `spreads_across_batches`, secondaries are balanced within each batch only.
+  explicit LoadModel(bool spreads_across_batches = true)
+      : spreads_across_batches_(spreads_across_batches) {}
+
+  /// Nodes that `nodes` omits accept no chunks.
+  void update_nodes(std::span<const PlacementNode> nodes);
+  /// `previous` is empty for a new stripe, and `current` for a deleted one.
+  void update_stripe(const proto::Stripe& previous, const proto::Stripe& current);
+  /// Sets the chunk's node_id in `stripe`, which the model must hold; 0 removes the chunk.
+  void move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32_t node_id);
+
+  /// Returns, for each element of get_nodes(), the bytes that a scan reads from that node when it
+  /// reads this chunk: those of the sample group for a primary, and those of the interval, in all
+  /// batches, for a secondary. Zeros for parity.
+  std::vector<double> compute_scan_bytes(const proto::Stripe& stripe, ChunkPosition position) const;
+
+  std::span<const NodeLoad> get_nodes() const { return nodes_; }
+  /// The node must be registered or hold a chunk of a stripe that the model has seen.
+  uint32_t get_node_index(uint32_t node_id) const { return node_indexes_.at(node_id); }
+  const NodeLoad& get_node(uint32_t node_id) const { return nodes_[get_node_index(node_id)]; }
+  size_t get_machine_count() const { return machine_indexes_.size(); }
+  /// Over the nodes that accept chunks.
+  double compute_mean_stored_bytes() const;
+
+ private:
+  struct Share {
+    uint32_t node_index;
+    /// A float halves the memory of 12 M shares; placement needs no more precision.
+    float size_bytes;
+  };
+  using Shares = std::vector<Share>;
+  /// The attempt and the sample group; a batch's site chunks form one more group.
+  using GroupKey = std::pair<uint64_t, uint32_t>;
+  /// The attempt, or 0 for all batches, and the contig.
+  using ContigKey = std::pair<uint64_t, std::string>;
+  struct ContigLoad {
+    /// Keyed by start and end.
+    std::map<std::pair<uint64_t, uint64_t>, Shares> intervals;
+    uint64_t max_length = 0;
+  };
+
+  uint32_t register_node(uint32_t node_id);
+  uint32_t register_machine(const std::string& machine);
+  ContigKey make_contig_key(const proto::Stripe& stripe, const proto::Slot& slot) const;
+  Shares& get_shares(const proto::Stripe& stripe, ChunkPosition position);
+  void add_chunk(const proto::Stripe& stripe, ChunkPosition position);
+  void remove_chunk(const proto::Stripe& stripe, ChunkPosition position);
+
+  const bool spreads_across_batches_;
+  std::vector<NodeLoad> nodes_;
+  std::unordered_map<uint32_t, uint32_t> node_indexes_;
+  std::unordered_map<std::string, uint32_t> machine_indexes_;
+  std::map<GroupKey, Shares> groups_;
+  std::map<ContigKey, ContigLoad> contigs_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,67 @@
+#include "placement/rebalancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fidelis {
+namespace {
+
+/// Deviations from the mean, as fractions of it, at which a run starts and ends.
+constexpr double kStartDeviation = 0.08;
+constexpr double kEndDeviation = 0.03;
+/// Placement itself leaves a few chunks of imbalance, which is not worth rewriting data for.
+constexpr double kStartDeviationChunkCount = 3;
+
+}  // namespace
+
+void Rebalancer::update_state(const LoadModel& load) {
+  const double mean_bytes = load.compute_mean_stored_bytes();
+  double max_deviation_bytes = 0;
+  double stored_bytes = 0;
+  double chunk_count = 0;
+  for (const NodeLoad& node : load.get_nodes()) {
+    if (!node.accepts_chunks) continue;
+    max_deviation_bytes = std::max(max_deviation_bytes, std::abs(node.stored_bytes - mean_bytes));
+    stored_bytes += node.stored_bytes;
+    chunk_count += node.chunk_count;
+  }
+  const double start_bytes =
+      std::max(kStartDeviation * mean_bytes,
+               kStartDeviationChunkCount * stored_bytes / std::max(chunk_count, 1.0));
+  if (max_deviation_bytes <= kEndDeviation * mean_bytes) {
+    cursor_.reset();
+  } else if (!cursor_ && !is_exhausted_ && max_deviation_bytes > start_bytes) {
+    cursor_ = StripeId{};
+    keeps_scan_balance_ = true;
+  }
+}
+
+void Rebalancer::finish_pass() {
+  is_exhausted_ = !std::exchange(has_moved_in_pass_, false) && !keeps_scan_balance_;
+  cursor_ = is_exhausted_ ? std::nullopt : std::optional(StripeId{});
+  keeps_scan_balance_ = false;
+}
+
+void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
+  const double mean_bytes = load.compute_mean_stored_bytes();
+  const proto::Stripe& stripe = planner.get_planned_stripe();
+  for (const ChunkPosition position : list_chunk_positions(stripe)) {
+    const auto size_bytes = static_cast<double>(get_chunk(stripe, position).size_bytes());
+    const uint32_t source_index = load.get_node_index(get_chunk(stripe, position).node_id());
+    // Both ends must come nearer to the mean, so no chunk ever moves back.
+    if (load.get_nodes()[source_index].stored_bytes - size_bytes / 2 <= mean_bytes) continue;
+    const std::vector<double> scan_bytes = load.compute_scan_bytes(stripe, position);
+    const bool is_scanned = get_slot(stripe, position).kind() != proto::SLOT_KIND_PARITY;
+    planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
+      const double target_scan_bytes = scan_bytes[load.get_node_index(target.node_id)];
+      const bool concentrates_scan = keeps_scan_balance_ && is_scanned &&
+                                     target_scan_bytes + size_bytes / 2 > scan_bytes[source_index];
+      const bool is_eligible = target.stored_bytes + size_bytes / 2 < mean_bytes &&
+                               target.node_id != load.get_nodes()[source_index].node_id;
+      return is_eligible && !concentrates_scan ? 0 : kExcludedPenalty;
+    });
+  }
+  has_moved_in_pass_ |= !planner.get_job().transfers.empty();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+
+#include "placement/job_planner.h"
+
+namespace fidelis {
+
+/// Decides when disks are uneven, and which chunks to move. A run visits the stripes in order.
+/// Its first pass makes only the moves that leave scans as evenly spread; later passes make any.
+/// Not thread-safe.
+class Rebalancer {
+ public:
+  /// Starts a run when a disk is far from the mean, and ends it when all are near.
+  void update_state(const LoadModel& load);
+  /// A run that ended short of its goal is repeated only after this call.
+  void allow_next_run() { is_exhausted_ = false; }
+  bool is_running() const { return cursor_.has_value(); }
+
+  /// The least stripe that the pass has not visited.
+  StripeId get_cursor() const { return *cursor_; }
+  void advance_past(StripeId stripe_id) {
+    cursor_ = {stripe_id.attempt_id, stripe_id.stripe_index + 1};
+  }
+  void finish_pass();
+
+  /// Adds moves from nodes above the mean to nodes below it.
+  void plan_moves(const LoadModel& load, JobPlanner& planner);
+
+ private:
+  std::optional<StripeId> cursor_;
+  bool keeps_scan_balance_ = true;
+  bool has_moved_in_pass_ = false;
+  bool is_exhausted_ = false;
+};
+
+}  // namespace fidelis

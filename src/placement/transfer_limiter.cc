@@ -1,0 +1,48 @@
+#include "placement/transfer_limiter.h"
+
+#include <algorithm>
+
+namespace fidelis {
+
+bool TransferLimiter::is_cluster_busy() const {
+  return limits_.max_transfer_count != 0 && transfer_count_ >= limits_.max_transfer_count;
+}
+
+bool TransferLimiter::is_source_busy(uint32_t node_id) const {
+  return node_id != 0 && is_node_busy(source_counts_, node_id);
+}
+
+bool TransferLimiter::is_target_busy(uint32_t node_id) const {
+  return is_node_busy(target_counts_, node_id);
+}
+
+void TransferLimiter::add_transfer(const Transfer& transfer) {
+  ++transfer_count_;
+  ++source_counts_[transfer.source_node_id];
+  ++target_counts_[transfer.target_node_id];
+  // Each transfer without a fixed source may be reading another node.
+  const auto unfixed = source_counts_.find(0);
+  const size_t source_count =
+      source_counts_.size() + (unfixed == source_counts_.end() ? 0 : unfixed->second - 1);
+  peaks_.transfer_count = std::max(peaks_.transfer_count, transfer_count_);
+  peaks_.source_count = std::max(peaks_.source_count, source_count);
+  peaks_.target_count = std::max(peaks_.target_count, target_counts_.size());
+}
+
+void TransferLimiter::remove_transfer(const Transfer& transfer) {
+  --transfer_count_;
+  if (--source_counts_.at(transfer.source_node_id) == 0) {
+    source_counts_.erase(transfer.source_node_id);
+  }
+  if (--target_counts_.at(transfer.target_node_id) == 0) {
+    target_counts_.erase(transfer.target_node_id);
+  }
+}
+
+bool TransferLimiter::is_node_busy(const NodeCounts& counts, uint32_t node_id) const {
+  const auto found = counts.find(node_id);
+  return limits_.max_node_transfer_count != 0 && found != counts.end() &&
+         found->second >= limits_.max_node_transfer_count;
+}
+
+}  // namespace fidelis
