@@ -47,9 +47,9 @@ def measure_hot_region(store: LoadedStore) -> None:
 
 def main() -> None:
     with open_loaded_store(make_parser(__doc__).parse_args()) as store:
-        for shares_reads in (False, True):
-            print(f"shares_reads={shares_reads}")
-            store.restart_nodes({"shares_reads": shares_reads})
+        for share_reads in (False, True):
+            print(f"share_reads={share_reads}")
+            store.restart_nodes({"share_reads": share_reads})
             measure_hot_region(store)
 
 
