@@ -32,6 +32,9 @@ struct Selection {
 /// Splits at commas, trims white space and drops empty names.
 std::vector<std::string> split_name_list(std::string_view text);
 
+/// Converts "position" or "sample" to that layout, and "auto" to none.
+Result<std::optional<Layout>> parse_layout(std::string_view text);
+
 /// Reads the files, looks up the genes, and returns a request whose `sample_names` are in the
 /// requested order. Unknown contigs, samples and batches are refused when the scan is opened.
 /// Errors: kInvalidArgument for bad syntax, an empty list or a repeated sample; kNotFound for a

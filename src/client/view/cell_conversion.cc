@@ -1,0 +1,101 @@
+#include "client/view/cell_conversion.h"
+
+#include <algorithm>
+
+#include "vcf/output_record.h"
+
+namespace fidelis {
+namespace {
+
+/// The end of a vector is the next bit pattern in every numeric type.
+uint32_t get_missing_bits(ValueType type) {
+  return type == ValueType::kFloat ? kMissingFloatBits : 1U << ((8 * get_value_size(type)) - 1);
+}
+
+/// Repeats the first `pattern_size` bytes of `output` until it has `size_bytes`.
+void repeat_pattern(uint8_t* output, size_t pattern_size, size_t size_bytes) {
+  for (size_t filled_size = pattern_size; filled_size < size_bytes; filled_size *= 2) {
+    std::memcpy(output + filled_size, output, std::min(filled_size, size_bytes - filled_size));
+  }
+}
+
+void fill_values(ValueType type, uint32_t bits, size_t value_count, uint8_t* output) {
+  if (value_count == 0) return;
+  std::memcpy(output, &bits, get_value_size(type));
+  repeat_pattern(output, get_value_size(type), value_count * get_value_size(type));
+}
+
+template <typename Input, typename Output>
+void widen_values(const uint8_t* __restrict input, size_t value_count, uint8_t* __restrict output) {
+  constexpr Output kInputMissing = +std::numeric_limits<Input>::min();
+  constexpr Output kSentinelOffset = std::numeric_limits<Output>::min() - kInputMissing;
+  for (size_t index = 0; index < value_count; ++index) {
+    const Output value = +load_unaligned<Input>(input + (index * sizeof(Input)));
+    store_unaligned<Output>(output + (index * sizeof(Output)),
+                            value <= kInputMissing + 1 ? value + kSentinelOffset : value);
+  }
+}
+
+void convert_values(ValueType input_type, const uint8_t* input, size_t value_count,
+                    ValueType output_type, uint8_t* output) {
+  if (input_type == output_type) {
+    std::memcpy(output, input, value_count * get_value_size(input_type));
+  } else if (input_type == ValueType::kInt16) {
+    widen_values<int16_t, int32_t>(input, value_count, output);
+  } else if (output_type == ValueType::kInt16) {
+    widen_values<int8_t, int16_t>(input, value_count, output);
+  } else {
+    widen_values<int8_t, int32_t>(input, value_count, output);
+  }
+}
+
+}  // namespace
+
+void fill_missing_values(ValueType type, size_t value_count, uint8_t* output) {
+  fill_values(type, get_missing_bits(type), value_count, output);
+}
+
+void fill_vector_ends(ValueType type, size_t value_count, uint8_t* output) {
+  fill_values(type, type == ValueType::kChar ? 0 : get_missing_bits(type) + 1, value_count, output);
+}
+
+void fill_missing_cells(FieldShape shape, bool is_genotype, size_t sample_count, uint8_t* output) {
+  const size_t cell_size = shape.get_cell_size();
+  if (cell_size * sample_count == 0) return;
+  if (is_genotype && shape.type != ValueType::kChar) {
+    std::memset(output, 0, cell_size * sample_count);
+    return;
+  }
+  fill_vector_ends(shape.type, shape.value_count, output);
+  fill_values(shape.type, shape.type == ValueType::kChar ? '.' : get_missing_bits(shape.type), 1,
+              output);
+  repeat_pattern(output, cell_size, cell_size * sample_count);
+}
+
+void widen_cells(const FieldCells& cells, FieldShape shape, size_t sample_count, uint8_t* output) {
+  if (cells.shape.value_count == shape.value_count) {
+    return convert_values(cells.shape.type, cells.data, sample_count * shape.value_count,
+                          shape.type, output);
+  }
+  fill_vector_ends(shape.type, sample_count * shape.value_count, output);
+  for (size_t index = 0; index < sample_count; ++index) {
+    convert_values(cells.shape.type, cells.get_cell(index).data.data(), cells.shape.value_count,
+                   shape.type, output + (index * shape.get_cell_size()));
+  }
+}
+
+void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,
+                  uint8_t* output) {
+  // A fixed-size copy is one load and one store; the next cell overwrites the excess.
+  constexpr size_t kVectorBytes = 16;
+  for (const uint32_t sample_index : sample_order) {
+    if (cell_size <= kVectorBytes) {
+      std::memcpy(output, input + (sample_index * cell_size), kVectorBytes);
+    } else {
+      std::memcpy(output, input + (sample_index * cell_size), cell_size);
+    }
+    output += cell_size;
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,134 @@
+#include "client/view/cell_merger.h"
+
+#include <algorithm>
+
+#include "client/view/allele_remap.h"
+#include "client/view/cell_conversion.h"
+
+namespace fidelis {
+
+Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
+  arena_.release_bytes();
+  record.fields.clear();
+  record.segments.clear();
+  record.segment_sample_counts.clear();
+  for (const BatchMapping& batch : plan_.batches) {
+    record.segment_sample_counts.push_back(batch.sample_count);
+  }
+  if (plan_.batches.size() == 1) {
+    use_stored_cells(row.sources[0], record);
+  } else {
+    source_fields_.clear();
+    for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
+    FIDELIS_TRY(choose_shapes(record));
+    convert_segments(record);
+  }
+  if (!plan_.sample_order.empty()) reorder_samples(record);
+  return {};
+}
+
+void CellMerger::use_stored_cells(const SiteSource& source, OutputRecord& record) const {
+  for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
+    const FieldMapping& mapping = plan_.batches[0].fields[field.field_id];
+    if (mapping.column_index == kNoColumn) continue;
+    record.fields.push_back({mapping.key_index, field.shape});
+    record.segments.push_back({get_field_cells(block_, source, mapping.column_index).data});
+  }
+}
+
+Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource& source) {
+  const BatchMapping& batch = plan_.batches[source.batch_index];
+  for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
+    const FieldMapping& mapping = batch.fields[field.field_id];
+    if (mapping.column_index == kNoColumn) continue;
+    FieldCells cells = get_field_cells(block_, source, mapping.column_index);
+    const bool is_remapped = !source.allele_map.empty() && cells.shape.get_cell_size() > 0 &&
+                             mapping.dependence != AlleleDependence::kNone;
+    if (is_remapped) {
+      const auto remapped = remap_cells(cells, batch.sample_count, mapping.dependence,
+                                        {source.allele_map, row.allele_count}, arena_);
+      if (!remapped) {
+        return remapped.get_error().add_context("FORMAT/" +
+                                                plan_.header.key_names[mapping.key_index]);
+      }
+      cells = *remapped;
+    }
+    source_fields_.push_back({source.batch_index, mapping.key_index, cells, is_remapped});
+  }
+  return {};
+}
+
+Status CellMerger::choose_shapes(OutputRecord& record) const {
+  for (const SourceField& source : source_fields_) {
+    auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
+    if (field == record.fields.end()) {
+      const bool is_genotype = source.key_index == plan_.header.genotype_key_index;
+      field = record.fields.insert(is_genotype ? record.fields.begin() : field, {source.key_index});
+    }
+    const FieldShape shape = source.cells.shape;
+    if (shape.get_cell_size() == 0) continue;
+    const ValueType wider_type = std::max(shape.type, field->shape.type);
+    if (field->shape.type != ValueType::kAbsent && field->shape.type != shape.type &&
+        wider_type > ValueType::kInt32) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batches store FORMAT/{} with the BCF types {} and {}",
+                        plan_.header.key_names[source.key_index],
+                        static_cast<int>(field->shape.type), static_cast<int>(shape.type));
+    }
+    field->shape = {wider_type, std::max(shape.value_count, field->shape.value_count)};
+  }
+  return {};
+}
+
+void CellMerger::convert_segments(OutputRecord& record) {
+  const size_t batch_count = plan_.batches.size();
+  record.segments.resize(record.fields.size() * batch_count);
+  for (const SourceField& source : source_fields_) {
+    if (source.cells.shape.get_cell_size() == 0) continue;
+    const auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
+    CellSegment& segment =
+        record.segments[((field - record.fields.begin()) * batch_count) + source.batch_index];
+    segment = {source.cells.data, source.is_temporary};
+    if (source.cells.shape == field->shape) continue;
+    const uint32_t sample_count = plan_.batches[source.batch_index].sample_count;
+    uint8_t* const cells = arena_.allocate_bytes(sample_count * field->shape.get_cell_size());
+    widen_cells(source.cells, field->shape, sample_count, cells);
+    segment = {cells, true};
+  }
+  CellSegment* segment = record.segments.data();
+  for (const OutputField& field : record.fields) {
+    for (const BatchMapping& batch : plan_.batches) {
+      if (segment->data == nullptr) {
+        uint8_t* const cells =
+            arena_.allocate_bytes(batch.sample_count * field.shape.get_cell_size());
+        fill_missing_cells(field.shape, field.key_index == plan_.header.genotype_key_index,
+                           batch.sample_count, cells);
+        *segment = {cells, true};
+      }
+      ++segment;
+    }
+  }
+}
+
+void CellMerger::reorder_samples(OutputRecord& record) {
+  const size_t segment_count = record.segment_sample_counts.size();
+  for (size_t index = 0; index < record.fields.size(); ++index) {
+    const size_t cell_size = record.fields[index].shape.get_cell_size();
+    const uint8_t* input = record.get_segment(index, 0).data;
+    uint8_t* const output = arena_.allocate_bytes(plan_.sample_count * cell_size);
+    if (segment_count > 1) {
+      uint8_t* end = arena_.allocate_bytes(plan_.sample_count * cell_size);
+      input = end;
+      for (size_t segment = 0; segment < segment_count; ++segment) {
+        end = std::copy_n(record.get_segment(index, segment).data,
+                          record.segment_sample_counts[segment] * cell_size, end);
+      }
+    }
+    if (cell_size > 0) gather_cells(input, cell_size, plan_.sample_order, output);
+    record.segments[index] = {output, true};
+  }
+  record.segments.resize(record.fields.size());
+  record.segment_sample_counts.assign(1, plan_.sample_count);
+}
+
+}  // namespace fidelis

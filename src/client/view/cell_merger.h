@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "base/result.h"
+#include "client/view/merged_row.h"
+#include "client/view/scratch_arena.h"
+#include "client/view/view_plan.h"
+#include "vcf/output_record.h"
+
+namespace fidelis {
+
+/// Gives each FORMAT field of a row one shape across the batches, and the samples their output
+/// order. Cells that need no change are not copied. Not thread-safe.
+class CellMerger {
+ public:
+  /// Both arguments must outlive the merger.
+  CellMerger(const ViewPlan& plan, const RowBlock& block) : plan_(plan), block_(block) {}
+
+  /// Sets the fields and segments of `record`, which are valid until the next call.
+  /// Errors: kFailedPrecondition when batches store a field with incompatible types, or when a
+  /// vector cannot be remapped to the row's alleles.
+  Status merge_cells(const MergedRow& row, OutputRecord& record);
+
+ private:
+  /// One field of one batch's record.
+  struct SourceField {
+    uint32_t batch_index;
+    int32_t key_index;
+    FieldCells cells;
+    bool is_temporary;
+  };
+
+  void use_stored_cells(const SiteSource& source, OutputRecord& record) const;
+  Status collect_source_fields(const MergedRow& row, const SiteSource& source);
+  Status choose_shapes(OutputRecord& record) const;
+  void convert_segments(OutputRecord& record);
+  void reorder_samples(OutputRecord& record);
+
+  const ViewPlan& plan_;
+  const RowBlock& block_;
+  ScratchArena arena_;
+  std::vector<SourceField> source_fields_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+struct OutputFormat {
+  bool is_bcf = false;
+  /// The BGZF level; absent for uncompressed output.
+  std::optional<int> compression_level;
+
+  bool operator==(const OutputFormat&) const = default;
+};
+
+/// `type` is bcftools' -O: v, z, b or u, with an optional level such as z1, or empty. As in
+/// bcftools, a suffix .vcf, .vcf.gz, .vcf.bgz or .bcf of `path` takes precedence, except that
+/// "u" leaves a .bcf file uncompressed.
+Result<OutputFormat> choose_output_format(std::string_view type, const std::filesystem::path& path);
+
+}  // namespace fidelis

@@ -1,0 +1,109 @@
+#include "client/view/record_builder.h"
+
+#include <algorithm>
+
+#include "client/view/allele_counts.h"
+#include "client/view/allele_merge.h"
+#include "client/view/cell_merger.h"
+#include "client/view/site_merger.h"
+
+namespace fidelis {
+namespace {
+
+class RecordBuilder {
+ public:
+  RecordBuilder(const ViewPlan& plan, const RowBlock& block,
+                const std::function<Status(const OutputRecord&)>& visit_record)
+      : plan_(plan),
+        block_(block),
+        visit_record_(visit_record),
+        site_merger_(plan, block),
+        cell_merger_(plan, block) {}
+
+  Status visit_stored_rows() {
+    MergedRow row;
+    for (uint32_t row_index = 0; row_index < block_.row_count; ++row_index) {
+      load_row(row_index, row);
+      FIDELIS_TRY(visit_row(row));
+    }
+    return {};
+  }
+
+  Status visit_rows_with_merged_alleles() {
+    std::vector<MergedRow> position_rows;
+    for (uint32_t row_index = 0; row_index < block_.row_count; ++row_index) {
+      MergedRow row;
+      load_row(row_index, row);
+      if (!position_rows.empty() && get_position(row) != get_position(position_rows[0])) {
+        FIDELIS_TRY(visit_position(position_rows));
+        position_rows.clear();
+      }
+      position_rows.push_back(std::move(row));
+    }
+    return visit_position(position_rows);
+  }
+
+ private:
+  void load_row(uint32_t row_index, MergedRow& row) const {
+    row.sources.clear();
+    for (uint32_t batch_index = 0; batch_index < block_.batches.size(); ++batch_index) {
+      const uint32_t site_index = block_.batches[batch_index].site_indexes[row_index];
+      if (site_index != kNoSite) row.sources.push_back({batch_index, site_index});
+    }
+    const SiteBlock& sites = get_sites(block_, row.sources[0]);
+    row.allele_count = sites.allele_counts[row.sources[0].site_index];
+    row.reference_length = sites.reference_lengths[row.sources[0].site_index];
+  }
+
+  int64_t get_position(const MergedRow& row) const {
+    return get_sites(block_, row.sources[0]).positions[row.sources[0].site_index];
+  }
+
+  Status visit_position(const std::vector<MergedRow>& rows) {
+    // Most positions have one row, with no suffix to trim.
+    if (rows.size() == 1 && rows[0].reference_length == 1) return visit_row(rows[0]);
+    for (const MergedRow& row : merge_position_alleles(block_, rows)) FIDELIS_TRY(visit_row(row));
+    return {};
+  }
+
+  bool has_alternate_call() const {
+    return allele_counts_.size() > 1 &&
+           std::any_of(allele_counts_.begin() + 1, allele_counts_.end(), std::identity());
+  }
+
+  Status visit_row(const MergedRow& row) {
+    if (plan_.counts_alleles || plan_.options.is_non_reference_only) {
+      count_row_alleles(plan_, block_, row, allele_counts_);
+      if (plan_.options.is_non_reference_only && !has_alternate_call()) return {};
+    }
+    site_merger_.merge_site(row, allele_counts_, record_.site);
+    if (const Status status = cell_merger_.merge_cells(row, record_); !status) {
+      return status.get_error().add_context(fmt::format(
+          "{}:{}", plan_.header.contig_names[record_.site.contig_index], get_position(row) + 1));
+    }
+    return visit_record_(record_);
+  }
+
+  const ViewPlan& plan_;
+  const RowBlock& block_;
+  const std::function<Status(const OutputRecord&)>& visit_record_;
+  SiteMerger site_merger_;
+  CellMerger cell_merger_;
+  std::vector<uint32_t> allele_counts_;
+  OutputRecord record_;
+};
+
+}  // namespace
+
+Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
+                           const std::function<Status(const OutputRecord&)>& visit_record) {
+  if (plan.contig_indexes[block.contig_index] == kNoKey) {
+    return make_error(ErrorCode::kCorruption, "no batch header defines contig_index={}",
+                      block.contig_index);
+  }
+  RecordBuilder builder(plan, block, visit_record);
+  const bool merges_alleles = plan.options.merges_alleles && plan.batches.size() > 1;
+  return merges_alleles ? builder.visit_rows_with_merged_alleles() : builder.visit_stored_rows();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,219 @@
+#include "client/view/site_merger.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint32_t kPassKeyIndex = 0;
+
+/// Appends a typed vector of the narrowest type that holds `values`.
+void append_typed_integers(Bytes& output, std::span<const uint32_t> values) {
+  uint32_t all_bits = 0;
+  for (const uint32_t value : values) all_bits |= value;
+  const ValueType type = values.empty()      ? ValueType::kAbsent
+                         : all_bits <= 127   ? ValueType::kInt8
+                         : all_bits <= 32767 ? ValueType::kInt16
+                                             : ValueType::kInt32;
+  append_type_descriptor(output, {type, static_cast<uint32_t>(values.size())});
+  for (const uint32_t value : values) {
+    for (size_t index = 0; index < get_value_size(type); ++index) {
+      output.push_back(static_cast<uint8_t>(value >> (8 * index)));
+    }
+  }
+}
+
+void append_key(Bytes& output, int32_t key_index) {
+  // Nearly every index takes this branch, which needs no call.
+  if (key_index > 127) return append_typed_integer(output, key_index);
+  output.push_back(0x11);
+  output.push_back(static_cast<uint8_t>(key_index));
+}
+
+/// Appends AC, AN or AF, and returns the number of pairs appended: none where it is undefined.
+uint32_t append_computed_pair(Bytes& output, int32_t key_index, InfoAction action,
+                              std::span<const uint32_t> allele_counts) {
+  if (allele_counts.size() < (action == InfoAction::kAlleleNumber ? 1 : 2)) return 0;
+  const std::span<const uint32_t> alternate_counts = allele_counts.subspan(1);
+  append_key(output, key_index);
+  if (action == InfoAction::kAlleleCounts) {
+    append_typed_integers(output, alternate_counts);
+    return 1;
+  }
+  const uint32_t total = std::accumulate(allele_counts.begin(), allele_counts.end(), 0U);
+  if (action == InfoAction::kAlleleNumber) {
+    append_typed_integers(output, {&total, 1});
+    return 1;
+  }
+  append_type_descriptor(output,
+                         {ValueType::kFloat, static_cast<uint32_t>(alternate_counts.size())});
+  for (const double count : alternate_counts) {
+    append_fixed(output, total == 0 ? kMissingFloatBits
+                                    : std::bit_cast<uint32_t>(static_cast<float>(count / total)));
+  }
+  return 1;
+}
+
+TypedValue parse_typed_value(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  return read_typed_value(reader).value_or(TypedValue{});
+}
+
+}  // namespace
+
+void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> allele_counts,
+                            OutputSite& site) {
+  const SiteSource& source = row.sources[0];
+  const SiteBlock& sites = get_sites(block_, source);
+  const InfoColumn& info = get_info_column(source);
+  const uint32_t index = source.site_index;
+  site = {.contig_index = plan_.contig_indexes[block_.contig_index],
+          .position = sites.positions[index],
+          .reference_length = row.reference_length,
+          .quality_bits = sites.quality_bits[index],
+          .allele_count = row.allele_count,
+          .info_pair_count = info.pair_counts[index],
+          .id = sites.ids.get_value(index),
+          .alleles = row.alleles.empty() ? sites.alleles.get_value(index) : ByteSpan(row.alleles),
+          .filters = sites.filters.get_value(index),
+          .info = info.pairs.get_value(index)};
+  if (plan_.site_mode == SiteMode::kSubset) recompute_info(allele_counts, site);
+  if (plan_.site_mode != SiteMode::kMerged) return;
+  merge_ids(row, site);
+  merge_qualities(row, site);
+  merge_filters(row, site);
+  merge_info(row, allele_counts, site);
+}
+
+const InfoColumn& SiteMerger::get_info_column(const SiteSource& source) const {
+  const SiteBlock& sites = get_sites(block_, source);
+  return plan_.options.includes_info ? sites.info : sites.structural_info;
+}
+
+void SiteMerger::recompute_info(std::span<const uint32_t> allele_counts, OutputSite& site) {
+  info_.clear();
+  // Runs of unchanged pairs are copied at once; a single batch keeps its dictionary indexes.
+  const uint8_t* run_start = site.info.data();
+  ByteReader reader(site.info);
+  while (!reader.get_remaining().empty()) {
+    const std::optional<InfoPair> pair = read_info_pair(reader);
+    if (!pair) break;
+    const InfoAction action = plan_.get_info_action(pair->key_index);
+    if (action == InfoAction::kCopy) continue;
+    if (run_start != pair->bytes.data()) append_bytes(info_, {run_start, pair->bytes.data()});
+    run_start = pair->bytes.data() + pair->bytes.size();
+    --site.info_pair_count;
+    if (action == InfoAction::kDrop) continue;
+    site.info_pair_count += append_computed_pair(info_, pair->key_index, action, allele_counts);
+  }
+  if (run_start == site.info.data()) return;
+  append_bytes(info_, {run_start, site.info.data() + site.info.size()});
+  site.info = info_;
+}
+
+void SiteMerger::merge_ids(const MergedRow& row, OutputSite& site) {
+  const auto get_id = [&](const SiteSource& source) {
+    return get_sites(block_, source).ids.get_value(source.site_index);
+  };
+  const auto has_same_id = [&](const SiteSource& source) {
+    return std::ranges::equal(get_id(source), site.id);
+  };
+  if (std::all_of(row.sources.begin() + 1, row.sources.end(), has_same_id)) return;
+  std::vector<std::string_view> names;
+  std::string text;
+  for (const SiteSource& source : row.sources) {
+    for (const auto name : split_text(view_as_text(parse_typed_value(get_id(source)).data), ';')) {
+      if (name.empty() || name == "." || std::ranges::find(names, name) != names.end()) continue;
+      text.append(names.empty() ? "" : ";").append(name);
+      names.push_back(name);
+    }
+  }
+  id_.clear();
+  append_typed_string(id_, view_as_bytes(text));
+  site.id = id_;
+}
+
+void SiteMerger::merge_qualities(const MergedRow& row, OutputSite& site) const {
+  for (const SiteSource& source : row.sources) {
+    const uint32_t bits = get_sites(block_, source).quality_bits[source.site_index];
+    if (site.quality_bits == kMissingFloatBits ||
+        std::bit_cast<float>(bits) > std::bit_cast<float>(site.quality_bits)) {
+      site.quality_bits = bits;
+    }
+  }
+}
+
+void SiteMerger::merge_filters(const MergedRow& row, OutputSite& site) {
+  filter_indexes_.clear();
+  for (const SiteSource& source : row.sources) {
+    const TypedValue filters =
+        parse_typed_value(get_sites(block_, source).filters.get_value(source.site_index));
+    for (uint32_t index = 0; filters.is_integer() && index < filters.shape.value_count; ++index) {
+      const int32_t key =
+          plan_.batches[source.batch_index].map_key_index(filters.get_integer(index));
+      if (key != kNoKey && std::ranges::count(filter_indexes_, static_cast<uint32_t>(key)) == 0) {
+        filter_indexes_.push_back(key);
+      }
+    }
+  }
+  if (filter_indexes_.size() > 1) std::erase(filter_indexes_, kPassKeyIndex);
+  filters_.clear();
+  append_typed_integers(filters_, filter_indexes_);
+  site.filters = filters_;
+}
+
+void SiteMerger::collect_candidates(const SiteSource& source, bool is_first_source) {
+  ByteReader reader(get_info_column(source).pairs.get_value(source.site_index));
+  while (!reader.get_remaining().empty()) {
+    const std::optional<InfoPair> pair = read_info_pair(reader);
+    if (!pair) break;
+    const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair->key_index);
+    const InfoAction action = plan_.get_info_action(key_index);
+    const bool is_candidate =
+        action == InfoAction::kCopy || action == InfoAction::kCopyIfAgreed ||
+        (action == InfoAction::kCopyIfSameAlleles && source.allele_map.empty());
+    if (!is_candidate) continue;
+    const auto found = std::ranges::find(candidates_, key_index, &Candidate::key_index);
+    if (found != candidates_.end()) {
+      found->source_count +=
+          !is_first_source && std::ranges::equal(found->value.data, pair->value.data);
+    } else if (is_first_source || action == InfoAction::kCopy) {
+      candidates_.push_back({key_index, pair->value, 1});
+    }
+  }
+}
+
+void SiteMerger::merge_info(const MergedRow& row, std::span<const uint32_t> allele_counts,
+                            OutputSite& site) {
+  candidates_.clear();
+  uint32_t unlisted_count = plan_.sample_count;
+  for (const SiteSource& source : row.sources) {
+    collect_candidates(source, &source == row.sources.data());
+    unlisted_count -= plan_.batches[source.batch_index].sample_count;
+  }
+  info_.clear();
+  site.info_pair_count = 0;
+  for (const Candidate& candidate : candidates_) {
+    const bool is_agreed = candidate.source_count >= row.sources.size();
+    if (!is_agreed && plan_.get_info_action(candidate.key_index) != InfoAction::kCopy) continue;
+    append_key(info_, candidate.key_index);
+    append_type_descriptor(info_, candidate.value.shape);
+    append_bytes(info_, candidate.value.data);
+    ++site.info_pair_count;
+  }
+  if (plan_.counts_alleles) {
+    site.info_pair_count += append_computed_pair(info_, plan_.allele_counts_key_index,
+                                                 InfoAction::kAlleleCounts, allele_counts);
+    site.info_pair_count += append_computed_pair(info_, plan_.allele_number_key_index,
+                                                 InfoAction::kAlleleNumber, allele_counts);
+    append_key(info_, plan_.unlisted_count_key_index);
+    append_typed_integers(info_, {&unlisted_count, 1});
+    ++site.info_pair_count;
+  }
+  site.info = info_;
+}
+
+}  // namespace fidelis

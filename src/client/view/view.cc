@@ -1,0 +1,82 @@
+#include "client/view/view.h"
+
+#include "client/view/output_file.h"
+#include "client/view/record_builder.h"
+#include "vcf/bcf_encoder.h"
+#include "vcf/bgzf_compressor.h"
+#include "vcf/vcf_formatter.h"
+
+namespace fidelis {
+namespace {
+
+OutputBuffer compress_output(OutputBuffer buffer, const OutputFormat& format) {
+  if (!format.compression_level) return buffer;
+  return compress_bgzf(buffer, *format.compression_level);
+}
+
+OutputBuffer format_header(const OutputHeader& header, const OutputFormat& format) {
+  OutputBuffer buffer;
+  format.is_bcf ? append_bcf_header(header, buffer) : append_vcf_header(header, buffer);
+  return compress_output(std::move(buffer), format);
+}
+
+Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
+                                  const OutputFormat& format) {
+  OutputBuffer buffer;
+  if (format.is_bcf) {
+    FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) {
+      return append_bcf_record(plan.header, record, buffer);
+    }));
+    for (const BatchRows& batch : block.batches) {
+      for (const Buffer& storage : batch.cell_storage) buffer.retain_buffer(storage);
+    }
+  } else {
+    VcfFormatter formatter(plan.header, buffer);
+    FIDELIS_TRY(visit_block_records(
+        plan, block, [&](const OutputRecord& record) { return formatter.append_record(record); }));
+  }
+  return compress_output(std::move(buffer), format);
+}
+
+/// Returns the bytes that tell a reader whether the output is complete.
+OutputBuffer make_trailer(const OutputFormat& format, bool is_complete) {
+  OutputBuffer trailer;
+  if (format.compression_level) {
+    if (is_complete) trailer.append_bytes(get_bgzf_eof_block());
+  } else if (format.is_bcf && !is_complete) {
+    trailer.append_text("\xff");
+  }
+  return trailer;
+}
+
+}  // namespace
+
+Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  options.configure_request(request);
+  const std::vector<std::string> sample_order =
+      request.excludes_samples ? std::vector<std::string>() : request.sample_names;
+  std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(request)));
+  ViewPlan plan = make_view_plan(scan->get_snapshot(), options, sample_order);
+  return View{std::move(scan), std::move(plan)};
+}
+
+Status write_view(const View& view, const OutputOptions& options,
+                  const ProgressCallback& progress) {
+  if (options.format.is_bcf && !options.includes_header) {
+    return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
+  }
+  const OutputFile file = FIDELIS_TRY(OutputFile::open_path(options.path));
+  if (options.includes_header) {
+    FIDELIS_TRY(file.write_buffer(format_header(view.plan.header, options.format)));
+  }
+  Status status;
+  if (options.includes_records) {
+    status = view.scan->run_scan<OutputBuffer>(
+        [&](RowBlock& block) { return format_block(view.plan, block, options.format); },
+        [&](const OutputBuffer& buffer) { return file.write_buffer(buffer); }, progress);
+  }
+  const Status trailer_status = file.write_buffer(make_trailer(options.format, status.is_ok()));
+  return status ? trailer_status : status;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstring>
+#include <string_view>
+#include <vector>
+
+#include "base/byte_io.h"
+#include "base/bytes.h"
+
+namespace fidelis {
+
+/// A sequence of output bytes. Small pieces are copied; large ones may stay where they were
+/// decoded and reach the kernel through writev(2). Not thread-safe.
+class OutputBuffer {
+ public:
+  /// Returns the address of at least `size_bytes` writable bytes at the end. They join the
+  /// sequence with commit_bytes(). Invalidates earlier addresses.
+  uint8_t* reserve_bytes(size_t size_bytes) {
+    if (size_bytes > storage_.size() - copied_size_) [[unlikely]] {
+      grow_storage(size_bytes);
+    }
+    return storage_.data() + copied_size_;
+  }
+  /// Appends the reserved bytes that precede `end`.
+  void commit_bytes(const uint8_t* end) { copied_size_ = end - storage_.data(); }
+
+  void append_bytes(ByteSpan bytes) {
+    if (bytes.empty()) return;
+    std::memcpy(reserve_bytes(bytes.size()), bytes.data(), bytes.size());
+    copied_size_ += bytes.size();
+  }
+  void append_text(std::string_view text) { append_bytes(view_as_bytes(text)); }
+
+  /// As append_bytes(), but may keep the address: `bytes` must outlive this object, which
+  /// retain_buffer() can ensure.
+  void append_reference(ByteSpan bytes) {
+    if (bytes.size() < kMinReferenceBytes) return append_bytes(bytes);
+    references_.push_back({copied_size_, bytes});
+    referenced_size_ += bytes.size();
+  }
+  void retain_buffer(Buffer buffer) { retained_buffers_.push_back(std::move(buffer)); }
+
+  size_t get_size() const { return copied_size_ + referenced_size_; }
+  /// The copied bytes alone, so that a length can be filled in after what it measures.
+  uint8_t* get_copied_data() { return storage_.data(); }
+  size_t get_copied_size() const { return copied_size_; }
+  /// Returns the sequence as non-empty pieces, valid until the next change.
+  std::vector<ByteSpan> list_segments() const;
+
+ private:
+  /// Below this size a copy costs less than another iovec.
+  static constexpr size_t kMinReferenceBytes = 1024;
+
+  struct Reference {
+    /// The number of copied bytes that precede it.
+    size_t copied_offset;
+    ByteSpan bytes;
+  };
+
+  void grow_storage(size_t extra_bytes);
+
+  Buffer storage_;
+  size_t copied_size_ = 0;
+  std::vector<Reference> references_;
+  size_t referenced_size_ = 0;
+  std::vector<Buffer> retained_buffers_;
+};
+
+}  // namespace fidelis

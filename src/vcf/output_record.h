@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "codec/cell_block.h"
+
+namespace fidelis {
+
+inline constexpr uint32_t kMissingFloatBits = 0x7f800001;
+inline constexpr uint32_t kEndOfVectorFloatBits = 0x7f800002;
+
+/// The first eight columns of a record. The spans are typed values as in BCF, and the indexes are
+/// those of the OutputHeader.
+struct OutputSite {
+  int32_t contig_index = 0;
+  /// Zero-based.
+  int64_t position = 0;
+  uint32_t reference_length = 0;
+  uint32_t quality_bits = kMissingFloatBits;
+  uint32_t allele_count = 0;
+  uint32_t info_pair_count = 0;
+  ByteSpan id;
+  ByteSpan alleles;
+  ByteSpan filters;
+  ByteSpan info;
+};
+
+struct OutputField {
+  int32_t key_index = 0;
+  FieldShape shape;
+};
+
+/// The cells of one field for consecutive samples, laid out as in BCF.
+struct CellSegment {
+  const uint8_t* data = nullptr;
+  /// Whether `data` is overwritten by the next record, and so must be copied.
+  bool is_temporary = false;
+};
+
+/// One row of the output. It owns none of the bytes.
+struct OutputRecord {
+  OutputSite site;
+  std::vector<OutputField> fields;
+  /// The samples are cut into the same segments in every field.
+  std::vector<uint32_t> segment_sample_counts;
+  /// Field by field, with one element per segment.
+  std::vector<CellSegment> segments;
+
+  const CellSegment& get_segment(size_t field_index, size_t segment_index) const {
+    return segments[(field_index * segment_sample_counts.size()) + segment_index];
+  }
+};
+
+}  // namespace fidelis
