@@ -29,6 +29,7 @@ class BatchReader {
   Result<RecordBlocks> read_blocks(size_t size_bytes);
 
   BatchHeader& get_header() { return header_; }
+  const BatchHeader& get_header() const { return header_; }
   /// In the order of the first file.
   const std::vector<std::string>& get_sample_names() const { return sample_names_; }
   /// The total size of the files, unless one is a pipe.

@@ -1,0 +1,124 @@
+#include "client/ingest/geometry.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fidelis {
+namespace {
+
+constexpr uint32_t kMinDefaultSamplesPerTile = 64;
+/// Later batches spread a region over the remaining machines.
+constexpr uint32_t kMaxSpreadGroupCount = 32;
+/// A smaller input is read faster from few large chunks than from many machines.
+constexpr uint64_t kMinSpreadInputBytes = uint64_t{16} << 20;
+
+constexpr double kMaxDefaultExtentBytes = 1 << 20;
+/// Shorter extents lose more than 12% of a sample scan to whole-page reads.
+constexpr double kMinSpreadExtentBytes = 32 << 10;
+/// Smaller tiles lose more to indexes and page padding than a full stripe saves in parity.
+constexpr double kMinTileBytes = 64 << 10;
+
+uint32_t divide_rounding_up(uint32_t dividend, uint32_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+/// Returns a count from `min_count` to 1.5 times `count` whose tiles leave few stripe slots empty.
+double fit_count_to_stripes(double count, double min_count, double tiles_per_group,
+                            double data_slot_count) {
+  const auto get_cost = [&](double candidate) {
+    const double stripe_count = candidate * tiles_per_group / data_slot_count;
+    constexpr double kDeviationWeight = 0.2;
+    return (std::ceil(stripe_count) / stripe_count) +
+           (kDeviationWeight * std::abs(candidate - count) / count);
+  };
+  double best_count = count;
+  for (int step = -static_cast<int>(data_slot_count); step <= data_slot_count; ++step) {
+    const double candidate = count + step;
+    if (candidate < min_count || candidate > 1.5 * count) continue;
+    if (get_cost(candidate) < get_cost(best_count)) best_count = candidate;
+  }
+  return best_count;
+}
+
+}  // namespace
+
+std::vector<uint32_t> choose_sample_groups(const GeometryParameters& parameters) {
+  const uint32_t sample_count = parameters.sample_count;
+  const bool is_default = parameters.samples_per_tile == 0;
+  uint32_t group_count = divide_rounding_up(
+      sample_count, is_default ? kDefaultSamplesPerTile : parameters.samples_per_tile);
+  if (is_default && parameters.input_size_bytes.value_or(UINT64_MAX) >= kMinSpreadInputBytes) {
+    group_count = std::max(group_count, std::min({parameters.machine_count, kMaxSpreadGroupCount,
+                                                  sample_count / kMinDefaultSamplesPerTile}));
+  }
+  std::vector<uint32_t> starts;
+  for (uint64_t group = 0; group <= group_count; ++group) {
+    starts.push_back(static_cast<uint32_t>(group * sample_count / group_count));
+  }
+  return starts;
+}
+
+double SiteGroupCutter::choose_group_size(double batch_size_bytes) const {
+  const double sample_count = parameters_.sample_count;
+  if (parameters_.extent_size_bytes != 0) {
+    return static_cast<double>(parameters_.extent_size_bytes) * sample_count;
+  }
+  const double max_group_bytes =
+      std::min(kMaxDefaultExtentBytes * sample_count,
+               static_cast<double>(parameters_.max_tile_size_bytes) * sample_group_count_);
+  const double min_count = std::ceil(batch_size_bytes / max_group_bytes);
+  const double spread_count = std::min<double>(
+      parameters_.machine_count, batch_size_bytes / (kMinSpreadExtentBytes * sample_count));
+  const double stripe_filling_count =
+      std::min(static_cast<double>(parameters_.data_slot_count), batch_size_bytes / kMinTileBytes) /
+      sample_group_count_;
+  const double count = std::floor(std::max({1.0, min_count, spread_count, stripe_filling_count}));
+  return batch_size_bytes / fit_count_to_stripes(count, std::max(min_count, count * 0.7),
+                                                 sample_group_count_, parameters_.data_slot_count);
+}
+
+double SiteGroupCutter::estimate_batch_size() const {
+  const double size_bytes = finished_size_bytes_ + group_size_bytes_;
+  const auto total_input_bytes = static_cast<double>(*parameters_.input_size_bytes);
+  return size_bytes * std::max(1.0, total_input_bytes / std::max(input_size_bytes_, 1.0));
+}
+
+double SiteGroupCutter::get_target_size() const {
+  if (!parameters_.input_size_bytes) {
+    // Groups grow in steps with what has been read, so that many have the same size.
+    const double size_bytes = std::max(finished_size_bytes_, 1.0);
+    const double guessed_size_bytes = std::pow(4.0, std::ceil(std::log2(size_bytes) / 2));
+    constexpr double kMinGuessedTileBytes = 256 << 10;
+    return choose_group_size(std::max(
+        guessed_size_bytes,
+        kMinGuessedTileBytes * std::max<double>(sample_group_count_, parameters_.data_slot_count)));
+  }
+  const double batch_size_bytes = estimate_batch_size();
+  const double group_size_bytes =
+      planned_group_size_bytes_ ? *planned_group_size_bytes_ : choose_group_size(batch_size_bytes);
+  const double remaining_bytes = batch_size_bytes - finished_size_bytes_;
+  const double remaining_count = std::round(remaining_bytes / group_size_bytes);
+  return remaining_count < 2 ? HUGE_VAL : remaining_bytes / remaining_count;
+}
+
+bool SiteGroupCutter::add_block(uint32_t site_count, uint64_t encoded_size_bytes,
+                                double input_size_bytes) {
+  const double block_size_bytes = std::max(1.0, static_cast<double>(encoded_size_bytes));
+  input_size_bytes_ += input_size_bytes;
+  group_size_bytes_ += block_size_bytes;
+  group_site_count_ += site_count;
+  // The group ends at the block boundary that is nearest to its target.
+  if (group_size_bytes_ + (block_size_bytes / 2) < get_target_size() &&
+      group_site_count_ + site_count <= kMaxGroupSiteCount) {
+    return false;
+  }
+  if (parameters_.input_size_bytes && !planned_group_size_bytes_) {
+    planned_group_size_bytes_ = choose_group_size(estimate_batch_size());
+  }
+  finished_size_bytes_ += group_size_bytes_;
+  group_size_bytes_ = 0;
+  group_site_count_ = 0;
+  return true;
+}
+
+}  // namespace fidelis

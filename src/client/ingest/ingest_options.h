@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/progress.h"
+#include "base/result.h"
+
+namespace fidelis {
+
+struct IngestOptions {
+  std::string batch_name;
+  /// VCF or BCF files with the same samples and disjoint regions; "-" is stdin.
+  std::vector<std::string> paths;
+  /// The FORMAT keys that the position-major layout holds; absent for all of them. Listing only GT
+  /// stores about 45% fewer bytes. It is off by default because region scans of the other fields
+  /// then read sample-major chunks, and repair reads a whole stripe for one chunk. Use it for data
+  /// that the codec cannot shrink; see journal/position-fields.md.
+  std::optional<std::vector<std::string>> position_fields;
+
+  /// For each of the following, zero or empty selects the default; docs/ingest.md lists them.
+  uint32_t samples_per_tile = 0;
+  /// The compressed bytes of one sample in one tile.
+  uint64_t extent_size_bytes = 0;
+  uint64_t memory_limit_bytes = 0;
+  unsigned thread_count = 0;
+  /// The most stripes that are written at one time.
+  unsigned write_window = 0;
+  std::filesystem::path spill_directory;
+
+  /// Counts the bytes of the input files.
+  ProgressCallback progress;
+};
+
+/// Returns `options` with the defaults that do not depend on the batch filled in.
+/// Errors: kInvalidArgument for a value out of range; those of creating a spill file.
+Result<IngestOptions> complete_options(IngestOptions options);
+
+/// How an ingest divides its memory limit. The rest is for the allocator and the codec's buffers.
+struct MemoryPlan {
+  /// Of decompressed input, at one time.
+  size_t read_size_bytes = 0;
+  size_t record_bytes = 0;
+  /// Encoded blocks and chunks that are kept out of the spill files.
+  size_t chunk_store_bytes = 0;
+  size_t reference_store_bytes = 0;
+  size_t tile_build_bytes = 0;
+  size_t stripe_bytes = 0;
+  size_t max_tile_size_bytes = 0;
+};
+
+/// `options` comes from complete_options().
+MemoryPlan plan_memory(const IngestOptions& options);
+
+}  // namespace fidelis

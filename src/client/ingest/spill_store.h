@@ -1,0 +1,60 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "base/files.h"
+
+namespace fidelis {
+
+/// Bytes in memory or in a temporary file, released with the last copy. Thread-safe.
+class StoredBytes {
+ public:
+  size_t get_size() const { return size_bytes_; }
+  /// Errors: kIoError; kCorruption when the file returns other bytes than were written.
+  Result<Buffer> load_bytes() const;
+
+ private:
+  friend class SpillStore;
+
+  size_t size_bytes_ = 0;
+  std::shared_ptr<const Buffer> memory_;
+  std::shared_ptr<const File> file_;
+  uint64_t offset_ = 0;
+  uint32_t checksum_ = 0;
+};
+
+/// Keeps buffers in memory up to a limit, and the others in files without a name, which a crash
+/// cannot leave behind. A file is deleted once none of its buffers is in use, so buffers with very
+/// different lifetimes belong in different stores. Thread-safe. It must outlive its StoredBytes.
+class SpillStore {
+ public:
+  SpillStore(std::filesystem::path directory, size_t memory_limit_bytes)
+      : directory_(std::move(directory)), memory_limit_bytes_(memory_limit_bytes) {}
+
+  /// Errors: those of File, with the directory named.
+  Result<StoredBytes> store_bytes(Buffer bytes);
+
+  uint64_t get_spilled_bytes() const { return spilled_bytes_; }
+
+ private:
+  Status write_to_file(ByteSpan bytes, StoredBytes& stored);
+
+  const std::filesystem::path directory_;
+  const size_t memory_limit_bytes_;
+  std::atomic<size_t> memory_bytes_ = 0;
+  std::atomic<uint64_t> spilled_bytes_ = 0;
+
+  /// A file system serializes the writes to one file, so threads spread over several.
+  struct OpenFile {
+    std::mutex mutex;
+    std::shared_ptr<const File> file;
+    uint64_t size_bytes = 0;
+  };
+  std::array<OpenFile, 4> open_files_;
+  std::atomic<size_t> write_count_ = 0;
+};
+
+}  // namespace fidelis

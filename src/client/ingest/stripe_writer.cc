@@ -1,0 +1,163 @@
+#include "client/ingest/stripe_writer.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "client/chunk_transfer.h"
+
+namespace fidelis {
+namespace {
+
+/// Lets encoding continue while a burst of finished tiles is written.
+constexpr size_t kMaxQueuedStripeCount = 32;
+/// Threads beyond the write window compute parity, place and record while others write.
+constexpr unsigned kExtraStripeThreadCount = 4;
+/// Three parity chunks, three decoded for the verification, and one source.
+constexpr size_t kParityChunkCount = 7;
+constexpr int kMaxPlacementCount = 12;
+
+}  // namespace
+
+struct StripeWriter::PreparedStripe {
+  const PendingStripe& chunks;
+  std::vector<Buffer> parity_chunks;
+  proto::PlaceStripeResponse placement;
+  /// Per slot, the node that has confirmed the chunk, or 0.
+  std::vector<uint32_t> durable_node_ids;
+  std::vector<uint32_t> failed_node_ids;
+};
+
+StripeWriter::StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
+                           size_t memory_limit_bytes)
+    : attempt_(attempt),
+      packer_(data_slot_count),
+      parity_budget_(memory_limit_bytes / 4 * 3),
+      transfer_budget_(memory_limit_bytes / 4),
+      write_window_(write_window),
+      transfer_pool_(write_window * (data_slot_count + kParitySlotCount)),
+      stripe_pool_(write_window + kExtraStripeThreadCount),
+      stripe_tasks_(stripe_pool_, kMaxQueuedStripeCount, [this](const proto::Stripe& record) {
+        add_to_totals(record);
+        return Status();
+      }) {}
+
+Status StripeWriter::add_chunk(PendingChunk chunk) {
+  PendingStripe chunks = packer_.add_chunk(std::move(chunk));
+  return chunks.empty() ? Status() : submit_stripe(std::move(chunks));
+}
+
+Result<StripeTotals> StripeWriter::finish_stripes() {
+  for (PendingStripe& chunks : packer_.take_remaining_stripes()) {
+    FIDELIS_TRY(submit_stripe(std::move(chunks)));
+  }
+  FIDELIS_TRY(stripe_tasks_.consume_all());
+  totals_.written_bytes = written_bytes_;
+  return totals_;
+}
+
+Status StripeWriter::submit_stripe(PendingStripe chunks) {
+  return stripe_tasks_.submit_task(
+      1, [this, stripe_index = next_stripe_index_++, chunks = std::move(chunks)] {
+        Result<proto::Stripe> record = store_stripe(stripe_index, chunks);
+        if (!record) attempt_.record_failure(record.get_error());
+        return record;
+      });
+}
+
+Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
+                                                 const PendingStripe& chunks) {
+  const MemoryBudget::Reservation memory(parity_budget_,
+                                         kParityChunkCount * chunks.front().payload.get_size());
+  FIDELIS_TRY(attempt_.check_active());
+  auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks));
+  record.set_attempt_id(attempt_.get_attempt_id());
+  record.set_stripe_index(stripe_index);
+  PreparedStripe stripe{.chunks = chunks,
+                        .parity_chunks = std::move(parity_chunks),
+                        .durable_node_ids = std::vector<uint32_t>(get_slot_count(record))};
+  *stripe.placement.mutable_stripe() = std::move(record);
+  FIDELIS_TRY(write_stripe(stripe));
+
+  hit_failpoint("ingest.stripe_written");
+  proto::RecordStripeRequest request;
+  *request.mutable_stripe() = stripe.placement.stripe();
+  FIDELIS_TRY(attempt_.get_session().call_coordinator<proto::Empty>(request));
+  hit_failpoint("ingest.stripe_recorded");
+  return request.stripe();
+}
+
+Status StripeWriter::write_stripe(PreparedStripe& stripe) {
+  std::optional<Error> write_error;
+  for (int placement_count = 0; placement_count < kMaxPlacementCount; ++placement_count) {
+    proto::PlaceStripeRequest request;
+    *request.mutable_stripe() = stripe.placement.stripe();
+    request.mutable_failed_node_ids()->Add(stripe.failed_node_ids.begin(),
+                                           stripe.failed_node_ids.end());
+    auto placement = attempt_.get_session().call_coordinator<proto::PlaceStripeResponse>(request);
+    if (!placement && !write_error) return placement.get_error();
+    if (!placement) return write_error->add_context(placement.get_error().message + "; last write");
+    stripe.placement = placement.take_value();
+    hit_failpoint("ingest.stripe_placed");
+    write_error = FIDELIS_TRY(write_missing_chunks(stripe));
+    if (!write_error) return {};
+    log_warning("placing stripe_index={} again: {}", request.stripe().stripe_index(),
+                write_error->message);
+  }
+  return write_error->add_context(fmt::format("{} placements failed", kMaxPlacementCount));
+}
+
+Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& stripe) {
+  const proto::Stripe& record = stripe.placement.stripe();
+  const MemoryBudget::Reservation window_slot(write_window_, 1);
+  std::vector<Status> outcomes(get_slot_count(record));
+  FIDELIS_TRY(transfer_pool_.run_parallel(outcomes.size(), [&](size_t slot_index) -> Status {
+    if (stripe.durable_node_ids[slot_index] != get_chunk(record, slot_index, false).node_id()) {
+      outcomes[slot_index] = FIDELIS_TRY(write_slot(stripe, slot_index));
+    }
+    return attempt_.check_active();
+  }));
+  std::optional<Error> write_error;
+  for (uint32_t slot_index = 0; slot_index < outcomes.size(); ++slot_index) {
+    const uint32_t node_id = get_chunk(record, slot_index, false).node_id();
+    stripe.durable_node_ids[slot_index] = outcomes[slot_index] ? node_id : 0;
+    if (outcomes[slot_index]) continue;
+    stripe.failed_node_ids.push_back(node_id);
+    write_error = outcomes[slot_index].get_error().add_context(fmt::format("node_id={}", node_id));
+  }
+  return write_error;
+}
+
+Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t slot_index) {
+  const proto::Stripe& record = stripe.placement.stripe();
+  const proto::Chunk& chunk = get_chunk(record, slot_index, false);
+  const std::string address =
+      FIDELIS_TRY(find_node_address(stripe.placement.nodes(), chunk.node_id()));
+  const MemoryBudget::Reservation memory(transfer_budget_, chunk.size_bytes());
+  const Buffer payload = slot_index < stripe.chunks.size()
+                             ? FIDELIS_TRY(stripe.chunks[slot_index].payload.load_bytes())
+                             : stripe.parity_chunks[slot_index - stripe.chunks.size()];
+  written_bytes_ += payload.size();
+  Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
+                               /*is_secondary=*/false, payload,
+                               {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
+                                .is_cancelled = [this] { return !attempt_.check_active(); }});
+  hit_failpoint("ingest.chunk_written");
+  return outcome;
+}
+
+void StripeWriter::add_to_totals(const proto::Stripe& record) {
+  ++totals_.stripe_count;
+  const uint64_t parity_size_bytes = record.slots().rbegin()->primary().size_bytes();
+  uint64_t padding_bytes = 0;
+  for (const proto::Slot& slot : record.slots()) {
+    padding_bytes += parity_size_bytes - slot.primary().size_bytes();
+    for (const bool is_secondary : {false, true}) {
+      totals_.stored_bytes[static_cast<size_t>(get_chunk_kind(slot, is_secondary))] +=
+          get_chunk(slot, is_secondary).size_bytes();
+    }
+  }
+  totals_.padding_bytes += padding_bytes * kParitySlotCount / get_data_slot_count(record);
+}
+
+}  // namespace fidelis

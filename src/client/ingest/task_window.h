@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <future>
+#include <memory>
+
+#include "base/thread_pool.h"
+#include "base/time.h"
+
+namespace fidelis {
+
+template <typename T>
+std::future<T> start_task(ThreadPool& thread_pool, std::function<T()> function) {
+  auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> future = promise->get_future();
+  thread_pool.submit_task([promise, function = std::move(function)]() mutable {
+    // The function's captures are released before a waiter can continue.
+    T result = std::exchange(function, nullptr)();
+    promise->set_value(std::move(result));
+  });
+  return future;
+}
+
+/// Runs tasks on a pool and hands their results to `consume` in submission order, on the thread
+/// that calls the methods, so the outcome does not depend on timing. The total cost of the
+/// unconsumed tasks is bounded. Not thread-safe. The destructor waits for the tasks.
+template <typename T>
+class TaskWindow {
+ public:
+  /// Two tasks are admitted whatever their cost, so that they can overlap.
+  TaskWindow(ThreadPool& thread_pool, size_t max_cost, std::function<Status(T)> consume)
+      : thread_pool_(thread_pool), max_cost_(max_cost), consume_(std::move(consume)) {}
+  ~TaskWindow() {
+    for (const Task& task : tasks_) task.future.wait();
+  }
+
+  /// Each method returns the first error of a task or of `consume`.
+  Status submit_task(size_t cost, std::function<Result<T>()> function) {
+    while (tasks_.size() >= 2 && total_cost_ + cost > max_cost_) FIDELIS_TRY(consume_oldest());
+    tasks_.push_back({start_task(thread_pool_, std::move(function)), cost});
+    total_cost_ += cost;
+    return {};
+  }
+
+  Status consume_finished() {
+    while (!tasks_.empty() && tasks_.front().future.wait_for(0s) == std::future_status::ready) {
+      FIDELIS_TRY(consume_oldest());
+    }
+    return {};
+  }
+
+  Status consume_all() {
+    while (!tasks_.empty()) FIDELIS_TRY(consume_oldest());
+    return {};
+  }
+
+ private:
+  struct Task {
+    std::future<Result<T>> future;
+    size_t cost = 0;
+  };
+
+  Status consume_oldest() {
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    total_cost_ -= task.cost;
+    return consume_(FIDELIS_TRY(task.future.get()));
+  }
+
+  ThreadPool& thread_pool_;
+  const size_t max_cost_;
+  const std::function<Status(T)> consume_;
+  std::deque<Task> tasks_;
+  size_t total_cost_ = 0;
+};
+
+}  // namespace fidelis
