@@ -42,9 +42,10 @@ struct ScanStats {
 
   ChunkKindBytes bytes_read;
   std::map<uint32_t, NodeReadStats> nodes;
-  /// The compressed bytes of the decoded units of cells and site columns: no index, page
-  /// rounding, gap, hedge or parity source. For a read from the costlier layout, only the share
-  /// of the selected cells counts. Cached site columns do not count.
+  /// Whole chunks read to rebuild a chunk when too few ranges were readable. Not in the above.
+  uint64_t recovery_bytes_read = 0;
+  /// The selected cells' and sites' share of the compressed units that hold them. It excludes
+  /// indexes, page rounding, gaps, hedges, parity sources and cached site columns.
   uint64_t useful_bytes = 0;
 
   /// Second reads that were started because the first was slow.

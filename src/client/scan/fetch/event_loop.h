@@ -1,0 +1,62 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "base/time.h"
+
+namespace fidelis {
+
+/// The event queue of a scan's control thread. All fetch and pipeline state belongs to that
+/// thread, so it needs no locks. Other threads share ownership of the queue, and what they post
+/// after the scan has ended is dropped.
+class EventLoop : public std::enable_shared_from_this<EventLoop> {
+ public:
+  /// Thread-safe.
+  void post_event(std::function<void()> event);
+
+  /// Runs the queued events, after waiting for the first until `deadline`, if there is one.
+  void run_events(std::optional<TimePoint> deadline);
+
+  /// Drops the queued events and all later ones.
+  void close_queue();
+
+  /// Runs `task` on `thread_pool`, then `callback` with its result as an event. `task` may
+  /// outlive the scan, so it must own what it uses.
+  template <typename Task, typename Callback>
+  void offload_task(ThreadPool& thread_pool, Task task, Callback callback) {
+    thread_pool.submit_task([loop = weak_from_this(), task = std::move(task),
+                             callback = std::move(callback)]() mutable {
+      const auto owner = loop.lock();
+      if (!owner) return;
+      owner->post_event([callback = std::move(callback), result = task()]() mutable {
+        callback(std::move(result));
+      });
+    });
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<std::function<void()>> events_;
+  bool is_closed_ = false;
+};
+
+/// Returns a callback that calls `function(*owner, arguments...)` unless `owner` has been
+/// destroyed. It is how destroying an asynchronous operation cancels it.
+template <typename Owner, typename Function>
+auto bind_weakly(Owner& owner, Function function) {
+  return [weak_owner = owner.weak_from_this(),
+          function = std::move(function)]<typename... Arguments>(Arguments&&... arguments) {
+    if (const auto locked = weak_owner.lock()) {
+      std::invoke(function, *locked, std::forward<Arguments>(arguments)...);
+    }
+  };
+}
+
+}  // namespace fidelis

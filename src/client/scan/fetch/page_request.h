@@ -1,0 +1,60 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "proto/node.pb.h"
+#include "rpc/message.h"
+#include "storage/page_format.h"
+
+/// Turns byte ranges into ReadChunksRequests, and responses into verified payload. No I/O.
+namespace fidelis {
+
+/// Smaller than the protocol's limit, so that a node's disk, its TLS and ours overlap.
+inline constexpr uint64_t kRequestPageCount = 1024;
+/// Reading a gap of this size costs an SSD about as much as another request.
+inline constexpr uint64_t kMaxGapPageCount = 4;
+
+struct PageRun {
+  PageRange pages;
+  /// For a piece of a run that exceeds one request: the payload of the whole run, which starts at
+  /// `whole_first_page`. Otherwise empty, and the payload stays in the response's buffer.
+  Buffer whole_payload;
+  uint64_t whole_first_page = 0;
+};
+
+/// The pages of one chunk within one request.
+struct RequestPart {
+  ChunkKey chunk;
+  ChunkKind kind = ChunkKind::kSampleMajor;
+  std::vector<PageRun> runs;
+  uint64_t page_count = 0;
+};
+
+struct PageRequest {
+  std::vector<RequestPart> parts;
+  uint64_t page_count = 0;
+};
+
+struct Fragment {
+  uint64_t offset = 0;
+  Buffer bytes;
+};
+
+/// One element per part. A whole run's fragment is complete once all its parts have succeeded.
+using PartResults = std::vector<Result<std::vector<Fragment>>>;
+
+uint64_t sum_range_sizes(std::span<const ByteRange> ranges);
+
+/// Covers the sorted, disjoint `ranges` with parts of at most kRequestPageCount pages.
+std::vector<RequestPart> plan_request_parts(const ChunkKey& chunk, ChunkKind kind,
+                                            std::span<const ByteRange> ranges);
+
+proto::ReadChunksRequest make_read_message(const PageRequest& request);
+
+/// Verifies the pages of `reply`, whose attachment it overwrites.
+/// Errors: kCorruption for a reply that does not match `request`.
+Result<PartResults> extract_parts(const PageRequest& request,
+                                  const Reply<proto::ReadChunksResponse>& reply);
+
+}  // namespace fidelis

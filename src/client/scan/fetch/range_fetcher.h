@@ -1,0 +1,98 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/chunk_transfer.h"
+#include "client/scan/fetch/event_loop.h"
+#include "client/scan/fetch/page_request.h"
+#include "client/scan/scan_resources.h"
+
+namespace fidelis {
+
+struct ChunkLocation {
+  ChunkKey chunk;
+  ChunkKind kind = ChunkKind::kSampleMajor;
+  uint32_t node_id = 0;
+};
+
+using FragmentsCallback = std::function<void(Result<ChunkFragments>)>;
+
+/// A pending read of one chunk. Destroying it cancels the callback.
+class RangeRead {
+ public:
+  /// Whether the node has failed or gone silent, so that the read may never finish.
+  bool is_stalled() const { return health_->is_suspect(); }
+
+ private:
+  friend class RangeFetcher;
+
+  std::shared_ptr<NodeHealth> health_;
+  /// Empty once it has run.
+  FragmentsCallback callback_;
+  ChunkFragments fragments_;
+  size_t pending_part_count_ = 0;
+};
+
+/// Reads verified byte ranges from nodes, with one request per node for all the reads between two
+/// flushes. It never retries. Use it on the scan's control thread.
+class RangeFetcher {
+ public:
+  RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
+               proto::TrafficClass traffic_class, ScanStats& stats);
+  /// Cancels the pending requests.
+  ~RangeFetcher();
+
+  /// Records the addresses and liveness hints of a coordinator's response.
+  void update_nodes(const NodeEndpoints& endpoints);
+
+  /// Whether `node_id` is known and no failure of it is suspected.
+  bool is_node_healthy(uint32_t node_id);
+
+  /// Queues a read of the sorted, disjoint `ranges`. `callback` runs as a later event, with each
+  /// range inside one fragment. Errors: kCorruption; kNotFound; those of the RPC.
+  std::shared_ptr<RangeRead> start_read(const ChunkLocation& location,
+                                        std::span<const ByteRange> ranges,
+                                        FragmentsCallback callback);
+
+  /// Sends the queued reads.
+  void flush_requests();
+
+  /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
+  void check_requests();
+
+ private:
+  struct Node {
+    proto::NodeEndpoint endpoint;
+    std::shared_ptr<NodeHealth> health;
+    PageRequest queued_request;
+    /// One per part of `queued_request`.
+    std::vector<std::weak_ptr<RangeRead>> queued_reads;
+    size_t pending_call_count = 0;
+  };
+  struct Call {
+    Node* node;
+    std::vector<std::weak_ptr<RangeRead>> reads;
+    std::shared_ptr<const PageRequest> request;
+    CancelFunction cancel;
+  };
+
+  void send_request(Node& node);
+  void finish_call(std::list<Call>::iterator call, Duration latency, Result<PartResults> results);
+  void record_stats(const Call& call, Duration latency, const Result<PartResults>& results);
+  static void finish_part(RangeRead& read, const Result<std::vector<Fragment>>& fragments);
+  void detect_silent_nodes();
+
+  ScanResources& resources_;
+  RpcClient& rpc_client_;
+  const std::shared_ptr<EventLoop> loop_;
+  const proto::TrafficClass traffic_class_;
+  ScanStats& stats_;
+  std::map<uint32_t, Node> nodes_;
+  std::vector<Node*> queued_nodes_;
+  std::list<Call> calls_;
+};
+
+}  // namespace fidelis

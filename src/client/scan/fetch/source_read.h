@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "client/chunk_recovery.h"
+#include "client/scan/fetch/parity_read.h"
+#include "client/scan/fetch/source_choice.h"
+
+namespace fidelis {
+
+/// What a scan knows about one slot. Its reads share it.
+struct SlotState {
+  const ScanBatch* batch = nullptr;
+  uint32_t stripe_index = 0;
+  uint32_t slot_index = 0;
+  /// The latest known chunks and locations.
+  proto::Slot slot;
+  /// Null until a read has needed it; then `slot` is taken from it.
+  std::shared_ptr<const StripeRecord> record;
+  /// By digest, so that they do not depend on the client's cache.
+  std::map<Digest, ChunkIndex> indexes;
+  /// The primary that `slot` describes, once Source::kRecovery has rebuilt it.
+  Buffer recovered_chunk;
+  /// Bit i is set once Source i has failed permanently at the current locations.
+  uint8_t failed_source_mask = 0;
+};
+
+/// Verified bytes of one of a slot's chunks.
+struct SlotData {
+  Source source = Source::kPrimary;
+  Digest digest;
+  ChunkIndex index;
+  ChunkFragments fragments;
+  /// The total of the planned ranges.
+  uint64_t planned_bytes = 0;
+};
+
+/// Returns the sorted, disjoint ranges to read from the chunk that has the given index.
+using PlanFunction = std::function<Result<std::vector<ByteRange>>(const ChunkIndex&)>;
+
+/// One attempt to read a slot from one source: the index unless it is cached, then the planned
+/// ranges. It keeps the slot's version from its start, so the two always match. Destroying it
+/// cancels it.
+class SourceRead : public std::enable_shared_from_this<SourceRead> {
+ public:
+  using Callback = std::function<void(Result<SlotData>)>;
+
+  /// Source::kParity and Source::kRecovery need `state.record`. The references must outlive it.
+  SourceRead(FetchContext& context, SlotState& state, Source source,
+             const PlanFunction& plan_ranges, Callback callback);
+  ~SourceRead() { *is_cancelled_ = true; }
+
+  /// The callback runs as a later event.
+  void start_read();
+
+  Source get_source() const { return data_.source; }
+  TimePoint get_start_time() const { return start_time_; }
+  /// Of the index or of the planned ranges, whichever is being read.
+  uint64_t get_pending_bytes() const { return pending_bytes_; }
+  /// Whether it waits for a node that has failed or gone silent.
+  bool is_stalled() const;
+
+ private:
+  using Step = void (SourceRead::*)(Result<ChunkFragments>);
+
+  void fetch_ranges(std::vector<ByteRange> ranges, Step next_step);
+  void start_recovery();
+  void finish_recovery(Result<RecoveredChunk> recovered);
+  void open_index(Result<ChunkFragments> fragments);
+  void fetch_planned_ranges();
+  void finish_read(Result<ChunkFragments> fragments);
+
+  FetchContext& context_;
+  SlotState& state_;
+  const PlanFunction& plan_ranges_;
+  const Callback callback_;
+  const TimePoint start_time_ = Clock::now();
+  const std::shared_ptr<const StripeRecord> record_;
+  const proto::Chunk chunk_;
+  const ChunkLocation location_;
+  Buffer recovered_chunk_;
+  SlotData data_;
+  uint64_t pending_bytes_ = 0;
+  std::shared_ptr<RangeRead> range_read_;
+  std::shared_ptr<ParityRead> parity_read_;
+  const std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>();
+};
+
+}  // namespace fidelis

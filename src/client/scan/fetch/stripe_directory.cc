@@ -1,0 +1,108 @@
+#include "client/scan/fetch/stripe_directory.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+/// The reads retry, and a short call lets the client's destructor return promptly.
+constexpr Duration kCallTimeout = 5s;
+
+/// An erased sample decodes as missing, which would be a wrong answer for a scan that selected it
+/// before the withdrawal.
+Status check_samples_present(Session& session, const proto::Manifest& manifest,
+                             std::span<const uint32_t> sample_indexes) {
+  proto::PlanScanRequest request;
+  request.add_batch_names(manifest.batch_name());
+  request.set_omits_tiles(true);
+  const auto plan =
+      FIDELIS_TRY(session.call_coordinator<proto::PlanScanResponse>(request, kCallTimeout));
+  for (const proto::BatchPlan& batch : plan.batches()) {
+    if (batch.attempt_id() == manifest.attempt_id() &&
+        (batch.selects_all_samples() ||
+         std::ranges::includes(batch.sample_indexes(), sample_indexes))) {
+      return {};
+    }
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "a selected sample was withdrawn during the scan; run the scan again");
+}
+
+uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
+  uint32_t count = 0;
+  for (const proto::Stripe& stripe : response.stripes()) {
+    count = std::max(count, stripe.erased_sample_count());
+  }
+  return count;
+}
+
+}  // namespace
+
+void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index,
+                                   TimePoint min_time, Callback callback) {
+  const auto found = entries_.find({&batch, stripe_index});
+  if (found != entries_.end() && found->second.request_time >= min_time) {
+    loop_.post_event(
+        [callback = std::move(callback), record = found->second.record] { callback(record); });
+    return;
+  }
+  queued_waiters_[&batch][stripe_index].push_back(std::move(callback));
+}
+
+void StripeDirectory::flush_requests() {
+  for (auto& [batch, waiters] : std::exchange(queued_waiters_, {})) {
+    send_request(*batch, std::move(waiters));
+  }
+}
+
+void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
+  proto::GetStripesRequest request;
+  request.set_attempt_id(batch.manifest->attempt_id());
+  for (const auto& [stripe_index, callbacks] : waiters) request.add_stripe_indexes(stripe_index);
+
+  auto call = [session = resources_.session, request, manifest = batch.manifest,
+               sample_indexes = batch.sample_indexes,
+               checked_count =
+                   checked_erasure_counts_[&batch]]() -> Result<proto::GetStripesResponse> {
+    auto response =
+        FIDELIS_TRY(session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout));
+    for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
+    if (find_max_erasure_count(response) > checked_count) {
+      FIDELIS_TRY(check_samples_present(*session, *manifest, sample_indexes));
+    }
+    return response;
+  };
+  auto deliver = [this, &batch, waiters = std::move(waiters),
+                  request_time = Clock::now()](Result<proto::GetStripesResponse> response) {
+    if (response) store_response(batch, request_time, *response);
+    for (const auto& [stripe_index, callbacks] : waiters) {
+      const auto found = entries_.find({&batch, stripe_index});
+      for (const Callback& callback : callbacks) {
+        if (!response) {
+          callback(response.get_error());
+        } else if (found == entries_.end()) {
+          callback(make_error(ErrorCode::kNotFound, "no record of stripe_index={}", stripe_index));
+        } else {
+          callback(found->second.record);
+        }
+      }
+    }
+  };
+  loop_.offload_task(resources_.coordinator_pool, std::move(call), std::move(deliver));
+}
+
+void StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_time,
+                                     proto::GetStripesResponse& response) {
+  uint32_t& checked_count = checked_erasure_counts_[&batch];
+  checked_count = std::max(checked_count, find_max_erasure_count(response));
+  fetcher_.update_nodes(response.nodes());
+  const auto nodes = std::make_shared<const NodeEndpoints>(std::move(*response.mutable_nodes()));
+  for (proto::Stripe& stripe : *response.mutable_stripes()) {
+    Entry& entry = entries_[{&batch, stripe.stripe_index()}];
+    if (entry.record && entry.request_time > request_time) continue;
+    entry = {std::make_shared<const StripeRecord>(StripeRecord{std::move(stripe), nodes}),
+             request_time};
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/scan/fetch/range_fetcher.h"
+
+namespace fidelis {
+
+/// A stripe's record, and the addresses of its nodes.
+struct StripeRecord {
+  proto::Stripe stripe;
+  std::shared_ptr<const NodeEndpoints> nodes;
+};
+
+/// Fetches the current records of stripes for one scan, in one call per batch for all the requests
+/// between two flushes. Use it on the scan's control thread.
+class StripeDirectory {
+ public:
+  using Callback = std::function<void(Result<std::shared_ptr<const StripeRecord>>)>;
+
+  StripeDirectory(ScanResources& resources, EventLoop& loop, RangeFetcher& fetcher)
+      : resources_(resources), loop_(loop), fetcher_(fetcher) {}
+
+  /// Runs `callback` as a later event, with a record that was requested at or after `min_time`.
+  /// `batch` must outlive the directory. Errors: the coordinator's; kFailedPrecondition when the
+  /// record may no longer hold a selected sample of `batch`.
+  void fetch_stripe(const ScanBatch& batch, uint32_t stripe_index, TimePoint min_time,
+                    Callback callback);
+
+  void flush_requests();
+
+ private:
+  /// By stripe index.
+  using Waiters = std::map<uint32_t, std::vector<Callback>>;
+  struct Entry {
+    std::shared_ptr<const StripeRecord> record;
+    TimePoint request_time;
+  };
+
+  void send_request(const ScanBatch& batch, Waiters waiters);
+  void store_response(const ScanBatch& batch, TimePoint request_time,
+                      proto::GetStripesResponse& response);
+
+  ScanResources& resources_;
+  EventLoop& loop_;
+  RangeFetcher& fetcher_;
+  std::map<std::pair<const ScanBatch*, uint32_t>, Entry> entries_;
+  std::map<const ScanBatch*, Waiters> queued_waiters_;
+  /// The erased_sample_count up to which the batch's selected samples are known to be intact.
+  std::map<const ScanBatch*, uint32_t> checked_erasure_counts_;
+};
+
+}  // namespace fidelis

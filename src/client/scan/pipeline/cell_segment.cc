@@ -1,0 +1,108 @@
+#include "client/scan/pipeline/cell_segment.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+FieldColumn make_column(FieldId field_id, size_t column_index, std::span<const SiteSlice> slices,
+                        size_t site_count) {
+  FieldColumn column{field_id, std::vector<FieldShape>(site_count)};
+  FieldShape* next_shape = column.shapes.data();
+  for (const auto& [page, range] : slices) {
+    const FieldShape* shapes = &page->format_shapes[column_index * page->sites->formats.size()];
+    for (const uint32_t format :
+         std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
+      *next_shape++ = shapes[format];
+    }
+  }
+  return column;
+}
+
+CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_ids) {
+  CellBlock selected = cells;
+  std::erase_if(selected.columns, [&](const FieldColumn& column) {
+    return !std::ranges::binary_search(field_ids, column.field_id);
+  });
+  return selected;
+}
+
+}  // namespace
+
+CellSegment::CellSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
+                         std::vector<SegmentTile> tiles,
+                         std::shared_ptr<const std::string> description)
+    : plan_(plan),
+      sites_(std::move(sites)),
+      tiles_(std::move(tiles)),
+      description_(std::move(description)) {
+  for (const SiteSlice& slice : sites_) cells_.site_count += slice.range.count;
+  cells_.sample_count = static_cast<uint32_t>(plan.batch->sample_indexes.size());
+  for (const SegmentTile& tile : tiles_) {
+    const size_t sample_count = tile.input.samples->sample_indexes.size();
+    const size_t step =
+        tile.stage ? sample_count : choose_samples_per_job(tile.input, cells_.site_count);
+    for (size_t first = 0; first < sample_count; first += step) {
+      job_list_.push_back({&tile, first, std::min(step, sample_count - first)});
+    }
+    if (tile.stage) stages_.push_back(tile.stage.get());
+  }
+  jobs_.set_job_count(job_list_.size());
+}
+
+void CellSegment::help_decode_stages() {
+  for (StagedTile* stage : stages_) stage->help_decode();
+}
+
+Status CellSegment::wait_for_stages() {
+  for (StagedTile* stage : stages_) FIDELIS_TRY(describe_error(stage->wait_for_cells()));
+  return {};
+}
+
+void CellSegment::help_decode() {
+  std::call_once(allocation_flag_, [this] { allocate_cells(); });
+  jobs_.run_unclaimed_jobs([this](size_t job_index) { return run_job(job_list_[job_index]); });
+}
+
+Status CellSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
+
+Status CellSegment::describe_error(const Status& status) const {
+  if (status) return {};
+  return status.get_error().add_context(*description_);
+}
+
+void CellSegment::allocate_cells() {
+  site_indexes_.reserve(cells_.site_count);
+  cells_.allele_counts.reserve(cells_.site_count);
+  for (const auto& [page, range] : sites_) {
+    const auto site_indexes = page->site_indexes.begin() + range.first;
+    site_indexes_.insert(site_indexes_.end(), site_indexes, site_indexes + range.count);
+    const auto allele_counts = page->sites->allele_counts.begin() + range.first;
+    cells_.allele_counts.insert(cells_.allele_counts.end(), allele_counts,
+                                allele_counts + range.count);
+  }
+  for (const FieldId field_id : plan_.batch->field_ids) {
+    cells_.columns.push_back(
+        make_column(field_id, cells_.columns.size(), sites_, cells_.site_count));
+  }
+  cells_.allocate_rows();
+  for (const SegmentTile& tile : tiles_) {
+    const std::span<const FieldId> field_ids = tile.input.field_ids;
+    if (field_ids.size() < cells_.columns.size() && !partial_cells_.contains(field_ids.front())) {
+      partial_cells_.emplace(field_ids.front(), select_columns(cells_, field_ids));
+    }
+  }
+}
+
+Status CellSegment::run_job(const Job& job) const {
+  const auto& [data, samples, field_ids] = job.tile->input;
+  const CellBlock& output =
+      field_ids.size() == cells_.columns.size() ? cells_ : partial_cells_.at(field_ids.front());
+  if (job.tile->stage) return job.tile->stage->copy_cells(site_indexes_.front(), output);
+  const auto sample_indexes =
+      std::span(samples->sample_indexes).subspan(job.first_sample, job.sample_count);
+  return data->index.tile->decode_cells({site_indexes_, sample_indexes, field_ids}, data->fragments,
+                                        output, 0, samples->first_output_sample + job.first_sample);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,70 @@
+#include "client/scan/pipeline/scan_limits.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+/// Decoded bytes that stay in a core's L2 cache until they are processed.
+constexpr uint64_t kTargetBlockBytes = 1 << 20;
+/// A block has a fixed cost per batch.
+constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
+/// Prefetch per disk, and per tile when there are more tiles than disks.
+constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
+constexpr uint64_t kMaxWindowBytesPerTile = 4 << 20;
+constexpr size_t kMaxOpenSpanCount = 32;
+
+uint64_t estimate_site_size(const BatchPlan& plan) {
+  constexpr uint64_t kSiteColumnBytes = 64;
+  return kSiteColumnBytes + plan.batch->field_ids.size() * (sizeof(FieldShape) + sizeof(void*));
+}
+
+/// The tiles and the site chunk of a site group.
+uint64_t count_sources(const BatchPlan& plan) { return plan.tiles.size() + 1; }
+
+}  // namespace
+
+ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,
+                              size_t node_count, size_t thread_count) {
+  ScanLimits limits;
+  uint64_t source_count = 0;
+  size_t batch_count = 0;
+  for (const BatchPlan& plan : plans) {
+    limits.row_model.sample_count += plan.batch->sample_indexes.size();
+    if (plan.spans.empty()) continue;
+    limits.row_model.site_size_bytes += estimate_site_size(plan);
+    source_count += count_sources(plan);
+    ++batch_count;
+  }
+  const uint64_t quarter_bytes = memory_limit_bytes / 4;
+  const uint64_t prefetch_bytes = std::min(
+      quarter_bytes, kPrefetchBytesPerSource * std::max<uint64_t>(node_count, source_count));
+  limits.target_block_size_bytes =
+      std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), quarter_bytes / 4);
+  limits.max_running_block_count = thread_count + 1 + thread_count / 2;
+  limits.max_output_size_bytes = quarter_bytes;
+  limits.min_output_size_bytes =
+      std::min(quarter_bytes, (3 * thread_count + 2) * limits.target_block_size_bytes);
+  limits.parity_size_bytes = quarter_bytes / 2;
+
+  for (const BatchPlan& plan : plans) {
+    const uint64_t sources = count_sources(plan);
+    const double share = std::min(1.0, 1.0 * sources / std::max<uint64_t>(source_count, 1));
+    const auto take_share = [&](uint64_t total) { return static_cast<uint64_t>(total * share); };
+    limits.batches.push_back({
+        .window_size_bytes =
+            std::min(take_share(prefetch_bytes) / 2, kMaxWindowBytesPerTile * sources),
+        .prefetch_size_bytes = take_share(prefetch_bytes),
+        .open_span_count =
+            std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenSpanCount),
+        .decoded_page_count = 2 + take_share(4 * thread_count),
+        .target_segment_size_bytes = take_share(limits.target_block_size_bytes),
+        .max_segment_size_bytes = take_share(quarter_bytes),
+        .max_stage_size_bytes = take_share(quarter_bytes),
+        .row_model = {plan.batch->sample_indexes.size(), estimate_site_size(plan)},
+    });
+  }
+  return limits;
+}
+
+}  // namespace fidelis

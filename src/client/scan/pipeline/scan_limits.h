@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+
+#include "client/scan/pipeline/batch_plan.h"
+#include "client/scan/pipeline/selected_sites.h"
+
+/// Divides a scan's memory limit between the stages of the pipeline. Each stage takes what keeps
+/// the disks and the cores busy, and the limit only caps that, so memory does not grow with the
+/// length of a scan.
+namespace fidelis {
+
+struct BatchLimits {
+  /// Compressed bytes of one window, and of all the windows that are requested or buffered.
+  uint64_t window_size_bytes = 0;
+  uint64_t prefetch_size_bytes = 0;
+  /// Spans whose indexes are read ahead of the windows.
+  size_t open_span_count = 0;
+  /// Site pages that are decoded ahead of the segments.
+  size_t decoded_page_count = 0;
+  /// A segment joins units up to the target, and splits a unit only past the maximum.
+  uint64_t target_segment_size_bytes = 0;
+  uint64_t max_segment_size_bytes = 0;
+  /// Of all the staged tiles together.
+  uint64_t max_stage_size_bytes = 0;
+  /// Sizes this batch's part of a row.
+  RowSizeModel row_model;
+};
+
+struct ScanLimits {
+  /// One per batch.
+  std::vector<BatchLimits> batches;
+  /// Sizes a merged row from one batch's record.
+  RowSizeModel row_model;
+  uint64_t target_block_size_bytes = 0;
+  /// Blocks that are queued or running in the pool, which other scans may share.
+  size_t max_running_block_count = 0;
+  /// Bounds of the bytes of the blocks that have not been consumed.
+  uint64_t min_output_size_bytes = 0;
+  uint64_t max_output_size_bytes = 0;
+  /// Of the sources of the parity decodes in progress.
+  uint64_t parity_size_bytes = 0;
+};
+
+ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,
+                              size_t node_count, size_t thread_count);
+
+}  // namespace fidelis

@@ -1,0 +1,137 @@
+#include "client/scan/pipeline/selected_sites.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace fidelis {
+namespace {
+
+/// A column that was not read is empty, and stays so.
+template <typename T>
+void append_column(std::vector<T>& output, const std::vector<T>& input, SiteRange range) {
+  if (input.empty()) return;
+  output.insert(output.end(), input.begin() + range.first, input.begin() + range.get_end());
+}
+
+void append_column(ByteColumn& output, const ByteColumn& input, SiteRange range) {
+  if (input.offsets.size() <= 1) return;
+  const uint32_t* offsets = input.offsets.data() + range.first;
+  const uint32_t shift = static_cast<uint32_t>(output.bytes.size()) - offsets[0];
+  output.bytes.insert(output.bytes.end(), input.bytes.begin() + offsets[0],
+                      input.bytes.begin() + offsets[range.count]);
+  const size_t first_output = output.offsets.size();
+  output.offsets.insert(output.offsets.end(), offsets + 1, offsets + 1 + range.count);
+  for (uint32_t& offset : std::span(output.offsets).subspan(first_output)) offset += shift;
+}
+
+void append_column(InfoColumn& output, const InfoColumn& input, SiteRange range) {
+  append_column(output.pair_counts, input.pair_counts, range);
+  append_column(output.pairs, input.pairs, range);
+}
+
+/// Appends `ranges` of `input`, and only the formats that they use.
+void append_sites(SiteBlock& output, const SiteBlock& input, std::span<const SiteRange> ranges) {
+  constexpr uint32_t kUnused = std::numeric_limits<uint32_t>::max();
+  std::vector<uint32_t> new_format_indexes(input.formats.size(), kUnused);
+  output.contig_index = input.contig_index;
+  for (const SiteRange range : ranges) {
+    const auto append_members = [&](auto... members) {
+      (append_column(output.*members, input.*members, range), ...);
+    };
+    append_members(&SiteBlock::positions, &SiteBlock::reference_lengths, &SiteBlock::allele_counts,
+                   &SiteBlock::format_indexes, &SiteBlock::alleles, &SiteBlock::ids,
+                   &SiteBlock::quality_bits, &SiteBlock::filters, &SiteBlock::sv_lengths,
+                   &SiteBlock::structural_info, &SiteBlock::info);
+    for (uint32_t& index : std::span(output.format_indexes).last(range.count)) {
+      if (new_format_indexes[index] == kUnused) {
+        new_format_indexes[index] = static_cast<uint32_t>(output.formats.size());
+        output.formats.push_back(input.formats[index]);
+      }
+      index = new_format_indexes[index];
+    }
+  }
+}
+
+void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids) {
+  const SiteBlock& sites = *selected.sites;
+  const size_t format_count = sites.formats.size();
+  std::vector<uint64_t> format_sizes(format_count);
+  selected.format_shapes.resize(field_ids.size() * format_count);
+  for (size_t format = 0; format < format_count; ++format) {
+    for (const RecordField& field : sites.formats[format]) {
+      const auto column = std::ranges::lower_bound(field_ids, field.field_id);
+      if (column == field_ids.end() || *column != field.field_id) continue;
+      selected.format_shapes[(column - field_ids.begin()) * format_count + format] = field.shape;
+      format_sizes[format] += field.shape.get_cell_size();
+    }
+  }
+  selected.cell_size_sums.resize(sites.get_site_count() + 1);
+  uint64_t sum = 0;
+  uint64_t* next_sum = selected.cell_size_sums.data() + 1;
+  for (const uint32_t format : sites.format_indexes) *next_sum++ = sum += format_sizes[format];
+}
+
+}  // namespace
+
+SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
+                           std::span<const SiteRange> ranges, std::span<const FieldId> field_ids) {
+  SelectedSites selected;
+  if (ranges.size() == 1 && ranges.front().count == page->get_site_count()) {
+    selected.sites = std::move(page);
+  } else {
+    auto sites = std::make_shared<SiteBlock>();
+    append_sites(*sites, *page, ranges);
+    selected.sites = std::move(sites);
+  }
+  selected.site_indexes.resize(selected.sites->get_site_count());
+  auto next_index = selected.site_indexes.begin();
+  for (const SiteRange range : ranges) {
+    std::iota(next_index, next_index + range.count, first_site_index + range.first);
+    next_index += range.count;
+  }
+  measure_cells(selected, field_ids);
+  return selected;
+}
+
+uint64_t SiteSlice::measure_sites(const RowSizeModel& model, uint32_t site_count) const {
+  const uint64_t* sums = page->cell_size_sums.data() + range.first;
+  return (sums[site_count] - sums[0]) * model.sample_count + site_count * model.site_size_bytes;
+}
+
+uint32_t SiteSlice::count_fitting_sites(const RowSizeModel& model, uint64_t size_bytes) const {
+  uint32_t low = 0;
+  uint32_t high = range.count;
+  while (low < high) {
+    const uint32_t middle = high - (high - low) / 2;
+    if (measure_sites(model, middle) <= size_bytes) {
+      low = middle;
+    } else {
+      high = middle - 1;
+    }
+  }
+  return low;
+}
+
+SiteSlice SiteSlice::take_sites(uint32_t site_count) {
+  SiteSlice prefix{page, {range.first, site_count}};
+  range = {range.first + site_count, range.count - site_count};
+  return prefix;
+}
+
+uint64_t sum_slice_sizes(std::span<const SiteSlice> slices, const RowSizeModel& model) {
+  uint64_t size_bytes = 0;
+  for (const SiteSlice& slice : slices) size_bytes += slice.get_size_bytes(model);
+  return size_bytes;
+}
+
+std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> slices) {
+  const SiteSlice& first = slices.front();
+  if (slices.size() == 1 && first.range.count == first.page->sites->get_site_count()) {
+    return first.page->sites;
+  }
+  auto sites = std::make_shared<SiteBlock>();
+  for (const SiteSlice& slice : slices) append_sites(*sites, *slice.page->sites, {&slice.range, 1});
+  return sites;
+}
+
+}  // namespace fidelis

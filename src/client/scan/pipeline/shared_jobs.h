@@ -1,0 +1,33 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+/// A fixed set of jobs that every thread in need of their result helps to run. A thread waits only
+/// for jobs that are running, so sharing a bounded pool cannot deadlock. Thread-safe.
+class SharedJobs {
+ public:
+  /// Call it before the object is shared.
+  void set_job_count(size_t job_count) { job_count_ = job_count; }
+
+  /// Calls `run_job` for jobs that no thread has claimed, until none is left or one has failed.
+  void run_unclaimed_jobs(const std::function<Status(size_t job_index)>& run_job);
+
+  /// Call it after run_unclaimed_jobs(). Returns the first error.
+  Status wait_for_jobs();
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  size_t job_count_ = 0;
+  size_t claimed_count_ = 0;
+  size_t running_count_ = 0;
+  Status status_;
+};
+
+}  // namespace fidelis
