@@ -8,16 +8,17 @@ namespace {
 template <typename T>
 void append_range(std::vector<T>& output, const std::vector<T>& source, size_t first,
                   size_t count) {
+  if (source.empty()) return;
   output.insert(output.end(), source.begin() + first, source.begin() + first + count);
 }
 
 void append_range(ByteColumn& output, const ByteColumn& source, size_t first, size_t count) {
+  if (source.offsets.size() <= 1) return;
   const uint32_t start = source.offsets[first];
-  const uint32_t output_start = output.offsets.back();
+  const uint32_t shift = output.offsets.back() - start;
   append_range(output.bytes, source.bytes, start, source.offsets[first + count] - start);
-  for (size_t index = first + 1; index <= first + count; ++index) {
-    output.offsets.push_back(output_start + (source.offsets[index] - start));
-  }
+  append_range(output.offsets, source.offsets, first + 1, count);
+  for (uint32_t& offset : std::span(output.offsets).last(count)) offset += shift;
 }
 
 void append_range(InfoColumn& output, const InfoColumn& source, size_t first, size_t count) {
@@ -63,10 +64,11 @@ void SiteBlock::append_sites(const SiteBlock& source, uint32_t first_site, uint3
 
   constexpr uint32_t kUnmapped = UINT32_MAX;
   std::vector<uint32_t> mapped_indexes(source.formats.size(), kUnmapped);
-  for (uint32_t site = first_site; site < first_site + site_count; ++site) {
-    uint32_t& mapped_index = mapped_indexes[source.format_indexes[site]];
-    if (mapped_index == kUnmapped) mapped_index = add_format(source.get_format(site));
-    format_indexes.push_back(mapped_index);
+  append_range(format_indexes, source.format_indexes, first_site, site_count);
+  for (uint32_t& index : std::span(format_indexes).last(site_count)) {
+    if (mapped_indexes[index] == kUnmapped)
+      mapped_indexes[index] = add_format(source.formats[index]);
+    index = mapped_indexes[index];
   }
 }
 

@@ -93,7 +93,7 @@ struct SiteBlock {
 
   /// Returns the index of `format` in `formats`, and adds it if it is new.
   uint32_t add_format(const RecordFormat& format);
-  /// Appends sites [first_site, first_site + site_count) of `source`, which has all columns.
+  /// Appends sites [first_site, first_site + site_count) of `source`, which has the same columns.
   void append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count);
 
   bool operator==(const SiteBlock&) const = default;

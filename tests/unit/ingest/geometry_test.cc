@@ -1,0 +1,107 @@
+#include "client/ingest/geometry.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+
+#include "base/random.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint64_t kMebibyte = 1 << 20;
+
+GeometryParameters make_parameters(uint32_t sample_count, uint32_t machine_count,
+                                   std::optional<uint64_t> input_size_bytes) {
+  return {.sample_count = sample_count,
+          .machine_count = machine_count,
+          .data_slot_count = std::min(17U, machine_count - 6),
+          .input_size_bytes = input_size_bytes,
+          .max_tile_size_bytes = 1024 * kMebibyte};
+}
+
+/// Returns the extent sizes for blocks of 256 sites that compress to about a third of their input.
+std::vector<double> cut_batch(const GeometryParameters& parameters, uint64_t input_size_bytes,
+                              uint64_t block_count) {
+  SiteGroupCutter cutter(parameters, choose_sample_groups(parameters).size() - 1);
+  const double block_input_bytes = static_cast<double>(input_size_bytes) / block_count;
+  std::vector<double> extent_sizes = {0};
+  for (uint64_t block = 0; block < block_count; ++block) {
+    const double ratio = (900 + (mix_bits(block) % 200)) / 3000.0;
+    const auto size_bytes = static_cast<uint64_t>(block_input_bytes * ratio);
+    extent_sizes.back() += static_cast<double>(size_bytes) / parameters.sample_count;
+    if (cutter.add_block(256, size_bytes, block_input_bytes)) extent_sizes.push_back(0);
+  }
+  if (extent_sizes.back() == 0) extent_sizes.pop_back();
+  return extent_sizes;
+}
+
+TEST(Geometry, SampleGroupsCoverAllSamplesInEqualSizes) {
+  for (const uint32_t sample_count : {1U, 50U, 257U, 1000U, 20000U, 100000U}) {
+    const std::vector<uint32_t> starts =
+        choose_sample_groups(make_parameters(sample_count, 24, std::nullopt));
+    std::vector<uint32_t> sizes(starts.size());
+    std::adjacent_difference(starts.begin(), starts.end(), sizes.begin());
+    const auto [min_size, max_size] = std::ranges::minmax(std::span(sizes).subspan(1));
+    EXPECT_EQ(starts.front(), 0);
+    EXPECT_EQ(starts.back(), sample_count);
+    EXPECT_LE(max_size, std::min(256U, min_size + 1));
+    EXPECT_EQ(sizes.back(), max_size);
+  }
+}
+
+TEST(Geometry, FullBatchHasTilesOf256SamplesByOneMebibyte) {
+  constexpr uint64_t kInputBytes = 36'000'000 * kMebibyte;
+  const GeometryParameters parameters = make_parameters(20000, 400, kInputBytes);
+  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 79);
+  for (const double size_bytes : cut_batch(parameters, kInputBytes, 2'000'000)) {
+    ASSERT_NEAR(size_bytes, kMebibyte, 0.03 * kMebibyte);
+  }
+}
+
+TEST(Geometry, SmallBatchSpreadsOverTheMachinesInBothDirections) {
+  constexpr uint64_t kInputBytes = 9000 * kMebibyte;
+  const GeometryParameters parameters = make_parameters(2000, 24, kInputBytes);
+  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 24);
+  const std::vector<double> extent_sizes = cut_batch(parameters, kInputBytes, 4000);
+  EXPECT_GE(extent_sizes.size(), 23);
+  EXPECT_LE(std::ranges::max(extent_sizes), 1.03 * std::ranges::min(extent_sizes));
+}
+
+TEST(Geometry, FewSamplesStillFillWholeStripes) {
+  for (const uint64_t input_bytes : {6 * kMebibyte, 300 * kMebibyte}) {
+    EXPECT_EQ(cut_batch(make_parameters(50, 24, input_bytes), input_bytes, 1000).size() % 17, 0);
+  }
+}
+
+TEST(Geometry, TinyBatchIsOneTile) {
+  EXPECT_EQ(cut_batch(make_parameters(3, 24, 20000), 20000, 10).size(), 1);
+}
+
+TEST(Geometry, ExtentsOfAPipeGrowToTheFullSize) {
+  const std::vector<double> extent_sizes =
+      cut_batch(make_parameters(1000, 24, std::nullopt), 600'000 * kMebibyte, 200'000);
+  EXPECT_LE(extent_sizes.front(), 64 << 10);
+  EXPECT_NEAR(extent_sizes[extent_sizes.size() - 2], kMebibyte, 0.05 * kMebibyte);
+}
+
+TEST(Geometry, SettingsOverrideTheDefaults) {
+  constexpr uint64_t kInputBytes = 120'000 * kMebibyte;
+  GeometryParameters parameters = make_parameters(1000, 24, kInputBytes);
+  parameters.samples_per_tile = 128;
+  parameters.extent_size_bytes = 4 * kMebibyte;
+  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 8);
+  EXPECT_EQ(cut_batch(parameters, kInputBytes, 100'000).size(), 10);
+}
+
+TEST(Geometry, SiteCountOfAGroupIsBounded) {
+  constexpr uint64_t kBlockCount = 3 * kMaxGroupSiteCount / 256;
+  GeometryParameters parameters = make_parameters(10, 7, kMebibyte);
+  parameters.extent_size_bytes = kMebibyte;
+  EXPECT_EQ(cut_batch(parameters, kMebibyte, kBlockCount).size(), 3);
+}
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,238 @@
+#include "codec/site_chunk.h"
+#include "codec/typed_value.h"
+#include "tests/unit/vcf_input/input_fixture.h"
+#include "vcf/input/block_assembler.h"
+
+namespace fidelis {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string replace_all(std::string text, std::string_view from, std::string_view to) {
+  for (size_t offset = 0; (offset = text.find(from, offset)) != std::string::npos;
+       offset += to.size()) {
+    text.replace(offset, from.size(), to);
+  }
+  return text;
+}
+
+Bytes copy_row(const CellBlock& cells, size_t column_index, size_t site) {
+  const FieldColumn& column = cells.columns[column_index];
+  return {column.rows[site],
+          column.rows[site] + (column.shapes[site].get_cell_size() * cells.sample_count)};
+}
+
+TEST_F(InputTest, DecodesSitesAndCells) {
+  const std::string meta_lines =
+      std::string(kMetaLines) + "##INFO=<ID=SVLEN,Number=.,Type=Integer,Description=\"Length\">\n";
+  const ReadBatch batch =
+      read_batch({make_header("A\tB", meta_lines) +
+                  "chr2\t100\tv1\tAC\t<DEL>\t.\t.\tAC=1;END=600;SVLEN=-500\tDP:GT\t300:1\t.:0|1\n"})
+          .take_value();
+  ASSERT_EQ(batch.blocks.size(), 1);
+  const auto& [sites, cells] = std::tie(batch.blocks[0]->sites, batch.blocks[0]->cells);
+  EXPECT_EQ(sites.contig_index, 1);
+  EXPECT_THAT(sites.positions, ElementsAre(99));
+  EXPECT_EQ(sites.get_end(0), 600);
+  EXPECT_EQ(view_as_text(sites.alleles.get_value(0)),
+            "\x27"
+            "AC\x57<DEL>");
+  EXPECT_EQ(load_unaligned<int32_t>(sites.sv_lengths.get_value(0).data()), -500);
+  EXPECT_THAT(sites.info.pair_counts, ElementsAre(3));
+  EXPECT_THAT(sites.structural_info.pair_counts, ElementsAre(2));
+  EXPECT_THAT(sites.get_format(0), ElementsAre(RecordField{1, {ValueType::kInt16, 1}},
+                                               RecordField{0, {ValueType::kInt8, 2}}));
+  EXPECT_THAT(copy_row(cells, 0, 0), ElementsAre(4, 0x81, 2, 5));
+  EXPECT_THAT(copy_row(cells, 1, 0), ElementsAre(44, 1, 0, 0x80));
+}
+
+TEST_F(InputTest, EveryEncodingOfAFileHasTheSameContent) {
+  const std::string text = make_long_vcf();
+  const std::string expected = read_batch({text})->reader->compute_content_digest().format_hex();
+  const std::string_view first_half = std::string_view(text).substr(0, 70001);
+  const std::string_view second_half = std::string_view(text).substr(70001);
+  for (const std::string& content :
+       {text, compress_text(text, "w"), compress_text(text, "wg"), convert_to_bcf(text),
+        convert_to_bcf(text, "wbu"), "\xef\xbb\xbf" + replace_all(text, "\n", "\r\n"),
+        replace_all(text, "\n", " \t\n\n"), text.substr(0, text.size() - 1),
+        compress_text(first_half, "w") + compress_text(second_half, "w"),
+        compress_text(first_half, "wg") + compress_text(second_half, "wg")}) {
+    EXPECT_EQ(get_outcome({content}), expected);
+    EXPECT_EQ(get_outcome({content}, 1000), expected);
+  }
+}
+
+TEST_F(InputTest, EveryValueChangesTheContentDigest) {
+  const std::string text = make_header() + make_line("chr1", 5);
+  for (const auto& [from, to] :
+       std::vector<std::pair<std::string, std::string>>{{"\tB\n", "\tC\n"},
+                                                        {"chr1\t", "chr2\t"},
+                                                        {"\t5\t", "\t6\t"},
+                                                        {"\t.\t", "\tv\t"},
+                                                        {"\tG\t", "\tT\t"},
+                                                        {"\t30\t", "\t31\t"},
+                                                        {"PASS", "."},
+                                                        {"AC=3", "AC=2"},
+                                                        {"0/1", "0|1"},
+                                                        {":9", ":8"}}) {
+    EXPECT_NE(read_batch({replace_all(text, from, to)})->reader->compute_content_digest(),
+              read_batch({text})->reader->compute_content_digest())
+        << from;
+  }
+}
+
+TEST_F(InputTest, RefusesCompressedInputThatEndsAnywhereEarly) {
+  const std::string text = make_header() + make_line("chr1", 1) + make_line("chr1", 2);
+  for (const std::string& content :
+       {compress_text(text, "w"), compress_text(text, "wg"), convert_to_bcf(text)}) {
+    for (size_t size = 2; size < content.size(); ++size) {
+      ASSERT_THAT(get_outcome({content.substr(0, size)}),
+                  AllOf(HasSubstr("input-"), HasSubstr("truncated")))
+          << "size=" << size;
+    }
+  }
+}
+
+TEST_F(InputTest, RefusesUncompressedInputThatEndsInsideARecord) {
+  const std::string text = make_header() + make_line("chr1", 1);
+  const std::string bcf = convert_to_bcf(text, "wbu");
+  for (size_t missing = 2; missing < 30; ++missing) {
+    EXPECT_THAT(get_outcome({text.substr(0, text.size() - missing)}), HasSubstr("truncated"));
+    EXPECT_THAT(get_outcome({bcf.substr(0, bcf.size() - missing)}), HasSubstr("truncated"));
+  }
+}
+
+TEST_F(InputTest, RefusesDamagedCompression) {
+  for (const char* mode : {"w", "wg"}) {
+    std::string content = compress_text(make_long_vcf(), mode);
+    EXPECT_THAT(get_outcome({content + "bytes after the end of the stream"}), HasSubstr("damaged"));
+    content[content.size() / 2] ^= 4;
+    EXPECT_FALSE(read_batch({content}).is_ok());
+  }
+}
+
+TEST_F(InputTest, DamagedBcfRecordsGiveAnErrorOrEncodablePages) {
+  const std::string bcf =
+      convert_to_bcf(make_header() + make_line("chr1", 1) + make_line("chr1", 2), "wbu");
+  for (size_t bit = bcf.find("\tB\n") * 8; bit < bcf.size() * 8; ++bit) {
+    std::string damaged = bcf;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << (bit % 8)));
+    const Result<ReadBatch> batch = read_batch({damaged}, 1000);
+    if (!batch) continue;
+    for (const auto& block : batch->blocks) {
+      ASSERT_TRUE(encode_site_page(block->sites).is_ok()) << "bit=" << bit;
+    }
+  }
+}
+
+TEST_F(InputTest, NamesTheLineOfAnInvalidRecord) {
+  const std::string line = make_line("chr1", 5);
+  for (const auto& [invalid_line, message] : std::vector<std::pair<std::string, std::string>>{
+           {replace_all(line, "\t5\t", "\t5,000\t"), "POS \"5,000\""},
+           {replace_all(line, "\t5\t", "\t2147483648\t"), "POS \"2147483648\""},
+           {replace_all(line, "\t30\t", "\t30,5\t"), "QUAL \"30,5\""},
+           {replace_all(line, "\t", " "), "found 1 tab-separated columns"},
+           {replace_all(make_line("chr1", 5, "1:1\t2:2"), "GT", "DP"), "a key twice"},
+           {replace_all(line, "chr1", "1"), "\"1\" conflicts with \"chr1\""},
+           {make_line("chr1", 5, "0/1:7"), "found 1 sample columns"},
+           {make_line("chr1", 5, "0/1:7\t0/1:7\t0/1:7"), "found 3 sample columns"},
+           {make_line("chr1", 5, "0/1:x\t0/1:7"), "chr1:5"},
+           {make_line("chr1", 3), "chr1:3 follows chr1:4"},
+           {make_header(), "header line"}}) {
+    EXPECT_THAT(get_outcome({make_header() + make_line("chr1", 4) + invalid_line}),
+                AllOf(HasSubstr("line 9: "), HasSubstr(message)));
+  }
+}
+
+TEST_F(InputTest, RefusesInterleavedContigs) {
+  const std::string text =
+      make_header() + make_line("chr1", 1) + make_line("chr2", 2) + make_line("chr1", 3);
+  EXPECT_THAT(get_outcome({convert_to_bcf(text)}),
+              HasSubstr("record 3: the record at chr1:3 follows chr2:2"));
+}
+
+TEST_F(InputTest, RefusesInvalidHeaders) {
+  EXPECT_THAT(get_outcome({""}), HasSubstr("empty"));
+  EXPECT_THAT(get_outcome({"sample,genotype\n"}), HasSubstr("neither VCF"));
+  EXPECT_THAT(get_outcome({std::string(kMetaLines)}), HasSubstr("before the #CHROM line"));
+  EXPECT_THAT(get_outcome({make_header("")}), HasSubstr("no samples"));
+  EXPECT_THAT(get_outcome({make_header("A\tB\tA")}), HasSubstr("duplicate sample name \"A\""));
+  EXPECT_THAT(get_outcome({make_header("A\t\tB")}), HasSubstr("sample 2 has an empty name"));
+}
+
+TEST_F(InputTest, RefusesARecordOverTheLimitBeforeReadingIt) {
+  const std::string lengths("\x18\0\0\0\0\0\0\x70", 8);
+  EXPECT_THAT(get_outcome({convert_to_bcf(make_header(), "wbu") + lengths}),
+              HasSubstr("record 1 exceeds the limit"));
+}
+
+TEST_F(InputTest, CompletesTheHeaderWithTheStoresDefinitions) {
+  const ReadBatch batch =
+      read_batch({make_header() + "chrU\t1\t.\tA\tG\t.\tLow\tRUN=a;DP\tXQ:YQ\t1:a\t2:b\n"}, 1000,
+                 {{"XQ", "Integer", "1"}})
+          .take_value();
+  const BatchHeader& header = batch.reader->get_header();
+  EXPECT_THAT(header.get_added_names(), ElementsAre("contig/chrU", "FILTER/Low", "INFO/RUN",
+                                                    "INFO/DP", "FORMAT/XQ", "FORMAT/YQ"));
+  EXPECT_THAT(header.format_text(), AllOf(HasSubstr("ID=XQ,Number=1,Type=Integer"),
+                                          HasSubstr("ID=YQ,Number=.,Type=String")));
+  EXPECT_THAT(copy_row(batch.blocks[0]->cells, 0, 0), ElementsAre(1, 2));
+}
+
+TEST_F(InputTest, MatchesSamplesAndKeysOfLaterFilesByName) {
+  const std::string reordered_meta_lines =
+      "##fileformat=VCFv4.2\n##contig=<ID=chr2>\n"
+      "##FORMAT=<ID=DP,Number=1,Type=Integer,Description=\"Depth\">\n"
+      "##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\">\n"
+      "##INFO=<ID=AC,Number=1,Type=Integer,Description=\"Count\">\n";
+  const std::string first = make_header() + make_line("chr1", 1);
+  const std::string reordered =
+      make_header("B\tA", reordered_meta_lines) + make_line("chr2", 1, "1/1:9\t0/1:7");
+  const std::string expected = get_outcome({first, make_header() + make_line("chr2", 1)});
+  EXPECT_EQ(get_outcome({first, reordered}), expected);
+  EXPECT_EQ(get_outcome({first, convert_to_bcf(reordered)}), expected);
+  EXPECT_EQ(get_outcome({make_header() + make_line("chr2", 1), first}), expected);
+  EXPECT_EQ(read_batch({first, reordered})->reader->get_header().get_info_keys()[0].number, ".");
+}
+
+TEST_F(InputTest, RefusesFilesThatDisagree) {
+  const std::string first = make_header() + make_line("chr1", 10) + make_line("chr1", 20);
+  for (const auto& [second, message] : std::vector<std::pair<std::string, std::string>>{
+           {make_header("A\tC"), "sample \"B\" is missing"},
+           {make_header("A\tB\tC"), "sample \"C\" is not in"},
+           {make_header() + make_line("chr1", 20), "chr1:20-20 overlap chr1:10-20"},
+           {make_header() + make_line("chr1", 5) + make_line("chr1", 25), "overlap chr1:10-20"},
+           {replace_all(make_header(), "Integer", "Float"), "INFO/AC has Type=Float"},
+           {replace_all(make_header(), "1000000", "7"), "chr1 has length=7"},
+           {replace_all(make_header(), "ID=chr", "ID="), "\"1\" conflicts with \"chr1\""}}) {
+    EXPECT_THAT(get_outcome({first, second}), HasSubstr(message));
+  }
+}
+
+TEST_F(InputTest, ContigOrderFollowsTheRecords) {
+  const std::string text = make_header() + make_line("chr2", 1) + make_line("chr1", 1);
+  EXPECT_THAT(read_batch({text})->reader->get_contig_order(), ElementsAre(1, 0));
+}
+
+TEST_F(InputTest, AssemblesFullBlocksAcrossReadsAndContigs) {
+  BlockAssembler assembler(700);
+  std::vector<AssembledBlock> blocks =
+      assembler.add_records(read_batch({make_long_vcf()}, 9000)->blocks);
+  ASSERT_EQ(blocks.size(), 8);
+  blocks.push_back(assembler.add_records({}).at(0));
+  uint64_t position = 0;
+  for (const AssembledBlock& block : blocks) {
+    const CellBlock cells = block.join_cells();
+    EXPECT_EQ(cells.site_count, &block == &blocks.back() ? 400 : 700);
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      const Bytes row = copy_row(cells, 1, site);
+      const TypedValue depths{cells.columns[1].shapes[site], row};
+      ASSERT_EQ(depths.get_integer(0), mix_bits(++position) % 500);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fidelis
