@@ -25,13 +25,28 @@ struct Attempts {
   std::map<std::string, CancelFunction> pending_calls;
   std::optional<Result<Reply<Buffer>>> final_reply;
   std::string final_address;
-  Error last_error{ErrorCode::kTimeout, "no reply"};
+  /// The latest retryable error of each coordinator.
+  std::map<std::string, Error> errors;
+
+  /// Transport errors name their address, so the message that most voters share is the reason.
+  Error select_error(const std::vector<std::string>& voter_addresses) const {
+    Error selected_error{ErrorCode::kTimeout, "no reply"};
+    std::map<std::string, int> counts;
+    for (const std::string& address : voter_addresses) {
+      const auto error = errors.find(address);
+      if (error == errors.end()) continue;
+      if (++counts[error->second.message] > counts[selected_error.message]) {
+        selected_error = error->second;
+      }
+    }
+    return selected_error;
+  }
 
   void record_reply(const std::string& address, Result<Reply<Buffer>> reply) {
     const std::lock_guard lock(mutex);
     pending_calls.erase(address);
     if (!reply && reply.get_error().is_retryable()) {
-      last_error = reply.get_error();
+      errors.insert_or_assign(address, reply.get_error());
     } else if (!final_reply) {
       final_reply = std::move(reply);
       final_address = address;
@@ -45,6 +60,7 @@ struct Attempts {
 Result<SessionConfig> SessionConfig::parse_config(const ConfigFile& file) {
   SessionConfig config;
   config.coordinator_addresses = FIDELIS_TRY(file.get_strings("coordinators"));
+  config.standby_addresses = FIDELIS_TRY(file.get_strings("standby_coordinators"));
   config.tls.ca_file = FIDELIS_TRY(file.get_path("tls.ca_file"));
   config.tls.certificate_file = FIDELIS_TRY(file.get_path("tls.certificate_file"));
   config.tls.key_file = FIDELIS_TRY(file.get_path("tls.key_file"));
@@ -96,9 +112,14 @@ void Session::set_coordinator_addresses(std::vector<std::string> addresses) {
 std::vector<std::string> Session::get_call_order() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> addresses = coordinator_addresses_;
+  if (std::ranges::find(addresses, preferred_address_) == addresses.end()) {
+    addresses.push_back(preferred_address_);
+  }
   std::ranges::rotate(addresses, std::ranges::find(addresses, preferred_address_));
-  for (const std::string& address : config_.coordinator_addresses) {
-    if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+  for (const auto* fallback : {&config_.coordinator_addresses, &config_.standby_addresses}) {
+    for (const std::string& address : *fallback) {
+      if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
+    }
   }
   return addresses;
 }
@@ -133,8 +154,9 @@ Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& req
   }
   for (const auto& [address, cancel_call] : attempts->pending_calls) cancel_call();
   if (!attempts->final_reply) {
-    return attempts->last_error.add_context(fmt::format(
-        "no coordinator completed the request within {:.0f} s", convert_to_seconds(timeout)));
+    return attempts->select_error(get_coordinator_addresses())
+        .add_context(fmt::format("no coordinator completed the request within {:.0f} s",
+                                 convert_to_seconds(timeout)));
   }
   const std::lock_guard session_lock(mutex_);
   preferred_address_ = attempts->final_address;

@@ -15,6 +15,8 @@ namespace fidelis {
 struct SessionConfig {
   /// `coordinators`: addresses, of which one must answer.
   std::vector<std::string> coordinator_addresses;
+  /// `standby_coordinators`: tried after those, since one may have replaced a voter.
+  std::vector<std::string> standby_addresses;
   /// `tls.ca_file`, `tls.certificate_file`, `tls.key_file`.
   TlsFiles tls;
 
@@ -43,6 +45,7 @@ class Session {
     return FIDELIS_TRY(RpcClient::parse_reply<Response>(call_raw(request, timeout))).message;
   }
 
+  const SessionConfig& get_config() const { return config_; }
   std::vector<std::string> get_coordinator_addresses() const;
   /// Records the current voters. The configured addresses remain as a fallback.
   void set_coordinator_addresses(std::vector<std::string> addresses);

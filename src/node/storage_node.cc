@@ -59,7 +59,7 @@ Status StorageNode::start_components() {
       *server_, config_.data_directory / "revoked_serial_numbers"));
   metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
   heartbeat_sender_ = std::make_unique<HeartbeatSender>(
-      *session_, *revocations_, std::vector<std::string>(), config_.heartbeat_interval,
+      *session_, *revocations_, config_.session.standby_addresses, config_.heartbeat_interval,
       [this] { return make_heartbeat(); });
   scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
                                               [this] { heartbeat_sender_->trigger_heartbeat(); });

@@ -12,6 +12,7 @@ namespace fidelis {
 
 /// Any 3 lost machines leave a majority of this many voters.
 inline constexpr int kVoterCount = 7;
+inline constexpr int kQuorumCount = kVoterCount / 2 + 1;
 
 /// The `[etcd]` table of coordinator.toml, and the top-level keys that the supervisor needs.
 /// docs/configuration.md describes each key.
@@ -41,5 +42,8 @@ struct EtcdConfig {
 
   static Result<EtcdConfig> parse_config(const ConfigFile& file);
 };
+
+/// Looks in ../libexec beside this executable, where the bundle has it, and then on $PATH.
+Result<std::filesystem::path> find_etcd_program();
 
 }  // namespace fidelis

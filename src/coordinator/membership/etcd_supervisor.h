@@ -28,12 +28,13 @@ class EtcdSupervisor {
   std::vector<std::string> get_coordinator_addresses() const;
   std::vector<std::string> get_voter_machines() const;
 
-  /// Increases when a member is started without a running quorum, the first start included. The
-  /// catalog may then lack acknowledged keys, and must be compared with the commit records.
-  uint64_t get_cold_start_count() const;
+  /// Changes when a member is started without a running quorum, the first start included; all
+  /// supervisors converge on one value. The catalog may then lack acknowledged keys, and must be
+  /// compared with the commit records.
+  uint64_t get_cold_start_id() const;
 
-  /// Whether so many voters have lost their data that a quorum cannot form without
-  /// reset_etcd_cluster(). When all of them have, an empty cluster forms by itself.
+  /// Whether so many voters are absent or empty that no quorum has formed for several seconds.
+  /// When all of them are empty, an empty cluster forms by itself.
   bool needs_reset() const;
   /// Starts an empty etcd cluster on live machines, and keeps the former data on disk. Returns
   /// before it is ready. Errors: kFailedPrecondition while a quorum runs; kUnavailable with too
@@ -42,6 +43,13 @@ class EtcdSupervisor {
 
   /// Voters among `machines` are replaced, and standbys among them are not promoted.
   void set_drained_machines(std::set<std::string> machines);
+
+  /// Returns true when every voter is healthy and not drained, or no standby can replace one.
+  /// Otherwise shortens the replacement timeout for the next few seconds. Does not block.
+  bool expedite_replacements();
+
+  /// The voters that follow a leader, as far as this supervisor has heard.
+  int count_healthy_voters() const;
 
  private:
   struct State;

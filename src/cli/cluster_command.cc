@@ -1,0 +1,124 @@
+#include "cli/command.h"
+#include "cli/deployment/inventory.h"
+#include "cli/deployment/local_cluster.h"
+#include "coordinator/membership/etcd_config.h"
+
+namespace fidelis {
+namespace {
+
+void add_override_options(CLI::App& command, ConfigOverrides& overrides) {
+  command
+      .add_option("--node-option", overrides.node_options,
+                  "Set a key in every node's configuration; an empty VALUE restores the default")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+  command
+      .add_option("--coordinator-option", overrides.coordinator_options,
+                  "The same for every coordinator")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void add_up_command(CommandLine& command_line) {
+  const auto path = std::make_shared<std::string>();
+  const auto options = std::make_shared<LocalClusterOptions>();
+  CLI::App& command = command_line.add_command(
+      "cluster up", "Start a local cluster, or those of its processes that are not running",
+      [=]() -> Status {
+        FIDELIS_TRY(start_local_cluster(*path, *options));
+        fmt::print(stderr, "export FIDELIS_CONFIG={}\n",
+                   (std::filesystem::absolute(*path) / "client.toml").string());
+        return {};
+      });
+  command.add_option("DIR", *path, "Holds the cluster's configuration, data and logs")->required();
+  command.add_option("--machines", options->machine_count, "At least 7; default 24. It can grow")
+      ->check(CLI::Range(0, 10000));
+  command.add_option("--nodes-per-machine", options->nodes_per_machine, "Default 1")
+      ->check(CLI::Range(1, 1000));
+  command.add_option("--only", options->selected_machines, "Start only these machines")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--wait,!--no-wait", options->waits_until_ready,
+                   "Wait until the cluster is ready (default)");
+  command.add_option("--timeout", options->timeout_seconds, "Seconds to wait")
+      ->capture_default_str();
+  add_override_options(command, options->overrides);
+}
+
+struct ConfigureArguments {
+  std::string inventory_file;
+  std::string output_directory;
+  std::optional<std::string> metrics_host;
+  InventoryOptions inventory;
+  ConfigOverrides overrides;
+};
+
+Status configure_cluster(const ConfigureArguments& arguments) {
+  auto directory =
+      FIDELIS_TRY(DeploymentDirectory::open_directory(arguments.output_directory, true));
+  proto::Deployment& deployment = directory.get_deployment();
+  if (deployment.is_local()) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} holds a cluster made by `cluster up`",
+                      arguments.output_directory);
+  }
+  if (arguments.metrics_host) deployment.set_metrics_host(*arguments.metrics_host);
+  FIDELIS_TRY(directory.apply_overrides(arguments.overrides));
+  FIDELIS_TRY(merge_inventory(arguments.inventory_file, arguments.inventory, deployment));
+  FIDELIS_TRY(directory.write_files());
+  fmt::print(stderr, "configured {} machines; copy {}/config/NAME/ to /etc/fidelis/ on each\n",
+             deployment.machines_size(), arguments.output_directory);
+  return {};
+}
+
+void add_configure_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<ConfigureArguments>();
+  CLI::App& command = command_line.add_command(
+      "cluster configure", "Turn an inventory into certificates and per-host configuration",
+      [=] { return configure_cluster(*arguments); });
+  command.add_option("INVENTORY", arguments->inventory_file, "Lines of NAME ADDRESS DIRECTORY...")
+      ->required();
+  command
+      .add_option("--output-directory", arguments->output_directory,
+                  "Use the same one again to add hosts or disks")
+      ->required();
+  command
+      .add_option("--state-directory", arguments->inventory.state_directory,
+                  "Where new coordinators keep etcd's data and the audit log")
+      ->capture_default_str();
+  command.add_option("--base-port", arguments->inventory.base_port, "The first port on each host")
+      ->check(CLI::Range(1, 60000))
+      ->capture_default_str();
+  command
+      .add_option("--coordinators", arguments->inventory.coordinator_count,
+                  "How many of the first hosts run one: 7 voters, and standbys")
+      ->check(CLI::Range(kVoterCount, 10000))
+      ->capture_default_str();
+  command.add_option("--metrics-host", arguments->metrics_host,
+                     "Where metrics and the status page listen; default 127.0.0.1");
+  add_override_options(command, arguments->overrides);
+}
+
+Status renew_certificates(const std::string& path) {
+  return FIDELIS_TRY(DeploymentDirectory::open_directory(path, false)).write_files(true);
+}
+
+void add_cluster_commands(CommandLine& command_line) {
+  const auto path = std::make_shared<std::string>();
+  add_up_command(command_line);
+  command_line
+      .add_command("cluster down", "Stop a local cluster and keep its data",
+                   [=] { return stop_local_cluster(*path); })
+      .add_option("DIR", *path, "As given to `cluster up`")
+      ->required();
+  add_configure_command(command_line);
+  command_line
+      .add_command("cluster renew", "Renew the servers' and the administrator's certificates",
+                   [=] { return renew_certificates(*path); })
+      .add_option("DIR", *path, "Made by `cluster up` or `cluster configure`")
+      ->required();
+}
+
+const CommandRegistration kRegistration(add_cluster_commands);
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,90 @@
+#include "cli/deployment/cluster_readiness.h"
+
+#include <algorithm>
+#include <set>
+
+#include "coordinator/membership/etcd_config.h"
+#include "proto/coordinator.pb.h"
+#include "proto/maintenance.pb.h"
+#include "proto/membership.pb.h"
+#include "proto/node.pb.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kCallTimeout = 5s;
+
+template <typename Response, typename Request>
+Result<Response> call_server(Session& session, const ServerProcess& server) {
+  auto response = session.get_rpc_client().call_method<Response>(server.address, Request(),
+                                                                 {.timeout = kCallTimeout});
+  if (response) return response;
+  return response.get_error().add_context(fmt::format("{} of {}", server.command, server.machine));
+}
+
+/// `Nodes` is a range of messages with `address` and `is_live`.
+template <typename Nodes>
+Status check_live_nodes(const Nodes& nodes, const std::vector<ServerProcess>& servers) {
+  std::set<std::string> live_addresses;
+  for (const auto& node : nodes) {
+    if (node.is_live()) live_addresses.insert(node.address());
+  }
+  for (const ServerProcess& server : servers) {
+    if (server.command == "node" && !live_addresses.contains(server.address)) {
+      return make_error(ErrorCode::kUnavailable, "no heartbeat from the node at {}",
+                        server.address);
+    }
+  }
+  return {};
+}
+
+Status check_coordinator(Session& session, const ServerProcess& coordinator,
+                         const std::vector<ServerProcess>& servers) {
+  const auto membership = FIDELIS_TRY(
+      call_server<proto::GetMembershipResponse, proto::GetMembershipRequest>(session, coordinator));
+  if (membership.needs_reset()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "fewer than {} etcd members have their data; start the others, or else run "
+                      "`fidelis admin recover-catalog`",
+                      kQuorumCount);
+  }
+  const auto& voters = membership.voter_machines();
+  if (voters.size() < kQuorumCount)
+    return make_error(ErrorCode::kUnavailable, "etcd has no leader");
+  if (std::ranges::find(voters, coordinator.machine) == voters.end()) return {};
+  const auto listing = FIDELIS_TRY(
+      call_server<proto::ListNodesResponse, proto::ListNodesRequest>(session, coordinator));
+  return check_live_nodes(listing.nodes(), servers);
+}
+
+Status check_maintenance(Session& session, const std::vector<ServerProcess>& servers) {
+  const auto status = FIDELIS_TRY(
+      session.call_coordinator<proto::ClusterStatus>(proto::GetStatusRequest(), kCallTimeout));
+  std::vector<proto::NodeStatus> nodes;
+  for (const auto& machine : status.machines()) {
+    nodes.insert(nodes.end(), machine.nodes().begin(), machine.nodes().end());
+  }
+  return check_live_nodes(nodes, servers);
+}
+
+}  // namespace
+
+Status check_cluster_readiness(Session& session, const std::vector<ServerProcess>& servers) {
+  Status status;
+  for (const ServerProcess& server : servers) {
+    if (server.command != "coordinator") continue;
+    const Status coordinator_status = check_coordinator(session, server, servers);
+    if (coordinator_status.has_code(ErrorCode::kFailedPrecondition)) return coordinator_status;
+    if (status) status = coordinator_status;
+  }
+  FIDELIS_TRY(status);
+  // A node that was restarted at once counts as live on the heartbeats of its former process.
+  for (const ServerProcess& server : servers) {
+    if (server.command != "node") continue;
+    FIDELIS_TRY(
+        call_server<proto::GetNodeStatsResponse, proto::GetNodeStatsRequest>(session, server));
+  }
+  return check_maintenance(session, servers);
+}
+
+}  // namespace fidelis

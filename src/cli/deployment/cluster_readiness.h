@@ -1,0 +1,16 @@
+#pragma once
+
+#include <vector>
+
+#include "cli/deployment/server_process.h"
+#include "client/session.h"
+
+namespace fidelis {
+
+/// Succeeds when each of `servers` answers, each voter among them serves the catalog and has
+/// heard from each node among them, and maintenance has a leader that has too.
+/// Errors: kFailedPrecondition when the catalog awaits `admin recover-catalog`; any other error
+/// says what is not ready yet.
+Status check_cluster_readiness(Session& session, const std::vector<ServerProcess>& servers);
+
+}  // namespace fidelis

@@ -1,0 +1,195 @@
+#include "cli/deployment/config_generator.h"
+
+#include <arpa/inet.h>
+#include <unistd.h>
+
+#include "base/thread_pool.h"
+#include "cli/deployment/toml_writer.h"
+#include "coordinator/membership/etcd_config.h"
+#include "rpc/certificate_authority.h"
+#include "rpc/host_port.h"
+
+namespace fidelis {
+namespace {
+
+/// The work is mostly waiting for fsync.
+constexpr unsigned kWriterThreadCount = 16;
+constexpr uint64_t kMaxLocalCacheBytes = 256 << 20;
+constexpr std::string_view kAuthorityKeyFileName = "ca.key";
+
+bool has_file(const std::filesystem::path& path) {
+  std::error_code error;
+  return exists(path, error);
+}
+
+/// etcd binds only IP addresses, so a machine known by name listens on all interfaces.
+std::string get_listen_host(const proto::MachineLayout& machine) {
+  in6_addr address{};
+  const bool is_ip_address = inet_pton(AF_INET, machine.host().c_str(), &address) == 1 ||
+                             inet_pton(AF_INET6, machine.host().c_str(), &address) == 1;
+  return is_ip_address ? machine.host() : "0.0.0.0";
+}
+
+void set_session_keys(const SessionConfig& config, TomlWriter& writer) {
+  writer.set_strings("coordinators", config.coordinator_addresses);
+  writer.set_strings("standby_coordinators", config.standby_addresses);
+  writer.set_tls_files("tls", config.tls);
+}
+
+class ConfigGenerator {
+ public:
+  ConfigGenerator(const DeploymentDirectory& directory, GenerationOptions options,
+                  CertificateAuthority cluster_authority, CertificateAuthority etcd_authority)
+      : directory_(directory),
+        deployment_(directory.get_deployment()),
+        options_(options),
+        cluster_authority_(std::move(cluster_authority)),
+        etcd_authority_(std::move(etcd_authority)) {
+    for (const auto& machine : deployment_.machines()) {
+      if (!machine.has_coordinator()) continue;
+      const bool is_voter = initial_voters_.size() < kVoterCount;
+      (is_voter ? session_.coordinator_addresses : session_.standby_addresses)
+          .push_back(format_machine_address(machine, machine.coordinator().port()));
+      (is_voter ? initial_voters_ : standbys_)
+          .push_back(format_machine_address(machine, machine.coordinator().supervisor_port()));
+    }
+  }
+
+  Status write_administrator_files() const {
+    SessionConfig session = session_;
+    session.tls = make_tls_files(directory_.get_path(), "admin");
+    FIDELIS_TRY(write_certificate(cluster_authority_, {"admin", Role::kAdmin}, session.tls));
+    return write_config(directory_.get_path() / "client.toml", format_client_config(session));
+  }
+
+  Status write_machine_files(const proto::MachineLayout& machine) const {
+    SessionConfig session = session_;
+    session.tls = make_tls_files(
+        directory_.get_coordinator_config_path(machine.name()).parent_path(), "server");
+    FIDELIS_TRY(
+        write_certificate(cluster_authority_, {machine.name(), Role::kServer}, session.tls));
+    for (int node_index = 0; node_index < machine.nodes_size(); ++node_index) {
+      const proto::NodeLayout& node = machine.nodes(node_index);
+      TomlWriter writer = build_server_keys(machine, node, session);
+      writer.set_value("node_id", std::to_string(node.node_id()));
+      if (deployment_.is_local()) set_local_node_keys(writer);
+      for (const auto& [key, value] : deployment_.node_options()) writer.set_value(key, value);
+      FIDELIS_TRY(write_config(directory_.get_node_config_path(machine.name(), node_index),
+                               writer.format_document()));
+    }
+    return machine.has_coordinator() ? write_coordinator_files(machine, session) : Status();
+  }
+
+ private:
+  /// The nodes of a local cluster share one machine's memory and cores.
+  void set_local_node_keys(TomlWriter& writer) const {
+    const auto node_count = static_cast<uint64_t>(deployment_.machines_size()) *
+                            static_cast<uint64_t>(deployment_.machines(0).nodes_size());
+    const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * getpagesize());
+    writer.set_value("cache_size_bytes",
+                     std::to_string(std::min(memory_bytes / 8 / node_count, kMaxLocalCacheBytes)));
+    if (node_count > 2 * get_cpu_count()) writer.set_value("io_thread_count", "1");
+  }
+
+  Status write_coordinator_files(const proto::MachineLayout& machine,
+                                 const SessionConfig& session) const {
+    const auto config_path = directory_.get_coordinator_config_path(machine.name());
+    TlsFiles etcd_files = make_tls_files(config_path.parent_path(), "etcd");
+    etcd_files.ca_file.replace_filename("etcd-ca.crt");
+    FIDELIS_TRY(write_certificate(etcd_authority_,
+                                  {machine.name(), Role::kServer, {machine.host()}}, etcd_files));
+    const auto authority_key_file = config_path.parent_path() / kAuthorityKeyFileName;
+    if (!has_file(authority_key_file)) {
+      FIDELIS_TRY(
+          write_file_atomically(authority_key_file, cluster_authority_.format_private_key()));
+    }
+    const proto::CoordinatorLayout& layout = machine.coordinator();
+    TomlWriter writer = build_server_keys(machine, layout, session);
+    writer.set_string("tls.ca_key_file", std::string(kAuthorityKeyFileName));
+    writer.set_tls_files("etcd", etcd_files);
+    writer.set_string("etcd.listen_host", get_listen_host(machine));
+    writer.set_string("etcd.client_address",
+                      format_machine_address(machine, layout.etcd_client_port()));
+    writer.set_string("etcd.peer_address",
+                      format_machine_address(machine, layout.etcd_peer_port()));
+    writer.set_string("etcd.supervisor_address",
+                      format_machine_address(machine, layout.supervisor_port()));
+    writer.set_strings("etcd.initial_voters", initial_voters_);
+    writer.set_strings("etcd.standbys", standbys_);
+    for (const auto& [key, value] : deployment_.coordinator_options()) writer.set_value(key, value);
+    return write_config(config_path, writer.format_document());
+  }
+
+  /// `Layout` is that of a node or of a coordinator.
+  template <typename Layout>
+  TomlWriter build_server_keys(const proto::MachineLayout& machine, const Layout& layout,
+                               const SessionConfig& session) const {
+    const HostPort listen_address{get_listen_host(machine), static_cast<uint16_t>(layout.port())};
+    const HostPort metrics_address{deployment_.metrics_host(),
+                                   static_cast<uint16_t>(layout.metrics_port())};
+    TomlWriter writer;
+    set_session_keys(session, writer);
+    writer.set_string("cluster_id", deployment_.cluster_id());
+    writer.set_string("machine", machine.name());
+    writer.set_string("listen_address", listen_address.format_address());
+    writer.set_string("advertise_address", format_machine_address(machine, layout.port()));
+    writer.set_string("metrics_address", metrics_address.format_address());
+    writer.set_string("data_directory", layout.data_directory());
+    return writer;
+  }
+
+  Status write_certificate(const CertificateAuthority& authority, const CertificateSubject& subject,
+                           const TlsFiles& files) const {
+    const bool is_complete =
+        has_file(files.ca_file) && has_file(files.certificate_file) && has_file(files.key_file);
+    if (is_complete && !options_.renews_certificates) return {};
+    return authority.issue_certificate(subject, files);
+  }
+
+  Status write_config(const std::filesystem::path& path, const std::string& content) const {
+    if (!options_.rewrites_configs && has_file(path)) return {};
+    return write_file_atomically(path, content, 0644);
+  }
+
+  const DeploymentDirectory& directory_;
+  const proto::Deployment& deployment_;
+  const GenerationOptions options_;
+  const CertificateAuthority cluster_authority_;
+  const CertificateAuthority etcd_authority_;
+  SessionConfig session_;
+  std::vector<std::string> initial_voters_;
+  std::vector<std::string> standbys_;
+};
+
+}  // namespace
+
+Status generate_files(const DeploymentDirectory& directory, GenerationOptions options) {
+  const auto cluster_directory = directory.get_path() / "ca/cluster";
+  const auto etcd_directory = directory.get_path() / "ca/etcd";
+  if (has_file(directory.get_path() / "client.toml") && has_file(directory.get_path() / "config") &&
+      !(has_file(cluster_directory / "ca.crt") && has_file(etcd_directory / "ca.crt"))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} lacks an authority that signed the cluster's certificates; restore it",
+                      cluster_directory.parent_path().string());
+  }
+  const ConfigGenerator generator(
+      directory, options, FIDELIS_TRY(CertificateAuthority::open_directory(cluster_directory)),
+      FIDELIS_TRY(CertificateAuthority::open_directory(etcd_directory)));
+  FIDELIS_TRY(generator.write_administrator_files());
+  const auto& machines = directory.get_deployment().machines();
+  return ThreadPool(kWriterThreadCount).run_parallel(machines.size(), [&](size_t index) {
+    return generator.write_machine_files(machines[static_cast<int>(index)]);
+  });
+}
+
+std::string format_client_config(const SessionConfig& config) {
+  TomlWriter writer;
+  set_session_keys(config, writer);
+  return writer.format_document();
+}
+
+TlsFiles make_tls_files(const std::filesystem::path& directory, const std::string& name) {
+  return {directory / "ca.crt", directory / (name + ".crt"), directory / (name + ".key")};
+}
+
+}  // namespace fidelis

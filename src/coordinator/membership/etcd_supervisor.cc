@@ -1,0 +1,165 @@
+#include "coordinator/membership/etcd_supervisor.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <thread>
+
+#include "base/files.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "coordinator/membership/local_member.h"
+#include "coordinator/membership/voter_replacer.h"
+
+namespace fidelis {
+namespace {
+
+using Report = proto::SupervisorReport;
+
+constexpr Duration kSteadyInterval = 1s;
+constexpr Duration kTransitionInterval = 100ms;
+/// Longer than a restart of the whole cluster takes once its processes run.
+constexpr Duration kResetDelay = 8s;
+constexpr Duration kUrgencyDuration = 3s;
+
+std::vector<std::string> list_voter_fields(const proto::Membership& membership,
+                                           const std::string& (proto::Candidate::*get)() const) {
+  std::vector<std::string> values;
+  for (const auto& member : membership.members()) {
+    const std::string& value = (member.candidate().*get)();
+    if (!member.is_learner() && !value.empty()) values.push_back(value);
+  }
+  return values;
+}
+
+}  // namespace
+
+struct EtcdSupervisor::State {
+  void run_supervisor(std::function<void(bool)> report_member_state) {
+    EtcdAdmin admin(config.tls);
+    LocalMember member(config, *directory, admin, std::move(report_member_state));
+    std::unique_lock lock(mutex);
+    while (!is_stopping) {
+      lock.unlock();
+      const bool is_steady = run_round(member, admin);
+      lock.lock();
+      condition.wait_for(lock, is_steady ? kSteadyInterval : kTransitionInterval,
+                         [this] { return is_stopping; });
+    }
+  }
+
+  /// Returns whether nothing is about to change.
+  bool run_round(LocalMember& member, EtcdAdmin& admin) {
+    directory->update_own_report([this](Report& report) {
+      report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
+    });
+    member.refresh_report();
+    const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
+    const bool can_form_quorum = member.try_start(reports);
+    if (can_form_quorum) quorum_possible_time = Clock::now();
+    const auto has_more_changes = replacer->reconcile_members(admin);
+    if (!has_more_changes) {
+      log_info("cannot change the etcd members yet: {}", has_more_changes.get_error().message);
+    }
+    const Report own_report = directory->get_own_report();
+    has_seen_leader = own_report.has_leader() || std::ranges::any_of(reports, &Report::has_leader);
+    const bool is_standby = !find_member(own_report.membership(), config.supervisor_address);
+    return is_standby || needs_reset() ||
+           (own_report.has_leader() && has_more_changes && !*has_more_changes);
+  }
+
+  bool needs_reset() const { return Clock::now() - quorum_possible_time.load() > kResetDelay; }
+
+  EtcdConfig config;
+  std::unique_ptr<PeerDirectory> directory;
+  std::unique_ptr<VoterReplacer> replacer;
+  /// Without a leader, a standby may hold a newer membership than any member that answers.
+  bool has_seen_leader = false;
+  std::atomic<TimePoint> quorum_possible_time = Clock::now();
+  std::atomic<TimePoint> urgency_deadline;
+
+  std::mutex mutex;
+  std::condition_variable condition;
+  bool is_stopping = false;
+  std::thread thread;
+};
+
+Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
+    EtcdConfig config, std::function<void(bool)> report_member_state) {
+  FIDELIS_TRY(fidelis::create_directories(config.data_directory));
+  auto state = std::make_unique<State>();
+  state->config = std::move(config);
+  state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
+  state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
+  state->thread = std::thread(&State::run_supervisor, state.get(), std::move(report_member_state));
+  return std::unique_ptr<EtcdSupervisor>(new EtcdSupervisor(std::move(state)));
+}
+
+EtcdSupervisor::EtcdSupervisor(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+EtcdSupervisor::~EtcdSupervisor() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->is_stopping = true;
+  }
+  state_->condition.notify_one();
+  state_->thread.join();
+}
+
+std::vector<std::string> EtcdSupervisor::get_coordinator_addresses() const {
+  return list_voter_fields(state_->directory->get_membership(),
+                           &proto::Candidate::coordinator_address);
+}
+
+std::vector<std::string> EtcdSupervisor::get_voter_machines() const {
+  return list_voter_fields(state_->directory->get_membership(), &proto::Candidate::machine);
+}
+
+uint64_t EtcdSupervisor::get_cold_start_id() const {
+  return state_->directory->get_own_report().cold_start_id();
+}
+
+bool EtcdSupervisor::needs_reset() const { return state_->needs_reset(); }
+
+Status EtcdSupervisor::reset_etcd_cluster() {
+  std::vector<Report> reports = state_->directory->probe_peers(true);
+  reports.push_back(state_->directory->get_own_report());
+  if (!needs_reset() || std::ranges::any_of(reports, &Report::has_leader)) {
+    return make_error(ErrorCode::kFailedPrecondition, "etcd has a quorum or is forming one");
+  }
+  if (std::ssize(reports) < kQuorumCount) {
+    return make_error(ErrorCode::kUnavailable, "too few coordinators run: required={} actual={}",
+                      kQuorumCount, reports.size());
+  }
+  const proto::Membership former = reports.back().membership();
+  std::ranges::partition(reports, [&](const Report& report) {
+    return find_member(former, report.candidate().supervisor_address()) != nullptr;
+  });
+  reports.resize(std::min<size_t>(reports.size(), kVoterCount));
+  proto::Membership membership;
+  // The random half orders two concurrent resets.
+  membership.set_epoch((((former.epoch() >> 32) + 1) << 32) | (generate_random_id() >> 32));
+  for (const Report& report : reports) {
+    *membership.add_members()->mutable_candidate() = report.candidate();
+  }
+  log_warning("starting an empty etcd cluster: epoch={:016x}", membership.epoch());
+  state_->quorum_possible_time = Clock::now();
+  state_->directory->offer_membership(membership);
+  state_->directory->probe_peers(true);
+  return {};
+}
+
+void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
+  state_->replacer->set_drained_machines(std::move(machines));
+}
+
+bool EtcdSupervisor::expedite_replacements() {
+  if (!state_->replacer->has_pending_replacement()) return true;
+  state_->urgency_deadline = Clock::now() + kUrgencyDuration;
+  return false;
+}
+
+int EtcdSupervisor::count_healthy_voters() const {
+  return state_->replacer->count_healthy_voters();
+}
+
+}  // namespace fidelis

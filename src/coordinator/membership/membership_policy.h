@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/membership.pb.h"
+
+// The supervisor's decisions, as pure functions. journal/etcd_membership.md has the safety
+// argument.
+
+namespace fidelis {
+
+/// The term of the entries that etcd writes at its first start, before any election.
+inline constexpr uint64_t kBootstrapTerm = 1;
+
+enum class StartDecision : uint8_t {
+  /// Other members go first.
+  kWait,
+  /// So many members are absent or empty that any quorum could lack an acknowledged key.
+  kTooFewLogs,
+  /// No member has seen an election: form a new cluster.
+  kBootstrap,
+  /// This member is among those with the longest logs that together form a quorum.
+  kColdStart,
+};
+
+/// Decides for a stopped member while no leader exists. `reports` are those of the members that
+/// answered, `own_report` among them. `is_grace_period_over` permits a start with absent members.
+StartDecision decide_start(const proto::SupervisorReport& own_report,
+                           const std::vector<proto::SupervisorReport>& reports,
+                           bool is_grace_period_over);
+
+struct MemberHealth {
+  proto::EtcdMember member;
+  bool is_leader = false;
+  /// It follows a leader now.
+  bool is_healthy = false;
+  /// It is drained, or has been unhealthy for the replacement timeout.
+  bool needs_replacement = false;
+};
+
+struct MembershipChange {
+  enum class Kind : uint8_t { kAddLearner, kPromoteLearner, kRemoveMember, kMoveLeader };
+  Kind kind;
+  proto::EtcdMember member;
+};
+
+/// Returns the leader's next step towards 7 healthy voters. A voter is removed only after its
+/// replacement votes. `standbys` are live and not drained.
+std::optional<MembershipChange> plan_membership_change(
+    const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys);
+
+const proto::EtcdMember* find_member(const proto::Membership& membership,
+                                     const std::string& supervisor_address);
+
+}  // namespace fidelis
