@@ -11,6 +11,16 @@ int64_t clamp_position(uint64_t position) {
   return static_cast<int64_t>(std::min<uint64_t>(position, std::numeric_limits<int64_t>::max()));
 }
 
+Status check_contig_order(const proto::Manifest& manifest) {
+  std::vector<uint32_t> order(manifest.contig_order().begin(), manifest.contig_order().end());
+  std::ranges::sort(order);
+  std::vector<uint32_t> expected(order.empty() ? 0 : manifest.contigs_size());
+  std::iota(expected.begin(), expected.end(), 0);
+  if (order == expected) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "contig_order is not a permutation of contig_count={}", manifest.contigs_size());
+}
+
 }  // namespace
 
 RegionSet::RegionSet(const google::protobuf::RepeatedPtrField<proto::Interval>& regions) {
@@ -30,6 +40,7 @@ RegionSet::RegionSet(const google::protobuf::RepeatedPtrField<proto::Interval>& 
 }
 
 Result<BatchIndex> BatchIndex::build_index(const proto::Manifest& manifest, const Batch& batch) {
+  FIDELIS_TRY(check_contig_order(manifest));
   BatchIndex index;
   FIDELIS_TRY(index.add_geometry(manifest));
   FIDELIS_TRY(index.add_slots(batch, manifest.stripe_count()));

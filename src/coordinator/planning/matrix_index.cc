@@ -30,7 +30,10 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
   BatchSet set{.batches = std::move(batches)};
   std::unordered_map<std::string_view, size_t> contig_indexes;
   for (const IndexedBatch* batch : set.batches) {
-    for (const proto::Contig& contig : batch->manifest->contigs()) {
+    const proto::Manifest& manifest = *batch->manifest;
+    for (int rank = 0; rank < manifest.contigs_size(); ++rank) {
+      const proto::Contig& contig = manifest.contigs(
+          manifest.contig_order().empty() ? rank : static_cast<int>(manifest.contig_order(rank)));
       const auto [entry, is_new] = contig_indexes.try_emplace(contig.name(), set.contigs.size());
       if (is_new) {
         set.contigs.push_back(contig);
@@ -39,8 +42,8 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
         set.contigs[entry->second].set_length(contig.length());
       }
     }
-    merge_keys(batch->manifest->format_keys(), set.format_keys);
-    merge_keys(batch->manifest->info_keys(), set.info_keys);
+    merge_keys(manifest.format_keys(), set.format_keys);
+    merge_keys(manifest.info_keys(), set.info_keys);
   }
   return set;
 }

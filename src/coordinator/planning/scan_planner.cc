@@ -152,9 +152,7 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
   size_t slot_count = 0;
   for (const IndexedBatch* indexed : batches) {
     const auto sample_indexes = select_samples(*indexed, request, named_samples[indexed]);
-    const bool is_sites_only = indexed->manifest->sample_names().empty() &&
-                               (request.sample_names().empty() || request.excludes_samples());
-    if (sample_indexes.empty() && !is_sites_only) continue;
+    if (sample_indexes.empty()) continue;
     const Batch& batch = *snapshot.find_batch(indexed->record.attempt_id());
     const GroupSelection groups =
         select_groups(*indexed->index, regions, sample_indexes, request.omits_tiles());
