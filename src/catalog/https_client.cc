@@ -151,7 +151,6 @@ Status HttpsClient::stream_lines(std::string_view path, std::string body, Durati
   FIDELIS_TRY(connection->send_request(path, std::move(body), deadline));
   Connection::ResponseParser parser;
   parser.body_limit(std::numeric_limits<uint64_t>::max());
-  parser.eager(true);
   std::string& pending = parser.get().body();
   while (!parser.is_done()) {
     size_t search_offset = pending.size();

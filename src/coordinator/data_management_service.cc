@@ -92,7 +92,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_data(
                           return withdraw_batch(snapshot, request);
                         }));
   if (!request.is_dry_run()) {
-    hit_failpoint("coordinator.after_withdrawal");
+    hit_failpoint("withdrawal_after_transaction");
     FIDELIS_TRY(context_.event_log.replicate_events());
   }
   return response;

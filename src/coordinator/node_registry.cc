@@ -7,6 +7,8 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kRegistrationInterval = 250ms;
+/// Longer than the nodes' heartbeat interval.
+constexpr Duration kFirstContactDuration = 1500ms;
 constexpr size_t kMaxRegistrationsPerTransaction = 100;
 
 bool is_registered_as(const proto::NodeRecord& record, const proto::HeartbeatRequest& heartbeat) {
@@ -83,9 +85,11 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
   return nodes;
 }
 
-Duration NodeRegistry::get_contact_duration() const {
+Status NodeRegistry::check_first_contact() const {
   const std::lock_guard lock(mutex_);
-  return first_contact_time_ ? Clock::now() - *first_contact_time_ : Duration();
+  if (first_contact_time_ && Clock::now() >= *first_contact_time_ + kFirstContactDuration)
+    return {};
+  return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
 }
 
 void NodeRegistry::add_endpoints(

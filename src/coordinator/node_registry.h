@@ -39,8 +39,8 @@ class NodeRegistry {
   std::vector<NodeStatus> list_nodes() const;
   /// Returns the nodes with a recent heartbeat in ID order, registered or not.
   std::vector<proto::HeartbeatRequest> list_live_nodes() const;
-  /// The time since the first heartbeat arrived; zero before it.
-  Duration get_contact_duration() const;
+  /// Fails with kUnavailable until every running node has had the time to send a heartbeat.
+  Status check_first_contact() const;
   void add_endpoints(google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const;
 
  private:

@@ -14,22 +14,15 @@ constexpr Duration kAuditInterval = 1s;
 /// An audit also runs this often without a change, which finds deleted records.
 constexpr Duration kFullAuditInterval = 10min;
 constexpr Duration kProbeTimeout = 500ms;
-/// Longer than the heartbeat interval, so that every running node has been heard.
-constexpr Duration kFirstContactDuration = 1500ms;
 
 }  // namespace
-
-Status check_first_contact(const NodeRegistry& registry) {
-  if (registry.get_contact_duration() >= kFirstContactDuration) return {};
-  return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
-}
 
 Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& snapshot,
                              const NodeRegistry& registry) {
   // The catalog may be old or empty, and it lists machines that were lost long ago.
   std::set<std::string> silent_machines = survey.read_machine_list();
   if (silent_machines.empty()) {
-    FIDELIS_TRY(check_first_contact(registry));
+    FIDELIS_TRY(registry.check_first_contact());
     for (const auto& [node_id, node] : snapshot.get_nodes()) {
       silent_machines.insert(node.record.machine());
     }

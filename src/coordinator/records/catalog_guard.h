@@ -6,9 +6,6 @@
 
 namespace fidelis {
 
-/// Fails with kUnavailable until every running node has had the time to send a heartbeat.
-Status check_first_contact(const NodeRegistry& registry);
-
 /// Fails unless all but 3 of the machines that may hold the latest record are in `survey`.
 /// Errors: kUnavailable, naming the silent machines.
 Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& snapshot,

@@ -42,7 +42,7 @@ class CatalogRecovery {
                                                 : put_value(key, value));
     }
     FIDELIS_TRY(flush_writes());
-    hit_failpoint("coordinator.before_recovery_end");
+    hit_failpoint("recovery_before_end");
     proto::CatalogHead head;
     head.set_last_sequence(last_sequence_);
     pending_.put_value(kHeadKey, head.SerializeAsString()).delete_key(kRecoveryKey);
@@ -211,7 +211,7 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
                                                       EtcdClient& etcd,
                                                       const proto::RecoverCatalogRequest& request) {
   const uint64_t epoch = FIDELIS_TRY(context.catalog.get_epoch());
-  FIDELIS_TRY(check_first_contact(context.registry));
+  FIDELIS_TRY(context.registry.check_first_contact());
   const RecordSurvey survey = context.event_log.survey_records();
   const SnapshotPointer snapshot = FIDELIS_TRY(context.catalog.synchronize_epoch(epoch));
   proto::RecoverCatalogResponse response;

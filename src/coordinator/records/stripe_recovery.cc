@@ -24,7 +24,9 @@ void clear_locations(proto::Stripe& stripe) {
   stripe.clear_tombstones();
   for (proto::Slot& slot : *stripe.mutable_slots()) {
     slot.mutable_primary()->clear_node_id();
-    if (slot.has_secondary()) slot.mutable_secondary()->clear_node_id();
+    if (!slot.has_secondary()) continue;
+    slot.mutable_secondary()->clear_node_id();
+    slot.mutable_secondary()->clear_generation();
   }
 }
 

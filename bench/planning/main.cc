@@ -1,0 +1,265 @@
+// T9: scan planning against a synthetic catalog in a real etcd member, through the coordinator's
+// RPC method. Every plan's slots are checked. It needs about 2.5 GB in $TMPDIR at full size.
+
+#include <CLI/CLI.hpp>
+#include <fstream>
+
+#include "base/text.h"
+#include "client/catalog_queries.h"
+#include "coordinator/planning/query_service.h"
+#include "tests/support/local_etcd.h"
+#include "tests/support/synthetic_batch.h"
+
+namespace fidelis {
+namespace {
+
+struct Options {
+  uint32_t batch_count = 125;
+  uint32_t node_count = 1000;
+  uint32_t plan_count = 1000;
+  uint32_t client_count = 4;
+};
+
+SyntheticBatch make_batch(const Options& options, uint32_t batch_index) {
+  // 3,366 contigs, as in the GRCh38 analysis set.
+  return {.batch_index = batch_index,
+          .sample_count = 20'000,
+          .samples_per_group = 256,
+          .site_group_count = 570,
+          .contig_count = 3366,
+          .data_slot_count = kMaxDataSlotCount,
+          .node_count = options.node_count};
+}
+
+double get_resident_megabytes(pid_t process_id) {
+  double page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process_id)) >> page_count >> page_count;
+  return page_count * getpagesize() / 1e6;
+}
+
+Status put_values(EtcdClient& etcd, std::vector<Transaction::Put> writes) {
+  constexpr size_t kPutsPerTransaction = 100;
+  Transaction transaction;
+  for (Transaction::Put& write : writes) {
+    transaction.puts.push_back(std::move(write));
+    if (transaction.puts.size() < kPutsPerTransaction && &write != &writes.back()) continue;
+    FIDELIS_TRY(etcd.commit_transaction(std::exchange(transaction, {}), 60s));
+  }
+  return {};
+}
+
+Status fill_catalog(EtcdClient& etcd, const Options& options) {
+  const TimePoint start = Clock::now();
+  FIDELIS_TRY(put_values(etcd, make_batch(options, 0).make_node_writes()));
+  FIDELIS_TRY(ThreadPool(4).run_parallel(options.batch_count, [&](size_t index) {
+    const SyntheticBatch batch = make_batch(options, index);
+    return put_values(etcd, batch.make_writes(batch.make_manifest()));
+  }));
+  fmt::print("wrote the catalog in {:.1f} s\n", get_elapsed_seconds(start));
+  return {};
+}
+
+struct QueryClass {
+  std::string name;
+  bool has_region = false;
+  /// Zero for all.
+  uint32_t sample_count = 0;
+};
+
+struct Query {
+  proto::PlanScanRequest request;
+  std::set<uint32_t> site_groups;
+  /// By attempt ID; empty for all samples.
+  std::map<uint64_t, std::set<uint32_t>> sample_groups;
+};
+
+Query make_query(const Options& options, const QueryClass& query_class, uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const SyntheticBatch shape = make_batch(options, 0);
+  Query query;
+  const uint32_t first_group = query_class.has_region ? random() % shape.site_group_count : 0;
+  for (uint32_t group = first_group; group < shape.site_group_count; ++group) {
+    query.site_groups.insert(group);
+    if (query_class.has_region) break;
+  }
+  if (query_class.has_region) {
+    constexpr uint64_t kGeneBases = 200'000;
+    proto::Interval& region = *query.request.add_regions();
+    region.set_contig(SyntheticBatch::get_contig(first_group));
+    const uint64_t offset = random() % SyntheticBatch::kSiteGroupBases;
+    region.set_start(SyntheticBatch::get_start(first_group) + offset);
+    region.set_end(region.start() + kGeneBases);
+    if (offset + kGeneBases > SyntheticBatch::kSiteGroupBases &&
+        first_group + 1 < shape.site_group_count &&
+        SyntheticBatch::get_contig(first_group + 1) == region.contig()) {
+      query.site_groups.insert(first_group + 1);
+    }
+  }
+  for (uint32_t index = 0; index < query_class.sample_count; ++index) {
+    const SyntheticBatch batch = make_batch(options, random() % options.batch_count);
+    const uint32_t sample_index = random() % batch.sample_count;
+    query.request.add_sample_names(batch.get_sample_name(sample_index));
+    query.sample_groups[batch.get_attempt_id()].insert(sample_index / batch.samples_per_group);
+  }
+  return query;
+}
+
+void check_plan(const Options& options, const Query& query, const proto::PlanScanResponse& plan) {
+  const bool has_all_samples = query.sample_groups.empty();
+  FIDELIS_CHECK(std::cmp_equal(plan.batches_size(),
+                               has_all_samples ? options.batch_count : query.sample_groups.size()));
+  for (const proto::BatchPlan& batch : plan.batches()) {
+    std::set<std::tuple<uint32_t, uint32_t, int>> slots;
+    for (const proto::LocatedSlot& located : batch.slots()) {
+      const proto::Slot& slot = located.slot();
+      FIDELIS_CHECK(query.site_groups.contains(slot.site_group_index()));
+      FIDELIS_CHECK(has_all_samples || slot.kind() == proto::SLOT_KIND_SITE ||
+                    query.sample_groups.at(batch.attempt_id()).contains(slot.sample_group_index()));
+      slots.emplace(slot.site_group_index(), slot.sample_group_index(), slot.kind());
+    }
+    const size_t group_count = has_all_samples ? make_batch(options, 0).get_sample_group_count()
+                                               : query.sample_groups.at(batch.attempt_id()).size();
+    FIDELIS_CHECK(slots.size() == query.site_groups.size() * (group_count + 1));
+  }
+}
+
+void print_percentiles(const std::string& label, std::vector<double> seconds) {
+  std::ranges::sort(seconds);
+  fmt::print("  {:22} p50 {:6.2f} ms  p99 {:6.2f} ms  max {:6.2f} ms\n", label,
+             1e3 * seconds[seconds.size() / 2], 1e3 * seconds[seconds.size() * 99 / 100],
+             1e3 * seconds.back());
+}
+
+Status measure_plans(Session& session, const Options& options, const QueryClass& query_class,
+                     const std::vector<std::string>& cached_digests) {
+  const std::string address = session.get_coordinator_addresses().front();
+  std::vector<double> received_seconds(options.plan_count);
+  std::vector<double> parsed_seconds(options.plan_count);
+  std::atomic<uint64_t> size_bytes = 0;
+  FIDELIS_TRY(ThreadPool(options.client_count - 1)
+                  .run_parallel(options.plan_count, [&](size_t index) -> Status {
+                    Query query = make_query(options, query_class, index);
+                    query.request.mutable_cached_manifest_digests()->Assign(cached_digests.begin(),
+                                                                            cached_digests.end());
+                    std::promise<Result<Reply<Buffer>>> promise;
+                    const TimePoint start = Clock::now();
+                    session.get_rpc_client().start_raw_call(
+                        address, query.request, {},
+                        [&](auto reply) { promise.set_value(std::move(reply)); });
+                    Reply<Buffer> reply = FIDELIS_TRY(promise.get_future().get());
+                    received_seconds[index] = get_elapsed_seconds(start);
+                    size_bytes += reply.message.size();
+                    const auto plan =
+                        FIDELIS_TRY(RpcClient::parse_reply<proto::PlanScanResponse>(reply));
+                    parsed_seconds[index] = get_elapsed_seconds(start);
+                    check_plan(options, query, plan.message);
+                    return {};
+                  }));
+  fmt::print("{}, {} manifests, {} a plan\n", query_class.name,
+             cached_digests.empty() ? "with" : "cached",
+             format_byte_count(static_cast<double>(size_bytes) / options.plan_count));
+  print_percentiles("received", received_seconds);
+  print_percentiles("received and parsed", parsed_seconds);
+  return {};
+}
+
+Status measure_query_classes(Session& session, Catalog& catalog, const Options& options) {
+  TimePoint start = Clock::now();
+  std::vector<std::string> digests;
+  const Query query = make_query(options, {.has_region = true}, 0);
+  const proto::PlanScanResponse first_plan = FIDELIS_TRY(request_scan_plan(session, query.request));
+  for (const proto::BatchPlan& batch : first_plan.batches()) {
+    digests.push_back(batch.manifest_digest());
+  }
+  fmt::print("first plan: {:.0f} ms, resident {:.0f} MB\n", 1e3 * get_elapsed_seconds(start),
+             get_resident_megabytes(getpid()));
+
+  // Repair rewrites stripe records all the while.
+  std::atomic<uint64_t> update_count = 0;
+  const PeriodicTask updates(5ms, [&] {
+    const SnapshotPointer snapshot = catalog.get_snapshot();
+    const uint64_t random = mix_bits(++update_count);
+    const Batch& batch = *snapshot->find_batch(random % options.batch_count + 1);
+    const StoredStripe& stripe = *batch.stripes[mix_bits(random) % batch.stripes.size()];
+    catalog.replace_stripe(stripe.parse_stripe(), stripe.mod_revision).take_value();
+  });
+  start = Clock::now();
+  for (const QueryClass& query_class :
+       {QueryClass{"gene region, all samples", true, 0}, QueryClass{"one genome", false, 1},
+        QueryClass{"gene region, 1,000 samples", true, 1000}}) {
+    FIDELIS_TRY(measure_plans(session, options, query_class, digests));
+    FIDELIS_TRY(measure_plans(session, options, query_class, {}));
+  }
+  fmt::print("concurrent stripe updates: {:.0f} a second\n",
+             static_cast<double>(update_count) / get_elapsed_seconds(start));
+  return {};
+}
+
+Status load_catalog(Catalog& catalog, const LocalEtcd& member) {
+  const double initial_megabytes = get_resident_megabytes(getpid());
+  const TimePoint start = Clock::now();
+  catalog.set_active(true);
+  FIDELIS_CHECK(wait_until([&] { return catalog.get_epoch().is_ok(); }, 30min));
+  catalog.admit_epoch(*catalog.get_epoch());
+  const double seconds = get_elapsed_seconds(start);
+  const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
+  uint64_t stripe_count = 0;
+  uint64_t data_slot_count = 0;
+  visit_stripe_changes({}, *snapshot, [&](const StoredStripe*, const StoredStripe* stripe) {
+    ++stripe_count;
+    data_slot_count += stripe->data_slots.size();
+  });
+  fmt::print("{} batches, {} stripes, {} chunks, {} in one layout\n",
+             snapshot->get_batches().size(), stripe_count,
+             2 * data_slot_count + kParitySlotCount * stripe_count,
+             format_byte_count(static_cast<double>(data_slot_count * SyntheticBatch::kChunkBytes)));
+  fmt::print("loaded in {:.1f} s; cache {:.0f} MB; etcd resident {:.0f} MB, database {:.0f} MB\n",
+             seconds, get_resident_megabytes(getpid()) - initial_megabytes,
+             get_resident_megabytes(member.get_process_id()),
+             file_size(member.get_data_directory() / "member/snap/db") / 1e6);
+  return {};
+}
+
+Status run_benchmark(const Options& options) {
+  const LocalEtcd member;
+  EtcdClient etcd(member.get_address(), member.get_tls());
+  FIDELIS_TRY(fill_catalog(etcd, options));
+  Catalog catalog(etcd);
+  FIDELIS_TRY(load_catalog(catalog, member));
+
+  const auto server = FIDELIS_TRY(RpcServer::create_server({"127.0.0.1:0", member.get_tls(), 4}));
+  const CoordinatorConfig config{
+      .session = {{fmt::format("127.0.0.1:{}", server->get_port())}, member.get_tls()}};
+  const auto session = FIDELIS_TRY(Session::create_session(config.session));
+  NodeRegistry registry(catalog, "", config.node_timeout);
+  EventLog event_log(catalog, registry, session->get_rpc_client());
+  auto pool = std::make_unique<ThreadPool>(options.client_count);
+  const CoordinatorContext context{config,  *session, *server,   *pool,
+                                   catalog, registry, event_log, [](const auto&, const auto&) {}};
+  MatrixIndexCache indexes;
+  QueryService queries(context, indexes);
+  server->start_serving();
+  const Status status = measure_query_classes(*session, catalog, options);
+  server->stop_serving();
+  pool.reset();
+  return status;
+}
+
+}  // namespace
+}  // namespace fidelis
+
+int main(int argument_count, char** arguments) {
+  fidelis::Options options;
+  CLI::App application("Measures scan planning against a synthetic catalog in etcd");
+  application.option_defaults()->always_capture_default();
+  application.add_option("--batches", options.batch_count)->check(CLI::PositiveNumber);
+  application.add_option("--nodes", options.node_count)->check(CLI::Range(40, 60000));
+  application.add_option("--plans", options.plan_count, "Per query class")
+      ->check(CLI::PositiveNumber);
+  application.add_option("--clients", options.client_count, "Concurrent requests")
+      ->check(CLI::PositiveNumber);
+  CLI11_PARSE(application, argument_count, arguments);
+  const fidelis::Status status = fidelis::run_benchmark(options);
+  if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
+  return status ? 0 : 1;
+}

@@ -1,0 +1,260 @@
+#include "coordinator/ingest/ingest_service.h"
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/manifest_encoding.h"
+#include "coordinator/add_method.h"
+#include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/ingest/batch_transitions.h"
+#include "coordinator/ingest/stripe_confirmation.h"
+#include "placement/stripe_placer.h"
+#include "storage/stripe_record.h"
+
+namespace fidelis {
+namespace {
+
+/// A commit record travels as one attachment.
+constexpr size_t kMaxManifestBytes = kMaxAttachmentBytes - (1 << 20);
+
+Status check_new_stripe(const proto::Stripe& stripe) {
+  FIDELIS_TRY(validate_stripe(stripe));
+  if (stripe.stripe_index() >= BatchIndex::kMaxStripeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "stripe_index={} exceeds the limit of {}",
+                      stripe.stripe_index(), BatchIndex::kMaxStripeCount - 1);
+  }
+  return {};
+}
+
+/// A batch whose samples are all withdrawn contributes no rows, so it needs no check.
+const Batch* find_unchecked_batch(const CatalogSnapshot& snapshot,
+                                  const proto::CommitBatchRequest& request) {
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    if (batch->record.withdrawn_sample_indexes_size() < batch->manifest->sample_names_size() &&
+        std::ranges::count(request.checked_attempt_ids(), batch->record.attempt_id()) == 0) {
+      return batch;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache& indexes,
+                             ClusterPlacer& placer)
+    : context_(context),
+      indexes_(indexes),
+      placer_(placer),
+      expiry_(context.catalog, context.config.ingest_timeout) {
+  constexpr Access kAccess = Access::kIngesterOrAbove;
+  add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::begin_ingest);
+  add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::renew_ingest);
+  add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::place_stripe);
+  add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::record_stripe);
+  add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::commit_batch);
+  add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::abort_ingest);
+}
+
+Result<proto::BeginIngestResponse> IngestService::begin_ingest(
+    const proto::BeginIngestRequest& request) {
+  const proto::Manifest& manifest = request.manifest();
+  FIDELIS_TRY(check_name("batch", manifest.batch_name()));
+  if (manifest.attempt_id() == 0) return make_error(ErrorCode::kInvalidArgument, "attempt_id=0");
+  // An attempt that is refused after its record was created holds no name, and expires.
+  return retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+    return attempt_begin(snapshot, manifest);
+  });
+}
+
+Result<proto::BeginIngestResponse> IngestService::attempt_begin(const CatalogSnapshot& snapshot,
+                                                                const proto::Manifest& manifest) {
+  proto::BeginIngestResponse response;
+  const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
+  const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
+  response.mutable_format_keys()->Assign(stored.format_keys.begin(), stored.format_keys.end());
+  response.mutable_info_keys()->Assign(stored.info_keys.begin(), stored.info_keys.end());
+  response.set_machine_count(placer_.count_usable_machines());
+  response.set_max_data_slot_count(choose_data_slot_count(response.machine_count()));
+  if (const Batch* committed = snapshot.find_committed_batch(manifest.batch_name())) {
+    response.set_committed_attempt_id(committed->record.attempt_id());
+    response.set_committed_content_digest(committed->manifest->content_digest());
+    return response;
+  }
+  FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
+  if (Status capacity = placer_.check_ingest_capacity(); !capacity) {
+    // A coordinator that has just started leaves the refusal to one that knows the nodes.
+    FIDELIS_TRY(context_.registry.check_first_contact());
+    return capacity.get_error();
+  }
+  FIDELIS_TRY(reserve_names(snapshot, manifest));
+  return response;
+}
+
+/// The names do not fit in one transaction. So the attempt is created first and owns the pages
+/// that follow, and one compare-and-swap of the head then makes the reservation.
+Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
+                                    const proto::Manifest& manifest) {
+  const uint64_t attempt_id = manifest.attempt_id();
+  Batch batch;
+  if (snapshot.find_batch(attempt_id) != nullptr) {
+    batch = *FIDELIS_TRY(get_ingesting_batch(snapshot, attempt_id));
+    if (batch.record.batch_name() != manifest.batch_name()) {
+      return make_error(ErrorCode::kAlreadyExists, "attempt_id={:016x} belongs to batch \"{}\"",
+                        attempt_id, batch.record.batch_name());
+    }
+    if (batch.record.has_manifest()) return {};
+  } else {
+    batch.record.set_attempt_id(attempt_id);
+    batch.record.set_batch_name(manifest.batch_name());
+    batch.record.set_state(proto::BATCH_STATE_INGESTING);
+    Transaction creation;
+    add_record_change(batch, batch.record, creation.put_value(make_lease_key(attempt_id), ""));
+    batch.mod_revision = FIDELIS_TRY(context_.catalog.commit_transaction(std::move(creation)));
+  }
+  *batch.record.mutable_manifest() = FIDELIS_TRY(write_manifest(manifest));
+  hit_failpoint("begin_before_transaction");
+
+  Transaction reservation;
+  add_record_change(batch, batch.record, reservation);
+  for (const auto& [other_id, other] : snapshot.get_batches()) {
+    if (other->is_ingesting() && other->record.has_manifest() &&
+        other->record.batch_name() == manifest.batch_name()) {
+      add_batch_removal(*other, proto::BATCH_STATE_ABORTED,
+                        "a later ingest with the same batch name replaced it", reservation);
+    }
+  }
+  reservation.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey))
+      .put_value(kHeadKey, snapshot.parse_value<proto::CatalogHead>(kHeadKey).SerializeAsString());
+  FIDELIS_TRY(context_.catalog.commit_transaction(std::move(reservation)));
+  hit_failpoint("begin_after_transaction");
+  return {};
+}
+
+Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest& request) {
+  return retry_transaction(context_.catalog,
+                           [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
+                             const Batch* batch = snapshot.find_batch(request.attempt_id());
+                             // A renewal may race with the attempt's own commit.
+                             if (batch != nullptr && batch->is_committed()) return proto::Empty();
+                             FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
+                             const std::string key = make_lease_key(request.attempt_id());
+                             FIDELIS_TRY(context_.catalog.commit_transaction(
+                                 Transaction().require_presence(key).put_value(key, "")));
+                             return proto::Empty();
+                           });
+}
+
+Result<proto::PlaceStripeResponse> IngestService::place_stripe(
+    const proto::PlaceStripeRequest& request) {
+  FIDELIS_TRY(check_new_stripe(request.stripe()));
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  FIDELIS_TRY(get_ingesting_batch(*snapshot, request.stripe().attempt_id()));
+  proto::PlaceStripeResponse response;
+  *response.mutable_stripe() = request.stripe();
+  const std::vector<uint32_t> failed_node_ids(request.failed_node_ids().begin(),
+                                              request.failed_node_ids().end());
+  FIDELIS_TRY(placer_.place_primaries(*response.mutable_stripe(), failed_node_ids));
+  context_.registry.add_endpoints(*response.mutable_nodes());
+  hit_failpoint("record_stripe_after_placement");
+  return response;
+}
+
+Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeRequest& request) {
+  const proto::Stripe& stripe = request.stripe();
+  FIDELIS_TRY(check_new_stripe(stripe));
+  const auto attempt_record = [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
+    // Maintenance may have changed the record since an earlier copy of this request.
+    const Batch* batch = snapshot.find_batch(stripe.attempt_id());
+    if (batch != nullptr && batch->find_stripe(stripe.stripe_index()) != nullptr) {
+      return proto::Empty();
+    }
+    FIDELIS_TRY(get_ingesting_batch(snapshot, stripe.attempt_id()));
+    hit_failpoint("record_stripe_before_transaction");
+    FIDELIS_TRY(context_.catalog.replace_stripe(
+        stripe, 0, Transaction().require_presence(make_lease_key(stripe.attempt_id()))));
+    hit_failpoint("record_stripe_after_transaction");
+    return proto::Empty();
+  };
+  return retry_transaction(context_.catalog, attempt_record);
+}
+
+Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest& request) {
+  // Its kConflict is for the client, so it must not pass through the retry loop.
+  Status reference_check;
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    const Batch* known = snapshot.find_batch(request.attempt_id());
+    if (known != nullptr && known->is_committed()) return {};
+    const Batch& batch = *FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
+    if (const Batch* unchecked = find_unchecked_batch(snapshot, request)) {
+      reference_check =
+          make_error(ErrorCode::kConflict, "the REF bases of batch \"{}\" have not been compared",
+                     unchecked->record.batch_name());
+      return {};
+    }
+    return publish_batch(snapshot, batch, request.manifest());
+  }));
+  FIDELIS_TRY(reference_check);
+  FIDELIS_TRY(context_.event_log.replicate_events());
+  hit_failpoint("commit_after_records");
+  return proto::Empty();
+}
+
+Status IngestService::publish_batch(const CatalogSnapshot& snapshot, const Batch& batch,
+                                    const proto::Manifest& manifest) {
+  proto::BatchRecord record = batch.record;
+  if (!record.has_manifest() || manifest.attempt_id() != record.attempt_id() ||
+      manifest.batch_name() != record.batch_name()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the manifest of batch_name={} attempt_id={:016x} matches no reservation",
+                      manifest.batch_name(), manifest.attempt_id());
+  }
+  FIDELIS_TRY(BatchIndex::build_index(manifest, batch));
+  const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
+  FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
+  *record.mutable_manifest() = FIDELIS_TRY(write_manifest(manifest));
+  FIDELIS_TRY(confirm_primaries(context_, batch));
+
+  record.set_state(proto::BATCH_STATE_COMMITTED);
+  record.set_commit_sequence(snapshot.get_last_sequence() + 1);
+  record.set_commit_unix_seconds(get_unix_seconds());
+  Transaction transaction;
+  add_record_change(batch, record, transaction);
+  // A stripe recorded since the snapshot would not be in the manifest.
+  transaction.delete_key(make_lease_key(record.attempt_id()))
+      .deletions.push_back({make_stripe_key(record.attempt_id(), manifest.stripe_count()),
+                            get_prefix_end(make_stripe_prefix(record.attempt_id()))});
+  if (batch.record.manifest().digest() != record.manifest().digest()) {
+    transaction.delete_prefix(batch.record.manifest().key_prefix());
+  }
+  hit_failpoint("commit_before_transaction");
+  FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
+  hit_failpoint("commit_after_transaction");
+  log_info("committed batch_name={} attempt_id={:016x}", record.batch_name(), record.attempt_id());
+  return {};
+}
+
+Result<proto::PagedValue> IngestService::write_manifest(const proto::Manifest& manifest) {
+  const std::string frame = compress_manifest(manifest);
+  if (frame.size() > kMaxManifestBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the compressed manifest has size_bytes={}, more than {}; split the batch",
+                      frame.size(), kMaxManifestBytes);
+  }
+  return context_.catalog.write_paged_value(
+      make_manifest_prefix(manifest.attempt_id()), frame,
+      Transaction().require_presence(make_lease_key(manifest.attempt_id())));
+}
+
+Result<proto::Empty> IngestService::abort_ingest(const proto::AbortIngestRequest& request) {
+  return retry_transaction(
+      context_.catalog, [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
+        const Batch* batch = snapshot.find_batch(request.attempt_id());
+        if (batch == nullptr || !batch->is_ingesting()) return proto::Empty();
+        Transaction transaction;
+        add_batch_removal(*batch, proto::BATCH_STATE_ABORTED, "its client ended it", transaction);
+        FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
+        return proto::Empty();
+      });
+}
+
+}  // namespace fidelis

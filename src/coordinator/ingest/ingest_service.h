@@ -1,0 +1,38 @@
+#pragma once
+
+#include "coordinator/coordinator_context.h"
+#include "coordinator/ingest/attempt_expiry.h"
+#include "coordinator/maintenance/cluster_placer.h"
+#include "coordinator/planning/matrix_index.h"
+
+namespace fidelis {
+
+/// Serves an attempt from its reservation to its commit or abort. All state is in the catalog, so
+/// any coordinator can serve any step, and a step may run twice at once.
+class IngestService {
+ public:
+  IngestService(const CoordinatorContext& context, MatrixIndexCache& indexes,
+                ClusterPlacer& placer);
+
+ private:
+  Result<proto::BeginIngestResponse> begin_ingest(const proto::BeginIngestRequest& request);
+  Result<proto::Empty> renew_ingest(const proto::RenewIngestRequest& request);
+  Result<proto::PlaceStripeResponse> place_stripe(const proto::PlaceStripeRequest& request);
+  Result<proto::Empty> record_stripe(const proto::RecordStripeRequest& request);
+  Result<proto::Empty> commit_batch(const proto::CommitBatchRequest& request);
+  Result<proto::Empty> abort_ingest(const proto::AbortIngestRequest& request);
+
+  Result<proto::BeginIngestResponse> attempt_begin(const CatalogSnapshot& snapshot,
+                                                   const proto::Manifest& manifest);
+  Status reserve_names(const CatalogSnapshot& snapshot, const proto::Manifest& manifest);
+  Status publish_batch(const CatalogSnapshot& snapshot, const Batch& batch,
+                       const proto::Manifest& manifest);
+  Result<proto::PagedValue> write_manifest(const proto::Manifest& manifest);
+
+  const CoordinatorContext& context_;
+  MatrixIndexCache& indexes_;
+  ClusterPlacer& placer_;
+  AttemptExpiry expiry_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,171 @@
+// The etcd client and the cache, against a real etcd member.
+
+#include "catalog/catalog.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/thread_pool.h"
+#include "tests/support/local_etcd.h"
+#include "tests/support/synthetic_batch.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::HasSubstr;
+
+class CatalogTest : public ::testing::Test {
+ protected:
+  explicit CatalogTest(uint64_t quota_bytes = 1 << 30) : member_(quota_bytes) {
+    catalog_.set_active(true);
+    admit_next_epoch();
+  }
+
+  void admit_next_epoch() {
+    ASSERT_TRUE(wait_until([&] {
+      const Result<uint64_t> epoch = catalog_.get_epoch();
+      if (!epoch || catalog_.is_admitted(*epoch)) return false;
+      EXPECT_TRUE(catalog_.synchronize_snapshot().has_code(ErrorCode::kUnavailable));
+      catalog_.admit_epoch(*epoch);
+      return true;
+    }));
+  }
+
+  /// Bypasses the catalog, as another coordinator's write does.
+  int64_t put_value(const std::string& key, const std::string& value) {
+    return etcd_.commit_transaction(Transaction().put_value(key, value)).take_value();
+  }
+
+  LocalEtcd member_;
+  EtcdClient etcd_{member_.get_address(), member_.get_tls()};
+  Catalog catalog_{etcd_};
+};
+
+TEST_F(CatalogTest, TransactionAppliesOnlyWhenEveryGuardHolds) {
+  const std::string value("\0\xff\n binary", 10);
+  const int64_t revision = put_value("a", value);
+  for (Transaction transaction :
+       {Transaction().require_revision("a", 0), Transaction().require_revision("a", revision + 1),
+        Transaction().require_revision("a", revision).require_presence("b")}) {
+    EXPECT_TRUE(
+        catalog_.commit_transaction(transaction.delete_key("a")).has_code(ErrorCode::kConflict));
+  }
+  EXPECT_EQ((*catalog_.synchronize_snapshot())->find_value("a")->value, value);
+
+  Transaction transaction;
+  transaction.require_revision("a", revision).require_presence("a").require_revision("b", 0);
+  ASSERT_TRUE(catalog_.commit_transaction(transaction.delete_prefix("a").put_value("b", "")));
+  EXPECT_EQ(catalog_.get_snapshot()->find_value("a"), nullptr);
+  EXPECT_EQ(catalog_.get_snapshot()->get_mod_revision("b"), revision + 1);
+}
+
+TEST_F(CatalogTest, SynchronizedSnapshotHasEveryEarlierWrite) {
+  // A slow listener makes the cache lag behind etcd.
+  const auto subscription =
+      catalog_.add_listener([](const SnapshotPointer&) { std::this_thread::sleep_for(1ms); });
+  ThreadPool pool(8);
+  ASSERT_TRUE(pool.run_parallel(200, [&](size_t index) -> Status {
+    const std::string key = fmt::format("key-{}", index);
+    put_value(key, "value");
+    EXPECT_NE(FIDELIS_TRY(catalog_.synchronize_snapshot())->find_value(key), nullptr);
+    return {};
+  }));
+}
+
+TEST_F(CatalogTest, PagedValueExceedsTheRequestLimit) {
+  const std::string value(3'000'001, 'x');
+  EXPECT_FALSE(catalog_.commit_transaction(Transaction().put_value("large", value)));
+  const proto::PagedValue reference = catalog_.write_paged_value("large/", value).take_value();
+  EXPECT_EQ(*catalog_.get_snapshot()->read_paged_value(reference), value);
+
+  put_value(make_page_key(reference.key_prefix(), 1), "other");
+  EXPECT_TRUE((*catalog_.synchronize_snapshot())
+                  ->read_paged_value(reference)
+                  .has_code(ErrorCode::kCorruption));
+}
+
+TEST_F(CatalogTest, StripeReplacementChecksRevisionFenceAndMachines) {
+  const SyntheticBatch batch;
+  ASSERT_TRUE(catalog_.commit_transaction({.puts = batch.make_node_writes()}));
+  const proto::Stripe stripe = batch.make_stripes().front();
+  const int64_t revision = catalog_.replace_stripe(stripe, 0).take_value();
+  EXPECT_TRUE(catalog_.replace_stripe(stripe, 0).has_code(ErrorCode::kConflict));
+  EXPECT_TRUE(catalog_.replace_stripe(stripe, revision, Transaction().require_presence("leader"))
+                  .has_code(ErrorCode::kConflict));
+
+  const uint32_t node_id = stripe.slots(0).primary().node_id();
+  for (const auto& [slot_index, is_secondary] : {std::pair(5, false), std::pair(0, true)}) {
+    proto::Stripe changed = stripe;
+    get_mutable_chunk(changed, slot_index, is_secondary).set_node_id(node_id);
+    EXPECT_THAT(catalog_.replace_stripe(changed, revision).get_error().message,
+                HasSubstr(fmt::format("share machine=machine-{}", node_id)));
+  }
+
+  const SnapshotPointer before = catalog_.get_snapshot();
+  ASSERT_TRUE(catalog_.replace_stripe(stripe, revision));
+  std::vector<int64_t> revisions;
+  visit_stripe_changes(*before, *catalog_.get_snapshot(), [&](auto* previous, auto* current) {
+    revisions = {previous->mod_revision, current->mod_revision};
+  });
+  EXPECT_THAT(revisions, ::testing::ElementsAre(revision, revision + 1));
+}
+
+TEST_F(CatalogTest, WatchBehindACompactionEnds) {
+  const int64_t first_revision = put_value("a", "1");
+  put_value("a", "2");
+  const int64_t last_revision = put_value("a", "3");
+  ASSERT_TRUE(catalog_.synchronize_snapshot());
+  ASSERT_TRUE(etcd_.post_request("/v3/kv/compaction", {{"revision", last_revision}}));
+  const Status status =
+      etcd_.watch_keys(first_revision, [](const auto&) { return Status(); }, [] { return false; });
+  EXPECT_TRUE(status.has_code(ErrorCode::kNotFound));
+  EXPECT_EQ((*catalog_.synchronize_snapshot())->find_value("a")->value, "3");
+}
+
+TEST_F(CatalogTest, MemberWithAnotherHistoryIsLoadedAgain) {
+  put_value("lost", "1");
+  ASSERT_TRUE(catalog_.synchronize_snapshot());
+  member_.kill_member();
+  EXPECT_TRUE(catalog_.synchronize_snapshot().has_code(ErrorCode::kUnavailable));
+  std::filesystem::remove_all(member_.get_data_directory());
+  member_.start_member();
+  put_value("new", "1");
+  admit_next_epoch();
+  const SnapshotPointer snapshot = catalog_.synchronize_snapshot().take_value();
+  EXPECT_EQ(snapshot->find_value("lost"), nullptr);
+  EXPECT_NE(snapshot->find_value("new"), nullptr);
+}
+
+TEST_F(CatalogTest, PausedMemberGivesNoStaleSnapshot) {
+  member_.signal_member(SIGSTOP);
+  waitpid(member_.get_process_id(), nullptr, WUNTRACED);
+  EXPECT_TRUE(catalog_.synchronize_snapshot().has_code(ErrorCode::kUnavailable));
+  member_.signal_member(SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return catalog_.synchronize_snapshot().is_ok(); }));
+}
+
+TEST_F(CatalogTest, RecoveryKeyStopsReadsAndWrites) {
+  put_value(kRecoveryKey, "behind");
+  EXPECT_THAT(catalog_.synchronize_snapshot().get_error().message, HasSubstr("recover-catalog"));
+  EXPECT_FALSE(catalog_.commit_transaction(Transaction().put_value("a", "1")));
+}
+
+class SmallCatalogTest : public CatalogTest {
+ protected:
+  SmallCatalogTest() : CatalogTest(1 << 20) {}
+};
+
+TEST_F(SmallCatalogTest, FullCatalogRefusesWritesAndStillServesReads) {
+  Result<int64_t> result = 0;
+  ASSERT_TRUE(wait_until([&] {
+    result = catalog_.commit_transaction(Transaction().put_value("a", std::string(200'000, 'x')));
+    return !result;
+  }));
+  EXPECT_TRUE(result.has_code(ErrorCode::kResourceExhausted)) << result.get_error().message;
+  EXPECT_TRUE(catalog_.synchronize_snapshot());
+}
+
+}  // namespace
+}  // namespace fidelis

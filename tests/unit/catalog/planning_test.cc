@@ -1,0 +1,193 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "catalog/snapshot_builder.h"
+#include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/planning/scan_planner.h"
+#include "tests/support/synthetic_batch.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+/// The site group, and the sample group or -1 for the site slot.
+using Group = std::pair<int, int>;
+
+template <typename Message>
+Message transmit_message(const Message& message) {
+  Message received;
+  EXPECT_TRUE(received.ParseFromString(message.SerializeAsString()));
+  return received;
+}
+
+std::vector<Group> list_groups(const proto::BatchPlan& plan) {
+  std::vector<Group> groups;
+  for (const proto::LocatedSlot& located : plan.slots()) {
+    const proto::Slot& slot = located.slot();
+    groups.emplace_back(slot.site_group_index(),
+                        slot.kind() == proto::SLOT_KIND_SITE ? -1 : slot.sample_group_index());
+  }
+  return groups;
+}
+
+class PlanningTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    apply_writes(first_.make_writes(first_.make_manifest()));
+    apply_writes(second_.make_writes(second_.make_manifest()));
+  }
+
+  void apply_writes(const std::vector<Transaction::Put>& writes) {
+    SnapshotBuilder builder(*snapshot_);
+    const int64_t revision = snapshot_->get_revision() + 1;
+    for (const auto& [key, value] : writes) {
+      builder.apply_change({{key, value, revision}}).take_value();
+    }
+    snapshot_ = builder.build_snapshot(revision).take_value();
+    index_ = MatrixIndex::build_index(*snapshot_, index_.get()).take_value();
+  }
+
+  void add_region(const std::string& contig, uint64_t start, uint64_t end) {
+    proto::Interval& region = *request_.add_regions();
+    region.set_contig(contig);
+    region.set_start(start);
+    region.set_end(end);
+  }
+
+  proto::PlanScanResponse get_plan(size_t max_slot_count = 1000) const {
+    return transmit_message(*plan_scan(*snapshot_, *index_, request_, max_slot_count));
+  }
+  std::string get_refusal() const {
+    return plan_scan(*snapshot_, *index_, request_, 1000).get_error().message;
+  }
+  std::string get_conflict(const proto::Manifest& manifest) const {
+    const Status status = check_batch_conflicts(manifest, *snapshot_, *index_);
+    return status ? "" : status.get_error().message;
+  }
+
+  const SyntheticBatch first_{.batch_index = 0};
+  const SyntheticBatch second_{.batch_index = 1};
+  SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
+  std::shared_ptr<const MatrixIndex> index_;
+  proto::PlanScanRequest request_;
+};
+
+TEST_F(PlanningTest, PlannedSlotsEqualTheStripeRecords) {
+  const std::vector<proto::Stripe> stripes = second_.make_stripes();
+  const proto::BatchPlan plan = get_plan().batches(1);
+  EXPECT_TRUE(plan.selects_all_samples());
+  ASSERT_EQ(plan.slots_size(), 30 * 4);
+  for (const proto::LocatedSlot& located : plan.slots()) {
+    proto::Slot expected = stripes[located.stripe_index()].slots(located.slot_index());
+    expected.clear_interval();
+    EXPECT_EQ(located.slot().SerializeAsString(), expected.SerializeAsString());
+  }
+}
+
+TEST_F(PlanningTest, SelectsOnlyTheOverlappingGroups) {
+  add_region("chr2", 9'999'999, 10'000'001);
+  add_region("chr1", 5'000'000, 10'000'000);
+  add_region("chr1", 6'000'000, 7'000'000);
+  request_.add_sample_names(second_.get_sample_name(9));
+  request_.add_sample_names(second_.get_sample_name(8));
+  const proto::PlanScanResponse response = get_plan();
+  ASSERT_EQ(response.batches_size(), 1);
+  EXPECT_THAT(response.batches(0).sample_indexes(), ElementsAre(8, 9));
+  EXPECT_EQ(list_groups(response.batches(0)),
+            (std::vector<Group>{{1, -1}, {1, 2}, {26, -1}, {26, 2}, {27, -1}, {27, 2}}));
+}
+
+TEST_F(PlanningTest, LongRecordSelectsItsEarlierSiteGroup) {
+  proto::Manifest manifest = first_.make_manifest();
+  manifest.mutable_site_groups(0)->mutable_spans(0)->set_max_end(50'000'001);
+  apply_writes(first_.make_writes(manifest));
+  add_region("chr1", 50'000'000, UINT64_MAX);
+  request_.set_omits_tiles(true);
+  EXPECT_EQ(list_groups(get_plan().batches(0)).front(), Group(0, -1));
+  EXPECT_EQ(list_groups(get_plan().batches(1)).front(), Group(10, -1));
+}
+
+TEST_F(PlanningTest, DeferredSlotsArriveInPages) {
+  const proto::PlanScanResponse response = get_plan(150);
+  EXPECT_FALSE(response.batches(0).has_deferred_slots());
+  proto::BatchPlan plan = response.batches(1);
+  ASSERT_TRUE(plan.has_deferred_slots());
+  proto::GetSlotsRequest request;
+  request.set_attempt_id(plan.attempt_id());
+  request.set_selects_all_samples(true);
+  while (plan.has_deferred_slots()) {
+    request.set_skipped_slot_count(plan.slots_size());
+    const auto page = transmit_message(*list_slots(*snapshot_, *index_, request, 30));
+    ASSERT_LE(page.slots_size(), 30);
+    plan.mutable_slots()->MergeFrom(page.slots());
+    plan.set_has_deferred_slots(page.has_deferred_slots());
+  }
+  EXPECT_EQ(plan.SerializeAsString(), get_plan().batches(1).SerializeAsString());
+}
+
+TEST_F(PlanningTest, WithdrawnSamplesAreInNoPlan) {
+  apply_writes(first_.make_writes(first_.make_manifest(), {9, 0, 8}));
+  add_region("chr1", 0, 1);
+  const proto::BatchPlan plan = get_plan().batches(0);
+  EXPECT_THAT(plan.sample_indexes(), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  EXPECT_EQ(list_groups(plan), (std::vector<Group>{{0, -1}, {0, 0}, {0, 1}}));
+  EXPECT_TRUE(plan.has_unerased_samples());
+
+  request_.add_sample_names(first_.get_sample_name(9));
+  request_.add_sample_names(first_.get_sample_name(2));
+  EXPECT_THAT(get_refusal(), HasSubstr("\"S00000009\" has been withdrawn"));
+  request_.set_excludes_samples(true);
+  EXPECT_THAT(get_plan().batches(0).sample_indexes(), ElementsAre(1, 3, 4, 5, 6, 7));
+}
+
+TEST_F(PlanningTest, UnknownNamesSuggestTheNearMatch) {
+  request_.add_sample_names("s00000003");
+  EXPECT_THAT(get_refusal(), HasSubstr("did you mean \"S00000003\""));
+  add_region("2", 0, 1);
+  EXPECT_THAT(get_refusal(), HasSubstr("unknown contig \"2\"; did you mean \"chr2\""));
+  request_.add_batch_names("Batch-1");
+  EXPECT_THAT(get_refusal(), HasSubstr("did you mean \"batch-1\""));
+}
+
+TEST_F(PlanningTest, CachedManifestIsNotSentAgain) {
+  request_.add_cached_manifest_digests(get_plan().batches(0).manifest_digest());
+  const proto::PlanScanResponse response = get_plan();
+  EXPECT_EQ(response.batches(0).compressed_manifest(), "");
+  EXPECT_EQ(decompress_manifest(response.batches(1).compressed_manifest())->batch_name(),
+            "batch-1");
+}
+
+TEST_F(PlanningTest, BatchWithAMissingOrRepeatedTileHasNoIndex) {
+  const Batch complete = *snapshot_->find_batch(first_.get_attempt_id());
+  Batch batch = complete;
+  batch.stripes[3] = nullptr;
+  EXPECT_THAT(BatchIndex::build_index(*batch.manifest, batch).get_error().message,
+              HasSubstr("stripe_index=3 is not recorded"));
+  batch.stripes[3] = complete.stripes[2];
+  EXPECT_THAT(BatchIndex::build_index(*batch.manifest, batch).get_error().message,
+              HasSubstr("unexpected slot: stripe_index=3"));
+}
+
+TEST_F(PlanningTest, ConflictsNameBothSides) {
+  const proto::Manifest valid = SyntheticBatch{.batch_index = 2}.make_manifest();
+  EXPECT_EQ(get_conflict(valid), "");
+  proto::Manifest manifest = valid;
+  manifest.set_sample_names(3, second_.get_sample_name(5));
+  EXPECT_EQ(get_conflict(manifest), "sample \"S00000015\" already exists in batch \"batch-1\"");
+  manifest = valid;
+  manifest.mutable_format_keys(0)->set_type("Float");
+  EXPECT_EQ(get_conflict(manifest),
+            "FORMAT key DP has Type=Float, but earlier batches have Type=Integer");
+  manifest = valid;
+  manifest.mutable_contigs(1)->set_length(7);
+  EXPECT_THAT(get_conflict(manifest), HasSubstr("\"chr2\" has length=7"));
+  manifest.mutable_contigs(1)->clear_length();
+  EXPECT_EQ(get_conflict(manifest), "");
+  manifest.mutable_contigs(1)->set_name("2");
+  EXPECT_THAT(get_conflict(manifest), HasSubstr("contig \"2\" is named \"chr2\""));
+}
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,91 @@
+#include "coordinator/records/stripe_recovery.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/synthetic_batch.h"
+
+namespace fidelis {
+namespace {
+
+class StripeRecoveryTest : public ::testing::Test {
+ protected:
+  void add_copy(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
+                uint32_t node_id, uint64_t generation = 1) {
+    ChunkCopy& copy = copies_.emplace_back(ChunkCopy{node_id, std::to_string(node_id)});
+    *copy.descriptor.mutable_chunk_id() = make_chunk_id(stripe, slot_index, is_secondary);
+    *copy.descriptor.mutable_stripe() = stripe;
+    copy.descriptor.set_generation(generation);
+  }
+
+  /// Slot i is on node `first_node_id` + i.
+  void add_primaries(const proto::Stripe& stripe, uint32_t slot_count, uint32_t first_node_id) {
+    for (uint32_t index = 0; index < slot_count; ++index) {
+      add_copy(stripe, index, false, first_node_id + index);
+    }
+  }
+
+  proto::Stripe make_erased_version() const {
+    proto::Stripe stripe = stripe_;
+    stripe.set_version(1);
+    for (proto::Slot& slot : *stripe.mutable_slots()) slot.mutable_primary()->set_version(1);
+    return stripe;
+  }
+
+  /// 4 data slots and 3 parity slots.
+  const proto::Stripe stripe_ = SyntheticBatch().make_stripes().front();
+  std::vector<ChunkCopy> copies_;
+};
+
+TEST_F(StripeRecoveryTest, LocationsComeFromTheNewestCopies) {
+  add_primaries(stripe_, 6, 101);
+  add_copy(stripe_, 2, false, 200, 5);
+  const RecoveredStripe recovered = recover_stripe(copies_);
+  EXPECT_TRUE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.slots(0).primary().node_id(), 101U);
+  EXPECT_EQ(recovered.stripe.slots(0).secondary().node_id(), 0U);
+  EXPECT_EQ(recovered.stripe.slots(2).primary().node_id(), 200U);
+  EXPECT_EQ(recovered.stripe.slots(6).primary().node_id(), 0U);
+  EXPECT_GT(recovered.stripe.generation(), 5U);
+  ASSERT_EQ(recovered.stripe.tombstones_size(), 1);
+  EXPECT_EQ(recovered.stripe.tombstones(0).node_id(), 103U);
+}
+
+TEST_F(StripeRecoveryTest, MachinesStayDistinct) {
+  add_primaries(stripe_, 7, 101);
+  add_copy(stripe_, 1, false, 101, 2);
+  add_copy(stripe_, 3, true, 104);
+  const proto::Stripe stripe = recover_stripe(copies_).stripe;
+  EXPECT_EQ(stripe.slots(1).primary().node_id(), 101U);
+  EXPECT_EQ(stripe.slots(0).primary().node_id(), 0U);
+  EXPECT_EQ(stripe.slots(3).secondary().node_id(), 0U);
+}
+
+TEST_F(StripeRecoveryTest, FinishedErasureReplacesTheOldVersion) {
+  add_primaries(stripe_, 7, 101);
+  add_primaries(make_erased_version(), 7, 201);
+  const proto::Stripe stripe = recover_stripe(copies_).stripe;
+  EXPECT_EQ(stripe.version(), 1U);
+  EXPECT_EQ(stripe.tombstones_size(), 7);
+}
+
+TEST_F(StripeRecoveryTest, UnfinishedErasureIsDiscarded) {
+  add_primaries(stripe_, 7, 101);
+  add_primaries(make_erased_version(), 3, 201);
+  const RecoveredStripe recovered = recover_stripe(copies_);
+  EXPECT_TRUE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.version(), 0U);
+  EXPECT_EQ(recovered.stripe.tombstones_size(), 3);
+}
+
+TEST_F(StripeRecoveryTest, UnreadableStripeDeletesNothing) {
+  add_primaries(stripe_, 3, 101);
+  add_copy(stripe_, 0, false, 200, 2);
+  RecoveredStripe recovered = recover_stripe(copies_);
+  EXPECT_FALSE(recovered.is_readable);
+  EXPECT_EQ(recovered.stripe.tombstones_size(), 0);
+  add_copy(stripe_, 3, true, 300);
+  EXPECT_TRUE(recover_stripe(copies_).is_readable);
+}
+
+}  // namespace
+}  // namespace fidelis
