@@ -6,52 +6,6 @@
 namespace fidelis {
 namespace {
 
-/// A column that was not read is empty, and stays so.
-template <typename T>
-void append_column(std::vector<T>& output, const std::vector<T>& input, SiteRange range) {
-  if (input.empty()) return;
-  output.insert(output.end(), input.begin() + range.first, input.begin() + range.get_end());
-}
-
-void append_column(ByteColumn& output, const ByteColumn& input, SiteRange range) {
-  if (input.offsets.size() <= 1) return;
-  const uint32_t* offsets = input.offsets.data() + range.first;
-  const uint32_t shift = static_cast<uint32_t>(output.bytes.size()) - offsets[0];
-  output.bytes.insert(output.bytes.end(), input.bytes.begin() + offsets[0],
-                      input.bytes.begin() + offsets[range.count]);
-  const size_t first_output = output.offsets.size();
-  output.offsets.insert(output.offsets.end(), offsets + 1, offsets + 1 + range.count);
-  for (uint32_t& offset : std::span(output.offsets).subspan(first_output)) offset += shift;
-}
-
-void append_column(InfoColumn& output, const InfoColumn& input, SiteRange range) {
-  append_column(output.pair_counts, input.pair_counts, range);
-  append_column(output.pairs, input.pairs, range);
-}
-
-/// Appends `ranges` of `input`, and only the formats that they use.
-void append_sites(SiteBlock& output, const SiteBlock& input, std::span<const SiteRange> ranges) {
-  constexpr uint32_t kUnused = std::numeric_limits<uint32_t>::max();
-  std::vector<uint32_t> new_format_indexes(input.formats.size(), kUnused);
-  output.contig_index = input.contig_index;
-  for (const SiteRange range : ranges) {
-    const auto append_members = [&](auto... members) {
-      (append_column(output.*members, input.*members, range), ...);
-    };
-    append_members(&SiteBlock::positions, &SiteBlock::reference_lengths, &SiteBlock::allele_counts,
-                   &SiteBlock::format_indexes, &SiteBlock::alleles, &SiteBlock::ids,
-                   &SiteBlock::quality_bits, &SiteBlock::filters, &SiteBlock::sv_lengths,
-                   &SiteBlock::structural_info, &SiteBlock::info);
-    for (uint32_t& index : std::span(output.format_indexes).last(range.count)) {
-      if (new_format_indexes[index] == kUnused) {
-        new_format_indexes[index] = static_cast<uint32_t>(output.formats.size());
-        output.formats.push_back(input.formats[index]);
-      }
-      index = new_format_indexes[index];
-    }
-  }
-}
-
 void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids) {
   const SiteBlock& sites = *selected.sites;
   const size_t format_count = sites.formats.size();
@@ -80,7 +34,7 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
     selected.sites = std::move(page);
   } else {
     auto sites = std::make_shared<SiteBlock>();
-    append_sites(*sites, *page, ranges);
+    for (const SiteRange range : ranges) sites->append_sites(*page, range.first, range.count);
     selected.sites = std::move(sites);
   }
   selected.site_indexes.resize(selected.sites->get_site_count());
@@ -130,7 +84,8 @@ std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> sl
     return first.page->sites;
   }
   auto sites = std::make_shared<SiteBlock>();
-  for (const SiteSlice& slice : slices) append_sites(*sites, *slice.page->sites, {&slice.range, 1});
+  for (const auto& [page, range] : slices)
+    sites->append_sites(*page->sites, range.first, range.count);
   return sites;
 }
 

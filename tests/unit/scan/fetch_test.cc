@@ -1,0 +1,116 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/byte_io.h"
+#include "client/scan/fetch/hedge_policy.h"
+#include "client/scan/fetch/page_request.h"
+#include "client/scan/fetch/parity_decode.h"
+
+namespace fidelis {
+namespace {
+
+Buffer make_random_bytes(size_t size_bytes) {
+  std::mt19937 random(size_bytes);
+  Buffer bytes = Buffer::allocate(size_bytes);
+  for (uint8_t& byte : bytes) byte = random();
+  return bytes;
+}
+
+bool holds_range(const ChunkFragments& fragments, const Buffer& chunk, ByteRange range) {
+  const uint8_t* bytes = fragments.find_range(range);
+  return bytes != nullptr && std::equal(bytes, bytes + range.size, chunk.data() + range.offset);
+}
+
+Reply<proto::ReadChunksResponse> serve_part(const RequestPart& part, const Buffer& pages) {
+  Bytes attachment;
+  for (const PageRun& run : part.runs) {
+    append_bytes(attachment, pages.get_span().subspan(run.pages.first_page * kPageBytes,
+                                                      run.pages.page_count * kPageBytes));
+  }
+  Reply<proto::ReadChunksResponse> reply{.attachment = Buffer::copy_from(attachment)};
+  reply.message.add_outcomes();
+  return reply;
+}
+
+TEST(PageRequest, NearRangesAreOneRunAndALongRangeIsReassembled) {
+  const ChunkKey key{.attempt_id = 7};
+  const Buffer chunk = make_random_bytes(10'000'000);
+  const Buffer pages = seal_pages(key, 0, chunk.get_span());
+  const ByteRange ranges[] = {{10, 100}, {9000, 100}, {100'000, 9'000'000}};
+  const std::vector<RequestPart> parts = plan_request_parts(key, ChunkKind::kSampleMajor, ranges);
+  EXPECT_EQ(parts.front().runs.front().pages, (PageRange{0, 3}));
+
+  ChunkFragments fragments;
+  for (const RequestPart& part : parts) {
+    EXPECT_LE(part.page_count, kRequestPageCount);
+    const PartResults results = extract_parts({{part}}, serve_part(part, pages)).take_value();
+    for (const Fragment& fragment : *results.front())
+      fragments.add_fragment(fragment.offset, fragment.bytes);
+  }
+  for (const ByteRange& range : ranges) EXPECT_TRUE(holds_range(fragments, chunk, range));
+}
+
+TEST(PageRequest, FlippedBitAndShortResponseAreCorruption) {
+  const ByteRange range{0, 5000};
+  const RequestPart part = plan_request_parts({}, ChunkKind::kSite, {&range, 1}).front();
+  auto reply = serve_part(part, seal_pages({}, 0, make_random_bytes(5000).get_span()));
+  reply.attachment.data()[4500] ^= 1;
+  EXPECT_TRUE(extract_parts({{part}}, reply)->front().has_code(ErrorCode::kCorruption));
+  reply.attachment = reply.attachment.get_slice(0, kPageBytes);
+  EXPECT_TRUE(extract_parts({{part}}, reply).has_code(ErrorCode::kCorruption));
+}
+
+/// Three data chunks of unequal size, then their parity.
+class ParityDecode : public testing::Test {
+ protected:
+  ParityDecode() {
+    const ByteSpan data[] = {chunks_[0].get_span(), chunks_[1].get_span(), chunks_[2].get_span()};
+    for (const Buffer& parity : encode_parity(data)) chunks_.push_back(parity);
+    for (const Buffer& chunk : chunks_)
+      stripe_.add_slots()->mutable_primary()->set_size_bytes(chunk.size());
+  }
+
+  Result<ChunkFragments> decode_first_slot(std::initializer_list<uint32_t> slot_indexes) const {
+    std::vector<ParitySource> sources;
+    for (const uint32_t slot : slot_indexes)
+      sources.push_back({slot, ChunkFragments(chunks_[slot])});
+    return decode_parity_ranges(stripe_, 0, kRanges, sources);
+  }
+
+  static constexpr ByteRange kRanges[] = {{5, 100}, {650, 100}, {900, 100}};
+  std::vector<Buffer> chunks_ = {make_random_bytes(1000), make_random_bytes(700),
+                                 make_random_bytes(990)};
+  proto::Stripe stripe_;
+};
+
+TEST_F(ParityDecode, RangesDecodePastTheEndOfShorterSources) {
+  for (const auto& fragments : {decode_first_slot({3, 4, 5}), decode_first_slot({1, 2, 4, 5}),
+                                decode_first_slot({5, 3, 2, 1})}) {
+    for (const ByteRange& range : kRanges) EXPECT_TRUE(holds_range(*fragments, chunks_[0], range));
+  }
+}
+
+TEST_F(ParityDecode, SpareSourceDetectsWrongParity) {
+  chunks_[3].data()[950] ^= 1;
+  EXPECT_TRUE(decode_first_slot({1, 2, 3, 4}).has_code(ErrorCode::kCorruption));
+  EXPECT_TRUE(decode_first_slot({1, 2, 4, 3}).has_code(ErrorCode::kCorruption));
+  EXPECT_TRUE(decode_first_slot({3, 2, 4, 1}).has_code(ErrorCode::kCorruption));
+}
+
+TEST(HedgePolicy, DelayIgnoresRareStragglers) {
+  HedgePolicy policy;
+  for (int i = 0; i < 100; ++i) policy.record_response(i % 20 == 0 ? 5000ms : 40ms, 0);
+  EXPECT_EQ(policy.get_delay(), 80ms);
+}
+
+TEST(HedgePolicy, BudgetIsAShareOfTheBytesRead) {
+  HedgePolicy policy;
+  EXPECT_TRUE(policy.take_budget(HedgePolicy::kMaxBudgetBytes));
+  policy.record_response(1ms, 1000);
+  EXPECT_FALSE(policy.take_budget(51));
+  EXPECT_TRUE(policy.take_budget(50));
+}
+
+}  // namespace
+}  // namespace fidelis

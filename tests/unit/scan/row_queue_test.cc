@@ -1,0 +1,88 @@
+#include "client/scan/pipeline/row_queue.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/unit/scan/test_sites.h"
+
+namespace fidelis {
+namespace {
+
+using testing::ElementsAre;
+using Positions = std::vector<int64_t>;
+
+/// A site of make_site_block() is then 100 bytes.
+constexpr RowSizeModel kModel{.sample_count = 50};
+
+void push_segment(RowQueue& queue, const Positions& positions, uint32_t contig_index = 0) {
+  std::vector<TestSite> sites;
+  for (const int64_t position : positions) sites.push_back({position});
+  const SiteRange range{0, static_cast<uint32_t>(sites.size())};
+  const FieldId field_id = 0;
+  SelectedSites page = select_sites(make_site_block(sites), 0, {&range, 1}, {&field_id, 1});
+  page.contig_index = contig_index;
+  queue.push_rows({{std::make_shared<SelectedSites>(std::move(page)), range}});
+}
+
+/// Returns the positions that each batch contributes to the next block; none without a block.
+std::vector<Positions> cut_positions(const std::vector<RowQueue*>& queues, uint64_t target_bytes) {
+  std::vector<Positions> positions;
+  const BlockSlices block = cut_block(queues, target_bytes).value_or(BlockSlices());
+  for (const std::vector<RowSlice>& batch : block.batches) {
+    positions.emplace_back();
+    for (const RowSlice& slice : batch) {
+      for (uint32_t i = 0; i < slice.sites.range.count; ++i) {
+        positions.back().push_back(slice.sites.get_position(i).position);
+      }
+    }
+  }
+  return positions;
+}
+
+TEST(RowQueue, PositionThatContinuesInTheNextSegmentIsNotSplit) {
+  RowQueue queue(kModel);
+  push_segment(queue, {1, 2, 2});
+  EXPECT_THAT(cut_positions({&queue}, 1000), ElementsAre(Positions{1}));
+  EXPECT_THAT(cut_positions({&queue}, 1000), ElementsAre());
+  push_segment(queue, {2, 3});
+  queue.raise_frontier(kEndPosition);
+  EXPECT_THAT(cut_positions({&queue}, 1000), ElementsAre(Positions{2, 2, 2, 3}));
+  EXPECT_TRUE(queue.is_finished());
+}
+
+TEST(RowQueue, BlocksFollowTheTargetSizeButHoldAWholePosition) {
+  RowQueue queue(kModel);
+  push_segment(queue, {1, 2, 3, 3, 3, 3, 3, 4, 5, 6, 7, 8});
+  queue.raise_frontier(kEndPosition);
+  EXPECT_THAT(cut_positions({&queue}, 200), ElementsAre(Positions{1, 2}));
+  EXPECT_THAT(cut_positions({&queue}, 200), ElementsAre(Positions{3, 3, 3, 3, 3}));
+  EXPECT_THAT(cut_positions({&queue}, 200), ElementsAre(Positions{4, 5}));
+}
+
+TEST(RowQueue, RowsWaitForABatchThatMayPrecedeThem) {
+  RowQueue first(kModel);
+  RowQueue second(kModel);
+  push_segment(first, {10, 20, 30});
+  first.raise_frontier(kEndPosition);
+  second.raise_frontier({0, 10});
+  EXPECT_THAT(cut_positions({&first, &second}, 1000), ElementsAre());
+  push_segment(second, {10});
+  second.raise_frontier({0, 25});
+  EXPECT_THAT(cut_positions({&first, &second}, 1000),
+              ElementsAre(Positions{10, 20}, Positions{10}));
+}
+
+TEST(RowQueue, BlockHasOneContig) {
+  RowQueue first(kModel);
+  RowQueue second(kModel);
+  push_segment(first, {50}, 0);
+  push_segment(first, {5}, 1);
+  push_segment(second, {1}, 1);
+  first.raise_frontier(kEndPosition);
+  second.raise_frontier(kEndPosition);
+  EXPECT_THAT(cut_positions({&first, &second}, 1000), ElementsAre(Positions{50}, Positions{}));
+  EXPECT_THAT(cut_positions({&first, &second}, 1000), ElementsAre(Positions{5}, Positions{1}));
+}
+
+}  // namespace
+}  // namespace fidelis
