@@ -39,20 +39,28 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
 }
 
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
-                           std::function<bool()> is_leader)
+                           const EtcdSupervisor& supervisor, std::function<bool()> is_leader)
     : context_(context),
       etcd_(etcd),
+      supervisor_(supervisor),
       is_leader_(std::move(is_leader)),
       task_(kAdmissionInterval, [this] { run_checks(); }) {
   context.server.add_method<proto::ProbeCatalogRequest>(
       Access::kServerOnly, context.pool,
-      [&catalog = context.catalog](const auto&, ServerCall&) -> Result<proto::Empty> {
-        FIDELIS_TRY(catalog.synchronize_snapshot());
+      [this](const auto& request, ServerCall&) -> Result<proto::Empty> {
+        if (request.cold_start_id() != cold_start_id_)
+          return make_error(ErrorCode::kUnavailable, "cold_start_id={:016x} is not verified here",
+                            request.cold_start_id());
+        FIDELIS_TRY(context_.catalog.synchronize_snapshot());
         return proto::Empty();
       });
 }
 
 void CatalogGuard::run_checks() {
+  if (const uint64_t id = supervisor_.get_cold_start_id(); id != cold_start_id_) {
+    context_.catalog.revoke_admission();
+    cold_start_id_ = id;
+  }
   const Result<uint64_t> epoch = context_.catalog.get_epoch();
   if (!epoch) return;
   Status status;
@@ -83,10 +91,12 @@ Status CatalogGuard::admit_epoch(uint64_t epoch) {
 }
 
 bool CatalogGuard::is_served_by_peer() const {
+  proto::ProbeCatalogRequest request;
+  request.set_cold_start_id(cold_start_id_);
   std::vector<std::future<Result<Reply<proto::Empty>>>> calls;
   for (const std::string& address : context_.session.get_coordinator_addresses()) {
     calls.push_back(context_.session.get_rpc_client().submit_call<proto::Empty>(
-        address, proto::ProbeCatalogRequest(), {.timeout = kProbeTimeout}));
+        address, request, {.timeout = kProbeTimeout}));
   }
   return std::ranges::any_of(calls, [](auto& call) { return call.get().is_ok(); });
 }

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "coordinator/coordinator_context.h"
+#include "coordinator/membership/etcd_supervisor.h"
 
 namespace fidelis {
 
@@ -13,14 +14,15 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
 
 /// Keeps etcd and the records on the nodes consistent, on a thread of its own.
 ///
-/// After each start of the local member, it admits the catalog once another coordinator serves it
-/// or all but 3 machines have listed their records. On the maintenance leader it also repeats the
-/// comparison, and tops the records up, whenever a node or an event appears or a node is lost. A
-/// record that etcd lacks sets kRecoveryKey, which stops every coordinator.
+/// After each start of the local member, or of any member without a quorum, it admits the catalog
+/// once another coordinator serves it or all but 3 machines have listed their records. On the
+/// maintenance leader it also repeats the comparison, and tops the records up, whenever a node or
+/// an event appears or a node is lost. A record that etcd lacks sets kRecoveryKey, which stops
+/// every coordinator.
 class CatalogGuard {
  public:
   CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
-               std::function<bool()> is_leader);
+               const EtcdSupervisor& supervisor, std::function<bool()> is_leader);
 
  private:
   void run_checks();
@@ -32,7 +34,10 @@ class CatalogGuard {
 
   const CoordinatorContext& context_;
   EtcdClient& etcd_;
+  const EtcdSupervisor& supervisor_;
   const std::function<bool()> is_leader_;
+  /// An admission holds until the supervisor's cold start ID differs from this one.
+  std::atomic<uint64_t> cold_start_id_ = 0;
   std::string logged_message_;
   TimePoint next_check_time_;
   /// Of the epoch, the last event and the live node processes at the last complete audit.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+/// Starts a coordinator from its configuration file, serves until `wait_for_stop` returns, and
+/// stops it.
+Status run_coordinator(const std::filesystem::path& config_path,
+                       const std::function<void()>& wait_for_stop);
+
+}  // namespace fidelis
