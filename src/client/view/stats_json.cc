@@ -29,6 +29,7 @@ std::string format_stats_json(const ScanStats& stats) {
                        {"parity", stats.bytes_read.parity},
                        {"total", stats.bytes_read.get_total()}}},
                      {"useful_bytes", stats.useful_bytes},
+                     {"recovery_bytes_read", stats.recovery_bytes_read},
                      {"hedged_read_count", stats.hedged_read_count},
                      {"degraded_read_count", stats.degraded_read_count},
                      {"parity_read_count", stats.parity_read_count},

@@ -1,0 +1,21 @@
+#include "cli/command.h"
+#include "client/selection/gene_import.h"
+
+namespace fidelis {
+namespace {
+
+void add_genes_commands(CommandLine& command_line) {
+  const auto path = std::make_shared<std::string>();
+  CLI::App& command = command_line.add_command(
+      "genes import", "Replace the gene annotation", [&command_line, path]() -> Status {
+        const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
+        fmt::print(stderr, "imported {} genes\n", FIDELIS_TRY(import_genes(*session, *path)));
+        return {};
+      });
+  command.add_option("FILE", *path, "GFF3, GTF or BED, plain or gzip; - is stdin")->required();
+}
+
+const CommandRegistration kRegistration(add_genes_commands);
+
+}  // namespace
+}  // namespace fidelis

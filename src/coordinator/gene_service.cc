@@ -1,0 +1,103 @@
+#include "coordinator/gene_service.h"
+
+#include "base/compression.h"
+#include "base/text.h"
+#include "coordinator/add_method.h"
+
+namespace fidelis {
+namespace {
+
+/// Holds the PagedValue of the annotation.
+constexpr const char* kAnnotationKey = "genes/annotation";
+constexpr const char* kPagePrefix = "genes/pages/";
+
+/// Returns the store's name of an annotation's contig, or "". A store never has both "17" and
+/// "chr17", so the choice is not ambiguous.
+std::string find_store_contig(const BatchSet& batches, const std::string& name) {
+  const std::string number = name.starts_with("chr") ? name.substr(3) : name;
+  const std::string alias = number == "M" ? "MT" : number == "MT" ? "M" : number;
+  for (const std::string& candidate : {name, number, "chr" + number, alias, "chr" + alias}) {
+    if (batches.contig_names.contains(candidate)) return candidate;
+  }
+  return "";
+}
+
+}  // namespace
+
+GeneService::GeneService(const CoordinatorContext& context, MatrixIndexCache& indexes)
+    : context_(context), indexes_(indexes) {
+  add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this,
+             &GeneService::import_genes);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &GeneService::find_genes);
+}
+
+Result<proto::Empty> GeneService::import_genes(const proto::ImportGenesRequest& request) {
+  const Bytes frame = compress_zstd(view_as_bytes(request.SerializeAsString()));
+  Catalog& catalog = context_.catalog;
+  return retry_transaction(catalog, [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
+    // The guard also keeps a concurrent import from deleting pages that this one publishes.
+    Transaction transaction;
+    transaction.require_revision(kAnnotationKey, snapshot.get_mod_revision(kAnnotationKey));
+    const proto::PagedValue added =
+        FIDELIS_TRY(catalog.write_paged_value(kPagePrefix, view_as_text(frame), transaction));
+    const auto replaced = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
+    if (!replaced.key_prefix().empty() && replaced.key_prefix() != added.key_prefix()) {
+      transaction.delete_prefix(replaced.key_prefix());
+    }
+    FIDELIS_TRY(catalog.commit_transaction(
+        transaction.put_value(kAnnotationKey, added.SerializeAsString())));
+    return proto::Empty();
+  });
+}
+
+Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesRequest& request) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const auto table = FIDELIS_TRY(get_table(*snapshot));
+  const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
+  const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(""));
+  proto::FindGenesResponse response;
+  for (const std::string& name : request.names()) {
+    const auto found = table->find(name);
+    if (found == table->end()) {
+      std::vector<std::string> names;
+      for (const auto& entry : *table) names.push_back(entry.first);
+      return make_error(ErrorCode::kNotFound, "unknown gene \"{}\"{}", name,
+                        suggest_near_match(name, names));
+    }
+    const int previous_count = response.intervals_size();
+    for (proto::Interval interval : found->second) {
+      interval.set_contig(find_store_contig(batches, interval.contig()));
+      if (!interval.contig().empty()) *response.add_intervals() = std::move(interval);
+    }
+    if (response.intervals_size() == previous_count) {
+      return make_error(ErrorCode::kNotFound, "gene \"{}\" is on contig \"{}\", which no batch has",
+                        name, found->second[0].contig());
+    }
+  }
+  return response;
+}
+
+Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
+    const CatalogSnapshot& snapshot) {
+  if (snapshot.find_value(kAnnotationKey) == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "the store has no gene annotation; run `fidelis genes import FILE`");
+  }
+  const auto reference = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
+  const std::lock_guard lock(mutex_);
+  if (reference.digest() == table_digest_) return table_;
+  const std::string frame = FIDELIS_TRY(snapshot.read_paged_value(reference));
+  const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxMessageBytes));
+  proto::ImportGenesRequest annotation;
+  if (!annotation.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorruption, "invalid gene annotation: key={}", kAnnotationKey);
+  }
+  auto table = std::make_shared<GeneTable>();
+  for (const proto::Gene& gene : annotation.genes()) {
+    for (const std::string& name : gene.names()) (*table)[name].push_back(gene.interval());
+  }
+  table_digest_ = reference.digest();
+  return table_ = std::move(table);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "coordinator/coordinator_context.h"
+#include "coordinator/planning/matrix_index.h"
+#include "proto/genes.pb.h"
+
+namespace fidelis {
+
+/// Stores the gene annotation in the catalog, and looks up names in it. The annotation can be
+/// imported again, so it has no record on the nodes.
+class GeneService {
+ public:
+  GeneService(const CoordinatorContext& context, MatrixIndexCache& indexes);
+
+ private:
+  using GeneTable = std::map<std::string, std::vector<proto::Interval>>;
+
+  Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);
+  Result<proto::FindGenesResponse> find_genes(const proto::FindGenesRequest& request);
+  Result<std::shared_ptr<const GeneTable>> get_table(const CatalogSnapshot& snapshot);
+
+  const CoordinatorContext& context_;
+  MatrixIndexCache& indexes_;
+  std::mutex mutex_;
+  /// The table of the annotation with this digest.
+  std::string table_digest_;
+  std::shared_ptr<const GeneTable> table_;
+};
+
+}  // namespace fidelis
