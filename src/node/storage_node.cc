@@ -2,6 +2,8 @@
 
 #include "base/log.h"
 #include "node/build_service.h"
+#include "node/count_service.h"
+#include "node/erasure_service.h"
 #include "node/inventory_service.h"
 #include "node/read_service.h"
 
@@ -73,6 +75,8 @@ Status StorageNode::start_components() {
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context);
   add_build_methods(context);
+  add_count_methods(context);
+  add_erasure_methods(context, session_);
   add_inventory_methods(context);
 
   // A user may have been revoked while this node was down.

@@ -5,26 +5,13 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "coordinator/maintenance/erasure_request.h"
+#include "placement/stripe_update.h"
 
 namespace fidelis {
 namespace {
 
 /// A dead or paused node fails a call much sooner; this only ends a transfer that is stuck.
 constexpr Duration kTransferTimeout = 1h;
-
-bool names_same_copy(const proto::Tombstone& left, const proto::Tombstone& right) {
-  return left.node_id() == right.node_id() &&
-         make_chunk_key(left.chunk_id()) == make_chunk_key(right.chunk_id());
-}
-
-void remove_covered_tombstones(proto::Stripe& stripe, const proto::Tombstone& cover) {
-  auto& tombstones = *stripe.mutable_tombstones();
-  const auto is_covered = [&](const proto::Tombstone& tombstone) {
-    return names_same_copy(tombstone, cover) && tombstone.generation() <= cover.generation();
-  };
-  tombstones.erase(std::remove_if(tombstones.begin(), tombstones.end(), is_covered),
-                   tombstones.end());
-}
 
 class JobExecution {
  public:
@@ -35,7 +22,7 @@ class JobExecution {
         term_(term),
         calls_(calls),
         job_(job),
-        stripe_(job.stripe),
+        stripe_(make_started_record(job)),
         revision_(job.revision) {}
 
   JobReport run_job() {
@@ -49,7 +36,6 @@ class JobExecution {
 
  private:
   Status run_steps() {
-    issue_generation();
     hit_failpoint("maintenance_before_generation");
     FIDELIS_TRY(commit_record());
     hit_failpoint("maintenance_after_generation");
@@ -61,17 +47,6 @@ class JobExecution {
     FIDELIS_TRY(commit_record());
     hit_failpoint("maintenance_after_publish");
     return {};
-  }
-
-  void issue_generation() {
-    uint64_t generation = stripe_.generation();
-    for (const proto::Tombstone& tombstone : job_.tombstones) {
-      remove_covered_tombstones(stripe_, tombstone);
-      *stripe_.add_tombstones() = tombstone;
-      // After a catalog recovery, a node may hold a later generation than the record knows of.
-      generation = std::max(generation, tombstone.generation());
-    }
-    stripe_.set_generation(generation + 1);
   }
 
   Status commit_record() {
@@ -115,12 +90,7 @@ class JobExecution {
         add_failed_transfer(transfer, response.get_error());
         continue;
       }
-      proto::Chunk& chunk = get_mutable_chunk(stripe_, transfer.position);
-      chunk.set_node_id(transfer.target_node_id);
-      chunk.set_generation(stripe_.generation());
-      if (transfer.displaces_secondary) {
-        get_mutable_chunk(stripe_, transfer.position.get_counterpart()).set_node_id(0);
-      }
+      publish_transfer(transfer, stripe_);
       report_.published_transfers.push_back({transfer, response.take_value()});
     }
   }
@@ -168,7 +138,7 @@ class JobExecution {
         continue;
       }
       for (const proto::Tombstone& tombstone : requests[node_id].tombstones()) {
-        remove_covered_tombstones(stripe_, tombstone);
+        remove_covered_tombstones(tombstone, stripe_);
         ++report_.deleted_chunk_count;
       }
     }

@@ -156,12 +156,7 @@ void Scrubber::verify_stripe(StripeId stripe_id) {
           .get();
   std::unique_lock lock(mutex_);
   if (!response) return status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
-  std::vector<uint32_t> slot_indexes(response->mismatched_slot_indexes().begin(),
-                                     response->mismatched_slot_indexes().end());
-  // Parity that was recomputed from wrong data says nothing about the stored parity.
-  const auto is_parity = [&](uint32_t index) { return index >= get_data_slot_count(stripe); };
-  const bool has_wrong_data = !std::ranges::all_of(slot_indexes, is_parity);
-  if (has_wrong_data) std::erase_if(slot_indexes, is_parity);
+  const auto& slot_indexes = response->mismatched_slot_indexes();
   status_.set_stripe_count(status_.stripe_count() + 1);
   status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + slot_indexes.size());
   lock.unlock();
@@ -172,7 +167,7 @@ void Scrubber::verify_stripe(StripeId stripe_id) {
     log_warning("chunk does not match its stripe: {}", format_chunk_key(key));
     reconciler_.mark_corrupt(get_chunk(stripe, slot_index, false).node_id(), key);
   }
-  if (!has_wrong_data) replace_parity_digests(stripe, stored->mod_revision, *response);
+  replace_parity_digests(stripe, stored->mod_revision, *response);
 }
 
 /// Parity that was wrong from the start has a wrong digest too, so it becomes a new chunk.

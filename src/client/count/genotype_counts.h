@@ -1,0 +1,64 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "codec/typed_value.h"
+
+namespace fidelis {
+
+inline constexpr std::string_view kGenotypeFieldName = "GT";
+
+struct SiteTally {
+  /// Samples with at least one called allele.
+  uint32_t called_sample_count = 0;
+  /// AN.
+  uint32_t called_allele_count = 0;
+
+  bool operator==(const SiteTally&) const = default;
+};
+
+/// A carrier is hemizygous with one called allele, homozygous with several that are all this one,
+/// and otherwise heterozygous.
+struct AlleleTally {
+  /// AC.
+  uint32_t copy_count = 0;
+  uint32_t heterozygous_count = 0;
+  uint32_t homozygous_count = 0;
+  uint32_t hemizygous_count = 0;
+
+  uint32_t count_carriers() const {
+    return heterozygous_count + homozygous_count + hemizygous_count;
+  }
+  void add_tally(const AlleleTally& other) {
+    copy_count += other.copy_count;
+    heterozygous_count += other.heterozygous_count;
+    homozygous_count += other.homozygous_count;
+    hemizygous_count += other.hemizygous_count;
+  }
+  bool operator==(const AlleleTally&) const = default;
+};
+
+/// Tallies of GT for a list of sites. They start at zero.
+struct GenotypeCounts {
+  /// `allele_counts` has one element per site, and counts REF too.
+  GenotypeCounts(std::span<const uint16_t> allele_counts, bool lists_carriers);
+
+  /// Adds site `cell_site_index` of `cells`, whose only column is GT, to site `site_index`. Its
+  /// samples are numbered from `first_sample_index`. A call of an allele that the site lacks counts
+  /// for AN only.
+  void add_genotypes(uint32_t site_index, const CellBlock& cells, uint32_t cell_site_index,
+                     uint32_t first_sample_index);
+
+  bool operator==(const GenotypeCounts&) const = default;
+
+  std::vector<SiteTally> sites;
+  /// The ALT alleles of site i are elements [allele_offsets[i], allele_offsets[i + 1]) of `alleles`
+  /// and `carriers`.
+  std::vector<uint32_t> allele_offsets;
+  std::vector<AlleleTally> alleles;
+  /// Sample indexes, in the order in which they were added. Empty unless carriers are listed.
+  std::vector<std::vector<uint32_t>> carriers;
+};
+
+}  // namespace fidelis

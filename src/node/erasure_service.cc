@@ -1,0 +1,176 @@
+#include "node/erasure_service.h"
+
+#include <numeric>
+
+#include "base/failpoint.h"
+#include "client/chunk_recovery.h"
+#include "client/count/scan_counter.h"
+#include "node/info_recount.h"
+
+namespace fidelis {
+namespace {
+
+constexpr unsigned kRecountThreadCount = 2;
+
+class StripeErasure {
+ public:
+  StripeErasure(const NodeContext& context, std::shared_ptr<Session> session,
+                const proto::EraseStripeRequest& request, const ServerCall& call)
+      : context_(context),
+        session_(std::move(session)),
+        request_(request),
+        options_{proto::TRAFFIC_CLASS_MAINTENANCE, [&call] { return call.is_cancelled(); }},
+        stripe_(request.stripe()) {
+    stripe_.set_version(stripe_.generation());
+    stripe_.set_erased_sample_count(request.erased_sample_count());
+  }
+
+  Result<proto::EraseStripeResponse> erase_stripe() {
+    FIDELIS_TRY(validate_stripe(stripe_));
+    for (const proto::SlotErasure& erasure : request_.slots()) FIDELIS_TRY(rewrite_slot(erasure));
+    FIDELIS_TRY(rewrite_parity());
+    // Each chunk file carries the whole new record, so nothing is written before it is complete.
+    for (const auto& [slot_index, payload] : new_primaries_) {
+      const std::string address = FIDELIS_TRY(
+          find_node_address(request_.nodes(), get_chunk(stripe_, slot_index, false).node_id()));
+      FIDELIS_TRY(write_chunk(context_.rpc_client, address, stripe_, slot_index, false,
+                              payload.get_span(), options_));
+      hit_failpoint("erasure_after_chunk_write");
+    }
+    proto::EraseStripeResponse response;
+    *response.mutable_stripe() = stripe_;
+    return response;
+  }
+
+ private:
+  Result<Buffer> read_old_primary(uint32_t slot_index) const {
+    return FIDELIS_TRY(recover_chunk(context_.rpc_client, request_.nodes(), request_.stripe(),
+                                     slot_index, false, options_))
+        .payload;
+  }
+
+  /// A primary stays on its node; a secondary is left for the reconciler to build.
+  void replace_chunk(uint32_t slot_index, bool is_secondary, const ChunkSummary& summary) {
+    proto::Chunk& chunk = get_mutable_chunk(stripe_, slot_index, is_secondary);
+    chunk.set_size_bytes(summary.size_bytes);
+    chunk.set_index_size_bytes(summary.index_size_bytes);
+    chunk.set_digest(summary.digest.serialize_bytes());
+    chunk.set_version(stripe_.version());
+    chunk.set_generation(is_secondary ? 0 : stripe_.generation());
+    if (is_secondary) chunk.set_node_id(0);
+  }
+
+  void replace_slot(uint32_t slot_index, Buffer primary, const ChunkSummary& primary_summary,
+                    const ChunkSummary& secondary_summary) {
+    new_primaries_[slot_index] = std::move(primary);
+    replace_chunk(slot_index, false, primary_summary);
+    if (has_secondary(stripe_.slots(static_cast<int>(slot_index)))) {
+      replace_chunk(slot_index, true, secondary_summary);
+    }
+  }
+
+  Status rewrite_slot(const proto::SlotErasure& erasure) {
+    const uint32_t slot_index = erasure.slot_index();
+    const Buffer chunk = FIDELIS_TRY(read_old_primary(slot_index));
+    proto::Slot& slot = *stripe_.mutable_slots(static_cast<int>(slot_index));
+    if (slot.kind() == proto::SLOT_KIND_SITE) {
+      const EncodedSiteChunk sites =
+          FIDELIS_TRY(recount_site_chunk(chunk, slot.site_group_index(), erasure));
+      replace_slot(slot_index, sites.chunk, sites.summary, sites.summary);
+      return {};
+    }
+    const std::vector sample_indexes(erasure.sample_indexes().begin(),
+                                     erasure.sample_indexes().end());
+    const EncodedTile tile =
+        FIDELIS_TRY(erase_samples(chunk, Digest::parse_bytes(slot.cell_digest()), sample_indexes));
+    slot.set_cell_digest(tile.cell_digest.serialize_bytes());
+    replace_slot(slot_index, tile.sample_major_chunk, tile.sample_major, tile.position_major);
+    return {};
+  }
+
+  /// Counts the samples that remain, so the result does not depend on the order in which the
+  /// batch's stripes are erased.
+  Result<EncodedSiteChunk> recount_site_chunk(const Buffer& chunk, uint32_t site_group_index,
+                                              const proto::SlotErasure& erasure) const {
+    std::vector<SiteBlock> pages = FIDELIS_TRY(decode_site_chunk(chunk));
+    std::vector<uint16_t> allele_counts;
+    for (const SiteBlock& page : pages) {
+      allele_counts.insert(allele_counts.end(), page.allele_counts.begin(),
+                           page.allele_counts.end());
+    }
+    GenotypeCounts counts(allele_counts, false);
+    if (request_.count_keys().genotype_field_id() >= 0) {
+      FIDELIS_TRY(count_site_group(site_group_index, erasure, counts));
+    }
+    uint32_t first_site_index = 0;
+    for (SiteBlock& page : pages) {
+      recount_info(request_.count_keys(), counts, first_site_index, page);
+      first_site_index += page.get_site_count();
+    }
+    return encode_site_chunk(pages);
+  }
+
+  Status count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,
+                          GenotypeCounts& counts) const {
+    SiteSegment segment{.site_group_index = site_group_index,
+                        .site_indexes = std::vector<uint32_t>(counts.sites.size())};
+    std::iota(segment.site_indexes.begin(), segment.site_indexes.end(), 0);
+    for (const proto::Interval& region : erasure.regions()) {
+      segment.regions[region.contig()].push_back(
+          {static_cast<int64_t>(region.start()), static_cast<int64_t>(region.end())});
+    }
+    // Without caches, so that nothing of a withdrawn sample stays in memory.
+    ScanClient client(session_, {.thread_pool = std::make_shared<ThreadPool>(kRecountThreadCount),
+                                 .index_cache_bytes = 0,
+                                 .site_cache_bytes = 0});
+    FIDELIS_TRY(count_segment_by_scan(client,
+                                      {.attempt_id = stripe_.attempt_id(),
+                                       .batch_name = request_.batch_name(),
+                                       .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE},
+                                      segment, counts));
+    return {};
+  }
+
+  Status rewrite_parity() {
+    const uint32_t data_slot_count = get_data_slot_count(stripe_);
+    uint64_t size_bytes = 0;
+    for (uint32_t slot_index = 0; slot_index < data_slot_count; ++slot_index) {
+      size_bytes = std::max(size_bytes, get_chunk(stripe_, slot_index, false).size_bytes());
+    }
+    SlotDecoder encoder =
+        FIDELIS_TRY(SlotDecoder::create_parity_encoder(data_slot_count, size_bytes));
+    for (uint32_t slot_index = 0; slot_index < data_slot_count; ++slot_index) {
+      const auto rewritten = new_primaries_.find(slot_index);
+      const Buffer primary = rewritten != new_primaries_.end()
+                                 ? rewritten->second
+                                 : FIDELIS_TRY(read_old_primary(slot_index));
+      encoder.add_source(slot_index, primary.get_span());
+    }
+    for (uint32_t index = 0; index < kParitySlotCount; ++index) {
+      const Buffer& parity = encoder.get_targets()[index];
+      replace_slot(data_slot_count + index, parity,
+                   {.size_bytes = parity.size(), .digest = compute_digest(parity.get_span())}, {});
+    }
+    return {};
+  }
+
+  const NodeContext& context_;
+  const std::shared_ptr<Session> session_;
+  const proto::EraseStripeRequest& request_;
+  const TransferOptions options_;
+  /// The new record.
+  proto::Stripe stripe_;
+  std::map<uint32_t, Buffer> new_primaries_;
+};
+
+}  // namespace
+
+void add_erasure_methods(const NodeContext& context, const std::shared_ptr<Session>& session) {
+  context.server.add_method<proto::EraseStripeRequest>(
+      Access::kServerOnly, context.build_pool,
+      [context, &session](const proto::EraseStripeRequest& request, const ServerCall& call) {
+        return StripeErasure(context, session, request, call).erase_stripe();
+      });
+}
+
+}  // namespace fidelis
