@@ -14,8 +14,7 @@ constexpr size_t kMaxKeyCount = size_t{1} << 16;
 constexpr size_t kMinPairSizeBytes = 3;
 
 template <typename Function>
-void visit_keys(const DictionaryColumn& key_lists, uint32_t entry_index, Function function) {
-  const ByteSpan keys = key_lists.entries.get_value(entry_index);
+void visit_keys(ByteSpan keys, Function function) {
   for (size_t offset = 0; offset + sizeof(KeyNumber) <= keys.size(); offset += sizeof(KeyNumber)) {
     function(load_unaligned<KeyNumber>(keys.data() + offset));
   }
@@ -23,11 +22,12 @@ void visit_keys(const DictionaryColumn& key_lists, uint32_t entry_index, Functio
 
 /// Returns how many pairs each key has in the page.
 std::vector<size_t> count_pairs(const DictionaryColumn& key_lists) {
+  if (key_lists.size_bytes == 0) return {};
   std::vector<size_t> site_counts(key_lists.entries.offsets.size() - 1);
   for (const uint32_t entry_index : key_lists.entry_indexes) ++site_counts[entry_index];
   std::vector<size_t> pair_counts;
   for (uint32_t entry_index = 0; entry_index < site_counts.size(); ++entry_index) {
-    visit_keys(key_lists, entry_index, [&](size_t key) {
+    visit_keys(key_lists.entries.get_value(entry_index), [&](size_t key) {
       if (key >= pair_counts.size()) pair_counts.resize(key + 1);
       pair_counts[key] += site_counts[entry_index];
     });
@@ -37,17 +37,17 @@ std::vector<size_t> count_pairs(const DictionaryColumn& key_lists) {
 
 void interleave_pairs(const DictionaryColumn& key_lists,
                       const std::vector<DictionaryColumn>& pairs_by_key, InfoColumn& column) {
-  std::vector<size_t> next_indexes(pairs_by_key.size());
+  std::vector<ValueCursor> cursor_storage(pairs_by_key.begin(), pairs_by_key.end());
+  ValueCursor* const cursors = cursor_storage.data();
+  ValueCursor key_cursor(key_lists);
   uint8_t* const start = column.pairs.bytes.data();
   uint8_t* destination = start;
-  for (size_t site = 0; site < key_lists.entry_indexes.size(); ++site) {
-    uint16_t pair_count = 0;
-    visit_keys(key_lists, key_lists.entry_indexes[site], [&](size_t key) {
-      destination = pairs_by_key[key].copy_value(next_indexes[key]++, destination);
-      ++pair_count;
-    });
-    column.pair_counts[site] = pair_count;
-    column.pairs.offsets[site + 1] = static_cast<uint32_t>(destination - start);
+  uint32_t* offset = column.pairs.offsets.data();
+  for (uint16_t& pair_count : column.pair_counts) {
+    const ByteSpan keys = key_cursor.take_value();
+    visit_keys(keys, [&](size_t key) { destination = cursors[key].copy_value(destination); });
+    pair_count = static_cast<uint16_t>(keys.size() / sizeof(KeyNumber));
+    *++offset = static_cast<uint32_t>(destination - start);
   }
 }
 
@@ -95,7 +95,7 @@ Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count) {
   column.pair_counts.resize(site_count);
   column.pairs.offsets.resize(site_count + 1);
   if (pairs_by_key.empty()) return column;
-  column.pairs.bytes.resize(size_bytes + DictionaryColumn::kCopySizeBytes);
+  column.pairs.bytes.resize(size_bytes + kCopySizeBytes);
   interleave_pairs(key_lists, pairs_by_key, column);
   column.pairs.bytes.resize(size_bytes);
   return column;

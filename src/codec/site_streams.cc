@@ -3,6 +3,7 @@
 #include <numeric>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 
 #include "base/compression.h"
 #include "codec/site_chunk.h"
@@ -72,23 +73,51 @@ Result<ByteColumn> read_entries(ByteReader& reader, size_t count, size_t max_siz
 
   ByteColumn entries;
   entries.offsets.resize(count + 1);
-  entries.bytes.resize(size_bytes + DictionaryColumn::kCopySizeBytes);
-  for (size_t index = 0; index < count; ++index) {
-    std::ranges::copy(prefix, entries.bytes.begin() + entries.offsets[index]);
-    entries.offsets[index + 1] = entries.offsets[index] + prefix.size() + suffix_sizes[index];
-  }
-  if (has_transposed_suffixes(suffix_sizes)) {
-    FIDELIS_TRY(read_transposed_suffixes(reader, prefix.size(), entries));
-    return entries;
-  }
-  const Buffer suffixes = FIDELIS_TRY(read_exact_stream(reader, suffix_bytes));
+  entries.bytes.resize(size_bytes + kCopySizeBytes);
+  const bool is_transposed = has_transposed_suffixes(suffix_sizes);
+  const Buffer suffixes =
+      is_transposed ? Buffer() : FIDELIS_TRY(read_exact_stream(reader, suffix_bytes));
+  const ByteSpan prefix_bytes = prefix;
   const uint8_t* source = suffixes.data();
-  for (size_t index = 0; index < count; ++index) {
-    std::copy_n(source, suffix_sizes[index],
-                entries.bytes.begin() + entries.offsets[index] + prefix.size());
-    source += suffix_sizes[index];
+  uint8_t* const start = entries.bytes.data();
+  uint8_t* destination = start;
+  uint32_t* offset = entries.offsets.data();
+  for (const uint32_t suffix_size : suffix_sizes) {
+    destination = copy_padded(prefix_bytes.data(), prefix_bytes.size(), destination);
+    if (!is_transposed)
+      copy_padded(std::exchange(source, source + suffix_size), suffix_size, destination);
+    destination += suffix_size;
+    *++offset = static_cast<uint32_t>(destination - start);
   }
+  if (is_transposed) FIDELIS_TRY(read_transposed_suffixes(reader, prefix.size(), entries));
   return entries;
+}
+
+/// Replaces codes by entry indexes, and returns the number of entries.
+Result<uint32_t> resolve_codes(std::vector<uint32_t>& codes, uint32_t repeated_count) {
+  uint32_t max_index = 0;
+  for (uint32_t& code : codes) max_index = std::max(max_index, --code);
+  // The common case has no zero code, which has wrapped around, and needs no sequential pass.
+  if (max_index < repeated_count) return repeated_count;
+  uint32_t entry_count = repeated_count;
+  bool is_valid = true;
+  for (uint32_t& index : codes) {
+    const bool is_single = index == UINT32_MAX;
+    is_valid &= index + 1 <= repeated_count;
+    index += (entry_count + 1) * static_cast<uint32_t>(is_single);
+    entry_count += static_cast<uint32_t>(is_single);
+  }
+  if (!is_valid) return make_site_corruption_error("dictionary code");
+  return entry_count;
+}
+
+size_t sum_value_sizes(const DictionaryColumn& column) {
+  const std::vector<uint32_t>& offsets = column.entries.offsets;
+  if (offsets.size() == 2) return offsets[1] * column.entry_indexes.size();
+  size_t size_bytes = 0;
+  for (const uint32_t index : column.entry_indexes)
+    size_bytes += offsets[index + 1] - offsets[index];
+  return size_bytes;
 }
 
 struct DistinctValue {
@@ -137,7 +166,7 @@ Result<Buffer> read_stream(ByteReader& reader, size_t max_size_bytes) {
     return make_site_corruption_error("stream size");
   }
   if (header % 2 == 1) return decompress_zstd(stored, max_size_bytes);
-  return stored.empty() ? Buffer() : Buffer::copy_from(stored);
+  return Buffer::copy_from(stored);
 }
 
 Result<Buffer> read_exact_stream(ByteReader& reader, size_t size_bytes) {
@@ -174,22 +203,10 @@ Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t ma
   if (repeated_count > count) return make_site_corruption_error("dictionary size");
   DictionaryColumn column;
   column.entry_indexes = FIDELIS_TRY(read_integers<uint32_t>(reader, count));
-  auto entry_count = static_cast<uint32_t>(repeated_count);
-  uint32_t max_code = 0;
-  for (uint32_t& index : column.entry_indexes) {
-    const uint32_t code = index;
-    max_code = std::max(max_code, code);
-    index = code == 0 ? entry_count : code - 1;
-    entry_count += code == 0 ? 1 : 0;
-  }
-  if (max_code > repeated_count) return make_site_corruption_error("dictionary code");
+  const uint32_t entry_count = FIDELIS_TRY(resolve_codes(column.entry_indexes, repeated_count));
   column.entries = FIDELIS_TRY(read_entries(reader, entry_count, max_size_bytes));
-  size_t size_bytes = 0;
-  for (const uint32_t index : column.entry_indexes) {
-    size_bytes += column.entries.get_value(index).size();
-  }
-  if (size_bytes > max_size_bytes) return make_site_corruption_error("column size");
-  column.size_bytes = size_bytes;
+  column.size_bytes = sum_value_sizes(column);
+  if (column.size_bytes > max_size_bytes) return make_site_corruption_error("column size");
   return column;
 }
 
@@ -205,12 +222,13 @@ Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count) {
   ByteColumn column;
   column.offsets.resize(site_count + 1);
   if (values.size_bytes == 0) return column;
-  column.bytes.resize(values.size_bytes + DictionaryColumn::kCopySizeBytes);
+  column.bytes.resize(values.size_bytes + kCopySizeBytes);
   uint8_t* const start = column.bytes.data();
   uint32_t* const offsets = column.offsets.data();
   uint8_t* destination = start;
+  ValueCursor cursor(values);
   for (size_t site = 0; site < site_count; ++site) {
-    destination = values.copy_value(site, destination);
+    destination = cursor.copy_value(destination);
     offsets[site + 1] = static_cast<uint32_t>(destination - start);
   }
   column.bytes.resize(values.size_bytes);

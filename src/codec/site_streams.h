@@ -51,6 +51,19 @@ Result<std::vector<T>> read_integers(ByteReader& reader, size_t count) {
   return values;
 }
 
+constexpr size_t kCopySizeBytes = 16;
+
+/// Copies `size_bytes` and returns the address after them. It may read and write up to
+/// kCopySizeBytes more, because a copy of constant size is several times faster.
+inline uint8_t* copy_padded(const uint8_t* source, size_t size_bytes, uint8_t* destination) {
+  if (size_bytes <= kCopySizeBytes) [[likely]] {
+    std::memcpy(destination, source, kCopySizeBytes);
+  } else {
+    std::memcpy(destination, source, size_bytes);
+  }
+  return destination + size_bytes;
+}
+
 /// A list of byte strings in which equal ones share an entry.
 struct DictionaryColumn {
   /// `entries.bytes` ends with kCopySizeBytes of padding.
@@ -58,20 +71,31 @@ struct DictionaryColumn {
   std::vector<uint32_t> entry_indexes;
   /// The sum of the sizes of all values.
   size_t size_bytes = 0;
+};
 
-  static constexpr size_t kCopySizeBytes = 16;
+/// Reads a DictionaryColumn's values in order. Its pointers can stay in registers, whereas those
+/// of the vectors would be loaded again after each store.
+class ValueCursor {
+ public:
+  explicit ValueCursor(const DictionaryColumn& column)
+      : entry_index_(column.entry_indexes.data()),
+        offsets_(column.entries.offsets.data()),
+        bytes_(column.entries.bytes.data()) {}
 
-  /// Copies value `index` and returns the address after it. It may write up to kCopySizeBytes
-  /// more, because a copy of constant size is several times faster.
-  uint8_t* copy_value(size_t index, uint8_t* destination) const {
-    const ByteSpan value = entries.get_value(entry_indexes[index]);
-    if (value.size() <= kCopySizeBytes) [[likely]] {
-      std::memcpy(destination, value.data(), kCopySizeBytes);
-    } else {
-      std::memcpy(destination, value.data(), value.size());
-    }
-    return destination + value.size();
+  ByteSpan take_value() {
+    const uint32_t* offset = offsets_ + *entry_index_++;
+    return {bytes_ + offset[0], offset[1] - offset[0]};
   }
+  /// As copy_padded().
+  uint8_t* copy_value(uint8_t* destination) {
+    const ByteSpan value = take_value();
+    return copy_padded(value.data(), value.size(), destination);
+  }
+
+ private:
+  const uint32_t* entry_index_;
+  const uint32_t* offsets_;
+  const uint8_t* bytes_;
 };
 
 /// Byte strings: a code per value, then the repeated values once each, then the others in order.
