@@ -1,0 +1,92 @@
+#include "codec/chunk/chunk_header.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+uint32_t fit_site_count(uint32_t cell_count, uint32_t sample_count, uint32_t min_site_count) {
+  return std::clamp(std::bit_floor(cell_count / sample_count), min_site_count, kMaxUnitSiteCount);
+}
+
+/// Clears `is_valid` and returns `minimum` if the number is out of range.
+uint32_t read_count(ByteReader& reader, uint32_t minimum, uint32_t maximum, bool& is_valid) {
+  const uint64_t value = reader.read_varint();
+  is_valid &= value >= minimum && value <= maximum;
+  return is_valid ? value : minimum;
+}
+
+}  // namespace
+
+void ChunkHeader::choose_unit_size() {
+  if (is_sample_major()) {
+    unit_site_count = fit_site_count(1U << 20, sample_count, 256);
+    // Reads are in pages, so the samples of a very short tile share units and their overhead.
+    unit_sample_count = std::clamp(1024 / std::max(site_count, 1U), 1U, sample_count);
+    return;
+  }
+  // GT alone decodes an order of magnitude faster, and gains from a longer search for linkage.
+  const bool is_genotype_only = fields.size() == 1 && fields[0].role == FieldRole::kGenotype;
+  unit_site_count = fit_site_count(is_genotype_only ? 1U << 16 : 1U << 14, sample_count, 32);
+  unit_sample_count = sample_count;
+}
+
+Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
+  bool is_valid = true;
+  ChunkHeader header;
+  header.layout = static_cast<Layout>(read_count(reader, 0, 1, is_valid));
+  header.site_count = read_count(reader, 0, INT32_MAX, is_valid);
+  header.sample_count = read_count(reader, 1, kMaxTileSampleCount, is_valid);
+  header.unit_site_count = read_count(reader, 1, kMaxUnitSiteCount, is_valid);
+  header.unit_sample_count = read_count(reader, header.is_sample_major() ? 1 : header.sample_count,
+                                        header.sample_count, is_valid);
+  header.has_all_fields = read_count(reader, 0, 1, is_valid) != 0;
+  const uint32_t field_count = read_count(reader, 0, UINT16_MAX + 1, is_valid);
+  while (header.fields.size() < field_count && is_valid && !reader.has_failed()) {
+    const uint32_t min_role =
+        header.fields.empty() ? 0 : static_cast<uint32_t>(header.fields.back().role);
+    ChunkField& field = header.fields.emplace_back();
+    field.id = read_count(reader, 0, UINT16_MAX, is_valid);
+    field.role = static_cast<FieldRole>(
+        read_count(reader, min_role, static_cast<uint32_t>(FieldRole::kGeneric), is_valid));
+    field.is_position_major = read_count(reader, 0, 1, is_valid) != 0;
+    field.max_cell_size = read_count(reader, 0, kMaxCellSize, is_valid);
+    const ByteSpan model_bytes = reader.read_bytes(reader.read_varint());
+    if (reader.has_failed()) break;
+    BitReader model_reader(model_bytes);
+    field.model = FieldModel::parse_model(model_reader);
+    is_valid &= !model_reader.has_failed();
+  }
+  if (!is_valid || reader.has_failed()) {
+    return make_error(ErrorCode::kCorruption, "invalid tile chunk header: parsed_field_count={}",
+                      header.fields.size());
+  }
+  return header;
+}
+
+void ChunkHeader::append_header(Bytes& output) const {
+  for (const uint64_t value : std::initializer_list<uint64_t>{
+           static_cast<uint8_t>(layout), site_count, sample_count, unit_site_count,
+           unit_sample_count, has_all_fields, fields.size()}) {
+    append_varint(output, value);
+  }
+  for (const ChunkField& field : fields) {
+    BitWriter model_writer;
+    field.model.write_model(model_writer);
+    for (const uint64_t value : std::initializer_list<uint64_t>{
+             field.id, static_cast<uint8_t>(field.role), field.is_position_major,
+             field.max_cell_size, model_writer.get_bytes().size()}) {
+      append_varint(output, value);
+    }
+    append_bytes(output, model_writer.get_bytes());
+  }
+}
+
+std::vector<FieldRole> ChunkHeader::get_roles() const {
+  std::vector<FieldRole> roles;
+  roles.reserve(fields.size());
+  for (const ChunkField& field : fields) roles.push_back(field.role);
+  return roles;
+}
+
+}  // namespace fidelis

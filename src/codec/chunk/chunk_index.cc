@@ -1,0 +1,159 @@
+#include "codec/chunk/chunk_index.h"
+
+#include "base/digest.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint32_t kMagic = 0x4c495446;  // "FTIL"
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kChecksumOffset = 5;
+constexpr size_t kIndexSizeOffset = 9;
+constexpr size_t kPreambleSize = 13;
+
+/// A checkpoint locates every kCheckpointInterval-th record after the first: its offset from the
+/// first record in 6 bytes, and the offset of its size in 4.
+constexpr uint64_t kCheckpointInterval = 64;
+constexpr size_t kCheckpointSize = 10;
+
+uint32_t compute_index_checksum(ByteSpan index) {
+  return compute_crc32c(index.subspan(kIndexSizeOffset));
+}
+
+/// A short record, as GT has, keeps only 16 bits of its checksum.
+size_t get_cell_checksum_size(size_t payload_size) { return payload_size < 128 ? 2 : 4; }
+
+Result<BitReader> open_checked_record(uint64_t record, ByteSpan bytes) {
+  const size_t checksum_size = std::min(get_cell_checksum_size(bytes.size() - 2), bytes.size());
+  const ByteSpan payload = bytes.first(bytes.size() - checksum_size);
+  const uint32_t checksum = compute_crc32c(payload, record);
+  if (payload.empty() || std::memcmp(&checksum, &bytes[payload.size()], checksum_size) != 0) {
+    return make_error(ErrorCode::kCorruption,
+                      "tile record checksum mismatch: record={} size_bytes={}", record,
+                      bytes.size());
+  }
+  return BitReader(payload);
+}
+
+Status check_preamble(ByteSpan index) {
+  if (index.size() < kPreambleSize || load_unaligned<uint32_t>(index.data()) != kMagic) {
+    return make_error(ErrorCode::kCorruption, "not a tile chunk: index_size_bytes={}",
+                      index.size());
+  }
+  if (const uint8_t version = index[sizeof(kMagic)]; version != kFormatVersion) {
+    return make_error(version > kFormatVersion ? ErrorCode::kUnsupported : ErrorCode::kCorruption,
+                      "unknown tile chunk format: version={} supported_version={}", version,
+                      kFormatVersion);
+  }
+  if (const auto size = load_unaligned<uint32_t>(&index[kIndexSizeOffset]); size != index.size()) {
+    return make_error(ErrorCode::kCorruption, "wrong tile index size: expected={} actual={}", size,
+                      index.size());
+  }
+  const auto expected = load_unaligned<uint32_t>(&index[kChecksumOffset]);
+  if (const uint32_t actual = compute_index_checksum(index); actual != expected) {
+    return make_error(ErrorCode::kCorruption,
+                      "tile index checksum mismatch: expected={:#x} actual={:#x}", expected,
+                      actual);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ChunkIndex> ChunkIndex::parse_index(Buffer bytes) {
+  FIDELIS_TRY(check_preamble(bytes.get_span()));
+  ByteReader reader(bytes.get_span().subspan(kPreambleSize));
+  ChunkIndex index;
+  index.header_ = FIDELIS_TRY(ChunkHeader::parse_header(reader));
+  const uint64_t record_count = index.header_.get_record_count();
+  index.record_sizes_ = reader.read_bytes(reader.read_varint());
+  index.checkpoints_ = reader.read_bytes(record_count / kCheckpointInterval * kCheckpointSize);
+  if (reader.has_failed() || record_count > index.record_sizes_.size()) {
+    return make_error(ErrorCode::kCorruption,
+                      "truncated tile index: record_count={} index_size_bytes={}", record_count,
+                      bytes.size());
+  }
+  index.first_record_offset_ = bytes.size() - reader.get_remaining().size();
+  index.bytes_ = std::move(bytes);
+  return index;
+}
+
+Result<ChunkIndex> ChunkIndex::parse_chunk(const Buffer& chunk) {
+  const size_t index_size =
+      chunk.size() < kPreambleSize ? 0 : load_unaligned<uint32_t>(chunk.data() + kIndexSizeOffset);
+  return parse_index(chunk.get_slice(0, std::min(index_size, chunk.size())));
+}
+
+Bytes ChunkIndex::build_prefix(const ChunkHeader& header, std::span<const uint32_t> record_sizes) {
+  Bytes sizes;
+  Bytes checkpoints;
+  uint64_t offset = 0;
+  for (size_t record = 0; record < record_sizes.size(); ++record) {
+    append_varint(sizes, record_sizes[record]);
+    offset += record_sizes[record];
+    if ((record + 1) % kCheckpointInterval != 0) continue;
+    append_fixed<uint32_t>(checkpoints, offset);
+    append_fixed<uint16_t>(checkpoints, offset >> 32);
+    append_fixed<uint32_t>(checkpoints, sizes.size());
+  }
+  Bytes prefix;
+  append_fixed(prefix, kMagic);
+  append_fixed(prefix, kFormatVersion);
+  prefix.resize(kPreambleSize);
+  header.append_header(prefix);
+  append_varint(prefix, sizes.size());
+  append_bytes(prefix, sizes);
+  append_bytes(prefix, checkpoints);
+  return prefix;
+}
+
+void ChunkIndex::seal_index(MutableByteSpan index) {
+  store_unaligned<uint32_t>(&index[kIndexSizeOffset], index.size());
+  store_unaligned(&index[kChecksumOffset], compute_index_checksum(index));
+}
+
+void ChunkIndex::append_cell_checksum(uint64_t record, ByteSpan payload, Bytes& output) {
+  if (payload.empty()) return;
+  const uint32_t checksum = compute_crc32c(payload, record);
+  append_bytes(output, {reinterpret_cast<const uint8_t*>(&checksum),
+                        get_cell_checksum_size(payload.size())});
+}
+
+uint64_t ChunkIndex::seek_record(uint64_t record, ByteReader& sizes) const {
+  uint64_t offset = 0;
+  size_t size_offset = 0;
+  if (record >= kCheckpointInterval) {
+    const uint8_t* checkpoint = &checkpoints_[(record / kCheckpointInterval - 1) * kCheckpointSize];
+    offset = load_unaligned<uint64_t>(checkpoint) & get_low_mask(48);
+    size_offset = std::min<size_t>(load_unaligned<uint32_t>(checkpoint + 6), record_sizes_.size());
+  }
+  sizes = ByteReader(record_sizes_.subspan(size_offset));
+  for (uint64_t count = record % kCheckpointInterval; count > 0; --count) {
+    offset += static_cast<uint32_t>(sizes.read_varint());
+  }
+  return first_record_offset_ + offset;
+}
+
+ByteRange ChunkIndex::locate_records(uint64_t first_record, uint64_t count) const {
+  ByteReader sizes({});
+  const uint64_t offset = seek_record(first_record, sizes);
+  if (count == 1) return {offset, static_cast<uint32_t>(sizes.read_varint())};
+  return {offset, std::max(offset, seek_record(first_record + count, sizes)) - offset};
+}
+
+Result<BitReader> ChunkIndex::open_record(uint64_t record, const ChunkFragments& fragments) const {
+  const ByteRange range = locate_records(record);
+  if (range.size == 0) return BitReader({bytes_.data(), 0});
+  if (record < header_.get_index_record_count()) {
+    if (range.get_end() <= bytes_.size())
+      return BitReader({bytes_.data() + range.offset, range.size});
+  } else if (const uint8_t* bytes = fragments.find_range(range); bytes != nullptr) {
+    if (header_.is_sample_major()) return open_checked_record(record, {bytes, range.size});
+    return BitReader({bytes, range.size});
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "tile record is outside the bytes read: record={} offset={} size_bytes={}",
+                    record, range.offset, range.size);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "base/byte_io.h"
+
+/// Bit streams, least significant bit first.
+namespace fidelis {
+
+constexpr uint64_t get_low_mask(unsigned bit_count) { return (uint64_t{1} << bit_count) - 1; }
+
+/// Returns the 64 bits from bit `position` on. Reads 9 bytes.
+inline uint64_t load_bits(const uint8_t* bytes, size_t position) {
+  const uint8_t* first = bytes + position / 8;
+  const unsigned shift = position % 8;
+  return load_unaligned<uint64_t>(first) >> shift | (uint64_t{first[8]} << 1) << (63 - shift);
+}
+
+/// Appends bits to memory that the caller has reserved. Small enough to live in registers.
+class BitCursor {
+ public:
+  BitCursor() = default;
+  /// `word` holds the first `bit_count` bits of the 8 bytes at `address`.
+  explicit BitCursor(uint8_t* address, uint64_t word = 0, unsigned bit_count = 0)
+      : address_(address), word_(word), bit_count_(bit_count) {}
+
+  /// `bit_count` is at most 64, and `bits` has no higher bit set.
+  void write_bits(uint64_t bits, unsigned bit_count) {
+    word_ |= bits << bit_count_;
+    store_unaligned(address_, word_);
+    const uint64_t carry = (bits >> 1) >> (63 - bit_count_);
+    bit_count_ += bit_count;
+    word_ = bit_count_ >= 64 ? carry : word_;
+    address_ += size_t{bit_count_ / 64} * 8;
+    bit_count_ %= 64;
+  }
+
+  /// Stores the pending bits, and returns the number of bits since `start`.
+  size_t flush_bits(const uint8_t* start) const {
+    store_unaligned(address_, word_);
+    return (address_ - start) * 8 + bit_count_;
+  }
+
+ private:
+  uint8_t* address_ = nullptr;
+  uint64_t word_ = 0;
+  unsigned bit_count_ = 0;
+};
+
+class BitWriter {
+ public:
+  /// Returns a cursor with room for `max_bit_count` bits; pass it to close_cursor() afterwards.
+  BitCursor open_cursor(size_t max_bit_count) {
+    const size_t required_size = (bit_count_ + max_bit_count) / 8 + 24;
+    if (bytes_.size() < required_size) bytes_.resize(std::max(required_size, bytes_.size() * 2));
+    uint8_t* address = bytes_.data() + bit_count_ / 64 * 8;
+    const unsigned used_count = bit_count_ % 64;
+    return BitCursor(address, load_unaligned<uint64_t>(address) & get_low_mask(used_count),
+                     used_count);
+  }
+  void close_cursor(const BitCursor& cursor) { bit_count_ = cursor.flush_bits(bytes_.data()); }
+
+  void write_bits(uint64_t bits, unsigned bit_count) {
+    BitCursor cursor = open_cursor(bit_count);
+    cursor.write_bits(bits, bit_count);
+    close_cursor(cursor);
+  }
+
+  /// Writes the Elias gamma code of `value + 1`.
+  void write_gamma(uint32_t value) {
+    const uint64_t code = uint64_t{value} + 1;
+    const unsigned low_count = std::bit_width(code) - 1;
+    write_bits(uint64_t{1} << low_count, low_count + 1);
+    write_bits(code & get_low_mask(low_count), low_count);
+  }
+
+  /// The last byte is padded with zero bits. Valid until the next write.
+  ByteSpan get_bytes() const { return {bytes_.data(), (bit_count_ + 7) / 8}; }
+  void clear_bits() { bit_count_ = 0; }
+
+ private:
+  Bytes bytes_;
+  size_t bit_count_ = 0;
+};
+
+/// Parses untrusted bits. Passing the end sets a flag that stays set; the bits returned from then
+/// on are arbitrary. Buffer::kPaddingBytes after `bytes` must be readable.
+class BitReader {
+ public:
+  BitReader() = default;
+  explicit BitReader(ByteSpan bytes) : bytes_(bytes.data()), end_(bytes.size() * 8) {}
+
+  const uint8_t* get_bytes() const { return bytes_; }
+  /// Never beyond get_end_position().
+  size_t get_position() const { return position_; }
+  size_t get_end_position() const { return end_; }
+  void set_position(size_t position) {
+    has_failed_ |= position > end_;
+    position_ = std::min(position, end_);
+  }
+
+  /// `bit_count` is below 64.
+  uint64_t read_bits(unsigned bit_count) {
+    const uint64_t bits = load_bits(bytes_, position_) & get_low_mask(bit_count);
+    set_position(position_ + bit_count);
+    return bits;
+  }
+
+  uint32_t read_gamma() {
+    const unsigned low_count = std::countr_zero(load_bits(bytes_, position_) | uint64_t{1} << 32);
+    set_position(position_ + low_count + 1);
+    return static_cast<uint32_t>((uint64_t{1} << low_count | read_bits(low_count)) - 1);
+  }
+
+  void set_failed() { has_failed_ = true; }
+  bool has_failed() const { return has_failed_; }
+
+ private:
+  const uint8_t* bytes_ = nullptr;
+  size_t position_ = 0;
+  size_t end_ = 0;
+  bool has_failed_ = false;
+};
+
+}  // namespace fidelis

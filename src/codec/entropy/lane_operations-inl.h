@@ -1,0 +1,219 @@
+// Operations on groups of 64 lanes with one mask bit per lane. Included once per Highway target.
+#if defined(FIDELIS_LANE_OPERATIONS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef FIDELIS_LANE_OPERATIONS_INL_H
+#undef FIDELIS_LANE_OPERATIONS_INL_H
+#else
+#define FIDELIS_LANE_OPERATIONS_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include "codec/entropy/symbol_model.h"
+
+// Highway 1.0.3 has no bit deposit, lane expansion or wide byte permutation.
+#undef FIDELIS_HAS_BMI2
+#undef FIDELIS_HAS_AVX512
+#define FIDELIS_HAS_BMI2 (HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_AVX3_DL)
+#define FIDELIS_HAS_AVX512 (HWY_TARGET == HWY_AVX3_DL)
+
+HWY_BEFORE_NAMESPACE();
+namespace fidelis::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr size_t kGroupSize = 64;
+using ByteTag = hn::CappedTag<uint8_t, kGroupSize>;
+constexpr size_t kByteLaneCount = hn::MaxLanes(ByteTag());
+
+/// Moves the low bits of `bits` to the set positions of `mask`.
+HWY_INLINE uint64_t deposit_bits(uint64_t bits, uint64_t mask) {
+#if FIDELIS_HAS_BMI2
+  return _pdep_u64(bits, mask);
+#else
+  uint64_t result = 0;
+  for (; mask != 0 && bits != 0; mask &= mask - 1, bits >>= 1) {
+    result |= mask & (0 - mask) & (0 - (bits & 1));
+  }
+  return result;
+#endif
+}
+
+/// The inverse of deposit_bits().
+HWY_INLINE uint64_t extract_bits(uint64_t bits, uint64_t mask) {
+#if FIDELIS_HAS_BMI2
+  return _pext_u64(bits, mask);
+#else
+  uint64_t result = 0;
+  for (bits &= mask; bits != 0; bits &= bits - 1) {
+    result |= uint64_t{1} << std::popcount(mask & (bits - 1) & ~bits);
+  }
+  return result;
+#endif
+}
+
+template <typename Tag>
+HWY_INLINE uint64_t get_mask_bits(Tag tag, hn::Mask<Tag> mask) {
+  uint64_t bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<uint8_t*>(&bits));
+  return bits;
+}
+
+/// The entries of a 16-byte table that 64 contexts select; 0 for kSkippedContext.
+class GroupLookup {
+ public:
+  HWY_INLINE GroupLookup(const uint8_t* table, const uint8_t* contexts) {
+    const auto entries = hn::LoadDup128(ByteTag(), table);
+    for (size_t part = 0; part < kPartCount; ++part) {
+      parts_[part] =
+          hn::TableLookupBytesOr0(entries, hn::LoadU(ByteTag(), contexts + part * kByteLaneCount));
+    }
+  }
+
+  HWY_INLINE uint64_t find_equal(uint8_t value) const {
+    uint64_t mask = 0;
+    for (size_t part = 0; part < kPartCount; ++part) {
+      mask |= get_mask_bits(ByteTag(), hn::Eq(parts_[part], hn::Set(ByteTag(), value)))
+              << part * kByteLaneCount;
+    }
+    return mask;
+  }
+
+  HWY_INLINE void store_entries(uint8_t* entries) const {
+    for (size_t part = 0; part < kPartCount; ++part) {
+      hn::StoreU(parts_[part], ByteTag(), entries + part * kByteLaneCount);
+    }
+  }
+
+ private:
+  static constexpr size_t kPartCount = kGroupSize / kByteLaneCount;
+  hn::Vec<ByteTag> parts_[kPartCount];
+};
+
+HWY_INLINE uint64_t find_nonzero_lanes(const int16_t* symbols) {
+  const hn::CappedTag<int16_t, kGroupSize> tag;
+  uint64_t zero_mask = 0;
+  for (size_t lane = 0; lane < kGroupSize; lane += hn::MaxLanes(tag)) {
+    zero_mask |= get_mask_bits(tag, hn::Eq(hn::LoadU(tag, symbols + lane), hn::Zero(tag))) << lane;
+  }
+  return ~zero_mask;
+}
+
+#if !FIDELIS_HAS_AVX512
+/// Byte shuffles for 8 lanes of type `T`, indexed by their mask.
+template <typename T, bool kIsExpansion>
+inline constexpr auto kLaneShuffles = [] {
+  std::array<std::array<uint8_t, 16>, 256> shuffles{};
+  for (unsigned mask = 0; mask < shuffles.size(); ++mask) {
+    shuffles[mask].fill(0x80);
+    for (unsigned byte = 0, packed = 0; byte < 8 * sizeof(T); ++byte) {
+      if ((mask >> byte / sizeof(T) & 1) == 0) continue;
+      shuffles[mask][kIsExpansion ? byte : packed] = kIsExpansion ? packed : byte;
+      ++packed;
+    }
+  }
+  return shuffles;
+}();
+
+template <typename T, bool kIsExpansion>
+HWY_INLINE void shuffle_lanes(const T* source, uint8_t mask, T* destination) {
+  const hn::FixedTag<uint8_t, 8 * sizeof(T)> tag;
+  hn::StoreU(hn::TableLookupBytesOr0(hn::LoadU(tag, reinterpret_cast<const uint8_t*>(source)),
+                                     hn::LoadU(tag, kLaneShuffles<T, kIsExpansion>[mask].data())),
+             tag, reinterpret_cast<uint8_t*>(destination));
+}
+#endif
+
+/// Copies the lanes of `mask` to the start of `packed`, and may overwrite 64 elements.
+template <typename T>
+HWY_INLINE void compress_lanes(const T* lanes, uint64_t mask, T* packed) {
+#if FIDELIS_HAS_AVX512
+  if constexpr (sizeof(T) == 1) {
+    _mm512_storeu_si512(packed, _mm512_maskz_compress_epi8(mask, _mm512_loadu_si512(lanes)));
+  } else {
+    const auto low_mask = static_cast<uint32_t>(mask);
+    _mm512_storeu_si512(packed, _mm512_maskz_compress_epi16(low_mask, _mm512_loadu_si512(lanes)));
+    _mm512_storeu_si512(packed + std::popcount(low_mask),
+                        _mm512_maskz_compress_epi16(mask >> 32, _mm512_loadu_si512(lanes + 32)));
+  }
+#else
+  if ((mask & (mask - 1)) == 0) {
+    *packed = lanes[std::countr_zero(mask)];
+    return;
+  }
+#pragma unroll
+  for (size_t lane = 0; lane < kGroupSize; lane += 8) {
+    const auto part_mask = static_cast<uint8_t>(mask >> lane);
+    shuffle_lanes<T, false>(lanes + lane, part_mask, packed);
+    packed += std::popcount(part_mask);
+  }
+#endif
+}
+
+/// The inverse of compress_lanes(); the other lanes become 0.
+HWY_INLINE void expand_lanes(const int16_t* packed, uint64_t mask, int16_t* lanes) {
+#if FIDELIS_HAS_AVX512
+  const auto low_mask = static_cast<uint32_t>(mask);
+  _mm512_storeu_si512(lanes, _mm512_maskz_expand_epi16(low_mask, _mm512_loadu_si512(packed)));
+  _mm512_storeu_si512(
+      lanes + 32,
+      _mm512_maskz_expand_epi16(mask >> 32, _mm512_loadu_si512(packed + std::popcount(low_mask))));
+#else
+  if ((mask & (mask - 1)) == 0) {
+    std::memset(lanes, 0, kGroupSize * sizeof(int16_t));
+    lanes[std::countr_zero(mask) % kGroupSize] = mask != 0 ? *packed : int16_t{0};
+    return;
+  }
+#pragma unroll
+  for (size_t lane = 0; lane < kGroupSize; lane += 8) {
+    const auto part_mask = static_cast<uint8_t>(mask >> lane);
+    shuffle_lanes<int16_t, true>(packed, part_mask, lanes + lane);
+    packed += std::popcount(part_mask);
+  }
+#endif
+}
+
+/// Writes `first_position` plus the index of each set bit of `bits`, modulo 256. `first_position`
+/// is a multiple of 64. May overwrite 64 bytes.
+HWY_INLINE void list_bit_positions(uint64_t bits, uint8_t first_position, uint8_t* positions) {
+#if FIDELIS_HAS_AVX512
+  const auto indexes = hn::Iota(ByteTag(), 0) + hn::Set(ByteTag(), first_position);
+  _mm512_storeu_si512(positions, _mm512_maskz_compress_epi8(bits, indexes.raw));
+#else
+  constexpr uint64_t kEachByte = 0x0101010101010101;
+#pragma unroll
+  for (unsigned shift = 0; shift < 64; shift += 8) {
+    const auto byte = static_cast<uint8_t>(bits >> shift);
+    const auto indexes = load_unaligned<uint64_t>(kLaneShuffles<uint8_t, false>[byte].data());
+    store_unaligned(positions, indexes | (first_position + shift) * kEachByte);
+    positions += std::popcount(byte);
+  }
+#endif
+}
+
+/// Replaces each symbol below 256 with its entry in `table`. May overwrite 32 more symbols.
+HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t count) {
+#if FIDELIS_HAS_AVX512
+  __m512i parts[4];
+  for (size_t part = 0; part < 4; ++part) parts[part] = _mm512_loadu_si512(table + 64 * part);
+  for (size_t lane = 0; lane < count; lane += 32) {
+    const __m512i input = _mm512_loadu_si512(symbols + lane);
+    const __m512i entries = _mm512_mask_blend_epi8(
+        _mm512_movepi8_mask(input), _mm512_permutex2var_epi8(parts[0], input, parts[1]),
+        _mm512_permutex2var_epi8(parts[2], input, parts[3]));
+    // The high byte of such a symbol is 0, which every table maps to 0.
+    _mm512_storeu_si512(symbols + lane, _mm512_mask_blend_epi16(
+                                            _mm512_cmplt_epu16_mask(input, _mm512_set1_epi16(256)),
+                                            input, entries));
+  }
+#else
+  for (size_t lane = 0; lane < count; ++lane) {
+    const int16_t entry = table[symbols[lane] & 0xff];
+    symbols[lane] = __builtin_unpredictable((symbols[lane] & 0xff00) == 0) ? entry : symbols[lane];
+  }
+#endif
+}
+
+}  // namespace fidelis::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

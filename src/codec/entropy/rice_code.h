@@ -1,0 +1,21 @@
+#pragma once
+
+#include <span>
+
+#include "codec/entropy/bit_stream.h"
+
+/// A Rice array holds every value's quotient in unary, then every value's `low_bit_count` low
+/// bits. Separating the two removes the dependency of each code's position on the previous code.
+namespace fidelis {
+
+void write_rice_array(std::span<const uint32_t> values, unsigned low_bit_count, BitWriter& writer);
+
+/// Fills `values`. `low_bit_count` is below 32.
+void read_rice_array(BitReader& reader, unsigned low_bit_count, std::span<uint32_t> values);
+
+/// Returns the best `low_bit_count` for `count` geometrically distributed values that sum to `sum`.
+inline unsigned choose_rice_parameter(uint64_t sum, uint64_t count) {
+  return std::min<unsigned>(std::bit_width((sum + count / 2) * 16 / (count * 33)), 31);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "codec/entropy/symbol_model.h"
+
+/// Both functions may access 64 elements past the end of `contexts` and `symbols`. A context is
+/// below kContextCount or is kSkippedContext. Symbols are unsigned numbers stored as int16_t.
+namespace fidelis {
+
+void encode_symbols(const SymbolModel& model, const uint8_t* contexts, const int16_t* symbols,
+                    size_t count, BitWriter& writer);
+
+/// Corrupt bits give arbitrary symbols, and may set `reader`'s failure flag.
+void decode_symbols(const SymbolModel& model, const uint8_t* contexts, size_t count,
+                    BitReader& reader, int16_t* symbols);
+
+}  // namespace fidelis

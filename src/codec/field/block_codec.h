@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+
+#include "codec/field/field_planes.h"
+#include "codec/field/plane_coder.h"
+
+namespace fidelis {
+
+/// Codes the fields of one block of sites, for the samples of a grid. Fields are passed in the
+/// order of their roles, each after GT and after its source field.
+class BlockCodec {
+ public:
+  /// `roles` are those of all fields of the chunk, ascending. `order` and `roles` must outlive
+  /// this.
+  BlockCodec(const Grid& grid, const SiteOrder& order, std::span<const FieldRole> roles)
+      : grid_(grid), order_(order), roles_(roles), fields_(roles.size()) {}
+
+  /// Encodes sites from `first_site` on of `column`, which is null if the field is absent.
+  void encode_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
+                    PlaneCoder& coder);
+
+  /// Decodes only the shapes, which are the start of a field's site stream. Fails `coder` if a
+  /// cell is larger than `max_cell_size`.
+  const FieldPlanes& decode_shapes(size_t field_index, uint32_t max_cell_size, PlaneCoder& coder);
+
+  /// Continues after decode_shapes(). The result is usable unless `coder` has failed.
+  const FieldPlanes& decode_cells(size_t field_index, PlaneCoder& coder);
+
+  /// Frees the planes of a field unless a later one may predict from it.
+  void release_field(size_t field_index);
+
+ private:
+  FieldPlanes& create_field(size_t field_index);
+  void code_shapes(FieldPlanes& field, PlaneCoder& coder) const;
+  void code_cells(size_t field_index, PlaneCoder& coder);
+  void code_numeric_cells(size_t field_index, PlaneCoder& coder);
+
+  const Grid& grid_;
+  const SiteOrder& order_;
+  std::span<const FieldRole> roles_;
+  std::vector<FieldPlanes> fields_;
+  std::optional<CallPlanes> calls_;
+};
+
+}  // namespace fidelis

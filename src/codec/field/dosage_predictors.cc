@@ -1,0 +1,135 @@
+#include "codec/field/genome_predictor.h"
+#include "codec/field/predictors.h"
+
+namespace fidelis {
+namespace {
+
+Plane<int32_t> get_row_scales(const FieldPlanes& field) {
+  Plane<int32_t> scales(field.row_counts[0]);
+  for (size_t row = 0; row < field.row_counts[0]; ++row) scales[row] = kScales[field.forms[row]];
+  return scales;
+}
+
+/// Codes plane `index` with a context per site, which follows how well that site is imputed.
+/// `predict(row, lane)` returns a context of 0 or 1, which selects one of two sets of 8.
+template <typename Predictor>
+void code_with_site_contexts(const FieldContext& context, size_t index, unsigned stream,
+                             Predictor predict) {
+  const uint32_t row_count = context.field.row_counts[index];
+  const Plane<int32_t> row_contexts(row_count);
+  if (context.coder.is_encoding()) {
+    run_vectorized([&, predict, pitch = size_t{context.grid.pitch},
+                    values = context.field.values[index].data(),
+                    lengths = context.field.lengths.data()] {
+      constexpr uint8_t kMergedContexts[kContextCount] = {0, 1, 2, 3, 4, 4, 4, 5,
+                                                          5, 5, 6, 6, 6, 7, 7, 7};
+      int32_t row_context = kContextCount / 2;
+      for (size_t row = 0; row < row_count; ++row) {
+        RowResiduals residuals;
+        for (size_t lane = row * pitch; lane < (row + 1) * pitch; ++lane) {
+          Prediction prediction;
+          [[clang::always_inline]] prediction = predict(row, lane);
+          const auto error = static_cast<int16_t>(values[lane] - prediction.value);
+          const bool is_present = static_cast<uint8_t>(index) < lengths[lane];
+          residuals.value_count += is_present;
+          residuals.nonzero_count += is_present & (error != 0);
+          residuals.magnitude_sum += is_present ? std::abs(error) : 0;
+        }
+        row_context = classify_residuals(residuals, row_context);
+        row_contexts[row] = kMergedContexts[row_context];
+      }
+    });
+  }
+  context.coder.code_site_column(row_contexts.data(), row_count);
+  code_predicted_values(
+      context, index, stream, [=, row_contexts = row_contexts.data()](size_t row, size_t lane) {
+        Prediction prediction;
+        [[clang::always_inline]] prediction = predict(row, lane);
+        return Prediction{prediction.value,
+                          static_cast<uint8_t>(prediction.context * 8 + (row_contexts[row] & 7))};
+      });
+}
+
+/// Returns the first DS of each cell in the scale of `context.field`; without one, GT's dosage.
+Plane<int16_t> get_rescaled_dosages(const FieldContext& context, const int32_t* scales) {
+  const uint32_t row_count = context.field.row_counts[0];
+  const bool has_source = context.source != nullptr;
+  const Plane<int32_t> factors(row_count);
+  for (size_t row = 0; row < row_count; ++row) {
+    factors[row] = has_source ? (scales[row] << 16) / kScales[context.source->forms[row]] : 0;
+  }
+  const FieldPlanes no_field;
+  const SourcePlane source(context.grid, has_source ? *context.source : no_field, 0, row_count);
+  Plane<int16_t> dosages = context.grid.allocate_plane<int16_t>(row_count);
+  for_each_cell(context.grid, row_count,
+                [=, dosages = dosages.data(), source = source.data(), factors = factors.data(),
+                 lows = context.calls.low_alleles.data(),
+                 highs = context.calls.high_alleles.data()](size_t row, size_t lane) {
+                  const int16_t dosage = source[lane];
+                  const uint32_t rescaled =
+                      (static_cast<uint32_t>(dosage) * factors[row] + 0x8000) >> 16;
+                  const int32_t called = ((lows[lane] == 1) + (highs[lane] == 1)) * scales[row];
+                  dosages[lane] = static_cast<int16_t>(dosage >= 0 ? rescaled : called);
+                });
+  return dosages;
+}
+
+}  // namespace
+
+void code_dosages(const FieldContext& context) {
+  const Plane<int32_t> scales = get_row_scales(context.field);
+  for (size_t index = 0; index < context.field.values.size(); ++index) {
+    code_with_site_contexts(
+        context, index, kFirstValueStream + std::min<size_t>(index, 1),
+        [allele = static_cast<uint8_t>(index + 1), scales = scales.data(),
+         states = context.calls.states.data(), lows = context.calls.low_alleles.data(),
+         highs = context.calls.high_alleles.data()](size_t row, size_t lane) {
+          const auto scale = static_cast<int16_t>(scales[row]);
+          const bool is_low = (lows[lane] == allele) & (states[lane] != kHaploidCall);
+          const auto dosage =
+              static_cast<int16_t>((is_low ? scale : 0) + (highs[lane] == allele ? scale : 0));
+          return Prediction{dosage, dosage != 0};
+        });
+  }
+}
+
+// At a biallelic site, DS = GP[1] + 2 GP[2] and the three sum to 1, so only GP[2] is news.
+void code_probabilities(const FieldContext& context) {
+  const FieldPlanes& field = context.field;
+  if (field.values.size() < 3) return code_generic_values(context);
+  const Plane<int32_t> scale_column = get_row_scales(field);
+  const int32_t* scales = scale_column.data();
+  const Plane<int16_t> dosage_plane = get_rescaled_dosages(context, scales);
+  const int16_t* dosages = dosage_plane.data();
+  const unsigned first_stream = kFirstValueStream + kValueStreamCount;
+  for (size_t index = 3; index < field.values.size(); ++index) {
+    code_along_genome(context, index, first_stream + 3, field.values[index].data());
+  }
+  code_with_site_contexts(context, 2, first_stream + 2, [=](size_t row, size_t lane) {
+    const auto scale = static_cast<int16_t>(scales[row]);
+    const int16_t dosage = dosages[lane];
+    const bool is_certain =
+        (dosage == 0) | (dosage == scale) | (dosage == static_cast<int16_t>(2 * scale));
+    return Prediction{clamp_value(static_cast<int16_t>(dosage - scale)), !is_certain};
+  });
+  const SourcePlane homozygous(context.grid, field, 2, field.row_counts[0]);
+  code_with_site_contexts(
+      context, 1, first_stream + 1,
+      [=, homozygous = homozygous.data()](size_t /*row*/, size_t lane) {
+        const int16_t dosage = dosages[lane];
+        return Prediction{
+            clamp_value(static_cast<int16_t>(dosage - 2 * clamp_value(homozygous[lane]))),
+            dosage != 0};
+      });
+  const SourcePlane heterozygous(context.grid, field, 1, field.row_counts[0]);
+  code_with_site_contexts(
+      context, 0, first_stream,
+      [=, homozygous = homozygous.data(), heterozygous = heterozygous.data()](size_t row,
+                                                                              size_t lane) {
+        const auto others =
+            static_cast<int16_t>(clamp_value(homozygous[lane]) + clamp_value(heterozygous[lane]));
+        return Prediction{clamp_value(static_cast<int16_t>(scales[row] - others)), others != 0};
+      });
+}
+
+}  // namespace fidelis

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "codec/cell_block.h"
+#include "codec/field/field_role.h"
+#include "codec/field/site_order.h"
+
+namespace fidelis {
+
+/// Value planes use BCF's 16-bit sentinels, whatever the field's type.
+constexpr int16_t kMissingValue = INT16_MIN;
+constexpr int16_t kEndOfVector = INT16_MIN + 1;
+constexpr int32_t kMaxNumericValueCount = 255;
+
+/// A row's form is kOpaqueForm or an index into kScales. A float is stored as its value times the
+/// scale; an integer row has kIntegerForm.
+constexpr int32_t kOpaqueForm = 0;
+constexpr int32_t kIntegerForm = 1;
+constexpr std::array<int16_t, 7> kScales = {1, 1, 10, 20, 100, 1000, 10000};
+
+/// One field of a block of sites. Site columns and planes are indexed by the rows of a SiteOrder.
+struct FieldPlanes {
+  FieldRole role = FieldRole::kGeneric;
+
+  Plane<int32_t> types;
+  Plane<int32_t> value_counts;
+  Plane<int32_t> forms;
+  /// `value_counts` of numeric rows, and 0 for the others.
+  Plane<int32_t> numeric_counts;
+
+  /// Plane `index` has each cell's value `index`, in its first `row_counts[index]` rows.
+  /// Sentinels fill the lanes without one. GT has one plane with both bytes of a cell.
+  std::vector<Plane<int16_t>> values;
+  std::vector<uint32_t> row_counts;
+  /// How each cell ends, and its number of values before that; see cell_pattern.h. All rows.
+  Plane<int16_t> patterns;
+  Plane<uint8_t> lengths;
+  /// The sum of a cell's allele depths. All rows.
+  Plane<int16_t> total_depths;
+
+  /// BCF bytes by row: every row when encoding, and the opaque rows when decoding.
+  Plane<const uint8_t*> cells;
+  Buffer opaque_storage;
+
+  FieldShape get_shape(size_t row) const {
+    return {static_cast<ValueType>(types[row]), static_cast<uint32_t>(value_counts[row])};
+  }
+};
+
+/// What predictors know of a cell's GT.
+enum CallState : uint8_t { kReferenceCall, kAlternateCall, kMissingCall, kHaploidCall };
+
+struct CallPlanes {
+  Plane<uint8_t> states;
+  /// The lower and the higher allele. Equal in a haploid call, and 0 in a missing one.
+  Plane<uint8_t> low_alleles;
+  Plane<uint8_t> high_alleles;
+};
+
+/// Turns sentinels and negative numbers into 0, for use in a prediction.
+inline int16_t clamp_value(int16_t value) { return std::max<int16_t>(value, 0); }
+
+}  // namespace fidelis

@@ -1,0 +1,271 @@
+#include "codec/field/genome_predictor.h"
+
+namespace fidelis {
+namespace {
+
+/// What a sample adds to the site's center.
+enum Blend : int16_t { kAverageDeviation, kMixedDeviation, kLastDeviation, kNoDeviation };
+constexpr size_t kBlendCount = 4;
+constexpr int kAverageFractionBitCount = 4;
+
+[[gnu::always_inline]] inline int16_t predict_deviation(int16_t blend, int16_t average,
+                                                        int16_t last) {
+  const auto rounded =
+      static_cast<int16_t>(static_cast<int16_t>(average + (1 << (kAverageFractionBitCount - 1))) >>
+                           kAverageFractionBitCount);
+  const auto mixed = static_cast<int16_t>(static_cast<int16_t>(rounded + last + 1) >> 1);
+  const int16_t near = blend == kMixedDeviation ? mixed : last;
+  const int16_t far = blend == kAverageDeviation ? rounded : int16_t{0};
+  return blend == kMixedDeviation || blend == kLastDeviation ? near : far;
+}
+
+/// Each sample's deviations from the centers of the preceding rows.
+class SampleHistory {
+ public:
+  explicit SampleHistory(const Grid& grid) : averages_(grid.pitch, 0), lasts_(grid.pitch, 0) {}
+
+  int16_t* get_averages() const { return averages_.data(); }
+  int16_t* get_lasts() const { return lasts_.data(); }
+
+  /// The moving average starts as a plain mean, and ends with weight 1/8.
+  static int get_weight_shift(size_t row) { return row < 6 ? std::bit_width(row + 1) - 1 : 3; }
+
+  [[gnu::always_inline]] static void add_deviation(bool is_present, int16_t deviation,
+                                                   int weight_shift, int16_t& average,
+                                                   int16_t& last) {
+    const auto error = static_cast<int16_t>(deviation * (1 << kAverageFractionBitCount) - average);
+    const auto updated = static_cast<int16_t>(average + (error >> (weight_shift & 3)));
+    average = is_present ? updated : average;
+    last = is_present ? deviation : last;
+  }
+
+ private:
+  Plane<int16_t> averages_;
+  Plane<int16_t> lasts_;
+};
+
+struct RowParameters {
+  int16_t center = 0;
+  int16_t blend = kAverageDeviation;
+};
+
+/// One row of the plane that is being encoded.
+struct RowValues {
+  const int16_t* values;
+  const uint8_t* lengths;
+  uint8_t index;
+  size_t lane_count;
+
+  bool is_present(size_t lane) const { return index < lengths[lane]; }
+};
+
+[[gnu::always_inline]] inline uint16_t get_magnitude(int16_t residual) {
+  // The cap keeps one outlier from deciding for the row.
+  return std::min<uint16_t>(residual < 0 ? -residual : residual, 511);
+}
+
+/// Returns the value that most lanes have, if one of the first does, and otherwise the mean.
+[[gnu::always_inline]] inline int16_t find_center(const RowValues& row, uint32_t& present_count) {
+  const int16_t* values = row.values;
+  const int16_t candidate = row.lane_count < 3 || values[0] == values[1] ? values[0] : values[2];
+  int32_t sum = 0;
+  uint32_t count = 0;
+  uint32_t match_count = 0;
+  for (size_t lane = 0; lane < row.lane_count; ++lane) {
+    const int16_t value = values[lane];
+    count += row.is_present(lane);
+    match_count += row.is_present(lane) & (value == candidate);
+    sum += row.is_present(lane) ? value : 0;
+  }
+  present_count = count;
+  if (count == 0 || match_count * 2 > count) return candidate;
+  return static_cast<int16_t>((int64_t{sum} + count / 2) / count);
+}
+
+[[gnu::always_inline]] inline std::array<uint32_t, kBlendCount> sum_magnitudes(
+    const RowValues& row, int16_t center, const SampleHistory& history) {
+  const int16_t* averages = history.get_averages();
+  const int16_t* lasts = history.get_lasts();
+  std::array<uint32_t, kBlendCount> sums{};
+  // 128 capped magnitudes fit in 16 bits, and are enough to choose by.
+  std::array<uint16_t, kBlendCount> short_sums{};
+  for (size_t lane = 0; lane < std::min<size_t>(row.lane_count, 128); ++lane) {
+    const auto deviation = static_cast<int16_t>(row.values[lane] - center);
+#pragma unroll
+    for (size_t blend = 0; blend < kBlendCount; ++blend) {
+      const uint16_t magnitude = get_magnitude(static_cast<int16_t>(
+          deviation - predict_deviation(static_cast<int16_t>(blend), averages[lane], lasts[lane])));
+      short_sums[blend] += row.is_present(lane) ? magnitude : 0;
+    }
+  }
+  std::ranges::copy(short_sums, sums.begin());
+  return sums;
+}
+
+/// A parameter changes only if that saves about 6 bits.
+[[gnu::always_inline]] inline RowParameters fit_row(const RowValues& row,
+                                                    const SampleHistory& history,
+                                                    RowParameters previous,
+                                                    uint32_t& present_count) {
+  const int16_t centers[] = {previous.center, find_center(row, present_count)};
+  RowParameters best = previous;
+  uint64_t best_cost = UINT64_MAX;
+  for (const int16_t center : std::span(centers, centers[0] == centers[1] ? 1 : 2)) {
+    const auto sums = sum_magnitudes(row, center, history);
+    for (size_t blend = 0; blend < kBlendCount; ++blend) {
+      const uint32_t change_count = uint32_t{center != previous.center} +
+                                    uint32_t{static_cast<int16_t>(blend) != previous.blend};
+      const uint64_t cost = uint64_t{sums[blend] + 4} * (present_count + 1 + change_count * 4);
+      if (cost >= best_cost) continue;
+      best = {center, static_cast<int16_t>(blend)};
+      best_cost = cost;
+    }
+  }
+  return best;
+}
+
+/// Per row: the change of the center, the blend, and the context.
+struct SiteColumns {
+  Plane<int32_t> center_steps;
+  Plane<int32_t> blends;
+  Plane<int32_t> contexts;
+};
+
+[[gnu::always_inline]] inline void encode_row(const RowValues& row, RowParameters parameters,
+                                              int weight_shift, const SampleHistory& history,
+                                              int16_t* symbols, RowResiduals& residuals) {
+  uint16_t nonzero_count = 0;
+  uint32_t magnitude_sum = 0;
+  visit_lanes(row.lane_count, [=, &nonzero_count, &magnitude_sum, averages = history.get_averages(),
+                               lasts = history.get_lasts()](size_t lane) {
+    const auto deviation = static_cast<int16_t>(row.values[lane] - parameters.center);
+    const auto difference = static_cast<int16_t>(
+        deviation - predict_deviation(parameters.blend, averages[lane], lasts[lane]));
+    const int16_t residual = row.is_present(lane) ? difference : int16_t{0};
+    symbols[lane] = fold_residual(residual);
+    nonzero_count += residual != 0;
+    magnitude_sum += get_magnitude(residual);
+    SampleHistory::add_deviation(row.is_present(lane), deviation, weight_shift, averages[lane],
+                                 lasts[lane]);
+  });
+  residuals.nonzero_count = nonzero_count;
+  residuals.magnitude_sum = magnitude_sum;
+}
+
+void encode_rows(const FieldContext& context, size_t index, const int16_t* values,
+                 const SiteColumns& columns, int16_t* symbols) {
+  run_vectorized([&] {
+    const SampleHistory history(context.grid);
+    RowParameters previous;
+    int32_t row_context = kContextCount / 2;
+    for (size_t row = 0; row < context.field.row_counts[index]; ++row) {
+      const size_t lane = context.grid.get_lane_count(row);
+      const RowValues row_values{values + lane, &context.field.lengths[lane],
+                                 static_cast<uint8_t>(index), context.grid.pitch};
+      RowResiduals residuals;
+      const RowParameters parameters =
+          fit_row(row_values, history, previous, residuals.value_count);
+      encode_row(row_values, parameters, SampleHistory::get_weight_shift(row), history,
+                 symbols + lane, residuals);
+      columns.center_steps[row] = static_cast<int16_t>(parameters.center - previous.center);
+      columns.blends[row] = parameters.blend;
+      columns.contexts[row] = row_context = classify_residuals(residuals, row_context);
+      previous = parameters;
+    }
+  });
+}
+
+/// Replaces the symbols in `values` with the values.
+void decode_rows(const FieldContext& context, size_t index, const SiteColumns& columns,
+                 const uint8_t* contexts, int16_t* values) {
+  const auto decode_lane = [=, patterns = context.field.patterns.data(), is_first = index == 0](
+                               size_t lane, RowParameters parameters, int weight_shift,
+                               int16_t& average, int16_t& last) {
+    const bool is_present = contexts[lane] != kSkippedContext;
+    const auto deviation = static_cast<int16_t>(predict_deviation(parameters.blend, average, last) +
+                                                unfold_residual(values[lane]));
+    const int16_t fill_value = get_fill_value(patterns[lane], is_first);
+    values[lane] = is_present ? static_cast<int16_t>(parameters.center + deviation) : fill_value;
+    SampleHistory::add_deviation(is_present, deviation, weight_shift, average, last);
+  };
+  run_vectorized([&, decode_lane, pitch = size_t{context.grid.pitch}] {
+    const SampleHistory history(context.grid);
+    RowParameters parameters;
+    // With one sample, the history stays in registers.
+    int16_t average = 0;
+    int16_t last = 0;
+    for (size_t row = 0; row < context.field.row_counts[index]; ++row) {
+      parameters = {
+          static_cast<int16_t>(parameters.center + static_cast<int16_t>(columns.center_steps[row])),
+          static_cast<int16_t>(columns.blends[row])};
+      const int weight_shift = SampleHistory::get_weight_shift(row);
+      if (pitch == 1) {
+        [[clang::always_inline]] decode_lane(row, parameters, weight_shift, average, last);
+        continue;
+      }
+      visit_lanes(pitch, [=, averages = history.get_averages(),
+                          lasts = history.get_lasts()](size_t sample) {
+        [[clang::always_inline]] decode_lane(row * pitch + sample, parameters, weight_shift,
+                                             averages[sample], lasts[sample]);
+      });
+    }
+  });
+}
+
+int32_t classify_scaled_residuals(const RowResiduals& residuals, uint64_t eighths) {
+  constexpr uint32_t kInverseFractions[] = {256, 32, 8, 3};
+  // Mean magnitudes, in eighths.
+  constexpr uint32_t kMagnitudes[] = {5, 8, 12, 18, 26, 38, 56, 96, 192, 512, 1536};
+  const uint64_t count = residuals.value_count;
+  int32_t context = 0;
+  for (const uint32_t inverse : kInverseFractions) {
+    if (residuals.nonzero_count * eighths * inverse < count * 8) return context;
+    ++context;
+  }
+  for (const uint32_t magnitude : kMagnitudes) {
+    context += residuals.magnitude_sum * eighths >= count * magnitude;
+  }
+  return context;
+}
+
+}  // namespace
+
+int32_t classify_residuals(const RowResiduals& residuals, int32_t previous_context) {
+  constexpr uint32_t kMinValueCount = 12;
+  if (residuals.value_count < kMinValueCount ||
+      (classify_scaled_residuals(residuals, 7) <= previous_context &&
+       previous_context <= classify_scaled_residuals(residuals, 9))) {
+    return previous_context;
+  }
+  return classify_scaled_residuals(residuals, 8);
+}
+
+void code_along_genome(const FieldContext& context, size_t index, unsigned stream,
+                       int16_t* values) {
+  PlaneCoder& coder = context.coder;
+  const uint32_t row_count = context.field.row_counts[index];
+  const SiteColumns columns{Plane<int32_t>(row_count), Plane<int32_t>(row_count),
+                            Plane<int32_t>(row_count)};
+  Plane<int16_t> symbols;
+  if (coder.is_encoding()) {
+    symbols = context.grid.allocate_plane<int16_t>(row_count);
+    encode_rows(context, index, values, columns, symbols.data());
+  }
+  coder.code_site_column(columns.center_steps.data(), row_count);
+  coder.code_site_column(columns.blends.data(), row_count);
+  coder.code_site_column(columns.contexts.data(), row_count);
+
+  const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count);
+  for_each_cell(context.grid, row_count,
+                [contexts = contexts.data(), row_contexts = columns.contexts.data(),
+                 lengths = context.field.lengths.data(),
+                 index = static_cast<uint8_t>(index)](size_t row, size_t lane) {
+                  const uint8_t row_context = row_contexts[row] & (kContextCount - 1);
+                  contexts[lane] = index < lengths[lane] ? row_context : kSkippedContext;
+                });
+  coder.code_symbols(stream, row_count, contexts.data(),
+                     coder.is_encoding() ? symbols.data() : values);
+  if (coder.is_decoding()) decode_rows(context, index, columns, contexts.data(), values);
+}
+
+}  // namespace fidelis

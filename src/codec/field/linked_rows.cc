@@ -1,0 +1,175 @@
+#include "codec/field/linked_rows.h"
+
+namespace fidelis {
+namespace {
+
+/// Per row: the distance back to its reference row or 0, and its frequency class.
+struct RowLinks {
+  Plane<int32_t> distances;
+  Plane<int32_t> classes;
+};
+
+/// Class 0 has no non-zero symbol. The limits of the others are about 2.5 times apart.
+int32_t get_frequency_class(uint32_t nonzero_count, uint32_t sample_count) {
+  constexpr uint32_t kInverseFractions[] = {160, 64, 26, 11, 5, 3};
+  int32_t frequency_class = nonzero_count != 0;
+  for (const uint32_t inverse : kInverseFractions)
+    frequency_class += nonzero_count * inverse > sample_count;
+  return frequency_class;
+}
+
+/// A rough size of a row, in bits.
+uint32_t estimate_row_size(uint32_t nonzero_count, uint32_t sample_count) {
+  if (nonzero_count == 0) return 0;
+  return nonzero_count * (std::bit_width(sample_count / nonzero_count) + 2);
+}
+
+[[gnu::always_inline]] inline uint32_t count_differences(const int16_t* row,
+                                                         const int16_t* reference,
+                                                         size_t lane_count) {
+  uint16_t count = 0;
+  for (size_t lane = 0; lane < lane_count; ++lane) {
+    count += (row[lane] != reference[lane]) & (row[lane] != kIgnoredSymbol);
+  }
+  return count;
+}
+
+class RowLinker {
+ public:
+  RowLinker(const Grid& grid, size_t search_row_count, int16_t* symbols)
+      : grid_(grid),
+        search_row_count_(search_row_count),
+        symbols_(symbols),
+        zero_row_(grid.pitch, 0) {}
+
+  /// Chooses the reference of `row`, and writes what remains to `residuals` unless that is nothing.
+  [[gnu::always_inline]] void link_row(uint32_t row, const RowLinks& links, int16_t* residuals) {
+    int16_t* lanes = symbols_ + grid_.get_lane_count(row);
+    const uint32_t nonzero_count = count_differences(lanes, zero_row_.data(), grid_.pitch);
+    Candidate best{row, nonzero_count};
+    if (nonzero_count >= kMinNonzeroCount) {
+      best = find_reference(row, nonzero_count);
+      candidates_.push_back({row, nonzero_count});
+    }
+    links.distances[row] = static_cast<int32_t>(row - best.row);
+    links.classes[row] = get_frequency_class(best.count, grid_.sample_count);
+    if (nonzero_count == 0) return;
+    const int16_t* reference =
+        best.row == row ? zero_row_.data() : symbols_ + grid_.get_lane_count(best.row);
+    visit_lanes(grid_.pitch, [=](size_t lane) {
+      lanes[lane] = lanes[lane] == kIgnoredSymbol ? reference[lane] : lanes[lane];
+      residuals[lane] = static_cast<int16_t>(lanes[lane] ^ reference[lane]);
+    });
+  }
+
+ private:
+  static constexpr uint32_t kMinNonzeroCount = 2;
+  static constexpr uint32_t kReferenceBitCount = 12;
+
+  struct Candidate {
+    uint32_t row;
+    uint32_t count;
+  };
+
+  /// Returns the best row and its differences, or `row` itself.
+  [[gnu::always_inline]] Candidate find_reference(uint32_t row, uint32_t nonzero_count) const {
+    const int16_t* lanes = symbols_ + grid_.get_lane_count(row);
+    Candidate best{row, nonzero_count - nonzero_count / 8};
+    const size_t first = candidates_.size() - std::min(candidates_.size(), search_row_count_);
+    for (size_t index = candidates_.size(); index-- > first && best.count != 0;) {
+      const Candidate& candidate = candidates_[index];
+      // The difference of the counts is a lower bound of the differences, ignored lanes aside.
+      if (candidate.count >= nonzero_count + best.count ||
+          nonzero_count >= candidate.count + best.count)
+        continue;
+      const uint32_t count =
+          count_differences(lanes, symbols_ + grid_.get_lane_count(candidate.row), grid_.pitch);
+      if (count < best.count) best = {candidate.row, count};
+    }
+    const bool is_smaller = estimate_row_size(best.count, grid_.sample_count) + kReferenceBitCount <
+                            estimate_row_size(nonzero_count, grid_.sample_count);
+    return best.row != row && is_smaller ? best : Candidate{row, nonzero_count};
+  }
+
+  const Grid& grid_;
+  size_t search_row_count_;
+  int16_t* symbols_;
+  Plane<int16_t> zero_row_;
+  std::vector<Candidate> candidates_;
+};
+
+/// Lists the rows for which `column` is not 0, and returns their number.
+uint32_t list_nonzero_rows(const Plane<int32_t>& column, uint32_t row_count, uint32_t* rows) {
+  uint32_t count = 0;
+  for (uint32_t row = 0; row < row_count; ++row) {
+    rows[count] = row;
+    count += column[row] != 0;
+  }
+  return count;
+}
+
+void restore_rows(PlaneCoder& coder, uint32_t row_count, const RowLinks& links,
+                  std::span<const uint32_t> coded_rows, const int16_t* residuals,
+                  int16_t* symbols) {
+  const Plane<uint32_t> linked_rows(row_count);
+  const uint32_t linked_count = list_nonzero_rows(links.distances, row_count, linked_rows.data());
+  run_vectorized([&, pitch = size_t{coder.get_grid().pitch}] {
+    std::fill_n(symbols, row_count * pitch, 0);
+    for (size_t index = 0; index < coded_rows.size(); ++index) {
+      if (pitch == 1) {
+        symbols[coded_rows[index]] = residuals[index];
+      } else {
+        std::copy_n(residuals + index * pitch, pitch, symbols + coded_rows[index] * pitch);
+      }
+    }
+    for (const uint32_t row : std::span(linked_rows.data(), linked_count)) {
+      const uint32_t distance = links.distances[row];
+      if (distance > row) return coder.set_failed();
+      int16_t* lanes = symbols + row * pitch;
+      const int16_t* reference = lanes - distance * pitch;
+      visit_lanes(pitch, [=](size_t lane) {
+        lanes[lane] = static_cast<int16_t>(lanes[lane] ^ reference[lane]);
+      });
+    }
+  });
+}
+
+}  // namespace
+
+void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOptions& options,
+                      int16_t* symbols) {
+  const Grid& grid = coder.get_grid();
+  const RowLinks links{Plane<int32_t>(row_count), Plane<int32_t>(row_count)};
+  const Plane<int16_t> residuals = grid.allocate_plane<int16_t>(row_count);
+  if (coder.is_encoding()) {
+    run_vectorized([&] {
+      RowLinker linker(grid, options.search_row_count, symbols);
+      for (uint32_t row = 0, coded_count = 0; row < row_count; ++row) {
+        linker.link_row(row, links, &residuals[grid.get_lane_count(coded_count)]);
+        coded_count += links.classes[row] != 0;
+      }
+    });
+  }
+  coder.code_site_column(links.distances.data(), row_count);
+  coder.code_site_column(links.classes.data(), row_count);
+
+  const Plane<uint32_t> coded_rows(row_count);
+  const uint32_t coded_count = list_nonzero_rows(links.classes, row_count, coded_rows.data());
+  const Plane<uint8_t> row_contexts(coded_count);
+  for (uint32_t index = 0; index < coded_count; ++index) {
+    const uint32_t row = coded_rows[index];
+    row_contexts[index] =
+        (links.classes[row] & 7) + (options.row_kinds != nullptr ? options.row_kinds[row] * 8 : 0);
+  }
+  const Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(coded_count);
+  for_each_cell(grid, coded_count,
+                [contexts = contexts.data(), row_contexts = row_contexts.data()](
+                    size_t row, size_t lane) { contexts[lane] = row_contexts[row]; });
+  coder.code_symbols(options.stream, coded_count, contexts.data(), residuals.data());
+  if (coder.is_decoding()) {
+    restore_rows(coder, row_count, links, {coded_rows.data(), coded_count}, residuals.data(),
+                 symbols);
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,122 @@
+#include "codec/field/plane_coder.h"
+
+#include "codec/entropy/site_column.h"
+#include "codec/entropy/symbol_coder.h"
+#include "codec/simd/transpose.h"
+
+namespace fidelis {
+namespace {
+
+/// Up to a strip of samples, transposed so that each sample's lanes are consecutive.
+class SampleStrip {
+ public:
+  SampleStrip(const Grid& grid, uint32_t row_count, uint32_t unit_sample_count)
+      : grid_(grid),
+        row_count_(row_count),
+        unit_sample_count_(unit_sample_count),
+        // A power-of-two pitch would map every sample to one cache set.
+        pitch_(round_up(row_count, Grid::kRowAlignment) + (row_count > 512 ? 64 : 0)),
+        capacity_(unit_sample_count == 1 ? Grid::kVectorLaneCount : grid.pitch),
+        contexts_(pitch_ * capacity_),
+        symbols_(pitch_ * capacity_) {}
+
+  /// Calls `code_unit(unit, contexts, symbols, lane_count)` for each unit, in order.
+  template <typename UnitCoder>
+  void code_units(const uint8_t* contexts, int16_t* symbols, bool is_decoding,
+                  UnitCoder code_unit) {
+    for (uint32_t first = 0; first < grid_.sample_count; first += capacity_) {
+      const uint32_t count = std::min(capacity_, grid_.sample_count - first);
+      transpose_plane(contexts + first, grid_.pitch, row_count_, count, contexts_.data(), pitch_);
+      if (!is_decoding) {
+        transpose_plane(symbols + first, grid_.pitch, row_count_, count, symbols_.data(), pitch_);
+      }
+      for (uint32_t sample = 0; sample < count; sample += unit_sample_count_) {
+        const uint32_t end = std::min(sample + unit_sample_count_, count);
+        skip_padding(sample, end);
+        code_unit((first + sample) / unit_sample_count_, &contexts_[sample * pitch_],
+                  &symbols_[sample * pitch_], (end - sample - 1) * pitch_ + row_count_);
+      }
+      if (is_decoding) {
+        transpose_plane(symbols_.data(), pitch_, count, row_count_, symbols + first, grid_.pitch);
+      }
+    }
+  }
+
+ private:
+  void skip_padding(uint32_t first_sample, uint32_t end_sample) {
+    for (uint32_t sample = first_sample; sample + 1 < end_sample; ++sample) {
+      std::fill_n(&contexts_[sample * pitch_ + row_count_], pitch_ - row_count_, kSkippedContext);
+    }
+  }
+
+  const Grid& grid_;
+  uint32_t row_count_;
+  uint32_t unit_sample_count_;
+  size_t pitch_;
+  uint32_t capacity_;
+  Plane<uint8_t> contexts_;
+  Plane<int16_t> symbols_;
+};
+
+/// The only step of coding in which the layouts differ.
+template <typename UnitCoder>
+void code_units(const PlaneCoder& coder, uint32_t unit_sample_count, uint32_t row_count,
+                const uint8_t* contexts, int16_t* symbols, UnitCoder code_unit) {
+  const Grid& grid = coder.get_grid();
+  if (unit_sample_count == 0 || grid.sample_count == 1) {
+    return code_unit(0, contexts, symbols, grid.get_lane_count(row_count));
+  }
+  SampleStrip(grid, row_count, unit_sample_count)
+      .code_units(contexts, symbols, coder.is_decoding(), code_unit);
+}
+
+}  // namespace
+
+void PlaneCoder::code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts,
+                              int16_t* symbols) {
+  if (row_count == 0) return;
+  const size_t padding_count = grid_.pitch - grid_.sample_count;
+  for (size_t row = 0; row < row_count && padding_count != 0; ++row) {
+    std::fill_n(contexts + row * grid_.pitch + grid_.sample_count, padding_count, kSkippedContext);
+  }
+  code_plane(stream, row_count, contexts, symbols);
+}
+
+void PlaneEncoder::code_site_column(int32_t* values, size_t count) {
+  write_site_column({values, count}, *streams_.site_stream);
+}
+
+void PlaneEncoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                              int16_t* symbols) {
+  code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
+             [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
+               encode_symbols(model_.get_model(stream), unit_contexts, unit_symbols, count,
+                              streams_.cell_streams[unit]);
+             });
+}
+
+void PlaneDecoder::code_site_column(int32_t* values, size_t count) {
+  read_site_column(*streams_.site_stream, {values, count});
+}
+
+bool PlaneDecoder::has_failed() const {
+  return PlaneCoder::has_failed() || streams_.site_stream->has_failed() ||
+         std::ranges::any_of(streams_.cell_streams, &BitReader::has_failed);
+}
+
+void PlaneDecoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                              int16_t* symbols) {
+  code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
+             [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
+               decode_symbols(model_.get_model(stream), unit_contexts, count,
+                              streams_.cell_streams[unit], unit_symbols);
+             });
+}
+
+void PlaneCounter::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                              int16_t* symbols) {
+  histogram_.get_histogram(stream).add_symbols(contexts, symbols,
+                                               get_grid().get_lane_count(row_count));
+}
+
+}  // namespace fidelis

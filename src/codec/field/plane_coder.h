@@ -1,0 +1,98 @@
+#pragma once
+
+#include <span>
+
+#include "codec/entropy/symbol_histogram.h"
+#include "codec/simd/plane.h"
+
+namespace fidelis {
+
+/// Moves one field's site columns and planes to or from bit streams. Field codecs are written once
+/// against this interface, for both directions and both layouts: an argument is an input when
+/// encoding and an output when decoding.
+class PlaneCoder {
+ public:
+  PlaneCoder(const Grid& grid, bool is_decoding) : grid_(grid), is_decoding_(is_decoding) {}
+  virtual ~PlaneCoder() = default;
+
+  const Grid& get_grid() const { return grid_; }
+  bool is_decoding() const { return is_decoding_; }
+  bool is_encoding() const { return !is_decoding_; }
+
+  /// Codes one number per site. All samples of the tile share it. A decoded number is untrusted.
+  virtual void code_site_column(int32_t* values, size_t count) = 0;
+
+  /// Codes the first `row_count` rows of `symbols` with the model of `stream`. Both planes come
+  /// from Grid::allocate_plane(). Overwrites the contexts of padding lanes.
+  void code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts, int16_t* symbols);
+
+  /// Records that the decoded data is invalid.
+  void set_failed() { has_failed_ = true; }
+  virtual bool has_failed() const { return has_failed_; }
+
+ private:
+  virtual void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                          int16_t* symbols) = 0;
+
+  Grid grid_;
+  bool is_decoding_;
+  bool has_failed_ = false;
+};
+
+/// The bit streams of one field in one block of sites.
+template <typename Stream>
+struct FieldStreams {
+  Stream* site_stream = nullptr;
+  /// One per unit. With `unit_sample_count` 0 there is one, ordered by site, then sample.
+  /// Otherwise each has that many consecutive samples, ordered by sample, then site.
+  std::span<Stream> cell_streams;
+  uint32_t unit_sample_count = 0;
+};
+
+class PlaneEncoder final : public PlaneCoder {
+ public:
+  PlaneEncoder(const Grid& grid, const FieldModel& model, FieldStreams<BitWriter> streams)
+      : PlaneCoder(grid, false), model_(model), streams_(streams) {}
+
+  void code_site_column(int32_t* values, size_t count) override;
+
+ private:
+  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                  int16_t* symbols) override;
+
+  const FieldModel& model_;
+  FieldStreams<BitWriter> streams_;
+};
+
+class PlaneDecoder final : public PlaneCoder {
+ public:
+  PlaneDecoder(const Grid& grid, const FieldModel& model, FieldStreams<BitReader> streams)
+      : PlaneCoder(grid, true), model_(model), streams_(streams) {}
+
+  void code_site_column(int32_t* values, size_t count) override;
+  bool has_failed() const override;
+
+ private:
+  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                  int16_t* symbols) override;
+
+  const FieldModel& model_;
+  FieldStreams<BitReader> streams_;
+};
+
+/// Encodes into a histogram.
+class PlaneCounter final : public PlaneCoder {
+ public:
+  PlaneCounter(const Grid& grid, FieldHistogram& histogram)
+      : PlaneCoder(grid, false), histogram_(histogram) {}
+
+  void code_site_column(int32_t* /*values*/, size_t /*count*/) override {}
+
+ private:
+  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
+                  int16_t* symbols) override;
+
+  FieldHistogram& histogram_;
+};
+
+}  // namespace fidelis

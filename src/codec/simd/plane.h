@@ -1,0 +1,103 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+
+#include "codec/simd/dispatch.h"
+
+namespace fidelis {
+
+constexpr size_t round_up(size_t value, size_t multiple) {
+  return (value + multiple - 1) / multiple * multiple;
+}
+
+/// An uninitialized, cache-line-aligned array. Vector code may read and write kSlackCount
+/// elements past its end.
+template <typename T>
+class Plane {
+ public:
+  static constexpr size_t kSlackCount = 128;
+
+  Plane() = default;
+  explicit Plane(size_t count)
+      : storage_(new uint8_t[(count + kSlackCount) * sizeof(T) + kAlignment]),
+        data_(reinterpret_cast<T*>(
+            storage_.get() + (0 - reinterpret_cast<uintptr_t>(storage_.get())) % kAlignment)) {}
+  Plane(size_t count, T value) : Plane(count) { std::fill_n(data_, count, value); }
+
+  T* data() const { return data_; }
+  T& operator[](size_t index) const { return data_[index]; }
+
+ private:
+  static constexpr size_t kAlignment = 64;
+
+  std::unique_ptr<uint8_t[]> storage_;
+  T* data_ = nullptr;
+};
+
+/// The layout of planes that have a row per site and a column per sample. The element of a cell is
+/// its lane: `row * pitch + sample`. Lanes between `sample_count` and `pitch` are padding.
+struct Grid {
+  static constexpr uint32_t kVectorLaneCount = 32;
+  /// Transposition reads and writes this many rows at once.
+  static constexpr uint32_t kRowAlignment = 16;
+
+  explicit Grid(uint32_t samples)
+      : sample_count(samples), pitch(samples == 1 ? 1 : round_up(samples, kVectorLaneCount)) {}
+
+  size_t get_lane_count(size_t row_count) const { return row_count * pitch; }
+
+  template <typename T>
+  Plane<T> allocate_plane(size_t row_count) const {
+    return Plane<T>(get_lane_count(round_up(row_count, kRowAlignment)));
+  }
+
+  template <typename T>
+  Plane<T> allocate_zero_plane(size_t row_count) const {
+    Plane<T> plane = allocate_plane<T>(row_count);
+    std::fill_n(plane.data(), get_lane_count(row_count), T{});
+    return plane;
+  }
+
+  uint32_t sample_count;
+  uint32_t pitch;
+};
+
+/// Calls `visit(index)` for each index below `count`, in a loop that the compiler may vectorize
+/// without alias checks. For use inside run_vectorized().
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_lanes(size_t count, Visitor visit) {
+#pragma clang diagnostic push
+#pragma clang diagnostic ignored "-Wpass-failed"
+#pragma clang loop vectorize(assume_safety) interleave_count(1)
+  for (size_t index = 0; index < count; ++index) [[clang::always_inline]]
+    visit(index);
+#pragma clang diagnostic pop
+}
+
+/// Calls `visit(lane)` for the first `row_count` rows, padding included. Calls must be independent,
+/// and `visit` should capture by value.
+template <typename Visitor>
+void for_each_lane(const Grid& grid, size_t row_count, Visitor visit) {
+  run_vectorized([=, count = grid.get_lane_count(row_count)] { visit_lanes(count, visit); });
+}
+
+/// As for_each_lane(), calling `visit(row, lane)`. Vectorizes across samples, or across rows when
+/// there is one sample.
+template <typename Visitor>
+void for_each_cell(const Grid& grid, size_t row_count, Visitor visit) {
+  if (grid.pitch == 1) {
+    return for_each_lane(grid, row_count,
+                         [=](size_t lane) { [[clang::always_inline]] visit(lane, lane); });
+  }
+  run_vectorized([=, pitch = size_t{grid.pitch} & ~size_t{Grid::kVectorLaneCount - 1}] {
+    for (size_t row = 0; row < row_count; ++row) {
+      visit_lanes(
+          pitch, [=](size_t sample) { [[clang::always_inline]] visit(row, row * pitch + sample); });
+    }
+  });
+}
+
+}  // namespace fidelis

@@ -1,0 +1,97 @@
+#include "tests/unit/tile_codec/test_tile.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace fidelis {
+
+OwnedSelection select_all(const CellBlock& cells) {
+  OwnedSelection selection{std::vector<uint32_t>(cells.site_count),
+                           std::vector<uint32_t>(cells.sample_count)};
+  std::iota(selection.site_indexes.begin(), selection.site_indexes.end(), 0);
+  std::iota(selection.sample_indexes.begin(), selection.sample_indexes.end(), 0);
+  for (const FieldColumn& column : cells.columns) selection.field_ids.push_back(column.field_id);
+  return selection;
+}
+
+CellBlock select_cells(const CellBlock& cells, const OwnedSelection& selection) {
+  CellBlock result;
+  result.site_count = selection.site_indexes.size();
+  result.sample_count = selection.sample_indexes.size();
+  for (const uint32_t site : selection.site_indexes)
+    result.allele_counts.push_back(cells.allele_counts[site]);
+  std::vector<const FieldColumn*> sources;
+  for (const FieldId field_id : selection.field_ids) {
+    sources.push_back(&*std::ranges::find(cells.columns, field_id, &FieldColumn::field_id));
+    result.columns.push_back({field_id});
+    for (const uint32_t site : selection.site_indexes)
+      result.columns.back().shapes.push_back(sources.back()->shapes[site]);
+  }
+  result.allocate_rows();
+  for (size_t column = 0; column < sources.size(); ++column) {
+    for (uint32_t site = 0; site < result.site_count; ++site) {
+      const size_t cell_size = result.columns[column].shapes[site].get_cell_size();
+      uint8_t* output = result.columns[column].rows[site];
+      for (const uint32_t sample : selection.sample_indexes) {
+        output =
+            std::copy_n(sources[column]->rows[selection.site_indexes[site]] + sample * cell_size,
+                        cell_size, output);
+      }
+    }
+  }
+  return result;
+}
+
+EncodedTile encode_test_tile(const TestTile& tile) {
+  std::vector<Buffer> blocks;
+  OwnedSelection selection = select_all(tile.cells);
+  for (uint32_t site = 0; site < tile.cells.site_count; site += tile.schema.block_site_count) {
+    selection.site_indexes.resize(
+        std::min(tile.schema.block_site_count, tile.cells.site_count - site));
+    std::iota(selection.site_indexes.begin(), selection.site_indexes.end(), site);
+    blocks.push_back(expect_value(encode_tile_block(
+        tile.schema, select_cells(tile.cells, selection), 0, tile.cells.sample_count)));
+  }
+  return expect_value(build_tile(tile.schema, blocks));
+}
+
+std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary) {
+  return expect_value(
+      TileReader::open_index(Buffer::copy_from(chunk.get_span().first(summary.index_size_bytes))));
+}
+
+CellBlock read_cells(const Buffer& chunk, const ChunkSummary& summary,
+                     const OwnedSelection& selection) {
+  const auto reader = open_reader(chunk, summary);
+  ChunkFragments fragments;
+  for (const ByteRange& range : expect_value(reader->plan_ranges(selection.get_view()))) {
+    fragments.add_fragment(range.offset,
+                           Buffer::copy_from(chunk.get_slice(range.offset, range.size).get_span()));
+  }
+  return expect_value(reader->decode_block(selection.get_view(), fragments));
+}
+
+testing::AssertionResult has_same_cells(const CellBlock& expected, const CellBlock& actual) {
+  if (expected.sample_count != actual.sample_count ||
+      expected.allele_counts != actual.allele_counts ||
+      expected.columns.size() != actual.columns.size()) {
+    return testing::AssertionFailure() << "dimensions or allele counts differ";
+  }
+  for (size_t index = 0; index < expected.columns.size(); ++index) {
+    const FieldColumn& column = expected.columns[index];
+    if (column.shapes != actual.columns[index].shapes) {
+      return testing::AssertionFailure() << "shapes differ: field_id=" << column.field_id;
+    }
+    for (uint32_t site = 0; site < expected.site_count; ++site) {
+      const size_t size_bytes = column.shapes[site].get_cell_size() * expected.sample_count;
+      if (!std::equal(column.rows[site], column.rows[site] + size_bytes,
+                      actual.columns[index].rows[site])) {
+        return testing::AssertionFailure()
+               << "cells differ: field_id=" << column.field_id << " site=" << site;
+      }
+    }
+  }
+  return testing::AssertionSuccess();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "codec/tile_encoder.h"
+#include "codec/tile_reader.h"
+
+namespace fidelis {
+
+/// Returns the value of `result`, or fails the test.
+template <typename T>
+T expect_value(Result<T> result) {
+  if (!result.is_ok()) throw std::runtime_error(result.get_error().message);
+  return result.take_value();
+}
+
+struct TestTile {
+  TileSchema schema;
+  CellBlock cells;
+};
+
+/// Plausible calls with every predicted field, and a few generic ones. Depends only on its
+/// arguments, on every platform.
+TestTile generate_realistic_tile(uint64_t seed, uint32_t site_count, uint32_t sample_count);
+
+/// Random subsets of those fields with arbitrary shapes, sentinels and bit patterns.
+TestTile generate_irregular_tile(uint64_t seed, uint32_t site_count, uint32_t sample_count);
+
+struct OwnedSelection {
+  std::vector<uint32_t> site_indexes;
+  std::vector<uint32_t> sample_indexes;
+  std::vector<FieldId> field_ids;
+
+  TileSelection get_view() const { return {site_indexes, sample_indexes, field_ids}; }
+};
+
+OwnedSelection select_all(const CellBlock& cells);
+/// Returns a copy of the selected cells.
+CellBlock select_cells(const CellBlock& cells, const OwnedSelection& selection);
+
+/// Encodes `tile` in blocks of `schema.block_site_count` sites.
+EncodedTile encode_test_tile(const TestTile& tile);
+std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary);
+/// Decodes from copies of just the planned ranges.
+CellBlock read_cells(const Buffer& chunk, const ChunkSummary& summary,
+                     const OwnedSelection& selection);
+
+testing::AssertionResult has_same_cells(const CellBlock& expected, const CellBlock& actual);
+
+}  // namespace fidelis
