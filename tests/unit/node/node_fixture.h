@@ -1,0 +1,98 @@
+#pragma once
+
+#include "client/chunk_transfer.h"
+#include "node/storage_node.h"
+#include "rpc/certificate_authority.h"
+#include "tests/unit/storage/test_support.h"
+
+namespace fidelis {
+
+/// Nodes in this process, with a stub coordinator that only answers heartbeats.
+class NodeFixture : public testing::Test {
+ protected:
+  NodeFixture() {
+    coordinator_ =
+        RpcServer::create_server({"127.0.0.1:0", get_tls_files(Role::kServer)}).take_value();
+    coordinator_->add_async_method<proto::HeartbeatRequest>(
+        Access::kServerOnly,
+        [](const auto&, const auto& call) { call->send_response(proto::HeartbeatResponse()); });
+    coordinator_->start_serving();
+  }
+
+  TlsFiles get_tls_files(Role role) {
+    const std::string name(get_role_name(role));
+    const std::filesystem::path path = directory_.get_path() / name;
+    const TlsFiles files{path / "ca.crt", path / "peer.crt", path / "peer.key"};
+    if (!exists(path)) authority_.issue_certificate({name, role}, files).take_value();
+    return files;
+  }
+
+  RpcClient& get_client(Role role = Role::kServer) {
+    auto& client = clients_[role];
+    if (!client) client = RpcClient::create_client({get_tls_files(role)}).take_value();
+    return *client;
+  }
+
+  /// Starts the nodes with ids 1 to `node_count`.
+  void start_nodes(uint32_t node_count) {
+    for (uint32_t node_id = 1; node_id <= node_count; ++node_id) {
+      const NodeConfig config{
+          .session = {.coordinator_addresses = {format_address(coordinator_->get_port())},
+                      .tls = get_tls_files(Role::kServer)},
+          .cluster_id = "test",
+          .node_id = node_id,
+          .listen_address = "127.0.0.1:0",
+          .data_directory = get_data_directory(node_id)};
+      nodes_.push_back(StorageNode::start_node(config).take_value());
+      proto::NodeEndpoint& endpoint = *endpoints_.Add();
+      endpoint.set_node_id(node_id);
+      endpoint.set_address(format_address(nodes_.back()->get_port()));
+    }
+  }
+
+  static std::string format_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
+  std::string get_address(uint32_t node_id) const {
+    return *find_node_address(endpoints_, node_id);
+  }
+  std::filesystem::path get_data_directory(uint32_t node_id) const {
+    return directory_.get_path() / fmt::format("node-{}", node_id);
+  }
+
+  /// Writes a chunk to a node and records the location in `stripe`.
+  Status place_chunk(TestStripe& stripe, uint32_t slot_index, bool is_secondary, uint32_t node_id,
+                     Role role = Role::kIngester) {
+    get_mutable_chunk(stripe.record, slot_index, is_secondary).set_node_id(node_id);
+    return write_chunk(get_client(role), get_address(node_id), stripe.record, slot_index,
+                       is_secondary, stripe.payloads[slot_index], {proto::TRAFFIC_CLASS_INGEST});
+  }
+
+  /// Slot i goes to the node with id i + 1.
+  void place_primaries(TestStripe& stripe) {
+    for (uint32_t slot = 0; slot < get_slot_count(stripe.record); ++slot) {
+      place_chunk(stripe, slot, false, slot + 1).take_value();
+    }
+  }
+
+  void corrupt_primary(const TestStripe& stripe, uint32_t slot_index) {
+    flip_file_bit(get_data_directory(get_chunk(stripe.record, slot_index, false).node_id()) /
+                      format_chunk_file_name({make_chunk_key(stripe.record, slot_index, false), 1}),
+                  10);
+  }
+
+  proto::GetInventoryResponse get_inventory(uint32_t node_id) {
+    return get_client()
+        .call_method<proto::GetInventoryResponse>(get_address(node_id),
+                                                  proto::GetInventoryRequest())
+        .take_value();
+  }
+
+  ScratchDirectory directory_;
+  CertificateAuthority authority_ =
+      CertificateAuthority::open_directory(directory_.get_path() / "authority").take_value();
+  std::unique_ptr<RpcServer> coordinator_;
+  std::vector<std::unique_ptr<StorageNode>> nodes_;
+  NodeEndpoints endpoints_;
+  std::map<Role, std::unique_ptr<RpcClient>> clients_;
+};
+
+}  // namespace fidelis

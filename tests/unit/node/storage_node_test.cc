@@ -1,0 +1,91 @@
+#include "tests/unit/node/node_fixture.h"
+
+namespace fidelis {
+namespace {
+
+class StorageNodeTest : public NodeFixture {
+ protected:
+  StorageNodeTest() { start_nodes(1); }
+
+  Result<Buffer> read_slot(uint32_t slot_index) {
+    return read_chunk(get_client(Role::kReader), endpoints_, stripe_.record, slot_index, false, {});
+  }
+
+  Result<proto::Empty> call_node(Role role, const google::protobuf::MessageLite& request) {
+    return get_client(role).call_method<proto::Empty>(get_address(1), request);
+  }
+
+  TestStripe stripe_ = make_test_stripe({11'000'000, 512 * kPagePayloadBytes, 1});
+};
+
+TEST_F(StorageNodeTest, ChunksAndRangesRoundTrip) {
+  for (const uint32_t slot : {0, 1, 2}) {
+    ASSERT_TRUE(place_chunk(stripe_, slot, false, 1));
+    EXPECT_TRUE(copy_bytes(*read_slot(slot)) == stripe_.payloads[slot]);
+  }
+  const auto range = read_chunk_range(get_client(Role::kReader), get_address(1),
+                                      make_chunk_key(stripe_.record, 0, false), {4090, 5}, {});
+  EXPECT_EQ(copy_bytes(*range), Bytes(&stripe_.payloads[0][4090], &stripe_.payloads[0][4095]));
+}
+
+TEST_F(StorageNodeTest, CorruptChunkIsRefusedReportedAndReplaceable) {
+  ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
+  corrupt_primary(stripe_, 2);
+  EXPECT_TRUE(read_slot(2).has_code(ErrorCode::kCorruption));
+  ASSERT_TRUE(wait_until([&] { return get_inventory(1).chunks(0).is_corrupt(); }));
+  ASSERT_TRUE(place_chunk(stripe_, 2, false, 1, Role::kServer));
+  EXPECT_FALSE(get_inventory(1).chunks(0).is_corrupt());
+  EXPECT_TRUE(read_slot(2));
+}
+
+TEST_F(StorageNodeTest, IngesterCannotReplaceAChunk) {
+  ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
+  TestStripe other = make_test_stripe({1, 1, 50}, 2);
+  EXPECT_TRUE(place_chunk(other, 2, false, 1).has_code(ErrorCode::kAlreadyExists));
+  EXPECT_EQ(copy_bytes(*read_slot(2)), stripe_.payloads[2]);
+}
+
+TEST_F(StorageNodeTest, OnlyServersDeleteBuildOrWriteRecords) {
+  EXPECT_TRUE(
+      call_node(Role::kReader, proto::WriteChunkRequest()).has_code(ErrorCode::kPermissionDenied));
+  for (const Role role : {Role::kReader, Role::kIngester, Role::kAdmin}) {
+    EXPECT_TRUE(
+        call_node(role, proto::DeleteChunksRequest()).has_code(ErrorCode::kPermissionDenied));
+    EXPECT_TRUE(call_node(role, proto::PutRecordRequest()).has_code(ErrorCode::kPermissionDenied));
+    EXPECT_TRUE(call_node(role, proto::BuildChunkRequest()).has_code(ErrorCode::kPermissionDenied));
+  }
+}
+
+TEST_F(StorageNodeTest, TombstoneForAnotherNodeDeletesNothing) {
+  ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
+  proto::DeleteChunksRequest request;
+  proto::Tombstone& tombstone = *request.add_tombstones();
+  *tombstone.mutable_chunk_id() = make_chunk_id(stripe_.record, 2, false);
+  tombstone.set_generation(1);
+  tombstone.set_node_id(2);
+  EXPECT_FALSE(call_node(Role::kServer, request));
+  EXPECT_TRUE(read_slot(2));
+  tombstone.set_node_id(1);
+  EXPECT_TRUE(call_node(Role::kServer, request));
+  EXPECT_TRUE(read_slot(2).has_code(ErrorCode::kNotFound));
+}
+
+TEST_F(StorageNodeTest, InvalidRequestsAreRefused) {
+  proto::ReadChunksRequest read;
+  read.add_reads()->add_first_pages(0);
+  EXPECT_TRUE(call_node(Role::kReader, read).has_code(ErrorCode::kInvalidArgument));
+  read.mutable_reads(0)->add_page_counts(kMaxReadPageCount + 1);
+  EXPECT_TRUE(call_node(Role::kReader, read).has_code(ErrorCode::kInvalidArgument));
+
+  proto::WriteChunkRequest write;
+  write.mutable_final_stripe();
+  EXPECT_TRUE(call_node(Role::kIngester, write).has_code(ErrorCode::kInvalidArgument));
+  write.set_first_page(7);
+  EXPECT_FALSE(call_node(Role::kIngester, write));
+  EXPECT_TRUE(
+      call_node(Role::kServer, proto::BuildChunkRequest()).has_code(ErrorCode::kInvalidArgument));
+  EXPECT_EQ(get_inventory(1).chunks_size(), 0);
+}
+
+}  // namespace
+}  // namespace fidelis
