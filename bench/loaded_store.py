@@ -29,6 +29,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--batches", type=int, default=5, help="batches of the store")
     parser.add_argument("--samples", type=int, default=1024, help="samples per batch")
     parser.add_argument("--sites", type=int, default=2_200_000, help="distinct sites")
+    parser.add_argument("--genes", type=int, default=0, help="0 for one per 4,000 sites")
     parser.add_argument("--seed", type=int, default=1, help="seed of the cohort and the trace")
     parser.add_argument("--users", type=int, default=120, help="users with a certificate each")
     parser.add_argument("--seconds", type=float, default=30, help="duration of each run")
@@ -117,7 +118,7 @@ def finish_load(process: subprocess.Popen[str]) -> LoadResult:
 
 @contextlib.contextmanager
 def open_loaded_store(arguments: argparse.Namespace) -> Iterator[LoadedStore]:
-    cohort = Cohort(arguments.samples, arguments.sites, seed=arguments.seed)
+    cohort = Cohort(arguments.samples, arguments.sites, "all", arguments.genes, arguments.seed)
     with (
         tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory) as directory,
         Cluster(Path(directory) / "cluster", arguments.machines) as cluster,

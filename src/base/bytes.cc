@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <new>
 
+#include "base/large_allocator.h"
+
 namespace fidelis {
 
 std::vector<ByteRange> coalesce_ranges(std::vector<ByteRange> ranges, uint64_t max_gap_bytes) {
@@ -23,6 +25,10 @@ std::vector<ByteRange> coalesce_ranges(std::vector<ByteRange> ranges, uint64_t m
 }
 
 Buffer Buffer::allocate(size_t size_bytes, size_t alignment_bytes) {
+  // AddressSanitizer checks only memory from malloc.
+  if (size_bytes >= kMinLargeAllocationBytes && !__has_feature(address_sanitizer)) {
+    return {allocate_large_memory(size_bytes + kPaddingBytes), size_bytes};
+  }
   void* memory = nullptr;
   if (posix_memalign(&memory, alignment_bytes, size_bytes + kPaddingBytes) != 0) {
     throw std::bad_alloc();

@@ -39,7 +39,7 @@ class Buffer {
   static constexpr size_t kPaddingBytes = 128;
 
   Buffer() = default;
-  /// The content is uninitialized.
+  /// The content is uninitialized. `alignment_bytes` is at most 4,096.
   static Buffer allocate(size_t size_bytes, size_t alignment_bytes = 64);
   static Buffer copy_from(ByteSpan bytes);
 
