@@ -1,0 +1,150 @@
+#include <atomic>
+#include <csignal>
+#include <cstdlib>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/files.h"
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/progress_bar.h"
+#include "client/ingest/ingester.h"
+
+namespace fidelis {
+namespace {
+
+constexpr int kInterruptedExitCode = 130;
+
+struct IngestArguments {
+  IngestOptions options;
+  std::vector<std::string> position_fields;
+  std::string stats_path;
+};
+
+/// Frees the batch's names on SIGINT or SIGTERM, and then ends the process, whose main thread may
+/// be blocked on stdin. The signals must be blocked in all threads.
+class InterruptHandler {
+ public:
+  explicit InterruptHandler(Ingester& ingester)
+      : thread_([this, &ingester] {
+          wait_for_termination_signal();
+          if (is_finished_) return;
+          ingester.cancel_ingest();
+          fmt::print(stderr, "fidelis: interrupted; the batch was not acknowledged\n");
+          std::_Exit(kInterruptedExitCode);
+        }) {}
+
+  ~InterruptHandler() {
+    is_finished_ = true;
+    pthread_kill(thread_.native_handle(), SIGINT);
+    thread_.join();
+  }
+
+ private:
+  std::atomic<bool> is_finished_ = false;
+  std::thread thread_;
+};
+
+nlohmann::ordered_json convert_to_json(const IngestStats& stats) {
+  nlohmann::ordered_json stored_bytes;
+  for (size_t kind = 0; kind < kChunkKindCount; ++kind) {
+    stored_bytes[std::string(get_chunk_kind_name(static_cast<ChunkKind>(kind)))] =
+        stats.stripes.stored_bytes[kind];
+  }
+  return {{"was_already_stored", stats.was_already_stored},
+          {"sample_count", stats.sample_count},
+          {"site_count", stats.site_count},
+          {"cell_count", stats.sample_count * stats.site_count},
+          {"sample_group_count", stats.sample_group_count},
+          {"site_group_count", stats.site_group_count},
+          {"stripe_count", stats.stripes.stripe_count},
+          {"input_bytes", stats.input_bytes},
+          {"stored_bytes", stored_bytes},
+          {"padding_bytes", stats.stripes.padding_bytes},
+          {"written_bytes", stats.stripes.written_bytes},
+          {"spilled_bytes", stats.spilled_bytes},
+          {"write_seconds", stats.write_seconds},
+          {"total_seconds", stats.total_seconds}};
+}
+
+void print_summary(const std::string& batch_name, const IngestStats& stats) {
+  if (stats.was_already_stored) {
+    fmt::print(stderr, "batch {} is already saved with the same content\n", batch_name);
+    return;
+  }
+  fmt::print(stderr, "saved batch {}: {} samples, {} sites, {} of input in {:.1f} s\n", batch_name,
+             stats.sample_count, stats.site_count,
+             format_byte_count(static_cast<double>(stats.input_bytes)), stats.total_seconds);
+}
+
+Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
+                                             IngestOptions options) {
+  block_termination_signals();
+  options.progress = make_progress_bar("ingest", "B");
+  Ingester ingester(FIDELIS_TRY(command_line.open_session()), std::move(options));
+  const InterruptHandler interrupt_handler(ingester);
+  return ingester.ingest_batch();
+}
+
+Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
+  // Opened first, so that a wrong path cannot fail the command after the acknowledgment.
+  std::ofstream stats_file;
+  if (!arguments.stats_path.empty()) {
+    stats_file.open(arguments.stats_path);
+    if (!stats_file) return make_errno_error("open", arguments.stats_path);
+  }
+  if (!arguments.position_fields.empty()) {
+    arguments.options.position_fields = std::move(arguments.position_fields);
+  }
+  const IngestStats stats = FIDELIS_TRY(ingest_until_interrupted(command_line, arguments.options));
+  print_summary(arguments.options.batch_name, stats);
+  if (stats_file.is_open()) stats_file << convert_to_json(stats).dump(2) << '\n';
+  return {};
+}
+
+void add_tuning_options(CLI::App& command, IngestOptions& options) {
+  const CLI::AsSizeValue parse_size(/*kb_is_1000=*/false);
+  command.add_option("--threads", options.thread_count, "Threads per stage; default one per CPU");
+  command
+      .add_option("--memory-limit", options.memory_limit_bytes,
+                  "Such as 8G; default half of the RAM, at most 64G")
+      ->transform(parse_size)
+      ->option_text("SIZE");
+  command.add_option("--spill-directory", options.spill_directory,
+                     "For temporary files; default $TMPDIR, else /var/tmp");
+  command.add_option("--samples-per-tile", options.samples_per_tile,
+                     "Default 256, or fewer to spread a small batch over the machines");
+  command
+      .add_option("--extent-size", options.extent_size_bytes,
+                  "Compressed bytes of one sample in one tile; default up to 1M. For rotating "
+                  "disks use 4M with --samples-per-tile 128")
+      ->transform(parse_size)
+      ->option_text("SIZE");
+  command.add_option("--write-window", options.write_window,
+                     "Stripes that are written at one time; default 2");
+}
+
+void add_ingest_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<IngestArguments>();
+  CLI::App& command = command_line.add_command(
+      "ingest", "Add a batch of samples from VCF or BCF files",
+      [&command_line, arguments] { return run_ingest(command_line, *arguments); });
+  command.add_option("--batch", arguments->options.batch_name, "Name of the new batch")->required();
+  command
+      .add_option("FILE", arguments->options.paths,
+                  "Files with the same samples and disjoint regions, each sorted; - is stdin")
+      ->required();
+  command
+      .add_option("--position-fields", arguments->position_fields,
+                  "Keep the position-major copy of these FORMAT keys only, such as GT,DP")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--stats", arguments->stats_path, "Write sizes and times to this JSON file");
+  add_tuning_options(command, arguments->options);
+}
+
+const CommandRegistration kRegistration(add_ingest_command);
+
+}  // namespace
+}  // namespace fidelis
