@@ -229,7 +229,8 @@ Status run_benchmark(const Options& options) {
 
   const auto server = FIDELIS_TRY(RpcServer::create_server({"127.0.0.1:0", member.get_tls(), 4}));
   const CoordinatorConfig config{
-      .session = {{fmt::format("127.0.0.1:{}", server->get_port())}, member.get_tls()}};
+      .session = {.coordinator_addresses = {fmt::format("127.0.0.1:{}", server->get_port())},
+                  .tls = member.get_tls()}};
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
   NodeRegistry registry(catalog, "", config.node_timeout);
   EventLog event_log(catalog, registry, session->get_rpc_client());

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "coordinator/data_management_service.h"
+#include "coordinator/gene_service.h"
 #include "coordinator/ingest/ingest_service.h"
 #include "coordinator/maintenance/maintenance_service.h"
 #include "coordinator/operations/audit_log.h"
@@ -79,6 +80,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   QueryService queries(context, indexes);
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes);
+  GeneService genes(context, indexes);
   add_heartbeat_method(context, *operations);
   add_recovery_method(context, etcd, operations->get_supervisor());
 

@@ -18,12 +18,13 @@ Status check_contig_order(const proto::Manifest& manifest) {
   std::iota(expected.begin(), expected.end(), 0);
   if (order == expected) return {};
   return make_error(ErrorCode::kInvalidArgument,
-                    "contig_order is not a permutation of contig_count={}", manifest.contigs_size());
+                    "contig_order is not a permutation of contig_count={}",
+                    manifest.contigs_size());
 }
 
 }  // namespace
 
-RegionSet::RegionSet(const google::protobuf::RepeatedPtrField<proto::Interval>& regions) {
+PlanRegions::PlanRegions(const google::protobuf::RepeatedPtrField<proto::Interval>& regions) {
   for (const proto::Interval& region : regions) {
     contigs_[region.contig()].push_back(
         {clamp_position(region.start()), clamp_position(region.end())});
@@ -109,7 +110,7 @@ Status BatchIndex::add_slots(const Batch& batch, uint32_t stripe_count) {
   return {};
 }
 
-std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) const {
+std::vector<uint32_t> BatchIndex::find_site_groups(const PlanRegions& regions) const {
   std::vector<uint32_t> groups;
   if (regions.get_contigs().empty()) {
     groups.resize(site_group_count_);
@@ -120,7 +121,7 @@ std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) con
     const auto spans = spans_by_contig_.find(contig);
     if (spans == spans_by_contig_.end()) continue;
     for (const Span& span : spans->second) {
-      const auto range = std::ranges::upper_bound(ranges, span.start, {}, &RegionSet::Range::end);
+      const auto range = std::ranges::upper_bound(ranges, span.start, {}, &PlanRegions::Range::end);
       if (range != ranges.end() && range->start < span.end) groups.push_back(span.site_group_index);
     }
   }

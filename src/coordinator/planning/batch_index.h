@@ -11,14 +11,14 @@
 namespace fidelis {
 
 /// The regions of a request, sorted and joined.
-class RegionSet {
+class PlanRegions {
  public:
   struct Range {
     int64_t start = 0;
     int64_t end = 0;
   };
 
-  explicit RegionSet(const google::protobuf::RepeatedPtrField<proto::Interval>& regions);
+  explicit PlanRegions(const google::protobuf::RepeatedPtrField<proto::Interval>& regions);
 
   /// Empty for the whole genome. The ranges of a contig are ascending and disjoint.
   const std::map<std::string, std::vector<Range>>& get_contigs() const { return contigs_; }
@@ -43,7 +43,7 @@ class BatchIndex {
   static Result<BatchIndex> build_index(const proto::Manifest& manifest, const Batch& batch);
 
   /// These return ascending group indexes. `sample_indexes` must be ascending and in range.
-  std::vector<uint32_t> find_site_groups(const RegionSet& regions) const;
+  std::vector<uint32_t> find_site_groups(const PlanRegions& regions) const;
   std::vector<uint32_t> find_sample_groups(std::span<const uint32_t> sample_indexes) const;
 
   uint32_t get_sample_group_count() const { return sample_group_starts_.size() - 1; }

@@ -20,7 +20,7 @@ struct GroupSelection {
   size_t get_slot_count() const { return site_groups.size() * (sample_groups.size() + 1); }
 };
 
-Status check_contigs(const RegionSet& regions, const BatchSet& set) {
+Status check_contigs(const PlanRegions& regions, const BatchSet& set) {
   for (const auto& [contig, ranges] : regions.get_contigs()) {
     if (set.contig_names.contains(contig)) continue;
     std::vector<std::string> names;
@@ -71,39 +71,69 @@ std::span<const uint32_t> select_samples(const IndexedBatch& batch,
   return named_samples = std::move(remaining);
 }
 
-GroupSelection select_groups(const BatchIndex& index, const RegionSet& regions,
-                             std::span<const uint32_t> sample_indexes, bool omits_tiles) {
+GroupSelection select_groups(const BatchIndex& index, const PlanRegions& regions,
+                             std::span<const uint32_t> sample_indexes, bool selects_all_samples,
+                             bool omits_tiles) {
   GroupSelection groups{.site_groups = index.find_site_groups(regions)};
-  if (!omits_tiles) groups.sample_groups = index.find_sample_groups(sample_indexes);
+  if (omits_tiles) return groups;
+  if (selects_all_samples) {
+    groups.sample_groups.resize(index.get_sample_group_count());
+    std::iota(groups.sample_groups.begin(), groups.sample_groups.end(), 0);
+  } else {
+    groups.sample_groups = index.find_sample_groups(sample_indexes);
+  }
   return groups;
 }
 
+struct SelectedSlot {
+  SlotPosition position;
+  const StoredStripe* stripe = nullptr;
+  std::string_view serialized_slot;
+};
+
+/// Each slot lies behind four dependent cache misses. A loop per step keeps the iterations
+/// independent, so that their misses overlap (journal/catalog.md).
+std::vector<SelectedSlot> gather_slots(const Batch& batch, const BatchIndex& index,
+                                       const GroupSelection& groups) {
+  std::vector<SelectedSlot> slots;
+  slots.reserve(groups.get_slot_count());
+  for (const uint32_t site_group : groups.site_groups) {
+    slots.push_back({index.get_site_slot(site_group)});
+    for (const uint32_t sample_group : groups.sample_groups) {
+      slots.push_back({index.get_tile_slot(site_group, sample_group)});
+    }
+  }
+  for (SelectedSlot& slot : slots) slot.stripe = batch.stripes[slot.position.stripe_index].get();
+  for (const SelectedSlot& slot : slots) {
+    __builtin_prefetch(&slot.stripe->data_slots[slot.position.slot_index]);
+  }
+  for (SelectedSlot& slot : slots) {
+    slot.serialized_slot =
+        slot.stripe->get_serialized_slot(slot.stripe->data_slots[slot.position.slot_index]);
+    __builtin_prefetch(&slot.serialized_slot.front());
+    __builtin_prefetch(&slot.serialized_slot.back());
+  }
+  return slots;
+}
+
+/// Writes each LocatedSlot in wire format, which saves parsing and serializing the slot.
 void add_slots(const Batch& batch, const BatchIndex& index, const GroupSelection& groups,
                proto::BatchPlan& plan) {
   constexpr unsigned kWireTypeBits = 3;
   constexpr unsigned kLengthDelimited = 2;
   google::protobuf::UnknownFieldSet& fields = *plan.GetReflection()->MutableUnknownFields(&plan);
   Bytes located_slot;
-  const auto add_slot = [&](SlotPosition position) {
-    const StoredStripe& stripe = *batch.stripes[position.stripe_index];
-    const std::string_view slot =
-        stripe.get_serialized_slot(stripe.data_slots[position.slot_index]);
+  for (const SelectedSlot& slot : gather_slots(batch, index, groups)) {
     located_slot.clear();
     append_varint(located_slot, proto::LocatedSlot::kStripeIndexFieldNumber << kWireTypeBits);
-    append_varint(located_slot, position.stripe_index);
+    append_varint(located_slot, slot.position.stripe_index);
     append_varint(located_slot, proto::LocatedSlot::kSlotIndexFieldNumber << kWireTypeBits);
-    append_varint(located_slot, position.slot_index);
+    append_varint(located_slot, slot.position.slot_index);
     append_varint(located_slot,
                   proto::LocatedSlot::kSlotFieldNumber << kWireTypeBits | kLengthDelimited);
-    append_varint(located_slot, slot.size());
-    append_bytes(located_slot, view_as_bytes(slot));
+    append_varint(located_slot, slot.serialized_slot.size());
+    append_bytes(located_slot, view_as_bytes(slot.serialized_slot));
     *fields.AddLengthDelimited(proto::BatchPlan::kSlotsFieldNumber) = view_as_text(located_slot);
-  };
-  for (const uint32_t site_group : groups.site_groups) {
-    add_slot(index.get_site_slot(site_group));
-    for (const uint32_t sample_group : groups.sample_groups) {
-      add_slot(index.get_tile_slot(site_group, sample_group));
-    }
   }
 }
 
@@ -139,7 +169,7 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
                                           size_t max_slot_count) {
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
-  const RegionSet regions(request.regions());
+  const PlanRegions regions(request.regions());
   FIDELIS_TRY(check_contigs(regions, set));
   SamplesByBatch named_samples = FIDELIS_TRY(locate_samples(index, batches, request));
   const std::unordered_set<std::string_view> cached_digests(
@@ -154,10 +184,10 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
     const auto sample_indexes = select_samples(*indexed, request, named_samples[indexed]);
     if (sample_indexes.empty()) continue;
     const Batch& batch = *snapshot.find_batch(indexed->record.attempt_id());
-    const GroupSelection groups =
-        select_groups(*indexed->index, regions, sample_indexes, request.omits_tiles());
     proto::BatchPlan& plan = *response.add_batches();
     describe_batch(batch, sample_indexes, cached_digests, plan);
+    const GroupSelection groups = select_groups(*indexed->index, regions, sample_indexes,
+                                                plan.selects_all_samples(), request.omits_tiles());
     plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));
     slot_count += groups.get_slot_count();
     plan.set_has_deferred_slots(slot_count > max_slot_count);
@@ -181,12 +211,9 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
     return make_error(ErrorCode::kInvalidArgument,
                       "sample_indexes must ascend and be less than sample_count={}", sample_count);
   }
-  GroupSelection groups = select_groups(*indexed->index, RegionSet(request.regions()),
-                                        sample_indexes, request.omits_tiles());
-  if (request.selects_all_samples() && !request.omits_tiles()) {
-    groups.sample_groups.resize(indexed->index->get_sample_group_count());
-    std::iota(groups.sample_groups.begin(), groups.sample_groups.end(), 0);
-  }
+  GroupSelection groups =
+      select_groups(*indexed->index, PlanRegions(request.regions()), sample_indexes,
+                    request.selects_all_samples(), request.omits_tiles());
 
   const size_t slots_per_site_group = groups.sample_groups.size() + 1;
   const size_t skipped_count = std::min<size_t>(request.skipped_slot_count() / slots_per_site_group,

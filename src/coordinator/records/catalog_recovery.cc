@@ -145,13 +145,14 @@ class CatalogRecovery {
   }
 
   /// Returns the attempt's chunk files by stripe index.
-  Result<std::map<uint32_t, std::vector<ChunkCopy>>> collect_copies(uint64_t attempt_id) const {
+  Result<std::map<uint32_t, std::vector<DescribedChunk>>> collect_copies(
+      uint64_t attempt_id) const {
     proto::GetDescriptorsRequest request;
     request.set_attempt_id(attempt_id);
     auto replies = call_nodes<proto::GetDescriptorsResponse>(context_.session.get_rpc_client(),
                                                              survey_.get_nodes(), request,
                                                              {.timeout = kDescriptorTimeout});
-    std::map<uint32_t, std::vector<ChunkCopy>> copies;
+    std::map<uint32_t, std::vector<DescribedChunk>> copies;
     for (size_t index = 0; index < replies.size(); ++index) {
       const proto::HeartbeatRequest& node = survey_.get_nodes()[index];
       if (!replies[index]) {

@@ -31,10 +31,10 @@ void clear_locations(proto::Stripe& stripe) {
 }
 
 /// `copies` are ordered primaries first, and then by descending generation.
-RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<ChunkCopy>& copies) {
+RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedChunk>& copies) {
   clear_locations(stripe);
   std::map<std::string_view, uint32_t> slots_by_primary_machine;
-  for (const ChunkCopy& copy : copies) {
+  for (const DescribedChunk& copy : copies) {
     const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
     if (!is_chunk_of(stripe, chunk_id)) continue;
     proto::Chunk& chunk = get_mutable_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary());
@@ -55,8 +55,8 @@ RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<ChunkCopy>
   return {std::move(stripe), is_readable};
 }
 
-void add_tombstones(proto::Stripe& stripe, const std::vector<ChunkCopy>& copies) {
-  for (const ChunkCopy& copy : copies) {
+void add_tombstones(proto::Stripe& stripe, const std::vector<DescribedChunk>& copies) {
+  for (const DescribedChunk& copy : copies) {
     const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
     if (is_chunk_of(stripe, chunk_id) &&
         get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).node_id() ==
@@ -72,14 +72,14 @@ void add_tombstones(proto::Stripe& stripe, const std::vector<ChunkCopy>& copies)
 
 }  // namespace
 
-RecoveredStripe recover_stripe(std::vector<ChunkCopy> copies) {
-  std::ranges::sort(copies, {}, [](const ChunkCopy& copy) {
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
+  std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
     return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
                       copy.node_id);
   });
   std::map<uint32_t, const proto::Stripe*, std::greater<>> records_by_version;
   uint64_t generation = 0;
-  for (const ChunkCopy& copy : copies) {
+  for (const DescribedChunk& copy : copies) {
     const proto::Stripe& record = copy.descriptor.stripe();
     records_by_version.emplace(record.version(), &record);
     generation = std::max({generation, record.generation(), copy.descriptor.generation()});

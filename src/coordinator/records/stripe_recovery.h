@@ -8,7 +8,7 @@
 namespace fidelis {
 
 /// A chunk file that a node holds.
-struct ChunkCopy {
+struct DescribedChunk {
   uint32_t node_id = 0;
   std::string machine;
   proto::ChunkDescriptor descriptor;
@@ -25,6 +25,6 @@ struct RecoveredStripe {
 /// It takes the newest version that can be read, since an erasure may have stopped half way. Each
 /// chunk gets its copy of the highest generation that keeps the machines distinct, or no location.
 /// Copies that a readable stripe does not need get tombstones, so that erased cells do not remain.
-RecoveredStripe recover_stripe(std::vector<ChunkCopy> copies);
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
 
 }  // namespace fidelis

@@ -11,7 +11,7 @@ class StripeRecoveryTest : public ::testing::Test {
  protected:
   void add_copy(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                 uint32_t node_id, uint64_t generation = 1) {
-    ChunkCopy& copy = copies_.emplace_back(ChunkCopy{node_id, std::to_string(node_id)});
+    DescribedChunk& copy = copies_.emplace_back(DescribedChunk{node_id, std::to_string(node_id)});
     *copy.descriptor.mutable_chunk_id() = make_chunk_id(stripe, slot_index, is_secondary);
     *copy.descriptor.mutable_stripe() = stripe;
     copy.descriptor.set_generation(generation);
@@ -33,7 +33,7 @@ class StripeRecoveryTest : public ::testing::Test {
 
   /// 4 data slots and 3 parity slots.
   const proto::Stripe stripe_ = SyntheticBatch().make_stripes().front();
-  std::vector<ChunkCopy> copies_;
+  std::vector<DescribedChunk> copies_;
 };
 
 TEST_F(StripeRecoveryTest, LocationsComeFromTheNewestCopies) {

@@ -1,0 +1,108 @@
+"""The catalog after etcd has lost acknowledged keys."""
+
+import shutil
+
+import pytest
+from harness import wait_until
+from harness.small_vcf import write_small_vcf
+
+
+@pytest.fixture
+def add_batch(tmp_path):
+    def ingest_new_batch(cluster, name):
+        samples = [f"{name}_{index}" for index in range(5)]
+        cluster.ingest_batch(name, write_small_vcf(tmp_path / f"{name}.vcf", samples))
+
+    return ingest_new_batch
+
+
+def list_etcd_directories(cluster):
+    return sorted(path.parent for path in cluster.directory.glob("machines/*/etcd/member"))
+
+
+def read_visible_state(cluster):
+    commands = [["batches"], ["samples"], ["freeze", "list"], ["view"], ["view", "--freeze=first"]]
+    return [cluster.run_command(*command).stdout for command in commands]
+
+
+def assert_catalog_is_refused(cluster):
+    for command in (["samples"], ["view"], ["freeze", "create", "refused"]):
+        result = cluster.run_command(*command, check=False)
+        assert result.returncode != 0
+        assert "recover-catalog" in result.stderr
+
+
+def count_record_machines(cluster):
+    """Returns the number of machines that hold each event's record."""
+    machines = {}
+    for path in cluster.directory.glob("machines/*/chunks/**/event.*"):
+        machine = path.relative_to(cluster.directory).parts[1]
+        machines.setdefault(path.name.split(".")[1], set()).add(machine)
+    return [len(holders) for holders in machines.values()]
+
+
+def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_batch, tmp_path):
+    cluster = start_cluster(machine_count=10)
+    for name in ("zeta", "mistake", "alpha"):
+        add_batch(cluster, name)
+    cluster.run_command("freeze", "create", "first")
+    add_batch(cluster, "late")
+    cluster.run_command("user", "add", "former", "--role=reader", "--output-directory", tmp_path)
+    cluster.run_command("user", "revoke", "former")
+    cluster.run_command("withdraw", "--yes", "--batch", "mistake")
+    cluster.run_command("withdraw", "--yes", "zeta_1")
+    cluster.wait_for_chunks()
+    # This sample's cells are still on the disks when the catalog is lost.
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "alpha_3")
+    expected = read_visible_state(cluster)
+    assert "nothing was changed" in cluster.run_command("admin", "recover-catalog").stderr
+
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.wipe_machines(cluster.get_machine_names()[:3])
+    cluster.start_cluster()
+    assert_catalog_is_refused(cluster)
+
+    cluster.run_command("admin", "recover-catalog")
+    assert read_visible_state(cluster) == expected
+    former_config = f"--config={tmp_path / 'client.toml'}"
+    assert "revoked" in cluster.run_command("samples", former_config, check=False).stderr
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    assert read_visible_state(cluster) == expected
+    add_batch(cluster, "mistake")
+
+
+def test_etcd_restored_from_an_old_copy_is_refused(cluster, add_batch, tmp_path):
+    add_batch(cluster, "early")
+    cluster.run_command("freeze", "create", "first")
+    cluster.stop_cluster()
+    directories = list_etcd_directories(cluster)
+    for directory in directories:
+        shutil.copytree(directory, tmp_path / directory.parent.name)
+    cluster.start_cluster()
+    add_batch(cluster, "late")
+    cluster.run_command("withdraw", "--yes", "early_0")
+    cluster.wait_for_chunks()
+    expected = read_visible_state(cluster)
+
+    cluster.stop_cluster()
+    for directory in directories:
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / directory.parent.name, directory)
+    cluster.start_cluster()
+    assert_catalog_is_refused(cluster)
+    cluster.run_command("admin", "recover-catalog")
+    assert read_visible_state(cluster) == expected
+    cluster.wait_for_chunks()
+
+
+def test_records_are_on_seven_machines_and_topped_up(start_cluster, add_batch):
+    cluster = start_cluster(machine_count=10)
+    add_batch(cluster, "only")
+    assert min(count_record_machines(cluster)) >= 7
+    holders = {path.parts[-5] for path in cluster.directory.glob("machines/*/chunks/*/*/event.*")}
+    cluster.wipe_machines(sorted(holders)[:3])
+    wait_until(lambda: min(count_record_machines(cluster)) == 7)
