@@ -1,11 +1,14 @@
 #include "client/view/cell_conversion.h"
 
 #include <algorithm>
+#include <array>
 
 #include "vcf/output_record.h"
 
 namespace fidelis {
 namespace {
+
+using ByteVector = uint8_t __attribute__((vector_size(16)));
 
 /// The end of a vector is the next bit pattern in every numeric type.
 uint32_t get_missing_bits(ValueType type) {
@@ -49,6 +52,23 @@ void convert_values(ValueType input_type, const uint8_t* input, size_t value_cou
   }
 }
 
+ByteVector make_vector_ends(ValueType type) {
+  std::array<uint8_t, sizeof(ByteVector)> bytes;
+  fill_vector_ends(type, bytes.size() / get_value_size(type), bytes.data());
+  return load_unaligned<ByteVector>(bytes.data());
+}
+
+/// Copies each cell with one load and one store, whose excess bytes are `vector_ends`.
+void spread_cells(const uint8_t* input, size_t input_size, size_t cell_count,
+                  ByteVector vector_ends, size_t output_size, uint8_t* output) {
+  constexpr ByteVector kOffsets = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  const auto is_value = kOffsets < static_cast<uint8_t>(input_size);
+  for (size_t index = 0; index < cell_count; ++index) {
+    const auto values = load_unaligned<ByteVector>(input + (index * input_size));
+    store_unaligned<ByteVector>(output + (index * output_size), is_value ? values : vector_ends);
+  }
+}
+
 }  // namespace
 
 void fill_missing_values(ValueType type, size_t value_count, uint8_t* output) {
@@ -77,20 +97,37 @@ void widen_cells(const FieldCells& cells, FieldShape shape, size_t sample_count,
     return convert_values(cells.shape.type, cells.data, sample_count * shape.value_count,
                           shape.type, output);
   }
+  const size_t input_size = cells.shape.value_count * get_value_size(shape.type);
+  const size_t output_size = shape.get_cell_size();
   fill_vector_ends(shape.type, sample_count * shape.value_count, output);
-  for (size_t index = 0; index < sample_count; ++index) {
+  size_t index = 0;
+  if (input_size <= sizeof(ByteVector)) {
+    // The cells near the end are left to the loop below, which writes nothing after a cell.
+    constexpr size_t kStepCellCount = 64;
+    const size_t excess_count = sizeof(ByteVector) / output_size;
+    const ByteVector vector_ends = make_vector_ends(shape.type);
+    std::array<uint8_t, (kStepCellCount + 1) * sizeof(ByteVector)> converted;
+    while (index + excess_count < sample_count) {
+      const size_t count = std::min(kStepCellCount, sample_count - excess_count - index);
+      convert_values(cells.shape.type, cells.get_cell(index).data.data(),
+                     count * cells.shape.value_count, shape.type, converted.data());
+      spread_cells(converted.data(), input_size, count, vector_ends, output_size,
+                   output + (index * output_size));
+      index += count;
+    }
+  }
+  for (; index < sample_count; ++index) {
     convert_values(cells.shape.type, cells.get_cell(index).data.data(), cells.shape.value_count,
-                   shape.type, output + (index * shape.get_cell_size()));
+                   shape.type, output + (index * output_size));
   }
 }
 
 void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,
                   uint8_t* output) {
   // A fixed-size copy is one load and one store; the next cell overwrites the excess.
-  constexpr size_t kVectorBytes = 16;
   for (const uint32_t sample_index : sample_order) {
-    if (cell_size <= kVectorBytes) {
-      std::memcpy(output, input + (sample_index * cell_size), kVectorBytes);
+    if (cell_size <= sizeof(ByteVector)) {
+      std::memcpy(output, input + (sample_index * cell_size), sizeof(ByteVector));
     } else {
       std::memcpy(output, input + (sample_index * cell_size), cell_size);
     }

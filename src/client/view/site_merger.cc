@@ -57,11 +57,6 @@ uint32_t append_computed_pair(Bytes& output, int32_t key_index, InfoAction actio
   return 1;
 }
 
-TypedValue parse_typed_value(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  return read_typed_value(reader).value_or(TypedValue{});
-}
-
 }  // namespace
 
 void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> allele_counts,
@@ -97,18 +92,15 @@ void SiteMerger::recompute_info(std::span<const uint32_t> allele_counts, OutputS
   info_.clear();
   // Runs of unchanged pairs are copied at once; a single batch keeps its dictionary indexes.
   const uint8_t* run_start = site.info.data();
-  ByteReader reader(site.info);
-  while (!reader.get_remaining().empty()) {
-    const std::optional<InfoPair> pair = read_info_pair(reader);
-    if (!pair) break;
-    const InfoAction action = plan_.get_info_action(pair->key_index);
-    if (action == InfoAction::kCopy) continue;
-    if (run_start != pair->bytes.data()) append_bytes(info_, {run_start, pair->bytes.data()});
-    run_start = pair->bytes.data() + pair->bytes.size();
+  visit_info_pairs(site.info, [&](const InfoPair& pair) {
+    const InfoAction action = plan_.get_info_action(pair.key_index);
+    if (action == InfoAction::kCopy) return;
+    if (run_start != pair.bytes.data()) append_bytes(info_, {run_start, pair.bytes.data()});
+    run_start = pair.bytes.data() + pair.bytes.size();
     --site.info_pair_count;
-    if (action == InfoAction::kDrop) continue;
-    site.info_pair_count += append_computed_pair(info_, pair->key_index, action, allele_counts);
-  }
+    if (action == InfoAction::kDrop) return;
+    site.info_pair_count += append_computed_pair(info_, pair.key_index, action, allele_counts);
+  });
   if (run_start == site.info.data()) return;
   append_bytes(info_, {run_start, site.info.data() + site.info.size()});
   site.info = info_;
@@ -166,24 +158,22 @@ void SiteMerger::merge_filters(const MergedRow& row, OutputSite& site) {
 }
 
 void SiteMerger::collect_candidates(const SiteSource& source, bool is_first_source) {
-  ByteReader reader(get_info_column(source).pairs.get_value(source.site_index));
-  while (!reader.get_remaining().empty()) {
-    const std::optional<InfoPair> pair = read_info_pair(reader);
-    if (!pair) break;
-    const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair->key_index);
-    const InfoAction action = plan_.get_info_action(key_index);
-    const bool is_candidate =
-        action == InfoAction::kCopy || action == InfoAction::kCopyIfAgreed ||
-        (action == InfoAction::kCopyIfSameAlleles && source.allele_map.empty());
-    if (!is_candidate) continue;
-    const auto found = std::ranges::find(candidates_, key_index, &Candidate::key_index);
-    if (found != candidates_.end()) {
-      found->source_count +=
-          !is_first_source && std::ranges::equal(found->value.data, pair->value.data);
-    } else if (is_first_source || action == InfoAction::kCopy) {
-      candidates_.push_back({key_index, pair->value, 1});
-    }
-  }
+  visit_info_pairs(
+      get_info_column(source).pairs.get_value(source.site_index), [&](const InfoPair& pair) {
+        const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair.key_index);
+        const InfoAction action = plan_.get_info_action(key_index);
+        const bool is_candidate =
+            action == InfoAction::kCopy || action == InfoAction::kCopyIfAgreed ||
+            (action == InfoAction::kCopyIfSameAlleles && source.allele_map.empty());
+        if (!is_candidate) return;
+        const auto found = std::ranges::find(candidates_, key_index, &Candidate::key_index);
+        if (found != candidates_.end()) {
+          found->source_count +=
+              !is_first_source && std::ranges::equal(found->value.data, pair.value.data);
+        } else if (is_first_source || action == InfoAction::kCopy) {
+          candidates_.push_back({key_index, pair.value, 1});
+        }
+      });
 }
 
 void SiteMerger::merge_info(const MergedRow& row, std::span<const uint32_t> allele_counts,

@@ -1,0 +1,129 @@
+#include <unistd.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "cli/progress_bar.h"
+#include "cli/selection_options.h"
+#include "client/view/output_file.h"
+#include "client/view/stats_json.h"
+#include "client/view/view.h"
+
+namespace fidelis {
+namespace {
+
+struct ViewArguments {
+  Selection selection;
+  ViewOptions view;
+  OutputOptions output;
+  bool drops_genotypes = false;
+  std::string output_type;
+  std::string layout = "auto";
+  /// Zero for one per CPU.
+  unsigned thread_count = 0;
+  size_t memory_limit_bytes = ScanRequest().memory_limit_bytes;
+  std::string stats_path;
+};
+
+Status complete_arguments(ViewArguments& arguments) {
+  if (arguments.view.field_names && arguments.view.field_names->empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the field list is empty; -G omits all fields");
+  }
+  if (arguments.drops_genotypes) arguments.view.field_names.emplace();
+  if (arguments.thread_count == 0) arguments.thread_count = get_cpu_count();
+  arguments.output.format =
+      FIDELIS_TRY(choose_output_format(arguments.output_type, arguments.output.path));
+  return {};
+}
+
+Status write_stats(const ScanStats& stats, const std::string& path) {
+  OutputBuffer buffer;
+  buffer.append_text(format_stats_json(stats));
+  return FIDELIS_TRY(OutputFile::open_path(path)).write_buffer(buffer);
+}
+
+/// Ends the process as a shell expects of a writer whose reader has gone: silently, by SIGPIPE.
+void exit_on_closed_pipe() {
+  std::signal(SIGPIPE, SIG_DFL);
+  std::raise(SIGPIPE);
+}
+
+Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
+  FIDELIS_TRY(complete_arguments(arguments));
+  const std::shared_ptr<Session> session = FIDELIS_TRY(
+      Session::create_session(FIDELIS_TRY(SessionConfig::load_file(command_line.get_config_path())),
+                              choose_io_thread_count(arguments.thread_count)));
+  ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
+  request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
+  request.memory_limit_bytes = arguments.memory_limit_bytes;
+  ScanClient client(session, {.thread_pool = std::make_shared<ThreadPool>(arguments.thread_count),
+                              .site_cache_bytes = 0});
+  const View view = FIDELIS_TRY(open_view(client, std::move(request), arguments.view));
+  const bool writes_to_terminal = arguments.output.path == "-" && isatty(STDOUT_FILENO) != 0;
+  const Status status =
+      write_view(view, arguments.output,
+                 writes_to_terminal ? ProgressCallback() : make_progress_bar("view", "sites"));
+  const Status stats_status = arguments.stats_path.empty()
+                                  ? Status()
+                                  : write_stats(view.scan->get_stats(), arguments.stats_path);
+  if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
+  return status ? stats_status : status;
+}
+
+void add_content_options(CLI::App& command, ViewArguments& arguments) {
+  command.option_defaults()->group("Content");
+  ViewOptions& view = arguments.view;
+  CLI::Option* const fields = command.add_option_function<std::string>(
+      "--fields", [&](const std::string& text) { view.field_names = split_name_list(text); },
+      "Comma-separated FORMAT fields, such as GT,DP; default: all");
+  command.add_flag("-G,--drop-genotypes", arguments.drops_genotypes, "Omit the sample columns")
+      ->excludes(fields);
+  command.add_flag_callback(
+      "--no-info", [&] { view.includes_info = false; }, "Omit INFO, except END, SVLEN and SVTYPE");
+  command.add_flag("--non-reference", view.is_non_reference_only,
+                   "Keep the rows in which a selected sample carries an ALT allele");
+  command.add_flag("--merge-alleles", view.merges_alleles,
+                   "Join rows whose ALT lists differ between batches, as bcftools merge does");
+}
+
+void add_output_options(CLI::App& command, ViewArguments& arguments) {
+  command.option_defaults()->group("Output");
+  OutputOptions& output = arguments.output;
+  CLI::Option* const header_only = command.add_flag_callback(
+      "-h,--header-only", [&] { output.includes_records = false; }, "Write only the header");
+  command
+      .add_flag_callback(
+          "-H,--no-header", [&] { output.includes_header = false; }, "Omit the header")
+      ->excludes(header_only);
+  command.add_option(
+      "-O,--output-type", arguments.output_type,
+      "v: VCF, z: compressed VCF, b: BCF, u: uncompressed BCF; z1 or b1 sets a level");
+  command.add_option_function<std::string>(
+      "-o,--output", [&](const std::string& text) { output.path = text; },
+      "Output file, whose suffix selects the type; default: stdout");
+  command.add_option("--stats", arguments.stats_path, "Write times and bytes read to a JSON file");
+}
+
+void add_view_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<ViewArguments>();
+  CLI::App& command =
+      command_line.add_command("view", "Write regions and samples as VCF or BCF",
+                               [&, arguments] { return run_view(command_line, *arguments); });
+  command.set_help_flag("--help", "Print this help message and exit");
+  add_selection_options(command, arguments->selection);
+  add_content_options(command, *arguments);
+  add_output_options(command, *arguments);
+  command.option_defaults()->group("Execution");
+  command.add_option("--layout", arguments->layout, "auto, position or sample: the chunks to read");
+  command.add_option("--threads", arguments->thread_count, "Worker threads; default: one per CPU")
+      ->check(CLI::Range(0, 4096));
+  command
+      .add_option("--memory-limit", arguments->memory_limit_bytes,
+                  "Bound on the buffered data, such as 512MiB; default: 2GiB")
+      ->transform(CLI::AsSizeValue(true));
+}
+
+const CommandRegistration kRegistration(add_view_command);
+
+}  // namespace
+}  // namespace fidelis
