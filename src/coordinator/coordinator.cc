@@ -74,7 +74,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   const auto operations = FIDELIS_TRY(OperationsService::start_service(context, operations_config));
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
-  MaintenanceService maintenance(context, maintenance_config);
+  MaintenanceService maintenance(context, operations->get_supervisor(), maintenance_config);
   CatalogGuard guard(context, etcd, operations->get_supervisor(),
                      [&] { return maintenance.is_leader(); });
   QueryService queries(context, indexes);

@@ -11,6 +11,9 @@ constexpr double kStartDeviation = 0.08;
 constexpr double kEndDeviation = 0.03;
 /// Placement itself leaves a few chunks of imbalance, which is not worth rewriting data for.
 constexpr double kStartDeviationChunkCount = 3;
+/// By pass: how many more chunks of the same scan the source must hold than the target. The last
+/// pass, which accepts any move, is repeated while it finds one.
+constexpr std::array kMinScanGaps = {3.5, 2.5, 1.5, 0.5, -1e9};
 
 }  // namespace
 
@@ -32,14 +35,15 @@ void Rebalancer::update_state(const LoadModel& load) {
     cursor_.reset();
   } else if (!cursor_ && !is_exhausted_ && max_deviation_bytes > start_bytes) {
     cursor_ = StripeId{};
-    keeps_scan_balance_ = true;
+    pass_index_ = 0;
   }
 }
 
 void Rebalancer::finish_pass() {
-  is_exhausted_ = !std::exchange(has_moved_in_pass_, false) && !keeps_scan_balance_;
+  const bool is_last_pass = pass_index_ + 1 == kMinScanGaps.size();
+  is_exhausted_ = !std::exchange(has_moved_in_pass_, false) && is_last_pass;
   cursor_ = is_exhausted_ ? std::nullopt : std::optional(StripeId{});
-  keeps_scan_balance_ = false;
+  if (!is_last_pass) ++pass_index_;
 }
 
 void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
@@ -53,12 +57,13 @@ void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
     const std::vector<double> scan_bytes = load.compute_scan_bytes(stripe, position);
     const bool is_scanned = get_slot(stripe, position).kind() != proto::SLOT_KIND_PARITY;
     planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
-      const double target_scan_bytes = scan_bytes[load.get_node_index(target.node_id)];
-      const bool concentrates_scan = keeps_scan_balance_ && is_scanned &&
-                                     target_scan_bytes + size_bytes / 2 > scan_bytes[source_index];
-      const bool is_eligible = target.stored_bytes + size_bytes / 2 < mean_bytes &&
-                               target.node_id != load.get_nodes()[source_index].node_id;
-      return is_eligible && !concentrates_scan ? 0 : kExcludedPenalty;
+      const uint32_t target_index = load.get_node_index(target.node_id);
+      const double scan_gap =
+          is_scanned ? (scan_bytes[source_index] - scan_bytes[target_index]) / size_bytes : 1;
+      const bool is_eligible = target_index != source_index &&
+                               scan_gap >= kMinScanGaps[pass_index_] &&
+                               target.stored_bytes + size_bytes / 2 < mean_bytes;
+      return is_eligible ? 0 : kExcludedPenalty;
     });
   }
   has_moved_in_pass_ |= !planner.get_job().transfers.empty();

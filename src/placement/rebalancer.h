@@ -6,9 +6,8 @@
 
 namespace fidelis {
 
-/// Decides when disks are uneven, and which chunks to move. A run visits the stripes in order.
-/// Its first pass makes only the moves that leave scans as evenly spread; later passes make any.
-/// Not thread-safe.
+/// Decides when disks are uneven, and which chunks to move. A run passes over the stripes several
+/// times, and makes those moves first that also spread scans the most. Not thread-safe.
 class Rebalancer {
  public:
   /// Starts a run when a disk is far from the mean, and ends it when all are near.
@@ -29,7 +28,7 @@ class Rebalancer {
 
  private:
   std::optional<StripeId> cursor_;
-  bool keeps_scan_balance_ = true;
+  size_t pass_index_ = 0;
   bool has_moved_in_pass_ = false;
   bool is_exhausted_ = false;
 };

@@ -15,13 +15,16 @@ using google::protobuf::Message;
 
 Json convert_message(const Message& message);
 
-/// Covers the field types of proto::ClusterStatus, in which only messages are repeated.
+/// Covers the field types of proto::ClusterStatus, in which only messages and strings repeat.
 Json convert_field(const Message& message, const FieldDescriptor* field) {
   const google::protobuf::Reflection& reflection = *message.GetReflection();
   if (field->is_repeated()) {
     Json elements = Json::array();
     for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
-      elements.push_back(convert_message(reflection.GetRepeatedMessage(message, field, index)));
+      elements.push_back(
+          field->cpp_type() == FieldDescriptor::CPPTYPE_STRING
+              ? Json(reflection.GetRepeatedString(message, field, index))
+              : convert_message(reflection.GetRepeatedMessage(message, field, index)));
     }
     return elements;
   }
@@ -112,6 +115,8 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   };
   const proto::StorageStatus& storage = status.storage();
   append_line("machines", format_machines(status));
+  append_line("etcd voters", fmt::format("{} of {} healthy", status.healthy_voter_count(),
+                                         status.voter_machines_size()));
   append_line("batches",
               fmt::format("{} committed, {} ingesting; {} stripes, {} chunks", status.batch_count(),
                           status.open_ingest_count(), status.stripe_count(), status.chunk_count()));
@@ -149,11 +154,12 @@ std::string format_status_json(const proto::ClusterStatus& status) {
 std::string format_remaining_work(const proto::ClusterStatus& status) {
   return fmt::format(
       "{}lagging_chunk_count={} missing_chunk_count={} misplaced_chunk_count={} "
-      "unerased_stripe_count={} unreadable_stripe_count={} is_rebalancing={}; machines: {}",
+      "unerased_stripe_count={} unreadable_stripe_count={} is_rebalancing={} "
+      "healthy_voter_count={}; machines: {}",
       status.is_paused() ? "maintenance is paused; " : "", status.lagging_chunk_count(),
       status.missing_chunk_count(), status.misplaced_chunk_count(),
       status.erasure().pending_stripe_count(), status.unreadable_stripe_count(),
-      status.is_rebalancing(), format_machines(status));
+      status.is_rebalancing(), status.healthy_voter_count(), format_machines(status));
 }
 
 std::string format_scrub_status(const proto::ScrubStatus& status) {

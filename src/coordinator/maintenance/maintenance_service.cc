@@ -8,6 +8,7 @@ namespace {
 
 constexpr unsigned kHandlerThreadCount = 32;
 constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kVoterPollInterval = 200ms;
 constexpr Duration kForwardTimeout = 20s;
 
 Error make_no_leader_error() {
@@ -17,8 +18,10 @@ Error make_no_leader_error() {
 }  // namespace
 
 struct MaintenanceService::Leader {
-  Leader(const CoordinatorContext& context, LeaderTerm leader_term, const MaintenanceConfig& config)
+  Leader(const CoordinatorContext& context, EtcdSupervisor& etcd_supervisor, LeaderTerm leader_term,
+         const MaintenanceConfig& config)
       : catalog(context.catalog),
+        supervisor(etcd_supervisor),
         term(leader_term),
         reconciler(context, term, config.scheduler),
         scrubber(context, term, reconciler, config.scrub_interval) {}
@@ -26,6 +29,15 @@ struct MaintenanceService::Leader {
   Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request) {
     proto::ClusterStatus status = FIDELIS_TRY(reconciler.get_status(request));
     *status.mutable_scrub() = scrubber.get_status();
+    for (std::string& machine : supervisor.get_voter_machines())
+      status.add_voter_machines(std::move(machine));
+    status.set_healthy_voter_count(supervisor.count_healthy_voters());
+    if (request.waits_until_settled() && !supervisor.expedite_replacements() &&
+        status.is_settled()) {
+      status.set_is_settled(false);
+      // The client repeats its request at once.
+      std::this_thread::sleep_for(kVoterPollInterval);
+    }
     return status;
   }
 
@@ -46,13 +58,16 @@ struct MaintenanceService::Leader {
   }
 
   Catalog& catalog;
+  EtcdSupervisor& supervisor;
   const LeaderTerm term;
   Reconciler reconciler;
   Scrubber scrubber;
 };
 
-MaintenanceService::MaintenanceService(const CoordinatorContext& context, MaintenanceConfig config)
+MaintenanceService::MaintenanceService(const CoordinatorContext& context,
+                                       EtcdSupervisor& supervisor, MaintenanceConfig config)
     : context_(context),
+      supervisor_(supervisor),
       config_(config),
       pool_(kHandlerThreadCount),
       election_(context, [this](std::optional<LeaderTerm> term) { set_term(term); }) {
@@ -92,7 +107,7 @@ void MaintenanceService::add_leader_method(Access access,
 
 void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
   std::shared_ptr<Leader> leader =
-      term ? std::make_shared<Leader>(context_, *term, config_) : nullptr;
+      term ? std::make_shared<Leader>(context_, supervisor_, *term, config_) : nullptr;
   const std::lock_guard lock(mutex_);
   // The former leader's threads are joined after the unlock.
   std::swap(leader_, leader);

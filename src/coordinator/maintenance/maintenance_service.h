@@ -5,6 +5,7 @@
 
 #include "coordinator/maintenance/leader_election.h"
 #include "coordinator/maintenance/maintenance_config.h"
+#include "coordinator/membership/etcd_supervisor.h"
 
 namespace fidelis {
 
@@ -12,7 +13,8 @@ namespace fidelis {
 /// methods of proto/maintenance.proto: itself as the leader, else by forwarding them.
 class MaintenanceService {
  public:
-  MaintenanceService(const CoordinatorContext& context, MaintenanceConfig config);
+  MaintenanceService(const CoordinatorContext& context, EtcdSupervisor& supervisor,
+                     MaintenanceConfig config);
   ~MaintenanceService();
 
   /// Does not block. A replaced leader may not know it yet.
@@ -27,6 +29,7 @@ class MaintenanceService {
   std::shared_ptr<Leader> get_leader() const;
 
   const CoordinatorContext& context_;
+  EtcdSupervisor& supervisor_;
   const MaintenanceConfig config_;
   mutable std::mutex mutex_;
   /// Null unless this coordinator leads.

@@ -1,0 +1,70 @@
+#include <unistd.h>
+
+#include "cli/command.h"
+#include "cli/progress_bar.h"
+#include "cli/selection_options.h"
+#include "client/count/count.h"
+#include "client/count/count_format.h"
+#include "client/view/output_file.h"
+
+namespace fidelis {
+namespace {
+
+struct CountArguments {
+  Selection selection;
+  CountOptions options;
+  bool omits_header = false;
+  std::string output_path = "-";
+  std::string stats_path;
+};
+
+Status write_text(const OutputFile& file, std::string_view text) {
+  OutputBuffer buffer;
+  buffer.append_reference(view_as_bytes(text));
+  return file.write_buffer(buffer);
+}
+
+Status run_count(const CommandLine& command_line, const CountArguments& arguments) {
+  const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
+  ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
+  ScanClient client(session, {.site_cache_bytes = 0});
+  const bool lists_carriers = arguments.options.lists_carriers;
+  std::string text = arguments.omits_header ? "" : format_count_header(lists_carriers);
+  // Opened late, so that a refused selection leaves an existing file as it was.
+  std::optional<OutputFile> output;
+  const auto write_alleles = [&](std::span<const AlleleCount> alleles) -> Status {
+    if (!output) output = FIDELIS_TRY(OutputFile::open_path(arguments.output_path));
+    for (const AlleleCount& allele : alleles) append_count_row(allele, lists_carriers, text);
+    FIDELIS_TRY(write_text(*output, text));
+    text.clear();
+    return {};
+  };
+  const bool writes_to_terminal = arguments.output_path == "-" && isatty(STDOUT_FILENO) != 0;
+  const CountStats stats = FIDELIS_TRY(
+      count_alleles(*session, client, std::move(request), arguments.options, write_alleles,
+                    writes_to_terminal ? ProgressCallback() : make_progress_bar("count", "sites")));
+  if (arguments.stats_path.empty()) return {};
+  return write_text(FIDELIS_TRY(OutputFile::open_path(arguments.stats_path)),
+                    format_count_stats_json(stats));
+}
+
+void add_count_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<CountArguments>();
+  CLI::App& command =
+      command_line.add_command("count", "Count alleles and genotypes on the nodes, as TSV",
+                               [&, arguments] { return run_count(command_line, *arguments); });
+  add_selection_options(command, arguments->selection);
+  command.option_defaults()->group("Output");
+  command.add_flag("--carriers", arguments->options.lists_carriers,
+                   "Add a column with the samples that carry the allele");
+  command.add_flag("--non-reference", arguments->options.is_non_reference_only,
+                   "Keep the alleles that a selected sample carries");
+  command.add_flag("-H,--no-header", arguments->omits_header, "Omit the header line");
+  command.add_option("-o,--output", arguments->output_path, "Output file; default: stdout");
+  command.add_option("--stats", arguments->stats_path, "Write the bytes received to a JSON file");
+}
+
+const CommandRegistration kRegistration(add_count_command);
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,214 @@
+#include <gtest/gtest.h>
+
+#include "bench/simulate-maintenance/balance.h"
+
+namespace fidelis {
+namespace {
+
+/// Checks the records against the nodes, without the scheduler's own assessment.
+void expect_complete_placement(SimulatedCluster& cluster) {
+  size_t surplus_count = 0;
+  for (const auto& [node_id, node] : cluster.nodes)
+    surplus_count += node.is_live ? node.chunks.size() : 0;
+  cluster.visit_stripes([&](const proto::Stripe& stripe) {
+    std::set<uint32_t> primary_machines;
+    for (const ChunkPosition position : list_chunk_positions(stripe)) {
+      const uint32_t node_id = get_chunk(stripe, position).node_id();
+      const SimulatedCluster::Node& node = cluster.nodes.at(node_id);
+      ASSERT_TRUE(node.is_live && !node.is_drained);
+      ASSERT_FALSE(node.chunks.at(make_chunk_key(stripe, position)).is_corrupt);
+      const uint32_t machine = cluster.get_machine(node_id);
+      const uint32_t primary_node_id = get_slot(stripe, position).primary().node_id();
+      ASSERT_TRUE(position.is_secondary ? machine != cluster.get_machine(primary_node_id)
+                                        : primary_machines.insert(machine).second);
+      --surplus_count;
+    }
+  });
+  EXPECT_EQ(surplus_count, 0);
+  EXPECT_TRUE(cluster.scheduler.is_settled());
+}
+
+SimulatedCluster make_settled_cluster(uint32_t machine_count, SchedulerOptions options = {},
+                                      uint32_t nodes_per_machine = 1, uint64_t seed = 1) {
+  SimulatedCluster cluster(machine_count, nodes_per_machine, options, seed);
+  for (int count = 0; count < 3; ++count) cluster.ingest_batch({});
+  cluster.run_until_idle();
+  return cluster;
+}
+
+proto::Stripe get_first_stripe(SimulatedCluster& cluster) {
+  return cluster.get_table().find_record(*cluster.get_table().find_next_stripe({}))->parse_stripe();
+}
+
+class ClusterSize : public testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(Machines, ClusterSize, testing::Values(7, 9, 23, 24, 37, 100));
+
+TEST_P(ClusterSize, TranspositionRaisesTheMarginToFour) {
+  SimulatedCluster cluster(GetParam(), 2, {}, 1);
+  cluster.ingest_batch({});
+  cluster.poll_nodes();
+  EXPECT_EQ(cluster.get_margin(), 3);
+  EXPECT_FALSE(cluster.scheduler.is_settled());
+  cluster.run_until_idle();
+  EXPECT_EQ(cluster.get_margin(), 4);
+  EXPECT_EQ(cluster.transfer_counts[TransferReason::kTransposition], 8 * 20);
+  expect_complete_placement(cluster);
+}
+
+TEST_P(ClusterSize, HealsRoundsOfThreeLossesDespiteFailedTransfers) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    SimulatedCluster cluster = make_settled_cluster(GetParam(), {}, 1 + (seed % 2), seed);
+    for (uint32_t first = 0; first < 3; ++first) {
+      for (const bool is_live : {false, true}) {
+        for (uint32_t index = 0; index < 3; ++index)
+          cluster.set_machine_state(2 * first + index, is_live);
+        EXPECT_GE(cluster.get_margin(), 1);
+        cluster.run_until_idle(0.2);
+        expect_complete_placement(cluster);
+        EXPECT_GE(cluster.get_margin(), is_live ? 4 : 3);
+      }
+    }
+  }
+}
+
+TEST(RepairScheduler, PartialSecondariesAddNoMarginAndAreNoSource) {
+  SimulatedCluster cluster(24, 1, {}, 1);
+  cluster.ingest_batch({.has_partial_secondaries = true});
+  cluster.run_until_idle();
+  EXPECT_EQ(cluster.get_margin(), 3);
+  cluster.set_machine_state(0, false);
+  for (const StripeJob& job : cluster.plan_jobs()) {
+    for (const Transfer& transfer : job.transfers) {
+      EXPECT_EQ(transfer.source_node_id != 0, transfer.position.is_secondary);
+    }
+  }
+}
+
+TEST(RepairScheduler, WaitsForAMachineOnlyDuringTheGracePeriod) {
+  SimulatedCluster cluster = make_settled_cluster(24, {.grace_period = 100s});
+  cluster.skips_grace_period = false;
+  cluster.set_machine_state(0, false);
+  EXPECT_EQ(cluster.run_until_idle(), 0);
+  cluster.set_machine_state(0, true);
+  EXPECT_EQ(cluster.run_until_idle(), 0);
+  expect_complete_placement(cluster);
+
+  cluster.set_machine_state(0, false);
+  EXPECT_EQ(cluster.run_until_idle(), 0);
+  cluster.now += 100s;
+  cluster.run_until_idle();
+  expect_complete_placement(cluster);
+}
+
+TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
+  SimulatedCluster cluster = make_settled_cluster(100, {.limits = {.max_transfer_count = 1}});
+  cluster.skips_grace_period = false;
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  for (uint32_t slot_index = 17; slot_index < 20; ++slot_index) {
+    cluster.set_machine_state(cluster.get_machine(get_chunk(stripe, slot_index, false).node_id()),
+                              false);
+  }
+  cluster.ingest_batch({});
+  const std::vector<StripeJob> jobs = cluster.plan_jobs();
+  ASSERT_EQ(jobs.size(), 1);
+  EXPECT_EQ(get_stripe_id(jobs[0].stripe), get_stripe_id(stripe));
+}
+
+TEST(RepairScheduler, IgnoresAnInventoryThatIsOlderThanTheRecord) {
+  SimulatedCluster cluster = make_settled_cluster(24);
+  cluster.ingest_batch({}, true);
+  EXPECT_TRUE(cluster.scheduler.plan_jobs(cluster.now, true).empty());
+  EXPECT_FALSE(cluster.scheduler.is_settled());
+  EXPECT_FALSE(cluster.get_table().list_unconfirmed_nodes().empty());
+}
+
+TEST(RepairScheduler, RebuildsACorruptChunkFromItsCounterpart) {
+  SimulatedCluster cluster = make_settled_cluster(24);
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  cluster.get_mutable_chunks(get_chunk(stripe, 0, false).node_id())
+      .at(make_chunk_key(stripe, 0, false))
+      .is_corrupt = true;
+  const std::vector<StripeJob> jobs = cluster.plan_jobs();
+  ASSERT_EQ(jobs.size(), 1);
+  EXPECT_EQ(jobs[0].transfers.at(0).source_node_id, get_chunk(stripe, 0, true).node_id());
+  EXPECT_TRUE(jobs[0].tombstones.empty());
+  cluster.execute_job(jobs[0]);
+  cluster.run_until_idle();
+  expect_complete_placement(cluster);
+}
+
+TEST(RepairScheduler, AdoptsAnUnrecordedCopyInsteadOfDeletingIt) {
+  SimulatedCluster cluster(7, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 1, .site_group_count = 1});
+  const StripeJob unpublished = cluster.plan_jobs().at(0);
+  cluster.execute_job(unpublished, 1);
+  cluster.now += 1s;
+  const StripeJob job = cluster.plan_jobs().at(0);
+  EXPECT_TRUE(job.tombstones.empty());
+  EXPECT_EQ(job.transfers.at(0).source_node_id, unpublished.transfers.at(0).target_node_id);
+  EXPECT_EQ(job.transfers.at(0).target_node_id, unpublished.transfers.at(0).target_node_id);
+}
+
+TEST(RepairScheduler, NeverDeletesAChunkThatTheCatalogDoesNotKnow) {
+  SimulatedCluster cluster = make_settled_cluster(7);
+  const ChunkKey key{.attempt_id = 42};
+  cluster.get_mutable_chunks(1)[key] = {key, 1};
+  EXPECT_EQ(cluster.run_until_idle(), 0);
+}
+
+TEST(RepairScheduler, BoundsTheMachinesThatTransfersOccupy) {
+  for (const bool is_limited : {true, false}) {
+    SimulatedCluster cluster(400, 1,
+                             {.limits = is_limited ? TransferLimits{} : TransferLimits{0, 0}}, 1);
+    cluster.ingest_batch({.sample_group_count = 20, .site_group_count = 100});
+    std::map<uint32_t, size_t> source_counts;
+    std::map<uint32_t, size_t> target_counts;
+    for (const StripeJob& job : cluster.plan_jobs()) {
+      for (const Transfer& transfer : job.transfers) {
+        EXPECT_TRUE(++source_counts[transfer.source_node_id] <= 2 || !is_limited);
+        EXPECT_TRUE(++target_counts[transfer.target_node_id] <= 2 || !is_limited);
+      }
+    }
+    EXPECT_EQ(source_counts.size() <= 40, is_limited);
+    EXPECT_EQ(target_counts.size() <= 40, is_limited);
+  }
+}
+
+TEST(Placement, SpreadsEachRegionAcrossBatches) {
+  const auto compute_imbalance = [](bool spreads_across_batches) {
+    SimulatedCluster cluster(400, 1, {.spreads_across_batches = spreads_across_batches}, 1);
+    for (int count = 0; count < 25; ++count) {
+      cluster.ingest_batch({.sample_group_count = 78, .site_group_count = 8}, true);
+    }
+    return measure_balance(cluster).region_imbalance;
+  };
+  EXPECT_LT(compute_imbalance(true), 1.5);
+  EXPECT_GT(compute_imbalance(false), 2.0);
+}
+
+TEST(Placement, SpreadsEachSampleGroupAndFillsDisksEvenly) {
+  SimulatedCluster cluster(24, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 8, .site_group_count = 240});
+  cluster.run_until_idle();
+  EXPECT_LT(measure_balance(cluster).sample_imbalance, 1.15);
+  EXPECT_LT(measure_balance(cluster).disk_deviation, 0.03);
+  EXPECT_EQ(cluster.transfer_counts[TransferReason::kRebalance], 0);
+}
+
+TEST(Rebalancing, GrowthAndDrainEndWithinTenPercentOfTheMean) {
+  SimulatedCluster cluster = make_settled_cluster(24);
+  const int64_t chunk_count = cluster.get_table().get_totals()[Total::kChunkCount];
+  cluster.add_machines(12);
+  cluster.run_until_idle();
+  EXPECT_LT(measure_balance(cluster).disk_deviation, 0.1);
+  EXPECT_LT(cluster.transfer_counts[TransferReason::kRebalance], 0.4 * chunk_count);
+  for (uint32_t machine = 0; machine < 3; ++machine) cluster.set_machine_state(machine, true, true);
+  cluster.run_until_idle();
+  EXPECT_LT(measure_balance(cluster).disk_deviation, 0.1);
+  EXPECT_EQ(cluster.get_margin(), 4);
+  expect_complete_placement(cluster);
+}
+
+}  // namespace
+}  // namespace fidelis
