@@ -18,6 +18,7 @@ struct Options {
   uint32_t samples_per_tile = 256;
   std::vector<std::string> position_fields;
   double min_seconds = 0.2;
+  std::string repeated;
   bool is_avx2_only = false;
   bool is_bcf_input = false;
 };
@@ -66,9 +67,9 @@ class CodecBenchmark {
     fmt::print("{}: {} sites x {} samples, {} tiles\n", options_.path, input_.site_count,
                input_.sample_count, tiles_.size());
     const double encode_rate =
-        FIDELIS_TRY(measure_rate(cell_count_, [&] { return encode_tiles(); }));
+        FIDELIS_TRY(measure_rate("encode", cell_count_, [&] { return encode_tiles(); }));
     const double transpose_rate =
-        FIDELIS_TRY(measure_rate(cell_count_, [&] { return transpose_tiles(); }));
+        FIDELIS_TRY(measure_rate("transpose", cell_count_, [&] { return transpose_tiles(); }));
     fmt::print("M cells/s, verification included: encode {:.1f}, transpose {:.1f}\n\n", encode_rate,
                transpose_rate);
     fmt::print("{:8}{:>30}{:>42}\n", "", "bytes per cell", "decoded M cells/s");
@@ -88,9 +89,9 @@ class CodecBenchmark {
  private:
   /// Returns millions of cells per CPU second in the fastest of repeated calls.
   template <typename Function>
-  Result<double> measure_rate(double cell_count, Function function) const {
+  Result<double> measure_rate(std::string_view name, double cell_count, Function function) const {
     double best_seconds = std::numeric_limits<double>::max();
-    const double end_time = get_thread_seconds() + options_.min_seconds;
+    const double end_time = get_thread_seconds() + (options_.repeated.empty() || options_.repeated == name ? options_.min_seconds : 0);
     do {
       const double start_time = get_thread_seconds();
       FIDELIS_TRY(function());
@@ -176,7 +177,7 @@ class CodecBenchmark {
   }
 
   /// Decodes the first tile unit by unit. As in a scan, the output is reused and so stays in cache.
-  Result<double> measure_decoding(Layout layout, uint32_t sample_count,
+  Result<double> measure_decoding(const std::string& name, Layout layout, uint32_t sample_count,
                                   std::span<const FieldId> field_ids) const {
     const Chunk& chunk = tiles_[0].chunks[static_cast<size_t>(layout)];
     const ChunkFragments fragments(chunk.bytes);
@@ -201,7 +202,7 @@ class CodecBenchmark {
       }
       output.storage = storage;
     }
-    return measure_rate(double{1} * input_.site_count * sample_count, [&]() -> Status {
+    return measure_rate(name, double{1} * input_.site_count * sample_count, [&]() -> Status {
       for (const auto& [selection, output] : steps)
         FIDELIS_TRY(chunk.reader->decode_cells(selection, fragments, output, 0, 0));
       return {};
@@ -214,11 +215,11 @@ class CodecBenchmark {
     const uint32_t sample_count = tiles_[0].sample_count;
     const double region_rate =
         is_position_major
-            ? FIDELIS_TRY(measure_decoding(Layout::kPositionMajor, sample_count, field_ids))
+            ? FIDELIS_TRY(measure_decoding(label + "/region", Layout::kPositionMajor, sample_count, field_ids))
             : 0;
-    const double sample_rate = FIDELIS_TRY(measure_decoding(Layout::kSampleMajor, 1, field_ids));
+    const double sample_rate = FIDELIS_TRY(measure_decoding(label + "/sample", Layout::kSampleMajor, 1, field_ids));
     const double all_samples_rate =
-        FIDELIS_TRY(measure_decoding(Layout::kSampleMajor, sample_count, field_ids));
+        FIDELIS_TRY(measure_decoding(label + "/samples", Layout::kSampleMajor, sample_count, field_ids));
     const double sample_major_size =
         FIDELIS_TRY(measure_field_size(Layout::kSampleMajor, field_ids));
     const double position_major_size =
@@ -289,6 +290,7 @@ int main(int argument_count, char** arguments) {
       .add_option("--min-seconds", options.min_seconds,
                   "CPU time for the repeats of each measurement")
       ->capture_default_str();
+  application.add_option("--repeat-only", options.repeated, "For profiling: encode, transpose, or a row and /region, /sample or /samples");
   application.add_flag("--avx2", options.is_avx2_only, "Do not use AVX-512");
   application.add_flag("--bcf-input", options.is_bcf_input,
                        "FILE is a bgzipped BCF: use its size instead of converting it");
