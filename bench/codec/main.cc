@@ -13,6 +13,10 @@
 namespace fidelis::bench {
 namespace {
 
+using codec::ChunkField;
+using codec::ChunkHeader;
+using codec::ChunkIndex;
+
 struct Options {
   std::string path;
   uint32_t samples_per_tile = 256;
@@ -91,7 +95,9 @@ class CodecBenchmark {
   template <typename Function>
   Result<double> measure_rate(std::string_view name, double cell_count, Function function) const {
     double best_seconds = std::numeric_limits<double>::max();
-    const double end_time = get_thread_seconds() + (options_.repeated.empty() || options_.repeated == name ? options_.min_seconds : 0);
+    const double end_time =
+        get_thread_seconds() +
+        (options_.repeated.empty() || options_.repeated == name ? options_.min_seconds : 0);
     do {
       const double start_time = get_thread_seconds();
       FIDELIS_TRY(function());
@@ -214,12 +220,13 @@ class CodecBenchmark {
         field_ids, [&](FieldId id) { return input_.schema.fields[id].is_position_major; });
     const uint32_t sample_count = tiles_[0].sample_count;
     const double region_rate =
-        is_position_major
-            ? FIDELIS_TRY(measure_decoding(label + "/region", Layout::kPositionMajor, sample_count, field_ids))
-            : 0;
-    const double sample_rate = FIDELIS_TRY(measure_decoding(label + "/sample", Layout::kSampleMajor, 1, field_ids));
-    const double all_samples_rate =
-        FIDELIS_TRY(measure_decoding(label + "/samples", Layout::kSampleMajor, sample_count, field_ids));
+        is_position_major ? FIDELIS_TRY(measure_decoding(label + "/region", Layout::kPositionMajor,
+                                                         sample_count, field_ids))
+                          : 0;
+    const double sample_rate =
+        FIDELIS_TRY(measure_decoding(label + "/sample", Layout::kSampleMajor, 1, field_ids));
+    const double all_samples_rate = FIDELIS_TRY(
+        measure_decoding(label + "/samples", Layout::kSampleMajor, sample_count, field_ids));
     const double sample_major_size =
         FIDELIS_TRY(measure_field_size(Layout::kSampleMajor, field_ids));
     const double position_major_size =
@@ -262,7 +269,7 @@ class CodecBenchmark {
 };
 
 Status run_benchmark(const Options& options) {
-  if (options.is_avx2_only) limit_simd_level(SimdLevel::kAvx2);
+  if (options.is_avx2_only) codec::limit_simd_level(codec::SimdLevel::kAvx2);
   const uint64_t bcf_size_bytes = options.is_bcf_input
                                       ? std::filesystem::file_size(options.path)
                                       : FIDELIS_TRY(measure_bcf_size(options.path));
@@ -290,7 +297,9 @@ int main(int argument_count, char** arguments) {
       .add_option("--min-seconds", options.min_seconds,
                   "CPU time for the repeats of each measurement")
       ->capture_default_str();
-  application.add_option("--repeat-only", options.repeated, "For profiling: encode, transpose, or a row and /region, /sample or /samples");
+  application.add_option(
+      "--repeat-only", options.repeated,
+      "For profiling: encode, transpose, or a row and /region, /sample or /samples");
   application.add_flag("--avx2", options.is_avx2_only, "Do not use AVX-512");
   application.add_flag("--bcf-input", options.is_bcf_input,
                        "FILE is a bgzipped BCF: use its size instead of converting it");

@@ -9,6 +9,8 @@
 namespace fidelis {
 namespace {
 
+using namespace codec;
+
 constexpr size_t kDigestSize = sizeof(Digest::bytes);
 
 /// Returns the header of the chunk of `layout` for the tile that `tile` describes.

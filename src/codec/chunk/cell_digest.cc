@@ -2,7 +2,7 @@
 
 #include <bit>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 using Halves = std::array<uint64_t, 2>;
@@ -58,4 +58,4 @@ void CellDigest::add_digest(const CellDigest& next) {
 
 Digest CellDigest::get_digest() const { return {std::bit_cast<decltype(Digest::bytes)>(sums_)}; }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

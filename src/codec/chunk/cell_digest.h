@@ -5,7 +5,7 @@
 #include "base/digest.h"
 #include "codec/cell_block.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// The digest of a run of sites: a polynomial in the hashes of the sites, so that it does not
 /// depend on how the run is cut into blocks, and blocks can be hashed in parallel.
@@ -24,4 +24,4 @@ class CellDigest {
   uint32_t site_count_ = 0;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

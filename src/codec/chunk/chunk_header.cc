@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 uint32_t fit_site_count(uint32_t cell_count, uint32_t sample_count, uint32_t min_site_count) {
@@ -89,4 +89,4 @@ std::vector<FieldRole> ChunkHeader::get_roles() const {
   return roles;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

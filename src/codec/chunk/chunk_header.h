@@ -6,7 +6,7 @@
 #include "codec/field/field_role.h"
 #include "codec/tile_reader.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 constexpr uint32_t kMaxTileSampleCount = 32768;
 constexpr uint32_t kMaxUnitSiteCount = 4096;
@@ -70,4 +70,4 @@ struct ChunkHeader {
   uint64_t get_record_count() const { return get_cell_record(get_group_count(), 0, 0); }
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

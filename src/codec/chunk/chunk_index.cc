@@ -2,7 +2,7 @@
 
 #include "base/digest.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 constexpr uint32_t kMagic = 0x4c495446;  // "FTIL"
@@ -156,4 +156,4 @@ Result<BitReader> ChunkIndex::open_record(uint64_t record, const ChunkFragments&
                     record, range.offset, range.size);
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 
 #include "codec/chunk/chunk_header.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// The start of a chunk: its header, the size of every record, and the first records.
 /// docs/format/tile-chunk.md gives the bytes. Opening does not parse the sizes.
@@ -44,4 +44,4 @@ class ChunkIndex {
   uint64_t first_record_offset_ = 0;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 #include "codec/field/block_codec.h"
 #include "codec/field/numeric_rows.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Removes and returns the leading `indexes` that are below the next multiple of `unit_size`.
@@ -114,11 +114,6 @@ class ChunkReader::UnitDecoder {
   Grid grid_;
   BlockCodec codec_;
 };
-
-Result<std::shared_ptr<const TileReader>> TileReader::open_index(Buffer index) {
-  return std::make_shared<const ChunkReader>(
-      FIDELIS_TRY(ChunkIndex::parse_index(std::move(index))));
-}
 
 ChunkReader::ChunkReader(ChunkIndex index)
     : index_(std::move(index)), roles_(get_header().get_roles()) {}
@@ -279,4 +274,4 @@ Result<CellBlock> ChunkReader::decode_block(const TileSelection& selection,
   return block;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

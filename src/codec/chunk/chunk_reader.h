@@ -3,7 +3,7 @@
 #include "codec/chunk/chunk_index.h"
 #include "codec/field/site_order.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// The implementation of TileReader for both layouts.
 class ChunkReader final : public TileReader {
@@ -46,4 +46,4 @@ class ChunkReader final : public TileReader {
   std::vector<FieldRole> roles_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

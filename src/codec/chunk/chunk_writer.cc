@@ -4,7 +4,7 @@
 #include "codec/entropy/site_column.h"
 #include "codec/field/block_codec.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 const FieldColumn* find_column(const CellBlock& cells, FieldId field_id) {
@@ -104,4 +104,4 @@ void ModelFitter::fit_models(FitEffort effort) {
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -3,7 +3,7 @@
 #include "codec/chunk/chunk_header.h"
 #include "codec/entropy/symbol_histogram.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 struct EncodedChunk {
   Buffer bytes;
@@ -54,4 +54,4 @@ class ModelFitter {
   std::vector<FieldHistogram> histograms_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

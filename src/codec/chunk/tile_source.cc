@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 std::vector<uint32_t> list_indexes(uint32_t first, uint32_t count) {
@@ -127,4 +127,4 @@ Status TileSource::visit_all_sites(uint32_t step_site_count, const Visitor& visi
   return {};
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 
 #include "codec/chunk/chunk_reader.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// All cells of a tile, decoded on demand from chunks that hold consecutive runs of its sites.
 class TileSource {
@@ -40,4 +40,4 @@ class TileSource {
   std::vector<uint32_t> erased_samples_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -6,7 +6,7 @@
 #include "base/byte_io.h"
 
 /// Bit streams, least significant bit first.
-namespace fidelis {
+namespace fidelis::codec {
 
 constexpr uint64_t get_low_mask(unsigned bit_count) { return (uint64_t{1} << bit_count) - 1; }
 
@@ -123,4 +123,4 @@ class BitReader {
   bool has_failed_ = false;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

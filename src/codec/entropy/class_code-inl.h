@@ -11,7 +11,7 @@
 #include "codec/simd/plane.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace fidelis::HWY_NAMESPACE {
+namespace fidelis::codec::HWY_NAMESPACE {
 
 /// Looks up SymbolModel's widths and bases for a vector of symbols.
 class ClassTables {
@@ -235,7 +235,7 @@ HWY_INLINE void decode_classes(const SymbolModel& model, const uint8_t* contexts
   reader.set_position(position);
 }
 
-}  // namespace fidelis::HWY_NAMESPACE
+}  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif

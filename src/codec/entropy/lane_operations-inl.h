@@ -17,7 +17,7 @@
 #define FIDELIS_HAS_AVX512 (HWY_TARGET == HWY_AVX3_DL)
 
 HWY_BEFORE_NAMESPACE();
-namespace fidelis::HWY_NAMESPACE {
+namespace fidelis::codec::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -213,7 +213,7 @@ HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t
 #endif
 }
 
-}  // namespace fidelis::HWY_NAMESPACE
+}  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #endif

@@ -2,7 +2,7 @@
 
 #include "codec/simd/dispatch.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// The bits that one unaligned 8-byte load is certain to provide.
@@ -63,4 +63,4 @@ void read_rice_array(BitReader& reader, unsigned low_bit_count, std::span<uint32
   });
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

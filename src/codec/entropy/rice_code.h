@@ -6,7 +6,7 @@
 
 /// A Rice array holds every value's quotient in unary, then every value's `low_bit_count` low
 /// bits. Separating the two removes the dependency of each code's position on the previous code.
-namespace fidelis {
+namespace fidelis::codec {
 
 void write_rice_array(std::span<const uint32_t> values, unsigned low_bit_count, BitWriter& writer);
 
@@ -18,4 +18,4 @@ inline unsigned choose_rice_parameter(uint64_t sum, uint64_t count) {
   return std::min<unsigned>(std::bit_width((sum + count / 2) * 16 / (count * 33)), 31);
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -5,7 +5,7 @@
 #include "codec/entropy/rice_code.h"
 #include "codec/simd/plane.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 uint32_t fold_sign(uint32_t value) { return value << 1 ^ (0 - (value >> 31)); }
@@ -78,4 +78,4 @@ void read_site_column(BitReader& reader, std::span<int32_t> values) {
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -6,11 +6,11 @@
 
 /// A self-describing code for per-site parameters: the most frequent value, then the positions of
 /// the other values and their differences from it. A constant column costs a few bits.
-namespace fidelis {
+namespace fidelis::codec {
 
 void write_site_column(std::span<const int32_t> values, BitWriter& writer);
 
 /// Fills `values`, with arbitrary numbers if the bits are corrupt.
 void read_site_column(BitReader& reader, std::span<int32_t> values);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

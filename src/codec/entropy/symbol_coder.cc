@@ -14,7 +14,7 @@
 #include "codec/entropy/class_code-inl.h"
 
 HWY_BEFORE_NAMESPACE();
-namespace fidelis::HWY_NAMESPACE {
+namespace fidelis::codec::HWY_NAMESPACE {
 namespace {
 
 constexpr uint8_t kDenseLevelBit = 1;
@@ -230,11 +230,11 @@ void decode_plane(const SymbolModel& model, const uint8_t* contexts, size_t coun
 }
 
 }  // namespace
-}  // namespace fidelis::HWY_NAMESPACE
+}  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 // get_simd_level() replaces HWY_DYNAMIC_DISPATCH, so that one setting governs all vector code.
@@ -260,5 +260,5 @@ void decode_symbols(const SymbolModel& model, const uint8_t* contexts, size_t co
                 HWY_CHOOSE_AVX3_DL(decode_plane))(model, contexts, count, reader, symbols);
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec
 #endif

@@ -4,7 +4,7 @@
 
 /// Both functions may access 64 elements past the end of `contexts` and `symbols`. A context is
 /// below kContextCount or is kSkippedContext. Symbols are unsigned numbers stored as int16_t.
-namespace fidelis {
+namespace fidelis::codec {
 
 void encode_symbols(const SymbolModel& model, const uint8_t* contexts, const int16_t* symbols,
                     size_t count, BitWriter& writer);
@@ -13,4 +13,4 @@ void encode_symbols(const SymbolModel& model, const uint8_t* contexts, const int
 void decode_symbols(const SymbolModel& model, const uint8_t* contexts, size_t count,
                     BitReader& reader, int16_t* symbols);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 using Bins = SymbolHistogram::Bins;
@@ -237,4 +237,4 @@ FieldModel FieldHistogram::fit_model(FitEffort effort) const {
   return model;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -6,7 +6,7 @@
 
 #include "codec/entropy/symbol_model.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// kFast is for intermediate blocks, kThorough for stored chunks.
 enum class FitEffort : uint8_t { kFast, kThorough };
@@ -36,4 +36,4 @@ class FieldHistogram {
   std::array<std::unique_ptr<SymbolHistogram>, FieldModel::kStreamCount> histograms_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

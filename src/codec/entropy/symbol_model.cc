@@ -2,7 +2,7 @@
 
 #include <bitset>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 constexpr unsigned kMaxWidth = 15;
@@ -106,4 +106,4 @@ const SymbolModel& FieldModel::get_model(unsigned stream) const {
   return model_numbers_[stream] == 0 ? default_model : models_[model_numbers_[stream] - 1];
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

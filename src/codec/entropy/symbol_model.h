@@ -9,7 +9,7 @@
 /// The entropy stage codes 16-bit symbols, each under one of 16 contexts. A symbol is its class in
 /// unary and its offset within the class in binary; each context has its own class widths. In a
 /// sparse context only non-zero symbols are coded so, and their positions are Rice-coded gaps.
-namespace fidelis {
+namespace fidelis::codec {
 
 constexpr unsigned kContextCount = 16;
 /// The context of a lane that costs no bits and decodes to 0.
@@ -78,4 +78,4 @@ class FieldModel {
   std::vector<SymbolModel> models_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

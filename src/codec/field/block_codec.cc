@@ -5,7 +5,7 @@
 #include "codec/field/opaque_rows.h"
 #include "codec/field/predictors.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Adds `sign` times the expected number of values to each row's.
@@ -159,4 +159,4 @@ void BlockCodec::code_numeric_cells(size_t field_index, PlaneCoder& coder) {
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -5,7 +5,7 @@
 #include "codec/field/field_planes.h"
 #include "codec/field/plane_coder.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Codes the fields of one block of sites, for the samples of a grid. Fields are passed in the
 /// order of their roles, each after GT and after its source field.
@@ -43,4 +43,4 @@ class BlockCodec {
   std::optional<CallPlanes> calls_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

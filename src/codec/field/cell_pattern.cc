@@ -1,6 +1,6 @@
 #include "codec/field/cell_pattern.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Extends each cell's pattern from its last value towards its first.
@@ -57,4 +57,4 @@ void code_cell_patterns(PlaneCoder& coder, const CallPlanes& calls, const FieldP
   });
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -6,7 +6,7 @@
 /// A cell's pattern describes its trailing sentinels, which then need no value. It is 0 for none,
 /// kDotPattern for ".", and otherwise twice their number, plus 1 if they are missing values rather
 /// than ends of vector. A sentinel anywhere else is coded as a value.
-namespace fidelis {
+namespace fidelis::codec {
 
 constexpr int16_t kDotPattern = 1;
 constexpr unsigned kPatternStream = 0;
@@ -21,4 +21,4 @@ inline int16_t get_fill_value(int16_t pattern, bool is_first_value) {
 void code_cell_patterns(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
                         FieldPlanes& field);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

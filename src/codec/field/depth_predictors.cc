@@ -1,7 +1,7 @@
 #include "codec/field/genome_predictor.h"
 #include "codec/field/predictors.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Adds `sign` times the ALT depths to `sums`. A sentinel counts as 0, and stays one in `sums`.
@@ -92,4 +92,4 @@ void code_local_alleles(const FieldContext& context) {
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

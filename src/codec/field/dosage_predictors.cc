@@ -1,7 +1,7 @@
 #include "codec/field/genome_predictor.h"
 #include "codec/field/predictors.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 Plane<int32_t> get_row_scales(const FieldPlanes& field) {
@@ -132,4 +132,4 @@ void code_probabilities(const FieldContext& context) {
       });
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

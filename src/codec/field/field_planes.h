@@ -7,7 +7,7 @@
 #include "codec/field/field_role.h"
 #include "codec/field/site_order.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Value planes use BCF's 16-bit sentinels, whatever the field's type.
 constexpr int16_t kMissingValue = INT16_MIN;
@@ -62,4 +62,4 @@ struct CallPlanes {
 /// Turns sentinels and negative numbers into 0, for use in a prediction.
 inline int16_t clamp_value(int16_t value) { return std::max<int16_t>(value, 0); }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 #include <array>
 #include <utility>
 
-namespace fidelis {
+namespace fidelis::codec {
 
 FieldRole get_field_role(std::string_view name) {
   constexpr std::array<std::string_view, static_cast<size_t>(FieldRole::kGeneric)> kNames = {
@@ -32,4 +32,4 @@ std::optional<size_t> find_source_field(FieldRole role, std::span<const FieldRol
   return std::nullopt;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

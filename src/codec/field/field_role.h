@@ -5,7 +5,7 @@
 #include <span>
 #include <string_view>
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Selects a field's predictor. The values are part of the format. Fields are coded in this
 /// order, so a field predicts only from lower roles.
@@ -43,4 +43,4 @@ inline int32_t get_expected_value_count(FieldRole role, int32_t allele_count) {
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

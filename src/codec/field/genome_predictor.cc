@@ -1,6 +1,6 @@
 #include "codec/field/genome_predictor.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// What a sample adds to the site's center.
@@ -268,4 +268,4 @@ void code_along_genome(const FieldContext& context, size_t index, unsigned strea
   if (coder.is_decoding()) decode_rows(context, index, columns, contexts.data(), values);
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -2,7 +2,7 @@
 
 #include "codec/field/value_coder.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Codes `values`, which stand for value `index` of the field, along the genome: a value is
 /// predicted as its site's center plus the same sample's deviation at the preceding sites. Each
@@ -20,4 +20,4 @@ struct RowResiduals {
 /// magnitude. Keeps `previous_context` when it is nearly right, because a change costs bits.
 int32_t classify_residuals(const RowResiduals& residuals, int32_t previous_context);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

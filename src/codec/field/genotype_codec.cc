@@ -6,7 +6,7 @@
 
 // A cell is a word of two BCF bytes. It is coded as a kind (ploidy, phase, missing), two bits that
 // say which alleles are not REF, and at multi-allelic sites which ALT those are.
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Bit 0 turns a kind into its missing call.
@@ -330,4 +330,4 @@ CallPlanes localize_calls(const Grid& grid, uint32_t row_count, const CallPlanes
   return local;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

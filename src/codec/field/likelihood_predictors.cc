@@ -3,7 +3,7 @@
 // A read of allele `a` costs a genotype about 0 phred if it is a/a, 3 if it has `a` once, and the
 // read's quality otherwise. PL is a genotype's cost minus that of the call. So it is predicted
 // from two counts relative to the call: mismatching reads, and reads that match a heterozygote.
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 constexpr unsigned kLikelihoodStream = kFirstValueStream + kValueStreamCount;
@@ -289,4 +289,4 @@ void code_genotype_qualities(const FieldContext& context) {
       });
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -1,6 +1,6 @@
 #include "codec/field/linked_rows.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Per row: the distance back to its reference row or 0, and its frequency class.
@@ -172,4 +172,4 @@ void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOpti
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -2,7 +2,7 @@
 
 #include "codec/field/plane_coder.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// A symbol that may decode to anything.
 constexpr int16_t kIgnoredSymbol = -1;
@@ -21,4 +21,4 @@ struct LinkedRowOptions {
 void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOptions& options,
                       int16_t* symbols);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

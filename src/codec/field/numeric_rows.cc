@@ -5,7 +5,7 @@
 
 #include "base/byte_io.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Each converter maps a BCF value to a plane value (`load`) and back (`store`).
@@ -254,4 +254,4 @@ bool store_rows(const Grid& grid, const FieldPlanes& field, const RowDestination
   return has_same_shapes;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

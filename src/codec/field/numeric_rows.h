@@ -5,7 +5,7 @@
 #include "codec/field/field_planes.h"
 
 /// Conversion between BCF rows and value planes.
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Returns the form of a row: opaque unless 16-bit planes reproduce every bit of it.
 int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
@@ -44,4 +44,4 @@ struct RowDestination {
 /// Writes numeric and opaque rows. Returns false, at the first such row, if a shape differs.
 bool store_rows(const Grid& grid, const FieldPlanes& field, const RowDestination& destination);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

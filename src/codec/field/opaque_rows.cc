@@ -4,7 +4,7 @@
 
 #include "codec/field/row_dictionary.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 constexpr unsigned kSymbolStream = FieldModel::kStreamCount - 6;
@@ -229,4 +229,4 @@ void code_opaque_rows(PlaneCoder& coder, uint32_t row_count, FieldPlanes& field)
   if (!rows.empty()) OpaqueCoder(coder, field, std::move(rows)).code_rows();
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -3,11 +3,11 @@
 #include "codec/field/field_planes.h"
 #include "codec/field/plane_coder.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Codes the rows of `field` that are not numeric: strings, wide integers, arbitrary floats and
 /// unusual genotypes. A cell is an entry of its row's dictionary, a repeat of the same sample's
 /// cell in the preceding opaque row, or a literal. Decoding sets those rows of `field.cells`.
 void code_opaque_rows(PlaneCoder& coder, uint32_t row_count, FieldPlanes& field);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 #include "codec/entropy/symbol_coder.h"
 #include "codec/simd/transpose.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 /// Up to a strip of samples, transposed so that each sample's lanes are consecutive.
@@ -119,4 +119,4 @@ void PlaneCounter::code_plane(unsigned stream, uint32_t row_count, const uint8_t
                                                get_grid().get_lane_count(row_count));
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

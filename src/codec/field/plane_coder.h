@@ -5,7 +5,7 @@
 #include "codec/entropy/symbol_histogram.h"
 #include "codec/simd/plane.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Moves one field's site columns and planes to or from bit streams. Field codecs are written once
 /// against this interface, for both directions and both layouts: an argument is an input when
@@ -95,4 +95,4 @@ class PlaneCounter final : public PlaneCoder {
   FieldHistogram& histogram_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

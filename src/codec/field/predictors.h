@@ -3,7 +3,7 @@
 #include "codec/field/value_coder.h"
 
 /// Each function codes all value planes of `context.field`, whose patterns are already coded.
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Any numeric field, along the genome.
 void code_generic_values(const FieldContext& context);
@@ -24,4 +24,4 @@ void code_dosages(const FieldContext& context);
 /// GP from GT and the source, DS, if there is one.
 void code_probabilities(const FieldContext& context);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -5,7 +5,7 @@
 #include <bit>
 #include <numeric>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 bool is_same_cell(ByteSpan left, ByteSpan right) {
@@ -115,4 +115,4 @@ RowDictionary build_row_dictionary(const OpaqueRow& row, const OpaqueRow& previo
   return dictionary;
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 
 #include "base/bytes.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// The symbols of opaque cells. Dictionary entry `n` above 0 is `kLiteralSymbol + n`.
 constexpr int16_t kFirstEntrySymbol = 0;
@@ -36,4 +36,4 @@ struct RowDictionary {
 RowDictionary build_row_dictionary(const OpaqueRow& row, const OpaqueRow& previous_row,
                                    uint32_t sample_count, int16_t* symbols);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -1,6 +1,6 @@
 #include "codec/field/site_order.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 SiteOrder::SiteOrder(std::span<const uint16_t> site_allele_counts)
     : row_count(site_allele_counts.size()),
@@ -33,4 +33,4 @@ SiteOrder::SiteOrder(std::span<const uint16_t> site_allele_counts)
   }
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

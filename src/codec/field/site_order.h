@@ -4,7 +4,7 @@
 
 #include "codec/simd/plane.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Maps the sites of a block to the rows of its planes: by descending allele count, then by
 /// position. A value that only multi-allelic sites have then needs only the first rows.
@@ -19,4 +19,4 @@ struct SiteOrder {
   Plane<int32_t> allele_counts;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -1,6 +1,6 @@
 #include "codec/field/value_coder.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 // Values are rarely negative, so a residual from a prediction of 0 needs no sign.
 void code_residuals(const FieldContext& context, size_t index, unsigned stream, uint8_t* contexts,
@@ -41,4 +41,4 @@ SourcePlane::SourcePlane(const Grid& grid, const FieldPlanes& field, size_t inde
               extended_values_.data());
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -4,7 +4,7 @@
 
 /// Codes the value planes of numeric fields as differences from a prediction. Arithmetic wraps at
 /// 16 bits, so a prediction changes only the size.
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Streams of a numeric field.
 constexpr unsigned kFirstValueStream = kPatternStream + 1;
@@ -72,4 +72,4 @@ class SourcePlane {
   const int16_t* values_;
 };
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <string_view>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 SimdLevel detect_simd_level() {
@@ -42,4 +42,4 @@ SimdLevel limit_simd_level(SimdLevel max_level) {
   return get_current_level() = std::min(detect_simd_level(), max_level);
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-namespace fidelis {
+namespace fidelis::codec {
 
 /// Instruction sets of the tile codec. All produce the same bytes.
 enum class SimdLevel : uint8_t { kBaseline, kAvx2, kAvx512 };
@@ -41,4 +41,4 @@ void run_vectorized(Kernel kernel) {
   kernel();
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

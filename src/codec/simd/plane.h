@@ -7,7 +7,7 @@
 
 #include "codec/simd/dispatch.h"
 
-namespace fidelis {
+namespace fidelis::codec {
 
 constexpr size_t round_up(size_t value, size_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
@@ -100,4 +100,4 @@ void for_each_cell(const Grid& grid, size_t row_count, Visitor visit) {
   });
 }
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

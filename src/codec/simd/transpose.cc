@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace fidelis {
+namespace fidelis::codec {
 namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
@@ -55,4 +55,4 @@ HWY_ATTR void transpose_plane(const T* source, size_t source_pitch, size_t row_c
 template void transpose_plane(const uint8_t*, size_t, size_t, size_t, uint8_t*, size_t);
 template void transpose_plane(const int16_t*, size_t, size_t, size_t, int16_t*, size_t);
 
-}  // namespace fidelis
+}  // namespace fidelis::codec

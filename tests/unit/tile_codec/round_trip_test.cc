@@ -7,6 +7,8 @@
 namespace fidelis {
 namespace {
 
+using codec::SimdLevel;
+
 constexpr SimdLevel kSimdLevels[] = {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512};
 
 TestTile pick_tile() {
