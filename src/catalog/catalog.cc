@@ -38,6 +38,14 @@ Status check_distinct_machines(const CatalogSnapshot& snapshot, const proto::Str
 
 }  // namespace
 
+Catalog::Catalog(EtcdClient& etcd)
+    : etcd_(etcd),
+      revision_reader_(etcd),
+      watcher_(etcd),
+      refresh_task_(RevisionReader::kRefreshInterval, [this] {
+        if (get_epoch()) revision_reader_.refresh_confirmation();
+      }) {}
+
 Result<SnapshotPointer> Catalog::synchronize_snapshot() {
   SnapshotPointer snapshot = FIDELIS_TRY(synchronize_epoch(FIDELIS_TRY(get_admitted_epoch())));
   if (const KeyValue* recovery = snapshot->find_value(kRecoveryKey)) {

@@ -18,7 +18,7 @@ namespace fidelis {
 class Catalog {
  public:
   /// Starts inactive. `etcd` must outlive the catalog.
-  explicit Catalog(EtcdClient& etcd) : etcd_(etcd), revision_reader_(etcd), watcher_(etcd) {}
+  explicit Catalog(EtcdClient& etcd);
 
   /// An inactive catalog sends nothing, holds an empty snapshot, and fails with kUnavailable. An
   /// active one connects and reconnects by itself.
@@ -71,6 +71,7 @@ class Catalog {
   RevisionReader revision_reader_;
   CatalogWatcher watcher_;
   std::atomic<uint64_t> admitted_epoch_ = 0;
+  PeriodicTask refresh_task_;
 };
 
 /// Calls `attempt_change` with a synchronized snapshot, and again while it fails with kConflict.

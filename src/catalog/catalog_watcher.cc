@@ -111,9 +111,18 @@ Result<SnapshotPointer> CatalogWatcher::load_snapshot() {
 }
 
 Status CatalogWatcher::apply_changes(std::vector<WatchEvent> changes) {
-  const int64_t revision = changes.back().entry.mod_revision;
-  SnapshotBuilder builder(*get_snapshot());
-  for (WatchEvent& change : changes) FIDELIS_TRY(builder.apply_change(std::move(change)));
+  const SnapshotPointer base = get_snapshot();
+  int64_t revision = base->get_revision();
+  SnapshotBuilder builder(*base);
+  for (WatchEvent& change : changes) {
+    // Every revision changes a key, and all keys are watched, so a gap is a lost event.
+    if (change.entry.mod_revision > revision + 1) {
+      return make_error(ErrorCode::kCorruption, "the watch skipped from revision={} to {}",
+                        revision, change.entry.mod_revision);
+    }
+    revision = change.entry.mod_revision;
+    FIDELIS_TRY(builder.apply_change(std::move(change)));
+  }
   publish_snapshot(FIDELIS_TRY(builder.build_snapshot(revision)));
   return {};
 }

@@ -163,6 +163,12 @@ Result<int64_t> EtcdClient::commit_transaction(const Transaction& transaction, D
   return get_header_revision(response);
 }
 
+Result<int64_t> EtcdClient::commit_barrier(Duration timeout) {
+  // No such key is ever written.
+  return get_header_revision(
+      FIDELIS_TRY(post_request("/v3/kv/deleterange", make_range(kAllKeys, ""), timeout)));
+}
+
 Status EtcdClient::watch_keys(int64_t start_revision,
                               const std::function<Status(std::vector<WatchEvent>)>& consume_events,
                               const std::function<bool()>& should_stop) {

@@ -50,8 +50,8 @@ struct WatchEvent {
 
 /// A blocking client of one etcd 3.4 member's JSON gateway, over mutual TLS. Thread-safe; idle
 /// connections are reused. Requests are never repeated once sent.
-/// Errors: kUnavailable and kTimeout, after which a write may or may not take effect;
-/// kResourceExhausted at etcd's quota; kNotFound for a compacted revision.
+/// Errors: kUnavailable, kTimeout, and kResourceExhausted at etcd's quota, after each of which a
+/// write may or may not take effect; kNotFound for a compacted revision.
 class EtcdClient {
  public:
   static constexpr Duration kDefaultTimeout = 5s;
@@ -70,6 +70,10 @@ class EtcdClient {
   /// Returns the revision after the transaction. Errors: kConflict when a guard does not hold.
   Result<int64_t> commit_transaction(const Transaction& transaction,
                                      Duration timeout = kDefaultTimeout);
+
+  /// Passes an entry that changes nothing through the Raft log, and returns the revision there. It
+  /// works at the quota too.
+  Result<int64_t> commit_barrier(Duration timeout = kDefaultTimeout);
 
   /// Passes the changes to all keys from `start_revision` on to `consume_events`, in order and in
   /// whole revisions. Returns an error when the stream ends, and success once `should_stop`,

@@ -146,6 +146,17 @@ TEST_F(CatalogTest, PausedMemberGivesNoStaleSnapshot) {
   EXPECT_TRUE(wait_until([&] { return catalog_.synchronize_snapshot().is_ok(); }));
 }
 
+TEST_F(CatalogTest, ReadWithoutARecentConfirmationPassesThroughTheLog) {
+  const auto get_log_index = [&] {
+    const auto status = etcd_.post_request("/v3/maintenance/status", {});
+    return std::stoull(status->at("raftIndex").get<std::string>());
+  };
+  const int64_t revision = put_value("a", "1");
+  const uint64_t log_index = get_log_index();
+  EXPECT_EQ(*RevisionReader(etcd_).read_revision(), revision);
+  EXPECT_GT(get_log_index(), log_index);
+}
+
 TEST_F(CatalogTest, RecoveryKeyStopsReadsAndWrites) {
   put_value(kRecoveryKey, "behind");
   EXPECT_THAT(catalog_.synchronize_snapshot().get_error().message, HasSubstr("recover-catalog"));
@@ -164,6 +175,7 @@ TEST_F(SmallCatalogTest, FullCatalogRefusesWritesAndStillServesReads) {
     return !result;
   }));
   EXPECT_TRUE(result.has_code(ErrorCode::kResourceExhausted)) << result.get_error().message;
+  EXPECT_TRUE(etcd_.commit_barrier());
   EXPECT_TRUE(catalog_.synchronize_snapshot());
 }
 
