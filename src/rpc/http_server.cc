@@ -69,9 +69,7 @@ struct HttpServer::State {
     }
     const auto resource = resources.find(std::string(split_text(words[1], '?').front()));
     if (resource == resources.end()) return format_response("404 Not Found", "unknown path\n");
-    const auto body = resource->second.build_body();
-    if (!body) return format_response("503 Service Unavailable", body.get_error().message);
-    return format_response("200 OK", *body, resource->second.content_type);
+    return format_response("200 OK", resource->second.build_body(), resource->second.content_type);
   }
 
   void serve_connection(const std::shared_ptr<Connection>& connection) const {

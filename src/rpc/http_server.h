@@ -11,8 +11,8 @@ namespace fidelis {
 
 struct HttpResource {
   std::string content_type;
-  /// Runs on the server's thread. An error is answered with status 503.
-  std::function<Result<std::string>()> build_body;
+  /// Runs on the server's thread.
+  std::function<std::string()> build_body;
 };
 
 /// Answers GET requests over plain HTTP on one thread, for metrics and the status page.

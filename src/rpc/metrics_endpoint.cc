@@ -31,14 +31,16 @@ void update_process_metrics(const std::filesystem::path& certificate_file) {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> start_metrics_endpoint(
-    const std::string& address, const TlsFiles& tls,
+    const std::string& address, const TlsFiles& tls, std::function<void()> update_metrics,
     std::map<std::string, HttpResource> other_resources) {
   if (address.empty()) return nullptr;
-  other_resources["/metrics"] = {"text/plain; version=0.0.4",
-                                 [certificate_file = tls.certificate_file] {
-                                   update_process_metrics(certificate_file);
-                                   return format_metrics();
-                                 }};
+  other_resources["/metrics"] = {
+      "text/plain; version=0.0.4",
+      [certificate_file = tls.certificate_file, update_metrics = std::move(update_metrics)] {
+        if (update_metrics) update_metrics();
+        update_process_metrics(certificate_file);
+        return format_metrics();
+      }};
   return HttpServer::start_server(address, std::move(other_resources));
 }
 

@@ -6,9 +6,10 @@
 namespace fidelis {
 
 /// Serves the process's metrics at /metrics, the expiry of its certificate among them, and
-/// `other_resources` beside them. Returns null for an empty `address`.
+/// `other_resources` beside them. `update_metrics` runs before each scrape. Returns null for an
+/// empty `address`.
 Result<std::unique_ptr<HttpServer>> start_metrics_endpoint(
-    const std::string& address, const TlsFiles& tls,
+    const std::string& address, const TlsFiles& tls, std::function<void()> update_metrics = {},
     std::map<std::string, HttpResource> other_resources = {});
 
 }  // namespace fidelis

@@ -5,6 +5,8 @@
 #include "base/files.h"
 #include "base/log.h"
 #include "base/text.h"
+#include "proto/stripe.pb.h"
+#include "proto/user.pb.h"
 
 namespace fidelis {
 
@@ -24,6 +26,13 @@ Result<std::unique_ptr<RevocationList>> RevocationList::attach_to_server(
                       "the certificate is revoked: user={} serial_number={}", peer.name,
                       peer.serial_number);
   });
+  server.add_method<proto::AddRevocationsRequest>(
+      Access::kServerOnly, list->pool_,
+      [list = list.get()](const auto& request, ServerCall&) -> Result<proto::Empty> {
+        list->add_serial_numbers(
+            {request.serial_numbers().begin(), request.serial_numbers().end()});
+        return proto::Empty();
+      });
   return list;
 }
 

@@ -15,8 +15,9 @@ namespace fidelis {
 /// restart nor a stale catalog readmits a user. Thread-safe.
 class RevocationList {
  public:
-  /// Loads `file` when it exists, and becomes the authorizer of `server`, which must not be
-  /// serving yet and must stop serving before the list is destroyed.
+  /// Loads `file` when it exists, and becomes the authorizer of `server` and its handler of
+  /// AddRevocationsRequest. `server` must not be serving yet, and must stop serving before the list
+  /// is destroyed.
   static Result<std::unique_ptr<RevocationList>> attach_to_server(RpcServer& server,
                                                                   std::filesystem::path file);
 
@@ -37,6 +38,7 @@ class RevocationList {
   std::mutex file_mutex_;
   mutable std::mutex mutex_;
   std::set<std::string> serial_numbers_;
+  ThreadPool pool_{1};
 };
 
 }  // namespace fidelis

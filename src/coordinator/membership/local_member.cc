@@ -55,7 +55,10 @@ void LocalMember::refresh_report() {
     stop_process();
   }
   MemberStatus status;
-  if (process_) {
+  // A member accepts connections before its first quorum, but does not answer on them.
+  const auto running_count = std::ranges::count_if(
+      directory_.list_peers(), [](const auto& peer) { return peer.second.report.is_running(); });
+  if (process_ && running_count >= kQuorumCount) {
     if (const auto answer = admin_.get_status(config_.client_address)) status = *answer;
   }
   if (status.leader_id != 0) {

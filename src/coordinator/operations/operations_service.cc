@@ -1,11 +1,21 @@
 #include "coordinator/operations/operations_service.h"
 
+#include "base/metrics.h"
 #include "base/periodic_task.h"
+#include "coordinator/maintenance/maintenance_keys.h"
+#include "coordinator/operations/cluster_metrics.h"
+#include "coordinator/operations/status_page.h"
+#include "coordinator/operations/user_service.h"
 #include "proto/membership.pb.h"
 #include "rpc/metrics_endpoint.h"
 #include "rpc/revocation_list.h"
 
 namespace fidelis {
+namespace {
+
+constexpr Duration kStatusTimeout = 2s;
+
+}  // namespace
 
 struct OperationsService::State {
   explicit State(const CoordinatorContext& coordinator_context) : context(coordinator_context) {}
@@ -21,13 +31,40 @@ struct OperationsService::State {
 
   void apply_catalog() const {
     context.session.set_coordinator_addresses(supervisor->get_coordinator_addresses());
+    const SnapshotPointer snapshot = context.catalog.get_snapshot();
+    revocations->add_serial_numbers(collect_revoked_serial_numbers(*snapshot));
+    const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
+    supervisor->set_drained_machines(
+        {settings.drained_machines().begin(), settings.drained_machines().end()});
+  }
+
+  /// A standby or a coordinator without a quorum still serves the metrics of its process.
+  void update_metrics() const {
+    get_gauge("fidelis_etcd_healthy_voters", "The etcd voters that follow a leader.")
+        .set_value(supervisor->count_healthy_voters());
+    const auto voters = supervisor->get_voter_machines();
+    const bool is_voter = std::ranges::count(voters, context.config.machine) != 0;
+    const auto status = is_voter ? fetch_status() : Error{ErrorCode::kUnavailable};
+    export_cluster_metrics(status ? &*status : nullptr);
+  }
+
+  Result<proto::ClusterStatus> fetch_status() const {
+    return context.session.call_coordinator<proto::ClusterStatus>(proto::GetStatusRequest(),
+                                                                  kStatusTimeout);
+  }
+
+  std::string render_page() {
+    return status_page.render_page(fetch_status(), supervisor->get_voter_machines());
   }
 
   const CoordinatorContext& context;
   std::unique_ptr<RevocationList> revocations;
   std::unique_ptr<EtcdSupervisor> supervisor;
+  std::unique_ptr<UserService> users;
+  StatusPage status_page;
   std::unique_ptr<HttpServer> http_server;
   std::unique_ptr<PeriodicTask> task;
+  std::shared_ptr<void> catalog_subscription;
 };
 
 Result<OperationsConfig> OperationsConfig::parse_config(const ConfigFile& file) {
@@ -43,13 +80,24 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
   state->supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
       config.etcd,
       [&catalog = context.catalog](bool is_running) { catalog.set_active(is_running); }));
-  state->http_server = FIDELIS_TRY(
-      start_metrics_endpoint(context.config.metrics_address, context.config.session.tls));
+  state->users = std::make_unique<UserService>(
+      context, FIDELIS_TRY(CertificateAuthority::load_files(context.config.session.tls.ca_file,
+                                                            config.ca_key_file)));
+  state->http_server = FIDELIS_TRY(start_metrics_endpoint(
+      context.config.metrics_address, context.config.session.tls,
+      [self = state.get()] { self->update_metrics(); },
+      {{"/", {"text/html; charset=utf-8", [self = state.get()] { return self->render_page(); }}}}));
   context.server.add_async_method<proto::GetMembershipRequest>(
       Access::kAnyRole, [self = state.get()](const auto&, const auto& call) {
         call->send_response(self->describe_membership());
       });
   state->task = std::make_unique<PeriodicTask>(1s, [self = state.get()] { self->apply_catalog(); });
+  // A revocation is an event, and must not wait for the interval.
+  state->catalog_subscription = context.catalog.add_listener(
+      [task = state->task.get(), sequence = uint64_t{0}](const SnapshotPointer& snapshot) mutable {
+        const uint64_t former_sequence = std::exchange(sequence, snapshot->get_last_sequence());
+        if (sequence != former_sequence) task->trigger_run();
+      });
   return std::unique_ptr<OperationsService>(new OperationsService(std::move(state)));
 }
 

@@ -1,0 +1,45 @@
+# Packages: `cpack --config build/release/CPackConfig.cmake` writes the bundle and the .deb to
+# build/release/packages. The Python wheel has install rules of its own.
+if(SKBUILD)
+  return()
+endif()
+
+# DT_RPATH, unlike DT_RUNPATH, also finds the dependencies of the bundled libraries.
+function(install_program target component)
+  set_target_properties(${target} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+  set_property(TARGET ${target} APPEND PROPERTY LINK_OPTIONS -Wl,--disable-new-dtags)
+  install(TARGETS ${target} RUNTIME DESTINATION bin COMPONENT ${component} ${ARGN})
+  install(CODE "set(program \"$<TARGET_FILE:${target}>\")" COMPONENT ${component} ${ARGN})
+  install(SCRIPT install_libraries.cmake COMPONENT ${component} ${ARGN})
+endfunction()
+
+install_program(fidelis runtime)
+install(SCRIPT install_etcd.cmake COMPONENT runtime)
+install(DIRECTORY systemd prometheus ${PROJECT_SOURCE_DIR}/docs DESTINATION share COMPONENT runtime
+        PATTERN "*_test.yml" EXCLUDE)
+
+# Only in the .deb.
+install(DIRECTORY systemd/ DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)
+file(CREATE_LINK /opt/fidelis/bin/fidelis ${CMAKE_CURRENT_BINARY_DIR}/fidelis SYMBOLIC)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/fidelis DESTINATION /usr/bin COMPONENT system
+        EXCLUDE_FROM_ALL)
+
+# `cmake --install build/release --prefix DIR --component benchmarks` adds these to a bundle.
+get_directory_property(targets DIRECTORY ${PROJECT_SOURCE_DIR} BUILDSYSTEM_TARGETS)
+list(FILTER targets INCLUDE REGEX "^fidelis-")
+foreach(target IN LISTS targets)
+  install_program(${target} benchmarks EXCLUDE_FROM_ALL)
+endforeach()
+
+set(CPACK_GENERATOR TGZ DEB)
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR}/packages)
+set(CPACK_PACKAGE_CONTACT "The Fidelis developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed store for genotype matrices")
+set(CPACK_PACKAGE_DESCRIPTION "The client, the storage node, the coordinator and its etcd.")
+set(CPACK_PROJECT_CONFIG_FILE ${CMAKE_CURRENT_SOURCE_DIR}/package_options.cmake)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libc6 (>= 2.36), passwd")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst
+    ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm)
+include(CPack)

@@ -1,0 +1,15 @@
+# Copies the copyright files of the Debian packages that own the given files to share/licenses.
+function(install_licenses)
+  set(patterns ${ARGN})
+  # A package may list a file under /lib that is found under /usr/lib.
+  list(TRANSFORM patterns REPLACE "^/usr" "*")
+  execute_process(COMMAND dpkg-query --search ${patterns} OUTPUT_VARIABLE owners ERROR_QUIET)
+  string(REGEX MATCHALL "[^\n]+" owners "${owners}")
+  list(TRANSFORM owners REPLACE ":.*" "")
+  foreach(package IN LISTS owners)
+    if(EXISTS /usr/share/doc/${package}/copyright)
+      file(REAL_PATH /usr/share/doc/${package}/copyright copyright_file)
+      file(INSTALL ${copyright_file} DESTINATION ${CMAKE_INSTALL_PREFIX}/share/licenses/${package})
+    endif()
+  endforeach()
+endfunction()

@@ -1,0 +1,67 @@
+# docs/operations.md says what to do for each alert.
+groups:
+  - name: fidelis
+    rules:
+      - alert: FidelisDataUnreadable
+        expr: max(fidelis_cluster_unreadable_stripes and on (instance) fidelis_cluster_status_available == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} stripes have too few chunks to be read"}
+      - alert: FidelisRedundancyCritical
+        expr: max(fidelis_cluster_margin and on (instance) fidelis_cluster_status_available == 1) < 2
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The weakest stripe survives {{ $value }} more machine losses"}
+      - alert: FidelisRedundancyReduced
+        expr: max(fidelis_cluster_margin and on (instance) fidelis_cluster_status_available == 1) < 3
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "Repair has not restored the margin of 3"}
+      - alert: FidelisLayoutLag
+        expr: max(fidelis_cluster_lagging_chunks and on (instance) fidelis_cluster_status_available == 1) > 0
+        for: 12h
+        labels: {severity: warning}
+        annotations: {summary: "The second layout has been incomplete for 12 hours"}
+      - alert: FidelisCorruptionFound
+        expr: increase(fidelis_node_corrupt_chunks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found corrupt chunks"}
+      - alert: FidelisDiskSpaceLow
+        expr: fidelis_node_disk_available_bytes / fidelis_node_disk_capacity_bytes < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has under 15% of its disk free"}
+      - alert: FidelisNodeReadOnly
+        expr: fidelis_node_writable == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} accepts no chunks"}
+      - alert: FidelisCertificateExpiring
+        expr: fidelis_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: FidelisCatalogUnavailable
+        expr: max(fidelis_cluster_status_available) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No coordinator can report the cluster status"}
+      - alert: FidelisVotersMissing
+        expr: max(fidelis_etcd_healthy_voters) < 7
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Only {{ $value }} of 7 etcd voters are healthy"}
+      - alert: FidelisProcessDown
+        expr: up{job="fidelis"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: FidelisMaintenancePaused
+        expr: max(fidelis_cluster_maintenance_paused and on (instance) fidelis_cluster_status_available == 1) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Repair, transposition and scrub are paused"}
+      - alert: FidelisAuditFailing
+        expr: increase(fidelis_audit_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write its audit log"}
