@@ -39,6 +39,9 @@ class RegionSet {
   /// Sorted, disjoint and non-adjacent.
   std::span<const PositionRange> get_ranges(std::string_view contig) const;
 
+  /// Keeps the contigs whose ranges are all empty.
+  const RangesByContig& get_contigs() const { return ranges_; }
+
   /// Returns a cover of the regions that names every contig. It closes the smallest gaps until at
   /// most `max_gap_count` remain.
   std::vector<proto::Interval> make_coarse_intervals(size_t max_gap_count) const;

@@ -11,7 +11,7 @@
 namespace fidelis {
 
 /// The opened index of a tile chunk or of a site chunk; the other member is null.
-struct ChunkIndex {
+struct OpenedIndex {
   std::shared_ptr<const TileReader> tile;
   std::shared_ptr<const SiteChunkReader> site;
 };
@@ -28,7 +28,7 @@ struct ScanResources {
   /// `thread_pool` is set.
   const ScanClientOptions options;
   ManifestCache manifests{options.manifest_cache_bytes};
-  LruCache<Digest, ChunkIndex> indexes{options.index_cache_bytes};
+  LruCache<Digest, OpenedIndex> indexes{options.index_cache_bytes};
   LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;

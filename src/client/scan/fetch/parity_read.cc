@@ -5,7 +5,7 @@
 namespace fidelis {
 
 std::shared_ptr<ParityRead> ParityRead::start_read(FetchContext& context,
-                                                   std::shared_ptr<const StripeRecord> record,
+                                                   std::shared_ptr<const LocatedStripe> record,
                                                    uint32_t slot_index,
                                                    std::vector<ByteRange> ranges,
                                                    FragmentsCallback callback) {
@@ -16,7 +16,7 @@ std::shared_ptr<ParityRead> ParityRead::start_read(FetchContext& context,
   return read;
 }
 
-ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const StripeRecord> record,
+ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
                        uint32_t slot_index, std::vector<ByteRange> ranges,
                        FragmentsCallback callback)
     : context_(context),

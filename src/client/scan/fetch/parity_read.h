@@ -16,12 +16,12 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   /// `callback` runs as a later event. Errors: kUnavailable when a member that is needed may
   /// return; otherwise kCorruption or the error of a member.
   static std::shared_ptr<ParityRead> start_read(FetchContext& context,
-                                                std::shared_ptr<const StripeRecord> record,
+                                                std::shared_ptr<const LocatedStripe> record,
                                                 uint32_t slot_index, std::vector<ByteRange> ranges,
                                                 FragmentsCallback callback);
 
-  ParityRead(FetchContext& context, std::shared_ptr<const StripeRecord> record, uint32_t slot_index,
-             std::vector<ByteRange> ranges, FragmentsCallback callback);
+  ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
+             uint32_t slot_index, std::vector<ByteRange> ranges, FragmentsCallback callback);
   ~ParityRead() override;
 
   /// Whether the read depends on a node that has failed or gone silent.
@@ -49,7 +49,7 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   void finish_read(Result<ChunkFragments> fragments);
 
   FetchContext& context_;
-  const std::shared_ptr<const StripeRecord> record_;
+  const std::shared_ptr<const LocatedStripe> record_;
   const uint32_t slot_index_;
   const std::vector<ByteRange> ranges_;
   /// Of one member.

@@ -154,7 +154,7 @@ void SlotRead::request_record(TimePoint min_time) {
                                   bind_weakly(*this, &SlotRead::apply_record));
 }
 
-void SlotRead::apply_record(Result<std::shared_ptr<const StripeRecord>> record) {
+void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record) {
   is_waiting_for_record_ = false;
   if (has_ended_) return;
   if (!record) {

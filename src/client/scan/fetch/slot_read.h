@@ -49,7 +49,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   void finish_source(Source source, Result<SlotData> data);
   void record_error(Source source, const Error& error);
   void request_record(TimePoint min_time);
-  void apply_record(Result<std::shared_ptr<const StripeRecord>> record);
+  void apply_record(Result<std::shared_ptr<const LocatedStripe>> record);
   void finish_round();
   void fail_scan(const Error& error);
 

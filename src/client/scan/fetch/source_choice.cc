@@ -10,7 +10,7 @@ namespace {
 /// What a separate range costs a disk, in bytes of sequential reading.
 constexpr double kRangeCostBytes = 16 << 10;
 /// Nominal units of the codec; the real ones are in the indexes, which are read after the choice.
-constexpr double kPositionMajorUnitCellCount = 64 << 10;
+constexpr double kPositionMajorUnitCellCount = 16 << 10;
 constexpr double kSampleMajorUnitSiteCount = 4096;
 /// The plan does not give a stripe's width.
 constexpr double kParityCostFactor = kMaxDataSlotCount + 1;

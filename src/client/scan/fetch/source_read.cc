@@ -24,9 +24,9 @@ bool SourceRead::is_stalled() const {
 void SourceRead::start_read() {
   if (data_.source == Source::kRecovery && recovered_chunk_.empty()) return start_recovery();
   const auto found = state_.indexes.find(data_.digest);
-  const std::optional<ChunkIndex> index = found != state_.indexes.end()
-                                              ? found->second
-                                              : context_.resources.indexes.find_value(data_.digest);
+  const std::optional<OpenedIndex> index =
+      found != state_.indexes.end() ? found->second
+                                    : context_.resources.indexes.find_value(data_.digest);
   if (!index) return fetch_ranges({{0, chunk_.index_size_bytes()}}, &SourceRead::open_index);
   data_.index = *index;
   fetch_planned_ranges();
@@ -98,7 +98,7 @@ void SourceRead::open_index(Result<ChunkFragments> fragments) {
     return {};
   };
   if (const Status status = open_reader(); !status) return callback_(status.get_error());
-  const ChunkIndex& index = data_.index;
+  const OpenedIndex& index = data_.index;
   context_.resources.indexes.insert_value(
       data_.digest, index,
       index.site ? index.site->get_memory_size() : index.tile->get_memory_size());

@@ -18,9 +18,9 @@ struct SlotState {
   /// The latest known chunks and locations.
   proto::Slot slot;
   /// Null until a read has needed it; then `slot` is taken from it.
-  std::shared_ptr<const StripeRecord> record;
+  std::shared_ptr<const LocatedStripe> record;
   /// By digest, so that they do not depend on the client's cache.
-  std::map<Digest, ChunkIndex> indexes;
+  std::map<Digest, OpenedIndex> indexes;
   /// The primary that `slot` describes, once Source::kRecovery has rebuilt it.
   Buffer recovered_chunk;
   /// Bit i is set once Source i has failed permanently at the current locations.
@@ -31,14 +31,14 @@ struct SlotState {
 struct SlotData {
   Source source = Source::kPrimary;
   Digest digest;
-  ChunkIndex index;
+  OpenedIndex index;
   ChunkFragments fragments;
   /// The total of the planned ranges.
   uint64_t planned_bytes = 0;
 };
 
 /// Returns the sorted, disjoint ranges to read from the chunk that has the given index.
-using PlanFunction = std::function<Result<std::vector<ByteRange>>(const ChunkIndex&)>;
+using PlanFunction = std::function<Result<std::vector<ByteRange>>(const OpenedIndex&)>;
 
 /// One attempt to read a slot from one source: the index unless it is cached, then the planned
 /// ranges. It keeps the slot's version from its start, so the two always match. Destroying it
@@ -77,7 +77,7 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   const PlanFunction& plan_ranges_;
   const Callback callback_;
   const TimePoint start_time_ = Clock::now();
-  const std::shared_ptr<const StripeRecord> record_;
+  const std::shared_ptr<const LocatedStripe> record_;
   const proto::Chunk chunk_;
   const ChunkLocation location_;
   Buffer recovered_chunk_;

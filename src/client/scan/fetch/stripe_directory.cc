@@ -100,7 +100,7 @@ void StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_t
   for (proto::Stripe& stripe : *response.mutable_stripes()) {
     Entry& entry = entries_[{&batch, stripe.stripe_index()}];
     if (entry.record && entry.request_time > request_time) continue;
-    entry = {std::make_shared<const StripeRecord>(StripeRecord{std::move(stripe), nodes}),
+    entry = {std::make_shared<const LocatedStripe>(LocatedStripe{std::move(stripe), nodes}),
              request_time};
   }
 }

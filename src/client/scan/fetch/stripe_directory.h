@@ -9,7 +9,7 @@
 namespace fidelis {
 
 /// A stripe's record, and the addresses of its nodes.
-struct StripeRecord {
+struct LocatedStripe {
   proto::Stripe stripe;
   std::shared_ptr<const NodeEndpoints> nodes;
 };
@@ -18,7 +18,7 @@ struct StripeRecord {
 /// between two flushes. Use it on the scan's control thread.
 class StripeDirectory {
  public:
-  using Callback = std::function<void(Result<std::shared_ptr<const StripeRecord>>)>;
+  using Callback = std::function<void(Result<std::shared_ptr<const LocatedStripe>>)>;
 
   StripeDirectory(ScanResources& resources, EventLoop& loop, RangeFetcher& fetcher)
       : resources_(resources), loop_(loop), fetcher_(fetcher) {}
@@ -35,7 +35,7 @@ class StripeDirectory {
   /// By stripe index.
   using Waiters = std::map<uint32_t, std::vector<Callback>>;
   struct Entry {
-    std::shared_ptr<const StripeRecord> record;
+    std::shared_ptr<const LocatedStripe> record;
     TimePoint request_time;
   };
 

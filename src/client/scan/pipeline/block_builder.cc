@@ -1,13 +1,13 @@
 #include "client/scan/pipeline/block_builder.h"
 
-#include "client/scan/pipeline/cell_segment.h"
+#include "client/scan/pipeline/batch_segment.h"
 #include "client/scan/pipeline/row_merge.h"
 
 namespace fidelis {
 namespace {
 
 Status decode_segments(const BlockSlices& slices) {
-  std::vector<CellSegment*> segments;
+  std::vector<BatchSegment*> segments;
   for (const std::vector<RowSlice>& batch : slices.batches) {
     for (const RowSlice& slice : batch) {
       if (segments.empty() || segments.back() != slice.segment.get()) {
@@ -15,10 +15,10 @@ Status decode_segments(const BlockSlices& slices) {
       }
     }
   }
-  for (CellSegment* segment : segments) segment->help_decode_stages();
-  for (CellSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
-  for (CellSegment* segment : segments) segment->help_decode();
-  for (CellSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
+  for (BatchSegment* segment : segments) segment->help_decode_stages();
+  for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
+  for (BatchSegment* segment : segments) segment->help_decode();
+  for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
   return {};
 }
 

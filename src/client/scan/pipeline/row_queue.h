@@ -10,12 +10,12 @@
 
 namespace fidelis {
 
-class CellSegment;
+class BatchSegment;
 
 /// Consecutive selected sites of one batch, and where their cells will be.
 struct RowSlice {
   SiteSlice sites;
-  std::shared_ptr<CellSegment> segment;
+  std::shared_ptr<BatchSegment> segment;
   uint32_t first_segment_site = 0;
 };
 

@@ -23,7 +23,7 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
 
   const auto read = SlotRead::start_read(
       context, sources,
-      [page_indexes, columns](const ChunkIndex& index) -> Result<std::vector<ByteRange>> {
+      [page_indexes, columns](const OpenedIndex& index) -> Result<std::vector<ByteRange>> {
         // A withdrawal may have replaced the chunk since the pages were chosen.
         if (page_indexes.back() >= index.site->get_pages().size()) {
           return make_error(ErrorCode::kCorruption, "no page_index={}", page_indexes.back());

@@ -203,7 +203,7 @@ bool SpanReader::produce_segment(RowQueue& rows, uint64_t& buffered_bytes) {
   produced_rank_ = ranks.end;
 
   std::vector<SiteSlice> sites = pages_.take_sites(ranks.end - ranks.first);
-  const auto segment = std::make_shared<CellSegment>(
+  const auto segment = std::make_shared<BatchSegment>(
       context_.plan, sites, make_segment_tiles(window, ranks, sites), description_);
   uint32_t first_segment_site = 0;
   for (SiteSlice& slice : sites) {

@@ -41,7 +41,7 @@ std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks) {
   latest_read_ = std::make_shared<TileRead>(TileRead{
       SlotRead::start_read(
           context_.fetch, sources_,
-          [this, ranks](const ChunkIndex& index) { return plan_ranges(*index.tile, ranks); }),
+          [this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); }),
       ranks});
   return latest_read_;
 }

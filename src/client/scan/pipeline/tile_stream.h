@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/scan/pipeline/batch_context.h"
-#include "client/scan/pipeline/cell_segment.h"
+#include "client/scan/pipeline/batch_segment.h"
 
 namespace fidelis {
 

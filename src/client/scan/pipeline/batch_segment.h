@@ -22,10 +22,10 @@ struct SegmentTile {
 ///
 /// Call help_decode_stages(), wait_for_stages(), help_decode() and wait_for_cells(), in this order.
 /// A worker that needs several segments takes each step on all of them before the next.
-class CellSegment {
+class BatchSegment {
  public:
-  CellSegment(const BatchPlan& plan, std::vector<SiteSlice> sites, std::vector<SegmentTile> tiles,
-              std::shared_ptr<const std::string> description);
+  BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites, std::vector<SegmentTile> tiles,
+               std::shared_ptr<const std::string> description);
 
   void help_decode_stages();
   Status wait_for_stages();

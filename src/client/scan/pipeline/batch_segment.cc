@@ -1,4 +1,4 @@
-#include "client/scan/pipeline/cell_segment.h"
+#include "client/scan/pipeline/batch_segment.h"
 
 #include <algorithm>
 
@@ -29,9 +29,9 @@ CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_
 
 }  // namespace
 
-CellSegment::CellSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
-                         std::vector<SegmentTile> tiles,
-                         std::shared_ptr<const std::string> description)
+BatchSegment::BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
+                           std::vector<SegmentTile> tiles,
+                           std::shared_ptr<const std::string> description)
     : plan_(plan),
       sites_(std::move(sites)),
       tiles_(std::move(tiles)),
@@ -50,28 +50,28 @@ CellSegment::CellSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
   jobs_.set_job_count(job_list_.size());
 }
 
-void CellSegment::help_decode_stages() {
+void BatchSegment::help_decode_stages() {
   for (StagedTile* stage : stages_) stage->help_decode();
 }
 
-Status CellSegment::wait_for_stages() {
+Status BatchSegment::wait_for_stages() {
   for (StagedTile* stage : stages_) FIDELIS_TRY(describe_error(stage->wait_for_cells()));
   return {};
 }
 
-void CellSegment::help_decode() {
+void BatchSegment::help_decode() {
   std::call_once(allocation_flag_, [this] { allocate_cells(); });
   jobs_.run_unclaimed_jobs([this](size_t job_index) { return run_job(job_list_[job_index]); });
 }
 
-Status CellSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
+Status BatchSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
 
-Status CellSegment::describe_error(const Status& status) const {
+Status BatchSegment::describe_error(const Status& status) const {
   if (status) return {};
   return status.get_error().add_context(*description_);
 }
 
-void CellSegment::allocate_cells() {
+void BatchSegment::allocate_cells() {
   site_indexes_.reserve(cells_.site_count);
   cells_.allele_counts.reserve(cells_.site_count);
   for (const auto& [page, range] : sites_) {
@@ -94,7 +94,7 @@ void CellSegment::allocate_cells() {
   }
 }
 
-Status CellSegment::run_job(const Job& job) const {
+Status BatchSegment::run_job(const Job& job) const {
   const auto& [data, samples, field_ids] = job.tile->input;
   const CellBlock& output =
       field_ids.size() == cells_.columns.size() ? cells_ : partial_cells_.at(field_ids.front());
