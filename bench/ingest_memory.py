@@ -1,0 +1,53 @@
+"""T10 for ingest: peak memory of the client and the servers at 10 times the sites over that at 1."""
+
+from pathlib import Path
+
+from ingest_runs import BenchmarkStore, make_parser, open_store
+
+from harness import Cohort
+
+
+def read_peak_memory(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
+
+def measure_peaks(store: BenchmarkStore, cohort: Cohort, memory_limit: str) -> dict[str, int]:
+    """The servers' peaks include the transposition."""
+    path = cohort.write_batch(store.directory, index=False)
+    cluster = store.cluster
+    with store.hold_batch(path, f"--memory-limit={memory_limit}") as (usage, _):
+        cluster.wait_for_chunks(timeout=3600)
+        peaks = {"client": usage.peak_memory_bytes}
+        for kind in ("node", "coordinator"):
+            peaks[kind] = max(
+                read_peak_memory(process_id)
+                for machine in cluster.get_machine_names()
+                for process_id in cluster.get_process_ids(machine, f"{kind}*")
+            )
+        store.check_batch(path)
+    return peaks
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--samples", type=int, default=2000, help="samples of the batch")
+    parser.add_argument("--memory-limit", default="512M", help="of the client; 0 for the default")
+    arguments = parser.parse_args()
+    site_count = int(arguments.cells / arguments.samples)
+    peaks = []
+    for count in (site_count // 10, site_count):
+        with open_store(arguments) as store:
+            cohort = Cohort(arguments.samples, count, seed=arguments.seed)
+            peaks.append(measure_peaks(store, cohort, arguments.memory_limit))
+    print(f"{site_count // 10} and {site_count} sites, memory limit {arguments.memory_limit}")
+    for kind, small_bytes in peaks[0].items():
+        large_bytes = peaks[1][kind]
+        print(
+            f"  {kind}: {small_bytes / 2**20:.0f} and {large_bytes / 2**20:.0f} MiB; "
+            f"ratio {large_bytes / small_bytes:.2f}"
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,124 @@
+"""Measures processes and stores, for the ingest and storage benchmarks."""
+
+import argparse
+import contextlib
+import json
+import os
+import subprocess
+import tempfile
+import time
+import zlib
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness import Cluster, get_program_path, run_program, wait_until
+
+
+@dataclass(frozen=True)
+class ProcessUsage:
+    seconds: float
+    cpu_seconds: float
+    peak_memory_bytes: int
+
+
+def measure_process(
+    command: Sequence[object], environment: Mapping[str, str] | None = None
+) -> ProcessUsage:
+    """Runs `command` with its output discarded. Raises RuntimeError when it fails."""
+    start = time.monotonic()
+    process = subprocess.Popen(
+        [str(argument) for argument in command],
+        env=environment,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        text=True,
+    )
+    with process:
+        messages = process.stderr.read() if process.stderr else ""
+        _, status, usage = os.wait4(process.pid, 0)
+    if status != 0:
+        raise RuntimeError(f"{command} failed: {messages}")
+    return ProcessUsage(
+        time.monotonic() - start, usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024
+    )
+
+
+def measure_disk_usage(*paths: Path) -> int:
+    """Returns the allocated bytes as `du` counts them."""
+    output = run_program("du", "--summarize", "--total", "--block-size=1", *paths).stdout
+    return int(output.splitlines()[-1].split()[0])
+
+
+class BenchmarkStore:
+    """A cluster that holds one batch at a time."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.directory = cluster.directory.parent
+
+    def measure_command(self, *arguments: object) -> ProcessUsage:
+        return measure_process([get_program_path(), *arguments], self.cluster.environment)
+
+    def measure_node_bytes(self) -> int:
+        return measure_disk_usage(*self.cluster.directory.glob("machines/*/chunks"))
+
+    @contextlib.contextmanager
+    def hold_batch(self, path: Path, *options: object) -> Iterator[tuple[ProcessUsage, Any]]:
+        """Ingests `path`, yields the usage and the --stats, and then deletes the batch."""
+        stats_path = self.directory / "stats.json"
+        usage = self.measure_command("ingest", "--batch=a", "--stats", stats_path, *options, path)
+        yield usage, json.loads(stats_path.read_text())
+        self.cluster.run_command("withdraw", "--yes", "--batch=a")
+        wait_until(
+            lambda: not any(self.cluster.directory.glob("machines/*/chunks/**/*.chunk")),
+            timeout=600,
+        )
+
+    def check_batch(self, path: Path, *view_options: object) -> None:
+        """Raises RuntimeError unless the store returns the records of `path`, as BCF."""
+        digests = [
+            compute_record_digest(command, self.cluster.environment)
+            for command in (
+                [get_program_path(), "view", "-Ou", *view_options],
+                ["bcftools", "view", "--threads=8", "-Ou", path],
+            )
+        ]
+        if digests[0] != digests[1]:
+            raise RuntimeError(f"view {view_options} differs from {path}")
+
+
+def compute_record_digest(command: Sequence[object], environment: Mapping[str, str]) -> int:
+    """Returns a checksum of the records, without the header, that `command` writes as BCF."""
+    arguments = [str(argument) for argument in command]
+    with subprocess.Popen(arguments, env=environment, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        magic_size = 5
+        process.stdout.read(int.from_bytes(process.stdout.read(magic_size + 4)[-4:], "little"))
+        checksum = 0
+        while block := process.stdout.read(1 << 20):
+            checksum = zlib.crc32(block, checksum)
+    if process.returncode != 0:
+        raise RuntimeError(f"{arguments} failed")
+    return checksum
+
+
+def make_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    parser.add_argument("--machines", type=int, default=24, help="machines of the cluster")
+    parser.add_argument("--cells", type=float, default=1e9, help="cells of each batch")
+    parser.add_argument("--seed", type=int, default=1, help="seed of the cohort")
+    parser.add_argument("--directory", type=Path, help="parent of the temporary directory")
+    return parser
+
+
+@contextlib.contextmanager
+def open_store(arguments: argparse.Namespace) -> Iterator[BenchmarkStore]:
+    with (
+        tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory) as directory,
+        Cluster(Path(directory) / "cluster", arguments.machines) as cluster,
+    ):
+        yield BenchmarkStore(cluster)

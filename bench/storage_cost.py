@@ -1,0 +1,72 @@
+"""T4: the bytes on the nodes' disks, over one BCF, one VCF Zarr and one layout.
+
+Also T5's bytes written over bytes stored. Both layouts are compared with the input.
+"""
+
+import shutil
+import sys
+from pathlib import Path
+
+from ingest_runs import BenchmarkStore, make_parser, measure_disk_usage, open_store
+
+from harness import Cohort, run_program
+
+FULL_INPUT_TERABYTES = 300
+
+
+def measure_zarr_bytes(path: Path) -> int:
+    """Converts with bio2zarr's defaults."""
+    output_path = path.with_suffix(".vcz")
+    program = Path(sys.executable).with_name("vcf2zarr")
+    run_program(program, "convert", "--worker-processes=16", path, output_path, timeout=None)
+    size_bytes = sum(file.stat().st_size for file in output_path.rglob("*") if file.is_file())
+    shutil.rmtree(output_path)
+    return size_bytes
+
+
+def report_cost(store: BenchmarkStore, name: str, path: Path, *, compares_zarr: bool) -> None:
+    empty_bytes = store.measure_node_bytes()
+    with store.hold_batch(path) as (_, stats):
+        store.cluster.wait_for_chunks(timeout=3600)
+        disk_bytes = store.measure_node_bytes() - empty_bytes
+        for layout in ("position", "sample"):
+            store.check_batch(path, f"--layout={layout}")
+    sizes = stats["stored_bytes"]
+    payload_bytes = sum(sizes.values())
+    layout_bytes = sizes["sample_major"] + sizes["site"] / 2
+    written_bytes = stats["written_bytes"] + sizes["position_major"] + sizes["site"] / 2
+    bcf_ratio = disk_bytes / measure_disk_usage(path)
+    print(
+        f"{name}: {stats['sample_count']} samples x {stats['site_count']} sites, "
+        f"{stats['sample_group_count']} x {stats['site_group_count']} tiles\n"
+        f"  du: {disk_bytes / 1e6:.1f} MB, {disk_bytes / stats['cell_count']:.4f} bytes per cell; "
+        f"payload {payload_bytes / 1e6:.1f} MB {sizes}\n"
+        f"  du / BCF = {bcf_ratio:.3f} ({bcf_ratio * FULL_INPUT_TERABYTES:.0f} TB for "
+        f"{FULL_INPUT_TERABYTES} TB); du / one layout = {disk_bytes / layout_bytes:.3f}\n"
+        f"  parity padding / payload = {stats['padding_bytes'] / payload_bytes:.4f}; "
+        f"written / stored = {written_bytes / payload_bytes:.3f}",
+        flush=True,
+    )
+    if compares_zarr:
+        print(f"  du / VCF Zarr = {disk_bytes / measure_zarr_bytes(path):.3f}", flush=True)
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--samples", type=int, default=20_000, help="samples per batch")
+    parser.add_argument("--profiles", default="all,gt,dosage", help="profiles of the generator")
+    parser.add_argument("--zarr", action="store_true", help="compare with bio2zarr, if installed")
+    parser.add_argument("files", nargs="*", type=Path, help="BCF files to use instead")
+    arguments = parser.parse_args()
+    site_count = int(arguments.cells / arguments.samples)
+    with open_store(arguments) as store:
+        for path in arguments.files:
+            report_cost(store, path.name, path, compares_zarr=arguments.zarr)
+        for profile in [] if arguments.files else arguments.profiles.split(","):
+            cohort = Cohort(arguments.samples, site_count, profile, seed=arguments.seed)
+            path = cohort.write_batch(store.directory, index=arguments.zarr)
+            report_cost(store, profile, path, compares_zarr=arguments.zarr)
+
+
+if __name__ == "__main__":
+    main()
