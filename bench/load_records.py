@@ -34,67 +34,64 @@ def get_percentile(values: Iterable[float], percent: float) -> float:
 
 @dataclass(frozen=True)
 class LoadResult:
+    """The queries of a run, and the window after the warm-up that its figures describe."""
+
     records: Sequence[QueryRecord]
-    client_cpu_seconds: float = 0
+    start_time: float
+    end_time: float
+    client_core_count: float
 
     @classmethod
     def parse_output(cls, text: str) -> Self:
         lines = [json.loads(line) for line in text.splitlines()]
+        windows = [line for line in lines if "start_time" in line]
         return cls(
             [QueryRecord(**line) for line in lines if "query_class" in line],
-            sum(line.get("client_cpu_seconds", 0) for line in lines),
+            max(window["start_time"] for window in windows),
+            min(window["end_time"] for window in windows),
+            sum(window["client_core_count"] for window in windows),
         )
-
-    def get_start_time(self) -> float:
-        return min(record.arrival_time for record in self.records)
 
     def get_seconds(self) -> float:
-        """Returns the time from the first arrival to the last completion."""
-        end_time = max(record.arrival_time + record.seconds for record in self.records)
-        return end_time - self.get_start_time()
+        return self.end_time - self.start_time
 
-    def get_total(self, field: str) -> float:
-        return float(sum(getattr(record, field) for record in self.records))
+    def get_rate(self, field: str = "") -> float:
+        """Returns `field`, or else queries, per second. A query counts by its time in the window."""
+        total = 0.0
+        for record in self.records:
+            start = max(record.arrival_time, self.start_time)
+            end = min(record.arrival_time + record.seconds, self.end_time)
+            total += (getattr(record, field) if field else 1) * max(0, end - start) / record.seconds
+        return total / self.get_seconds()
 
-    def get_rate(self, field: str) -> float:
-        return self.get_total(field) / self.get_seconds()
-
-    def get_latency(self, percent: float) -> float:
-        return get_percentile((record.seconds for record in self.records), percent)
-
-    def select_window(self, start_seconds: float, end_seconds: float) -> "LoadResult":
-        """Returns the queries that arrived in this window after the first."""
-        origin = self.get_start_time()
-        return LoadResult(
-            [r for r in self.records if start_seconds <= r.arrival_time - origin < end_seconds]
-        )
-
-    def split_by_class(self) -> dict[str, "LoadResult"]:
-        names = sorted({record.query_class for record in self.records})
-        return {n: LoadResult([r for r in self.records if r.query_class == n]) for n in names}
+    def get_latencies(self) -> dict[str, list[float]]:
+        """Returns the latencies of the queries that arrived in the window, by class and for all."""
+        records = [record for record in self.records if record.arrival_time >= self.start_time]
+        latencies: dict[str, list[float]] = {}
+        for record in sorted(records, key=lambda record: record.query_class):
+            latencies.setdefault(record.query_class, []).append(record.seconds)
+        return {**latencies, "all": [record.seconds for record in records]}
 
     def format_throughput(self) -> str:
-        amplification = self.get_total("read_bytes") / max(self.get_total("useful_bytes"), 1)
+        useful_rate = self.get_rate("useful_bytes")
         return (
-            f"{len(self.records) / self.get_seconds():.1f} queries/s, "
-            f"{self.get_rate('useful_bytes') / 1e6:.1f} MB/s useful, "
-            f"read amplification {amplification:.3f}, "
+            f"{self.get_rate():.1f} queries/s, {useful_rate / 1e6:.1f} MB/s useful, "
+            f"read amplification {self.get_rate('read_bytes') / useful_rate:.3f}, "
             f"{self.get_rate('cell_count') / 1e6:.0f} M cells/s, "
-            f"{self.client_cpu_seconds / self.get_seconds():.1f} client cores"
+            f"{self.client_core_count:.1f} client cores, "
+            f"{sum(bool(record.error) for record in self.records)} of {len(self.records)} failed"
         )
 
     def format_latencies(self, baseline: "LoadResult | None" = None) -> str:
         """Returns a table by class, with the p99 relative to that of `baseline`."""
-        baselines = {**baseline.split_by_class(), "all": baseline} if baseline else {}
-        lines = [f"{'class':20}{'queries':>8}{'failed':>7}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}"]
-        for name, result in {**self.split_by_class(), "all": self}.items():
-            failed_count = sum(bool(record.error) for record in result.records)
-            line = f"{name:20}{len(result.records):8}{failed_count:7}"
-            line += "".join(f"{result.get_latency(p) * 1e3:9.1f}" for p in (50, 99, 100))
+        baselines = baseline.get_latencies() if baseline else {}
+        lines = [f"{'class':20}{'queries':>8}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}"]
+        for name, values in self.get_latencies().items():
+            line = f"{name:20}{len(values):8}"
+            line += "".join(f"{get_percentile(values, p) * 1e3:9.1f}" for p in (50, 99, 100))
             if name in baselines:
-                line += (
-                    f"  p99 ratio {result.get_latency(99) / baselines[name].get_latency(99):.3g}"
-                )
+                ratio = get_percentile(values, 99) / get_percentile(baselines[name], 99)
+                line += f"  p99 ratio {ratio:.2f}"
             lines.append(line)
         return "\n".join(lines)
 

@@ -53,9 +53,15 @@ class LoadedStore:
         self.disk_bytes_per_second = int(arguments.disk_rate * 2**20)
         self.user_config_paths: list[Path] = []
 
-    def ingest_batch(self, batch_index: int, batch_name: str = "") -> None:
-        path = self.cohort.write_batch(self.cluster.directory.parent, batch_index, index=False)
-        self.cluster.run_command("ingest", "--batch", batch_name or path.stem, path, timeout=None)
+    def write_batch(self, batch_index: int) -> Path:
+        """Writes a batch with the fastest compression, since only its cells matter."""
+        path = self.cluster.directory.parent / f"batch-{batch_index}.bcf"
+        run_program(*self.cohort.get_generate_command(batch_index), "-l1", "-o", path, timeout=None)
+        return path
+
+    def ingest_batch(self, batch_index: int) -> None:
+        path = self.write_batch(batch_index)
+        self.cluster.run_command("ingest", "--batch", path.stem, path, timeout=None)
         path.unlink()
 
     def add_users(self, user_count: int) -> None:

@@ -7,15 +7,18 @@ from concurrent.futures import ThreadPoolExecutor
 from load_records import LoadResult
 from loaded_store import QUERY_MIX, LoadedStore, finish_load, make_parser, open_loaded_store
 
+WARMUP_SECONDS = 15
+MIX_OPTIONS = (f"--classes={QUERY_MIX}", f"--warmup-seconds={WARMUP_SECONDS}")
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
 def run_with_fault(store: LoadedStore, fault: str, batch_index: int, rate: float) -> LoadResult:
     """Fails 3 machines a third into the trace, while a batch is ingested."""
     cluster = store.cluster
-    path = store.cohort.write_batch(cluster.directory.parent, batch_index, index=False)
+    path = store.write_batch(batch_index)
     store.read_node_counters(drops_caches=True)
-    load = store.start_load(f"--classes={QUERY_MIX}", f"--rate={rate}")
+    load = store.start_load(*MIX_OPTIONS, f"--rate={rate}")
+    time.sleep(WARMUP_SECONDS)
     with ThreadPoolExecutor() as executor:
         ingest = executor.submit(
             cluster.run_command, "ingest", "--threads=2", "--batch", path.stem, path, timeout=None
@@ -43,11 +46,11 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULT_SIGNALS, default=list(FAULT_SIGNALS))
     arguments = parser.parse_args()
     with open_loaded_store(arguments) as store:
-        saturated = store.run_load(f"--classes={QUERY_MIX}", f"--concurrency={arguments.users}")
+        saturated = store.run_load(*MIX_OPTIONS, f"--concurrency={arguments.users}")
         print(f"saturation: {saturated.format_throughput()}")
-        rate = len(saturated.records) / saturated.get_seconds() / 2
+        rate = saturated.get_rate() / 2
         store.read_node_counters(drops_caches=True)
-        healthy = store.run_load(f"--classes={QUERY_MIX}", f"--rate={rate}")
+        healthy = store.run_load(*MIX_OPTIONS, f"--rate={rate}")
         print(f"healthy at {rate:.1f} queries/s:\n{healthy.format_latencies()}")
         for index, fault in enumerate(arguments.faults):
             result = run_with_fault(store, fault, arguments.batches + index, rate)

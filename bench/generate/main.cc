@@ -30,6 +30,7 @@ struct Options {
   uint32_t batch_index = 0;
   std::string output_path = "-";
   std::string output_type = "b";
+  int compression_level = 6;
   unsigned thread_count = get_cpu_count();
 };
 
@@ -147,8 +148,9 @@ Status write_batch(const Options& options) {
 
   const Error write_error = make_error(ErrorCode::kIoError, "cannot write {}", options.output_path);
   const bool is_compressed = options.output_type == "b";
+  const std::string mode = is_compressed ? fmt::format("w{}", options.compression_level) : "wu";
   std::unique_ptr<BGZF, decltype(&bgzf_close)> file(
-      bgzf_open(options.output_path.c_str(), is_compressed ? "w" : "wu"), bgzf_close);
+      bgzf_open(options.output_path.c_str(), mode.c_str()), bgzf_close);
   if (!file) return write_error;
   if (is_compressed) bgzf_mt(file.get(), static_cast<int>(options.thread_count), 256);
   const auto write_bytes = [&](const Bytes& bytes) -> Status {
@@ -193,6 +195,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("-o,--output", options.output_path, "Output file; default stdout");
   application.add_option("-O,--output-type", options.output_type, "b (BGZF) or u (uncompressed)")
       ->check(CLI::IsMember({"b", "u"}));
+  application
+      .add_option("-l,--compression-level", options.compression_level, "Default 6, as in bcftools")
+      ->check(CLI::Range(0, 9));
   application.add_option("--threads", options.thread_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
 

@@ -21,6 +21,7 @@ struct Options {
   std::vector<std::string> class_names = {"region/all"};
   double queries_per_second = 0;
   unsigned concurrency = 1;
+  double warmup_seconds = 0;
   double duration_seconds = 10;
   size_t max_query_count = SIZE_MAX;
   double start_unix_seconds = 0;
@@ -74,12 +75,17 @@ class LoadDriver {
         convert_from_seconds(options_.start_unix_seconds - get_unix_seconds()));
     start_unix_seconds_ = get_unix_seconds();
     start_time_ = Clock::now();
-    end_time_ = start_time_ + convert_from_seconds(options_.duration_seconds);
+    end_time_ =
+        start_time_ + convert_from_seconds(options_.warmup_seconds + options_.duration_seconds);
     const double start_cpu_seconds = get_cpu_seconds();
     options_.queries_per_second > 0 ? run_open_loop() : run_closed_loop();
-    fmt::print("{}\n", nlohmann::json{{"client_cpu_seconds", get_cpu_seconds() - start_cpu_seconds},
-                                      {"client_thread_count", options_.thread_count}}
-                           .dump());
+    const double seconds = get_elapsed_seconds(start_time_);
+    const nlohmann::json window = {
+        {"start_time", start_unix_seconds_ + options_.warmup_seconds},
+        {"end_time",
+         start_unix_seconds_ + std::min(seconds, convert_to_seconds(end_time_ - start_time_))},
+        {"client_core_count", (get_cpu_seconds() - start_cpu_seconds) / seconds}};
+    fmt::print("{}\n", window.dump());
   }
 
   Status check_and_print_records() {
@@ -221,7 +227,8 @@ void add_options(CLI::App& application, Options& options) {
   application.add_option("--rate", options.queries_per_second,
                          "Open loop: Poisson arrivals per second");
   application.add_option("--concurrency", options.concurrency, "Closed loop: scans at a time");
-  application.add_option("--seconds", options.duration_seconds, "No query arrives later");
+  application.add_option("--warmup-seconds", options.warmup_seconds, "Load before the measurement");
+  application.add_option("--seconds", options.duration_seconds, "Duration of the measurement");
   application.add_option("--queries", options.max_query_count, "The most queries");
   application.add_option("--start-time", options.start_unix_seconds, "Unix time of the start");
   application.add_option("--trace-seed", options.trace.seed,
