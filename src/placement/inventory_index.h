@@ -55,8 +55,9 @@ class InventoryIndex {
   /// Returns the stripes whose copies changed.
   std::vector<StripeId> replace_chunks(uint32_t node_id, std::vector<InventoryChunk> chunks);
 
-  /// Treats the node's present copy as corrupt although its checksums are valid.
-  void mark_corrupt(uint32_t node_id, const ChunkKey& key);
+  /// Treats the node's present copy as corrupt although its checksums are valid. Returns false
+  /// when it is absent or known to be corrupt.
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key);
 
   /// Includes the copies on unreachable nodes.
   std::span<const ChunkCopy> get_copies(StripeId stripe_id) const;

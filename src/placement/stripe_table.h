@@ -42,7 +42,8 @@ class StripeTable {
   void update_inventory(uint32_t node_id, std::optional<std::vector<InventoryChunk>> chunks,
                         int64_t revision);
   void mark_unreachable(uint32_t node_id, TimePoint now);
-  void mark_corrupt(uint32_t node_id, const ChunkKey& key);
+  /// As InventoryIndex::mark_corrupt().
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key);
 
   /// Brings the getters below up to date.
   void assess_changes();

@@ -88,8 +88,10 @@ Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {
                     scheduler_.get_job_count());
 }
 
-void Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key) {
-  events_.post_event([this, node_id, key] { scheduler_.get_table().mark_corrupt(node_id, key); });
+bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key) {
+  const std::lock_guard lock(mutex_);
+  events_.post_event();
+  return scheduler_.get_table().mark_corrupt(node_id, key);
 }
 
 void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {

@@ -22,8 +22,9 @@ class Reconciler {
   /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.
   Status wait_until_idle(int64_t revision, Duration timeout);
 
-  /// Has the node's copy rebuilt, although its checksums are valid.
-  void mark_corrupt(uint32_t node_id, const ChunkKey& key);
+  /// Has the node's copy rebuilt, although its checksums are valid. Returns false when that is
+  /// due already.
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key);
 
  private:
   void run_round(const std::vector<EventQueue::Event>& events);

@@ -120,6 +120,10 @@ Status Scrubber::run_pass(bool is_requested) {
     });
   };
   FIDELIS_TRY(run_steps(nodes, &Scrubber::scrub_node));
+  // With fresh inventories, the second phase does not count the same damage again.
+  proto::GetStatusRequest refresh;
+  refresh.set_is_fresh(true);
+  FIDELIS_TRY(reconciler_.get_status(refresh));
   return run_steps(stripe_ids, &Scrubber::verify_stripe);
 }
 
@@ -154,20 +158,24 @@ void Scrubber::verify_stripe(StripeId stripe_id) {
           .submit_call<proto::VerifyStripeResponse>(verifier != nullptr ? verifier->address() : "",
                                                     request, kVerifyTimeout)
           .get();
-  std::unique_lock lock(mutex_);
+  const size_t corrupt_count = response ? mark_mismatched_chunks(stripe, *response) : 0;
+  if (response) replace_parity_digests(stripe, stored->mod_revision, *response);
+  const std::lock_guard lock(mutex_);
   if (!response) return status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
-  const auto& slot_indexes = response->mismatched_slot_indexes();
   status_.set_stripe_count(status_.stripe_count() + 1);
-  status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + slot_indexes.size());
-  lock.unlock();
+  status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + corrupt_count);
+}
 
-  for (const uint32_t slot_index : slot_indexes) {
+size_t Scrubber::mark_mismatched_chunks(const proto::Stripe& stripe,
+                                        const proto::VerifyStripeResponse& response) {
+  size_t marked_count = 0;
+  for (const uint32_t slot_index : response.mismatched_slot_indexes()) {
     if (slot_index >= get_slot_count(stripe)) continue;
     const ChunkKey key = make_chunk_key(stripe, slot_index, false);
     log_warning("chunk does not match its stripe: {}", format_chunk_key(key));
-    reconciler_.mark_corrupt(get_chunk(stripe, slot_index, false).node_id(), key);
+    marked_count += reconciler_.mark_corrupt(get_chunk(stripe, slot_index, false).node_id(), key);
   }
-  replace_parity_digests(stripe, stored->mod_revision, *response);
+  return marked_count;
 }
 
 /// Parity that was wrong from the start has a wrong digest too, so it becomes a new chunk.

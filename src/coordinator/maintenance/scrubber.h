@@ -28,6 +28,9 @@ class Scrubber {
   Status run_pass(bool is_requested);
   void scrub_node(const proto::NodeRecord& node);
   void verify_stripe(StripeId stripe_id);
+  /// Returns how many were not known to be corrupt.
+  size_t mark_mismatched_chunks(const proto::Stripe& stripe,
+                                const proto::VerifyStripeResponse& response);
   void replace_parity_digests(proto::Stripe stripe, int64_t revision,
                               const proto::VerifyStripeResponse& response);
 

@@ -1,0 +1,165 @@
+"""Transposition, repair, scrub, drain and rebalancing, as `status` and the disks show them."""
+
+import signal
+
+import pytest
+from harness import Cohort, read_bcftools_records, wait_until
+
+SMALL_TILES = ("--samples-per-tile", 16, "--extent-size", 1)
+
+
+@pytest.fixture(scope="module")
+def batch_path(tmp_path_factory):
+    cohort = Cohort(samples_per_batch=128, site_count=12000, gene_count=3)
+    return cohort.write_batch(tmp_path_factory.mktemp("cohort"))
+
+
+@pytest.fixture
+def start_store(start_cluster, batch_path):
+    def start_settled_cluster(**options):
+        cluster = start_cluster(**{"machine_count": 12, **options})
+        cluster.ingest_batch("batch", *SMALL_TILES, batch_path, wait=True)
+        return cluster
+
+    return start_settled_cluster
+
+
+def list_chunk_files(cluster, machine="*", pattern="*"):
+    return sorted(cluster.directory.glob(f"machines/{machine}/chunks/*/{pattern}.chunk"))
+
+
+def assert_complete(cluster, batch_path):
+    """Each chunk is on disk exactly once, and each layout alone returns the batch."""
+    status = cluster.get_status()
+    assert (status["missing_chunk_count"], status["lagging_chunk_count"]) == (0, 0)
+    assert status["margin"] == 4
+    live_machines = [machine["name"] for machine in status["machines"] if machine["is_live"]]
+    file_count = sum(len(list_chunk_files(cluster, machine)) for machine in live_machines)
+    assert file_count == status["chunk_count"]
+    expected = read_bcftools_records(batch_path)
+    for layout in ("position", "sample"):
+        assert cluster.view_records("--layout", layout) == expected
+
+
+def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, batch_path):
+    cluster = start_cluster(machine_count=9)
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.ingest_batch("batch", *SMALL_TILES, batch_path)
+    cluster.stop_cluster()
+    cluster.start_cluster()
+    result = cluster.run_command("wait", "--timeout", 1, check=False)
+    assert result.returncode != 0
+    assert "maintenance is paused" in result.stderr
+    status = cluster.get_status()
+    assert (status["margin"], status["storage"]["position_major_bytes"]) == (3, 0)
+    assert list_chunk_files(cluster, pattern="*-secondary-*") == []
+
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert_complete(cluster, batch_path)
+    transposed = cluster.get_status()["repair"]["transposed"]
+    assert transposed["chunk_count"] == status["lagging_chunk_count"]
+    assert transposed["max_source_count"] == 1
+
+
+def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_path):
+    cluster = start_store(nodes_per_machine=2)
+    machine = cluster.get_machine_names()[-1]
+    lost_count = len(list_chunk_files(cluster, machine))
+    cluster.kill_machines([machine])
+    status = cluster.get_status()
+    assert (status["missing_chunk_count"], status["margin"]) == (lost_count, 3)
+    assert not status["is_settled"]
+    assert f"down: {machine}" in cluster.run_command("status").stdout
+
+    cluster.wait_for_chunks()
+    assert_complete(cluster, batch_path)
+    repair = cluster.get_status()["repair"]
+    data, parity = repair["repaired_data"], repair["repaired_parity"]
+    assert data["chunk_count"] + parity["chunk_count"] == lost_count
+    assert data["max_source_count"] == 1
+
+    # Its old copies are now surplus.
+    cluster.start_cluster()
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["repair"]["deleted_chunk_count"] >= lost_count
+    assert_complete(cluster, batch_path)
+
+
+def test_restart_within_the_grace_period_rebuilds_nothing(start_store):
+    cluster = start_store()
+    files = list_chunk_files(cluster)
+    cluster.kill_machines(cluster.get_machine_names()[-1:])
+    assert cluster.get_status()["missing_chunk_count"] > 0
+    cluster.start_cluster()
+    wait_until(lambda: cluster.get_status()["is_settled"])
+    assert list_chunk_files(cluster) == files
+
+
+def test_three_empty_disks_heal_without_a_command(start_store, batch_path):
+    cluster = start_store()
+    leader_address = cluster.get_status()["leader_address"]
+    leader = next(
+        path.parent.name
+        for path in cluster.directory.glob("config/*/coordinator.toml")
+        if f'advertise_address = "{leader_address}"' in path.read_text()
+    )
+    cluster.wipe_machines([leader, *cluster.get_machine_names()[-2:]])
+    cluster.start_cluster()
+    wait_until(lambda: cluster.get_status()["is_settled"], timeout=180)
+    assert_complete(cluster, batch_path)
+
+
+def test_scrub_finds_damage_that_no_scan_has_read(start_store, batch_path):
+    cluster = start_store(coordinator_options={"maintenance.scrub_interval_seconds": 0})
+    cluster.run_command("admin", "pause-maintenance")
+    for role in ("primary", "secondary"):
+        with list_chunk_files(cluster, pattern=f"*-{role}-*")[0].open("r+b") as file:
+            file.write(b"damage")
+    assert "; 2 corrupt;" in cluster.run_command("admin", "scrub").stdout
+    assert cluster.get_status()["corrupt_chunk_count"] == 2
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert "; 0 corrupt; skipped 0 nodes" in cluster.run_command("admin", "scrub").stdout
+    assert_complete(cluster, batch_path)
+
+
+def test_periodic_scrub_repairs_without_a_command(start_store):
+    cluster = start_store(coordinator_options={"maintenance.scrub_interval_seconds": 2})
+    with list_chunk_files(cluster)[0].open("r+b") as file:
+        file.write(b"damage")
+
+    def count_repairs():
+        repair = cluster.get_status()["repair"]
+        return repair["repaired_data"]["chunk_count"] + repair["repaired_parity"]["chunk_count"]
+
+    assert wait_until(count_repairs) == 1
+
+
+def test_drain_empties_a_machine_and_cancelling_it_rebalances(start_store, batch_path):
+    cluster = start_store()
+    machines = cluster.get_machine_names()
+    result = cluster.run_command("admin", "drain", "machine-111", check=False)
+    assert 'unknown machine "machine-111"; did you mean' in result.stderr
+    for machine in machines[-3:]:
+        cluster.run_command("admin", "drain", machine)
+    result = cluster.run_command("admin", "drain", machines[-4], check=False)
+    assert "remaining_machine_count=8 required_machine_count=9" in result.stderr
+    cluster.wait_for_chunks()
+    assert list_chunk_files(cluster, machines[-1]) == []
+
+    for machine in machines[-3:]:
+        cluster.run_command("admin", "drain", "--cancel", machine)
+    cluster.wait_for_chunks()
+    assert_complete(cluster, batch_path)
+    sizes = [machine["nodes"][0]["stored_bytes"] for machine in cluster.get_status()["machines"]]
+    assert min(sizes) > 0.8 * max(sizes)
+
+
+def test_wait_does_not_trust_a_paused_machine(start_store):
+    cluster = start_store()
+    machine = cluster.get_machine_names()[-1]
+    cluster.signal_machines([machine], signal.SIGSTOP)
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["machines"][-1]["nodes"][0]["chunk_count"] == 0
+    cluster.kill_machines([machine])
