@@ -56,7 +56,7 @@ class LoadResult:
         return self.end_time - self.start_time
 
     def get_rate(self, field: str = "") -> float:
-        """Returns `field`, or else queries, per second. A query counts by its time in the window."""
+        """Returns `field`, or queries, per second. A query counts by its time in the window."""
         total = 0.0
         for record in self.records:
             start = max(record.arrival_time, self.start_time)

@@ -19,7 +19,7 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -gline
                     -ffp-contract=off -fvisibility=hidden -ffunction-sections)
 add_link_options(-fuse-ld=lld -Wl,--gc-sections -Wl,--as-needed)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
-  add_compile_options(-march=x86-64-v2)
+  add_compile_options(-march=x86-64-v2 -mtune=generic)
 endif()
 
 if(FIDELIS_SANITIZERS)
