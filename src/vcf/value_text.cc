@@ -23,8 +23,9 @@ void fill_integer_texts(internal::IntegerTexts<std::make_unsigned_t<T>>& texts) 
     uint8_t* end =
         value == kMissing ? write_missing_value(text.data()) : write_integer(text.data(), value);
     *end++ = ',';
-    text[7] = value == kMissing + 1 ? 0 : end - text.data();
-    texts[static_cast<std::make_unsigned_t<T>>(value)] = load_unaligned<uint64_t>(text.data());
+    text[7] = end - text.data();
+    texts[static_cast<std::make_unsigned_t<T>>(value)] =
+        value == kMissing + 1 ? 0 : load_unaligned<uint64_t>(text.data());
   }
 }
 

@@ -18,7 +18,7 @@ inline size_t get_max_text_size(FieldShape shape) {
 namespace internal {
 
 /// Per bit pattern, its text and a comma, with their length in the highest byte. The end of a
-/// vector has length 0, so that no value needs a branch.
+/// vector has the element 0.
 template <typename T>
 using IntegerTexts = std::array<uint64_t, size_t{1} << (8 * sizeof(T))>;
 const IntegerTexts<uint8_t>& get_int8_texts();
@@ -73,6 +73,8 @@ class ValueTextWriter {
 #pragma clang loop unroll(disable)
     for (size_t index = 0; index < value_count; ++index) {
       const uint64_t text = texts[load_unaligned<T>(values + (index * sizeof(T)))];
+      // `bcftools view --trim-alt-alleles` leaves stale values after the end of a vector.
+      if (text == 0) break;
       store_unaligned(end, text);
       end += text >> 56;
     }

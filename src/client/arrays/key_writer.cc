@@ -88,8 +88,9 @@ bool KeyWriter::append_cells(const FieldCells& cells, size_t cell_count) {
       append_string_cell(view_as_text(cells.get_cell(index).data));
     }
   } else {
-    widen_cells(cells, shape_, cell_count,
-                array_.data.data() + (cell_index_ * shape_.get_cell_size()));
+    uint8_t* const output = array_.data.data() + (cell_index_ * shape_.get_cell_size());
+    widen_cells(cells, shape_, cell_count, output);
+    clear_stale_values(cells, shape_, cell_count, output);
     if (shape_.type == ValueType::kInt8) convert_integers<int8_t>(cell_count);
     if (shape_.type == ValueType::kInt16) convert_integers<int16_t>(cell_count);
     if (shape_.type == ValueType::kInt32) convert_integers<int32_t>(cell_count);

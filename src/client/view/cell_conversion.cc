@@ -69,6 +69,34 @@ void spread_cells(const uint8_t* input, size_t input_size, size_t cell_count,
   }
 }
 
+template <typename T>
+void clear_after_vector_ends(const FieldCells& cells, FieldShape shape, size_t sample_count,
+                             uint8_t* output) {
+  const auto vector_end = static_cast<T>(get_missing_bits(cells.shape.type) + 1);
+  const auto is_vector_end = [&](size_t index) {
+    return load_unaligned<T>(cells.data + (index * sizeof(T))) == vector_end;
+  };
+  constexpr size_t kStepValueCount = 32;
+  const size_t value_count = sample_count * cells.shape.value_count;
+  for (size_t first = 0; first < value_count; first += kStepValueCount) {
+    const size_t end = std::min(first + kStepValueCount, value_count);
+    // Few steps have the end of a vector; this test of a whole step is vectorized.
+    T match_count = end - first < kStepValueCount;
+    if (match_count == 0) {
+      for (size_t index = 0; index < kStepValueCount; ++index)
+        match_count += is_vector_end(first + index);
+    }
+    for (size_t index = first; match_count > 0 && index < end; ++index) {
+      if (!is_vector_end(index)) continue;
+      const size_t offset = index % cells.shape.value_count;
+      const size_t output_index = (index / cells.shape.value_count * shape.value_count) + offset;
+      fill_vector_ends(shape.type, cells.shape.value_count - offset,
+                       output + (output_index * get_value_size(shape.type)));
+      index += cells.shape.value_count - offset - 1;
+    }
+  }
+}
+
 }  // namespace
 
 void fill_missing_values(ValueType type, size_t value_count, uint8_t* output) {
@@ -120,6 +148,16 @@ void widen_cells(const FieldCells& cells, FieldShape shape, size_t sample_count,
     convert_values(cells.shape.type, cells.get_cell(index).data.data(), cells.shape.value_count,
                    shape.type, output + (index * output_size));
   }
+}
+
+void clear_stale_values(const FieldCells& cells, FieldShape shape, size_t sample_count,
+                        uint8_t* output) {
+  // A vector has a value before its end, so a stale one is at least the third.
+  if (cells.shape.value_count < 3) return;
+  const size_t value_size = get_value_size(cells.shape.type);
+  if (value_size == 1) clear_after_vector_ends<uint8_t>(cells, shape, sample_count, output);
+  if (value_size == 2) clear_after_vector_ends<uint16_t>(cells, shape, sample_count, output);
+  if (value_size == 4) clear_after_vector_ends<uint32_t>(cells, shape, sample_count, output);
 }
 
 void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,

@@ -17,6 +17,11 @@ void fill_vector_ends(ValueType type, size_t value_count, uint8_t* output);
 /// Converts to `shape`, which is at least as long and has the same type or a wider integer type.
 void widen_cells(const FieldCells& cells, FieldShape shape, size_t sample_count, uint8_t* output);
 
+/// For `output` from widen_cells() of numeric `cells`, overwrites the values that follow the end of
+/// a vector. `bcftools view --trim-alt-alleles` leaves such values, and htslib ignores them.
+void clear_stale_values(const FieldCells& cells, FieldShape shape, size_t sample_count,
+                        uint8_t* output);
+
 /// Copies cell sample_order[i] of `input` to cell i of `output`. Both are followed by
 /// Buffer::kPaddingBytes, which may be read and overwritten.
 void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,

@@ -1,0 +1,17 @@
+"""Prints the position and the count of each allele for the variants of a region.
+
+Usage: python sgkit_allele_counts.py REGION
+"""
+
+import sys
+
+import sgkit
+
+import fidelis
+
+with fidelis.connect() as client:
+    dataset = client.read(regions=sys.argv[1], fields=["GT"], info=False).to_xarray()
+
+counts = sgkit.count_variant_alleles(dataset)["variant_allele_count"].values
+for position, allele_counts in zip(dataset["variant_position"].values, counts, strict=True):
+    print(position, *allele_counts)

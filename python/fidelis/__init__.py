@@ -1,0 +1,30 @@
+"""Client of the Fidelis genotype store; docs/python.md is the manual."""
+
+from fidelis.client import Client, connect
+from fidelis.errors import (
+    ConflictError,
+    CorruptionError,
+    FidelisError,
+    InvalidArgumentError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+)
+from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal
+
+__all__ = [
+    "Arrays",
+    "Batch",
+    "Client",
+    "ConflictError",
+    "CorruptionError",
+    "FidelisError",
+    "Freeze",
+    "IngestResult",
+    "InvalidArgumentError",
+    "NotFoundError",
+    "PermissionDeniedError",
+    "UnavailableError",
+    "Withdrawal",
+    "connect",
+]

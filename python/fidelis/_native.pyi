@@ -1,0 +1,69 @@
+"""The extension module, whose source is in python/native/."""
+
+from fidelis.results import NamedArray
+
+class Connection: ...
+
+class Selection:
+    regions: str | None
+    regions_file: str | None
+    gene_names: list[str] | None
+    sample_names: list[str] | None
+    samples_file: str | None
+    excludes_samples: bool
+    batch_names: list[str] | None
+    freeze_name: str | None
+
+class ViewOptions:
+    def __init__(
+        self,
+        field_names: list[str] | None,
+        includes_info: bool,
+        is_non_reference_only: bool,
+        merges_alleles: bool,
+    ) -> None: ...
+
+class Query:
+    def __init__(
+        self,
+        selection: Selection,
+        options: ViewOptions,
+        layout: str,
+        memory_limit_bytes: int | None,
+    ) -> None: ...
+
+class BlockStream:
+    def read_next_block(self) -> list[NamedArray] | None: ...
+
+class Cursor:
+    def read_header_arrays(self) -> list[NamedArray]: ...
+    def read_all_rows(self) -> list[NamedArray]: ...
+    def start_stream(self) -> BlockStream: ...
+    def write_file(self, path: str, output_type: str, /) -> None: ...
+    def format_stats(self) -> str: ...
+
+def open_connection(config_path: str, thread_count: int, /) -> Connection: ...
+def open_cursor(connection: Connection, query: Query, /) -> Cursor: ...
+def split_name_list(text: str, /) -> list[str]: ...
+def ingest_batch(
+    connection: Connection, batch_name: str, paths: list[str], position_fields: list[str] | None, /
+) -> tuple[int, int, bool]: ...
+def list_samples(
+    connection: Connection, batch_names: list[str], freeze_name: str, /
+) -> list[str]: ...
+def list_batches(
+    connection: Connection, freeze_name: str, /
+) -> list[tuple[str, int, int, int, list[str]]]: ...
+def create_freeze(connection: Connection, name: str, /) -> tuple[str, list[str], int]: ...
+def list_freezes(connection: Connection, /) -> list[tuple[str, list[str], int]]: ...
+def withdraw_data(
+    connection: Connection, sample_names: list[str], batch_name: str, is_dry_run: bool, /
+) -> tuple[int, list[str]]: ...
+def import_genes(connection: Connection, path: str, /) -> int: ...
+def count_alleles(
+    connection: Connection,
+    selection: Selection,
+    lists_carriers: bool,
+    is_non_reference_only: bool,
+    /,
+) -> list[NamedArray]: ...

@@ -1,0 +1,189 @@
+"""The client of a cluster."""
+
+import json
+import os
+from collections.abc import Generator, Iterable
+from typing import Self, Unpack
+
+import numpy as np
+
+from fidelis import _native
+from fidelis.errors import FidelisError
+from fidelis.query import (
+    FilePath,
+    Names,
+    QueryOptions,
+    SelectionOptions,
+    check_option_names,
+    convert_names,
+    make_query,
+    make_selection,
+)
+from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal
+
+
+class Client:
+    """Connections and caches for many calls. Thread-safe; calls release the GIL."""
+
+    def __init__(self, config: FilePath | None = None, *, thread_count: int = 0) -> None:
+        """`config` is a client.toml, by default $FIDELIS_CONFIG. 0 threads means one per CPU."""
+        self._connection: _native.Connection | None = _native.open_connection(
+            os.fspath(config or ""), thread_count
+        )
+        self._process_id = os.getpid()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Frees the connections and threads once the running calls and iterators have ended."""
+        self._connection = None
+
+    def read(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        **options: Unpack[QueryOptions],
+    ) -> Arrays:
+        """Returns the selected rows as arrays in memory.
+
+        `regions` is as "chr17:43.0M-43.2M", `samples` gives the order of the samples, and `fields`
+        names FORMAT keys such as "GT". None selects everything.
+        """
+        cursor = self._open_cursor(regions, samples, fields, options)
+        arrays = Arrays([*cursor.read_header_arrays(), *cursor.read_all_rows()])
+        arrays.stats = json.loads(cursor.format_stats())
+        return arrays
+
+    def scan(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        **options: Unpack[QueryOptions],
+    ) -> Generator[Arrays, None, None]:
+        """As read(), in consecutive blocks of rows and in bounded memory.
+
+        The call pins the catalog snapshot. Closing or dropping the iterator cancels the scan.
+        """
+        return _iterate_blocks(self._open_cursor(regions, samples, fields, options))
+
+    def export(
+        self,
+        path: FilePath,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        *,
+        output_type: str = "",
+        **options: Unpack[QueryOptions],
+    ) -> None:
+        """Writes VCF or BCF, as `fidelis view -o path -O output_type` does."""
+        cursor = self._open_cursor(regions, samples, fields, options)
+        cursor.write_file(os.fspath(path), output_type)
+
+    def count(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        *,
+        carriers: bool = False,
+        non_reference: bool = False,
+        **options: Unpack[SelectionOptions],
+    ) -> Arrays:
+        """Returns the columns of `fidelis count`, which the nodes compute, with a row per allele.
+
+        AF is NaN where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
+        """
+        check_option_names(options, SelectionOptions.__optional_keys__)
+        selection = make_selection(regions, samples, options)
+        *columns, (_, _, carrier_names) = _native.count_alleles(
+            self._get_connection(), selection, carriers, non_reference
+        )
+        table = Arrays(columns)
+        if carriers:
+            ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])
+            table["CARRIERS"] = np.fromiter(np.split(carrier_names, ends), object, len(ends))
+            table.dimensions["CARRIERS"] = table.dimensions["AC"]
+        return table
+
+    def list_samples(self, *, batch: str | None = None, freeze: str | None = None) -> list[str]:
+        """Returns the samples in the order of a read without `samples`."""
+        batch_names = [] if batch is None else [batch]
+        return _native.list_samples(self._get_connection(), batch_names, freeze or "")
+
+    def list_batches(self, *, freeze: str | None = None) -> list[Batch]:
+        return [Batch(*row) for row in _native.list_batches(self._get_connection(), freeze or "")]
+
+    def ingest(
+        self,
+        batch: str,
+        paths: FilePath | Iterable[FilePath],
+        *,
+        position_fields: Names | None = None,
+    ) -> IngestResult:
+        """Stores VCF or BCF files as one batch. The return is the acknowledgment."""
+        files = [paths] if isinstance(paths, str | os.PathLike) else paths
+        file_names = [os.fspath(path) for path in files]
+        fields = convert_names(position_fields)
+        return IngestResult(
+            *_native.ingest_batch(self._get_connection(), batch, file_names, fields)
+        )
+
+    def create_freeze(self, name: str) -> Freeze:
+        """Names the current set of batches."""
+        return Freeze(*_native.create_freeze(self._get_connection(), name))
+
+    def list_freezes(self) -> list[Freeze]:
+        return [Freeze(*row) for row in _native.list_freezes(self._get_connection())]
+
+    def import_genes(self, path: FilePath) -> int:
+        """Replaces the gene annotation with a GFF3, GTF or BED file, and returns the gene count."""
+        return _native.import_genes(self._get_connection(), os.fspath(path))
+
+    def withdraw(
+        self, samples: Names | None = None, *, batch: str | None = None, confirm: bool
+    ) -> Withdrawal:
+        """Removes samples or a batch for good. `confirm=False` only reports what that would be."""
+        sample_names = convert_names(samples) or []
+        connection = self._get_connection()
+        return Withdrawal(
+            *_native.withdraw_data(connection, sample_names, batch or "", not confirm)
+        )
+
+    def _get_connection(self) -> _native.Connection:
+        if self._connection is None:
+            raise FidelisError("the client is closed")
+        if os.getpid() != self._process_id:
+            raise FidelisError("a client does not survive fork(); call connect() in each process")
+        return self._connection
+
+    def _open_cursor(
+        self,
+        regions: Names | None,
+        samples: Names | None,
+        fields: Names | None,
+        options: QueryOptions,
+    ) -> _native.Cursor:
+        query = make_query(regions, samples, fields, options)
+        return _native.open_cursor(self._get_connection(), query)
+
+
+def _iterate_blocks(cursor: _native.Cursor) -> Generator[Arrays, None, None]:
+    stream = cursor.start_stream()
+    try:
+        header_arrays = cursor.read_header_arrays()
+        while (row_arrays := stream.read_next_block()) is not None:
+            yield Arrays([*header_arrays, *row_arrays])
+    finally:
+        # A traceback would keep the scan running through this frame.
+        del stream
+
+
+def connect(config: FilePath | None = None, *, thread_count: int = 0) -> Client:
+    """Returns a client for the cluster of a client.toml, by default $FIDELIS_CONFIG."""
+    return Client(config, thread_count=thread_count)

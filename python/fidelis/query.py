@@ -1,0 +1,85 @@
+"""The keyword arguments that select rows, samples and fields."""
+
+import os
+from collections.abc import Iterable
+from typing import Literal, TypedDict
+
+from fidelis import _native
+from fidelis.errors import InvalidArgumentError
+
+# A comma-separated string, or one name per element.
+Names = str | Iterable[str]
+FilePath = str | os.PathLike[str]
+
+
+class SelectionOptions(TypedDict, total=False):
+    """None selects everything; an empty value is an error."""
+
+    regions_file: FilePath | None
+    genes: Names | None
+    samples_file: FilePath | None
+    exclude_samples: Names | None
+    batches: Names | None
+    freeze: str | None
+
+
+class QueryOptions(SelectionOptions, total=False):
+    info: bool
+    non_reference: bool
+    merge_alleles: bool
+    layout: Literal["auto", "position", "sample"]
+    memory_limit_bytes: int | None
+
+
+def convert_names(names: Names | None) -> list[str] | None:
+    if names is None:
+        return None
+    return _native.split_name_list(names) if isinstance(names, str) else list(names)
+
+
+def convert_path(path: FilePath | None) -> str | None:
+    return None if path is None else os.fspath(path)
+
+
+def check_option_names(options: Iterable[str], known_names: Iterable[str]) -> None:
+    # A misspelled option that was ignored would select the whole matrix.
+    if unknown_names := sorted(set(options).difference(known_names)):
+        raise TypeError(f"unexpected keyword argument {unknown_names[0]!r}")
+
+
+def make_selection(
+    regions: Names | None, samples: Names | None, options: SelectionOptions
+) -> _native.Selection:
+    excluded_samples = options.get("exclude_samples")
+    if excluded_samples is not None and samples is not None:
+        raise InvalidArgumentError("samples and exclude_samples exclude each other")
+    selection = _native.Selection()
+    if regions is not None:
+        # The space keeps a contig such as "100" apart from the preceding position.
+        selection.regions = regions if isinstance(regions, str) else ", ".join(regions)
+    selection.regions_file = convert_path(options.get("regions_file"))
+    selection.gene_names = convert_names(options.get("genes"))
+    selection.sample_names = convert_names(excluded_samples if samples is None else samples)
+    selection.samples_file = convert_path(options.get("samples_file"))
+    selection.excludes_samples = excluded_samples is not None
+    selection.batch_names = convert_names(options.get("batches"))
+    selection.freeze_name = options.get("freeze")
+    return selection
+
+
+def make_query(
+    regions: Names | None, samples: Names | None, fields: Names | None, options: QueryOptions
+) -> _native.Query:
+    check_option_names(options, QueryOptions.__optional_keys__)
+    view_options = _native.ViewOptions(
+        field_names=convert_names(fields),
+        includes_info=options.get("info", True),
+        is_non_reference_only=options.get("non_reference", False),
+        merges_alleles=options.get("merge_alleles", False),
+    )
+    return _native.Query(
+        selection=make_selection(regions, samples, options),
+        options=view_options,
+        layout=options.get("layout", "auto"),
+        memory_limit_bytes=options.get("memory_limit_bytes"),
+    )

@@ -1,0 +1,66 @@
+"""The values that the client returns."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+from numpy.typing import NDArray
+
+if TYPE_CHECKING:
+    import xarray
+
+NamedArray = tuple[str, list[str], NDArray[Any]]
+
+
+class Arrays(dict[str, NDArray[Any]]):
+    """NumPy arrays by their VCF Zarr names."""
+
+    def __init__(self, arrays: Iterable[NamedArray] = ()) -> None:
+        super().__init__()
+        self.dimensions: dict[str, list[str]] = {}
+        """The dimension names of each array."""
+        self.stats: dict[str, Any] = {}
+        """For the result of Client.read(), the content of `fidelis view --stats`."""
+        for name, dimensions, values in arrays:
+            # An INFO key such as "id" must not replace a fixed array.
+            self.setdefault(name, values)
+            self.dimensions.setdefault(name, dimensions)
+
+    def to_xarray(self) -> "xarray.Dataset":
+        """Returns a dataset for xarray and sgkit that shares these arrays."""
+        import xarray
+
+        dataset = xarray.Dataset({name: (self.dimensions[name], self[name]) for name in self})
+        if "call_genotype" in dataset:
+            genotypes = dataset["call_genotype"]
+            genotypes.attrs["mixed_ploidy"] = bool(genotypes.values.min(initial=0) == -2)
+        return dataset
+
+
+@dataclass(frozen=True)
+class Batch:
+    name: str
+    sample_count: int
+    withdrawn_sample_count: int
+    site_count: int
+    fields: list[str]
+
+
+@dataclass(frozen=True)
+class Freeze:
+    name: str
+    batch_names: list[str]
+    sample_count: int
+
+
+@dataclass(frozen=True)
+class IngestResult:
+    sample_count: int
+    site_count: int
+    was_already_stored: bool
+
+
+@dataclass(frozen=True)
+class Withdrawal:
+    sample_count: int
+    batch_names: list[str]

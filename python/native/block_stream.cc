@@ -1,0 +1,51 @@
+#include "block_stream.h"
+
+namespace fidelis::python {
+
+BlockStream::BlockStream(std::shared_ptr<const View> view)
+    : view_(std::move(view)), thread_([this] {
+        Status status =
+            scan_arrays(*view_, [&](ArraySet arrays) { return add_block(std::move(arrays)); });
+        const std::lock_guard lock(mutex_);
+        status_ = std::move(status);
+        condition_.notify_all();
+      }) {}
+
+BlockStream::~BlockStream() {
+  view_->scan->cancel_scan();
+  {
+    const std::lock_guard lock(mutex_);
+    status_ = make_error(ErrorCode::kCancelled, "the iterator was closed");
+    condition_.notify_all();
+  }
+  thread_.join();
+}
+
+bool BlockStream::wait_for_block(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  return condition_.wait_for(lock, timeout, [&] { return !blocks_.empty() || status_; });
+}
+
+Result<std::optional<ArraySet>> BlockStream::take_block() {
+  const std::lock_guard lock(mutex_);
+  if (blocks_.empty()) {
+    FIDELIS_TRY(*status_);
+    return std::nullopt;
+  }
+  ArraySet arrays = std::move(blocks_.front());
+  blocks_.pop_front();
+  condition_.notify_all();
+  return arrays;
+}
+
+Status BlockStream::add_block(ArraySet arrays) {
+  constexpr size_t kMaxBlockCount = 4;
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [&] { return blocks_.size() < kMaxBlockCount || status_; });
+  if (status_) return *status_;
+  blocks_.push_back(std::move(arrays));
+  condition_.notify_all();
+  return {};
+}
+
+}  // namespace fidelis::python

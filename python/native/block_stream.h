@@ -1,0 +1,37 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "client/arrays/array_scan.h"
+
+namespace fidelis::python {
+
+/// Runs scan_arrays() on a thread of its own, so that the caller can pull the blocks. The scan
+/// pauses while the queue is full. The destructor cancels it.
+class BlockStream {
+ public:
+  explicit BlockStream(std::shared_ptr<const View> view);
+  ~BlockStream();
+
+  /// Returns whether take_block() can be called.
+  bool wait_for_block(Duration timeout);
+  /// Returns nothing at the end, or the scan's error after the last block.
+  Result<std::optional<ArraySet>> take_block();
+
+ private:
+  Status add_block(ArraySet arrays);
+
+  const std::shared_ptr<const View> view_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::deque<ArraySet> blocks_;
+  /// Set when the scan has ended or is to end.
+  std::optional<Status> status_;
+  std::thread thread_;
+};
+
+}  // namespace fidelis::python

@@ -1,0 +1,25 @@
+#include "blocking_call.h"
+
+#include "conversion.h"
+
+namespace fidelis::python {
+
+namespace nb = nanobind;
+
+void raise_error(const Error& error) {
+  const nb::object exception =
+      nb::module_::import_("fidelis.errors")
+          .attr("make_error")(static_cast<int>(error.code), convert_text(error.message));
+  PyErr_SetObject(exception.type().ptr(), exception.ptr());
+  throw nb::python_error();
+}
+
+void wait_interruptibly(const std::function<bool(Duration timeout)>& wait_for) {
+  for (bool is_ready = false; !is_ready;) {
+    if (PyErr_CheckSignals() != 0) throw nb::python_error();
+    const nb::gil_scoped_release release;
+    is_ready = wait_for(50ms);
+  }
+}
+
+}  // namespace fidelis::python

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <string_view>
+
+#include "client/arrays/array.h"
+
+/// Python objects from library values. The caller holds the GIL.
+namespace fidelis::python {
+
+/// Bytes that are not UTF-8 become surrogates, as in os.fsdecode().
+nanobind::object convert_text(std::string_view text);
+
+template <typename Texts>
+nanobind::list convert_texts(const Texts& texts) {
+  nanobind::list list;
+  for (const auto& text : texts) list.append(convert_text(text));
+  return list;
+}
+
+/// Returns a list of (name, dimensions, NumPy array). Numeric arrays share their storage.
+nanobind::list convert_arrays(const ArraySet& arrays);
+
+}  // namespace fidelis::python

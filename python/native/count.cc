@@ -1,0 +1,112 @@
+#include "client/count/count.h"
+
+#include <atomic>
+#include <cmath>
+
+#include "blocking_call.h"
+#include "client/selection/selection.h"
+#include "connection.h"
+#include "conversion.h"
+
+namespace fidelis::python {
+namespace {
+
+/// Collects alleles as the columns of `fidelis count`.
+class CountTable {
+ public:
+  void add_allele(const AlleleCount& count) {
+    const NormalizedAllele& allele = count.allele;
+    const AlleleTally& tally = count.tally;
+    column_index_ = 0;
+    add_text("CHROM", count.contig);
+    add_integer("POS", allele.position + 1);
+    add_text("REF", allele.reference);
+    add_text("ALT", allele.alternate);
+    add_integer("AC", tally.copy_count);
+    add_integer("AN", count.called_allele_count);
+    append_fixed(get_next_column("AF", ElementType::kFloat).bytes,
+                 static_cast<float>(count.compute_frequency().value_or(NAN)));
+    add_integer("N_HET", tally.heterozygous_count);
+    add_integer("N_HOM", tally.homozygous_count);
+    add_integer("N_HEMI", tally.hemizygous_count);
+    add_integer("N_NONCARRIER", count.non_carrier_count);
+    add_integer("N_MISSING", count.missing_count);
+    add_integer("N_UNLISTED", count.unlisted_count);
+    add_integer("END", allele.end);
+    for (const std::string_view name : count.carriers) carriers_.append_value(view_as_bytes(name));
+    ++row_count_;
+  }
+
+  /// CARRIERS, the last array, is the concatenation of all alleles' carriers.
+  ArraySet take_arrays() {
+    const size_t row_count = row_count_;
+    // An empty table has its columns too.
+    if (row_count == 0) add_allele({});
+    ArraySet arrays;
+    for (Column& column : columns_) {
+      Array& array = arrays.emplace_back(Array{column.name, column.type, {"alleles"}, {row_count}});
+      if (column.type != ElementType::kString) {
+        array.data = Buffer::copy_from(column.values.bytes);
+      } else if (row_count > 0) {
+        array.strings.push_back(std::move(column.values));
+      }
+    }
+    arrays.push_back(
+        {"CARRIERS", ElementType::kString, {"carriers"}, {carriers_.offsets.size() - 1}});
+    arrays.back().strings.push_back(std::move(carriers_));
+    return arrays;
+  }
+
+ private:
+  struct Column {
+    const char* name;
+    ElementType type;
+    /// Numbers use only its bytes.
+    ByteColumn values;
+  };
+
+  ByteColumn& get_next_column(const char* name, ElementType type) {
+    if (column_index_ == columns_.size()) columns_.push_back({name, type});
+    return columns_[column_index_++].values;
+  }
+  void add_text(const char* name, std::string_view text) {
+    get_next_column(name, ElementType::kString).append_value(view_as_bytes(text));
+  }
+  void add_integer(const char* name, int64_t value) {
+    append_fixed(get_next_column(name, ElementType::kInt64).bytes, value);
+  }
+
+  std::vector<Column> columns_;
+  size_t column_index_ = 0;
+  size_t row_count_ = 0;
+  ByteColumn carriers_;
+};
+
+Result<ArraySet> collect_counts(const Connection& connection, const Selection& selection,
+                                CountOptions options, const std::atomic<bool>& is_cancelled) {
+  CountTable table;
+  const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
+    if (is_cancelled) return make_error(ErrorCode::kCancelled, "the count was interrupted");
+    for (const AlleleCount& count : counts) table.add_allele(count);
+    return {};
+  };
+  FIDELIS_TRY(count_alleles(*connection.session, *connection.scan_client,
+                            FIDELIS_TRY(resolve_selection(*connection.session, selection)), options,
+                            add_alleles));
+  return table.take_arrays();
+}
+
+nanobind::list run_count(const Connection& connection, const Selection& selection,
+                         bool lists_carriers, bool is_non_reference_only) {
+  const CountOptions options{lists_carriers, is_non_reference_only};
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
+  return convert_arrays(
+      call_blocking([=] { return collect_counts(connection, selection, options, *is_cancelled); },
+                    [=] { *is_cancelled = true; }));
+}
+
+}  // namespace
+
+void bind_count(nanobind::module_& module) { module.def("count_alleles", run_count); }
+
+}  // namespace fidelis::python

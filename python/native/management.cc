@@ -1,0 +1,87 @@
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
+
+#include "blocking_call.h"
+#include "client/catalog_queries.h"
+#include "client/data_management.h"
+#include "client/ingest/ingester.h"
+#include "client/selection/gene_import.h"
+#include "connection.h"
+#include "conversion.h"
+
+/// Each function returns the members of a class of fidelis.results as a tuple.
+namespace fidelis::python {
+namespace {
+
+namespace nb = nanobind;
+using Names = std::vector<std::string>;
+
+nb::tuple run_ingest(const Connection& connection, const std::string& batch_name,
+                     const Names& paths, const std::optional<Names>& position_fields) {
+  const auto ingester = std::make_shared<Ingester>(
+      connection.session, IngestOptions{.batch_name = batch_name,
+                                        .paths = paths,
+                                        .position_fields = position_fields,
+                                        .thread_count = connection.pool->get_max_thread_count()});
+  const IngestStats stats =
+      call_blocking([=] { return ingester->ingest_batch(); }, [=] { ingester->cancel_ingest(); });
+  return nb::make_tuple(stats.sample_count, stats.site_count, stats.was_already_stored);
+}
+
+nb::list fetch_samples(const Connection& connection, const Names& batch_names,
+                       const std::string& freeze_name) {
+  return convert_texts(
+      call_blocking([=] { return list_samples(*connection.session, batch_names, freeze_name); }));
+}
+
+nb::list fetch_batches(const Connection& connection, const std::string& freeze_name) {
+  nb::list list;
+  for (const proto::BatchSummary& batch :
+       call_blocking([=] { return list_batches(*connection.session, freeze_name); })) {
+    list.append(nb::make_tuple(batch.name(), batch.sample_count(), batch.withdrawn_sample_count(),
+                               batch.site_count(), convert_texts(batch.format_keys())));
+  }
+  return list;
+}
+
+nb::tuple convert_freeze(const proto::FreezeSummary& freeze) {
+  return nb::make_tuple(freeze.name(), convert_texts(freeze.batch_names()), freeze.sample_count());
+}
+
+nb::tuple request_freeze(const Connection& connection, const std::string& name) {
+  return convert_freeze(call_blocking([=] { return create_freeze(*connection.session, name); }));
+}
+
+nb::list fetch_freezes(const Connection& connection) {
+  nb::list list;
+  for (const auto& freeze : call_blocking([=] { return list_freezes(*connection.session); })) {
+    list.append(convert_freeze(freeze));
+  }
+  return list;
+}
+
+nb::tuple request_withdrawal(const Connection& connection, const Names& sample_names,
+                             const std::string& batch_name, bool is_dry_run) {
+  const proto::WithdrawResponse response = call_blocking(
+      [=] { return withdraw_data(*connection.session, {sample_names, batch_name, is_dry_run}); });
+  return nb::make_tuple(response.sample_count(), convert_texts(response.batch_names()));
+}
+
+size_t run_gene_import(const Connection& connection, const std::string& path) {
+  return call_blocking([=] { return import_genes(*connection.session, path); });
+}
+
+}  // namespace
+
+void bind_management(nb::module_& module) {
+  module.def("ingest_batch", run_ingest, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
+  module.def("list_samples", fetch_samples);
+  module.def("list_batches", fetch_batches);
+  module.def("create_freeze", request_freeze);
+  module.def("list_freezes", fetch_freezes);
+  module.def("withdraw_data", request_withdrawal);
+  module.def("import_genes", run_gene_import);
+}
+
+}  // namespace fidelis::python

@@ -1,0 +1,32 @@
+#include <nanobind/stl/string.h>
+
+#include "blocking_call.h"
+#include "connection.h"
+
+namespace fidelis::python {
+namespace {
+
+Connection open_connection(const std::string& config_path, unsigned thread_count) {
+  if (thread_count == 0) thread_count = get_cpu_count();
+  Connection connection{
+      .session = take_value(Session::create_session(
+          take_value(SessionConfig::load_file(config_path)), choose_io_thread_count(thread_count))),
+      .pool = std::make_shared<ThreadPool>(thread_count)};
+  connection.scan_client = std::make_shared<ScanClient>(
+      connection.session, ScanClientOptions{.thread_pool = connection.pool});
+  return connection;
+}
+
+}  // namespace
+}  // namespace fidelis::python
+
+NB_MODULE(_native, module) {
+  using namespace fidelis::python;
+  // Objects that a program holds until it exits are not leaks.
+  nanobind::set_leak_warnings(false);
+  const nanobind::class_<Connection> connection_class(module, "Connection");
+  module.def("open_connection", open_connection);
+  bind_queries(module);
+  bind_count(module);
+  bind_management(module);
+}

@@ -1,0 +1,105 @@
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
+
+#include "block_stream.h"
+#include "blocking_call.h"
+#include "client/arrays/array_layout.h"
+#include "client/selection/selection.h"
+#include "client/view/stats_json.h"
+#include "connection.h"
+#include "conversion.h"
+
+namespace fidelis::python {
+namespace {
+
+namespace nb = nanobind;
+
+struct Query {
+  Selection selection;
+  ViewOptions options;
+  std::string layout;
+  std::optional<size_t> memory_limit_bytes;
+};
+
+/// An opened query, which runs once.
+struct Cursor {
+  /// The pointer also owns the scan's client.
+  std::shared_ptr<const View> view;
+  std::shared_ptr<ThreadPool> pool;
+
+  std::function<void()> make_cancel_function() const {
+    return [view = view] { view->scan->cancel_scan(); };
+  }
+};
+
+Cursor open_cursor(const Connection& connection, const Query& query) {
+  return call_blocking([=]() -> Result<Cursor> {
+    ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, query.selection));
+    request.layout = FIDELIS_TRY(parse_layout(query.layout));
+    request.memory_limit_bytes = query.memory_limit_bytes.value_or(request.memory_limit_bytes);
+    View view = FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
+    const auto owner = std::make_shared<std::pair<Connection, View>>(connection, std::move(view));
+    return Cursor{{owner, &owner->second}, connection.pool};
+  });
+}
+
+nb::list read_all_rows(const Cursor& cursor) {
+  return convert_arrays(call_blocking([=] { return read_arrays(*cursor.view, *cursor.pool); },
+                                      cursor.make_cancel_function()));
+}
+
+void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type) {
+  const OutputOptions options{.path = path,
+                              .format = take_value(choose_output_format(output_type, path))};
+  call_blocking([=] { return write_view(*cursor.view, options); }, cursor.make_cancel_function());
+}
+
+nb::object read_next_block(BlockStream& stream) {
+  wait_interruptibly([&](Duration timeout) { return stream.wait_for_block(timeout); });
+  const std::optional<ArraySet> arrays = take_value(stream.take_block());
+  return arrays ? nb::object(convert_arrays(*arrays)) : nb::none();
+}
+
+void bind_parameters(nb::module_& module) {
+  nb::class_<Selection>(module, "Selection")
+      .def(nb::init<>())
+      .def_rw("regions", &Selection::regions)
+      .def_rw("regions_file", &Selection::regions_file)
+      .def_rw("gene_names", &Selection::gene_names)
+      .def_rw("sample_names", &Selection::sample_names)
+      .def_rw("samples_file", &Selection::samples_file)
+      .def_rw("excludes_samples", &Selection::excludes_samples)
+      .def_rw("batch_names", &Selection::batch_names)
+      .def_rw("freeze_name", &Selection::freeze_name);
+  nb::class_<ViewOptions>(module, "ViewOptions")
+      .def(nb::init<std::optional<std::vector<std::string>>, bool, bool, bool>(),
+           nb::arg("field_names"), nb::arg("includes_info"), nb::arg("is_non_reference_only"),
+           nb::arg("merges_alleles"));
+  nb::class_<Query>(module, "Query")
+      .def(nb::init<Selection, ViewOptions, std::string, std::optional<size_t>>(),
+           nb::arg("selection"), nb::arg("options"), nb::arg("layout"),
+           nb::arg("memory_limit_bytes"));
+}
+
+}  // namespace
+
+void bind_queries(nb::module_& module) {
+  bind_parameters(module);
+  nb::class_<BlockStream>(module, "BlockStream").def("read_next_block", read_next_block);
+  nb::class_<Cursor>(module, "Cursor")
+      .def("read_header_arrays",
+           [](const Cursor& cursor) {
+             return convert_arrays(make_header_arrays(ArraySchema(cursor.view->plan)));
+           })
+      .def("read_all_rows", read_all_rows)
+      .def("start_stream", [](const Cursor& cursor) { return new BlockStream(cursor.view); })
+      .def("write_file", write_file)
+      .def("format_stats",
+           [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });
+  module.def("open_cursor", open_cursor);
+  module.def("split_name_list", split_name_list);
+}
+
+}  // namespace fidelis::python

@@ -1,0 +1,43 @@
+"""--merge-alleles on the halves of one multi-allelic file, with their unused alleles trimmed."""
+
+import pytest
+
+from harness import SHARED_INPUT_DIRECTORY, Cohort, run_program, split_records
+
+REAL_FILE_NAMES = [
+    "hail_joint_100s_chr22",
+    "vcflib_1kg_phase3_2504s_chr22",
+]
+
+
+def write_half(path, sample_names, output_path):
+    """Keeps the records and alleles that `sample_names` carry, as a separate joint call would."""
+    options = ["-s", ",".join(sample_names), "--trim-alt-alleles", "--min-ac=1", "-o", output_path]
+    run_program("bcftools", "view", *options, path)
+    run_program("bcftools", "index", output_path)
+    return output_path
+
+
+@pytest.mark.parametrize("name", ["generated", *REAL_FILE_NAMES])
+def test_halves_merge_as_with_bcftools(cluster, tmp_path, name):
+    if name == "generated":
+        path = Cohort(samples_per_batch=60, site_count=3000).write_batch(tmp_path)
+    else:
+        source_path = SHARED_INPUT_DIRECTORY / "public" / "real" / f"{name}.vcf.gz"
+        if not source_path.exists():
+            pytest.skip(f"{source_path} is absent")
+        # bcftools takes the contigs that the header lacks from the index.
+        path = tmp_path / "input.vcf.gz"
+        run_program("bcftools", "view", "-o", path, source_path)
+        run_program("bcftools", "index", path)
+    names = run_program("bcftools", "query", "-l", path).stdout.split()
+    halves = [write_half(path, names[index::2], tmp_path / f"{index}.bcf") for index in range(2)]
+    for index, half in enumerate(halves):
+        cluster.ingest_batch(f"half{index}", half)
+    merged = run_program("bcftools", "merge", *halves).stdout
+    expected = run_program(
+        "bcftools", "annotate", "-x", "^INFO/END,INFO/SVLEN,INFO/SVTYPE", input=merged
+    ).stdout
+    records = cluster.view_records("--merge-alleles", "--no-info")
+    assert records == split_records(expected)
+    assert len(records) < len(cluster.view_records("-G"))

@@ -1,0 +1,105 @@
+#include "vcf/value_text.h"
+
+#include <gtest/gtest.h>
+#include <htslib/vcf.h>
+
+#include <random>
+
+#include "base/random.h"
+#include "client/view/cell_conversion.h"
+
+namespace fidelis {
+namespace {
+
+constexpr ValueType kIntegerTypes[] = {ValueType::kInt8, ValueType::kInt16, ValueType::kInt32};
+
+std::string format_with_htslib(FieldShape shape, const void* values) {
+  kstring_t text = KS_INITIALIZE;
+  bcf_fmt_array(&text, static_cast<int>(shape.value_count), static_cast<int>(shape.type),
+                const_cast<void*>(values));
+  std::string result = ks_c_str(&text);
+  ks_free(&text);
+  return result;
+}
+
+/// The buffer has exactly the promised size, so that ASan sees an overrun.
+std::string format_vector(FieldShape shape, const void* values) {
+  Bytes text(get_max_text_size(shape) + kMaxNumberTextBytes);
+  return {text.data(),
+          ValueTextWriter().write_vector(text.data(), shape, static_cast<const uint8_t*>(values))};
+}
+
+/// A third of the values are missing or the end of a vector.
+Bytes make_random_values(ValueType type, size_t value_count, std::mt19937& generator) {
+  const size_t value_size = get_value_size(type);
+  Bytes values(value_count * value_size);
+  for (size_t offset = 0; offset < values.size(); offset += value_size) {
+    const uint32_t bits = generator() % 3 == 0
+                              ? (1U << (8 * value_size - 1)) + (generator() % 2)
+                              : static_cast<int32_t>(generator()) >> (generator() % 32);
+    std::memcpy(&values[offset], &bits, value_size);
+  }
+  return values;
+}
+
+void expect_float_text(float value) {
+  constexpr FieldShape kShape = {ValueType::kFloat, 1};
+  ASSERT_EQ(format_vector(kShape, &value), format_with_htslib(kShape, &value))
+      << std::bit_cast<uint32_t>(value);
+}
+
+TEST(ValueText, FloatsEqualHtslib) {
+  for (uint64_t index = 0; index < 300000 && !HasFailure(); ++index) {
+    expect_float_text(std::bit_cast<float>(static_cast<uint32_t>(mix_bits(index))));
+    expect_float_text(static_cast<float>(index) / 1000);
+    // Binary fractions include the ties of rounding.
+    expect_float_text(static_cast<float>(mix_bits(index) % (1 << 24)) / (1 << (index % 20)));
+  }
+  for (const float boundary :
+       {0.0F, 1e-4F, 1e-3F, 0.1F, 1.0F, 10.0F, 1e5F, 999999.0F, 1e6F, INFINITY}) {
+    for (uint32_t step = 0; step < 200; ++step) {
+      expect_float_text(std::bit_cast<float>(std::bit_cast<uint32_t>(boundary) + step - 100));
+      expect_float_text(-boundary);
+    }
+  }
+}
+
+TEST(ValueText, IntegerVectorsEqualHtslib) {
+  std::mt19937 generator(1);
+  for (size_t index = 0; index < 30000; ++index) {
+    const FieldShape shape{kIntegerTypes[index % 3], static_cast<uint32_t>(generator() % 5)};
+    const Bytes values = make_random_values(shape.type, shape.value_count, generator);
+    ASSERT_EQ(format_vector(shape, values.data()), format_with_htslib(shape, values.data()));
+  }
+}
+
+TEST(ValueText, GenotypeColumns) {
+  const auto format_columns = [](const Bytes& codes) {
+    Bytes text(100);
+    return std::string(text.data(), ValueTextWriter().write_genotype_columns(
+                                        text.data(), {ValueType::kInt8, 2}, codes.data(), 2));
+  };
+  EXPECT_EQ(format_columns({2, 21, 0, 1}), "\t0|9\t.|.");
+  EXPECT_EQ(format_columns({2, 22, 4, 0x81}), "\t0/10\t1");
+}
+
+TEST(CellConversion, WideningKeepsTheText) {
+  std::mt19937 generator(2);
+  for (size_t index = 0; index < 3000; ++index) {
+    const FieldShape input{kIntegerTypes[index % 3], static_cast<uint32_t>(1 + generator() % 7)};
+    const FieldShape output{std::max(input.type, kIntegerTypes[generator() % 3]),
+                            static_cast<uint32_t>(input.value_count + generator() % 5)};
+    const size_t sample_count = 1 + generator() % 150;
+    const Bytes values =
+        make_random_values(input.type, sample_count * input.value_count, generator);
+    Bytes widened(sample_count * output.get_cell_size());
+    widen_cells({input, values.data()}, output, sample_count, widened.data());
+    for (size_t sample = 0; sample < sample_count; ++sample) {
+      ASSERT_EQ(format_with_htslib(output, &widened[sample * output.get_cell_size()]),
+                format_with_htslib(input, &values[sample * input.get_cell_size()]));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fidelis
