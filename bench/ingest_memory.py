@@ -1,4 +1,4 @@
-"""T10 for ingest: peak memory of the client and the servers at 10 times the sites over that at 1."""
+"""T10 for ingest: peak memory of client and servers at 10 times the sites, over that at 1 time."""
 
 from pathlib import Path
 

@@ -11,10 +11,29 @@ namespace {
 constexpr uint32_t kMagic = 0x43534446;  // "FDSC"
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kHeaderSizeBytes = 16;
+constexpr size_t kChecksumSizeBytes = sizeof(uint32_t);
 /// Five varints for the page and one per column.
 constexpr size_t kMinPageEntrySizeBytes = 5 + kSiteColumnCount;
 /// Keeps the sums of untrusted positions and sizes far from overflow.
 constexpr uint64_t kMaxIndexValue = uint64_t{1} << 48;
+
+// The index and each column of a page end with a checksum, because a range that is decoded from
+// parity has no page checksums. It starts from the part's offset, so a misplaced part fails too.
+size_t write_part(ByteSpan content, const Buffer& chunk, size_t offset) {
+  store_unaligned(std::ranges::copy(content, chunk.data() + offset).out,
+                  compute_crc32c(content, static_cast<uint32_t>(offset)));
+  return offset + content.size() + kChecksumSizeBytes;
+}
+
+Result<ByteSpan> verify_part(ByteSpan part, uint64_t offset) {
+  const ByteSpan content = part.first(part.size() - kChecksumSizeBytes);
+  const auto expected = load_unaligned<uint32_t>(content.data() + content.size());
+  const uint32_t actual = compute_crc32c(content, static_cast<uint32_t>(offset));
+  if (expected == actual) return content;
+  return make_error(ErrorCode::kCorruption,
+                    "checksum mismatch in a site chunk: offset={} expected={:#x} actual={:#x}",
+                    offset, expected, actual);
+}
 
 void append_page_entry(Bytes& output, const EncodedSitePage& encoded) {
   const SitePage& page = encoded.page;
@@ -23,7 +42,8 @@ void append_page_entry(Bytes& output, const EncodedSitePage& encoded) {
   append_varint(output, page.first_position + 1);
   append_varint(output, page.last_position - page.first_position);
   append_varint(output, page.max_end - page.last_position);
-  for (const Bytes& column : encoded.columns) append_varint(output, column.size());
+  for (const Bytes& column : encoded.columns)
+    append_varint(output, column.size() + kChecksumSizeBytes);
 }
 
 Result<SitePage> read_page_entry(ByteReader& reader, uint32_t first_site_index) {
@@ -54,19 +74,20 @@ EncodedSiteChunk build_site_chunk(std::span<const EncodedSitePage> pages) {
   size_t column_bytes = 0;
   for (const EncodedSitePage& page : pages) {
     append_page_entry(entries, page);
-    for (const Bytes& column : page.columns) column_bytes += column.size();
+    for (const Bytes& column : page.columns) column_bytes += column.size() + kChecksumSizeBytes;
   }
-  const auto index_size_bytes = static_cast<uint32_t>(kHeaderSizeBytes + entries.size());
+  const auto index_size_bytes =
+      static_cast<uint32_t>(kHeaderSizeBytes + entries.size() + kChecksumSizeBytes);
   Bytes index;
   append_fixed(index, std::array{kMagic, kFormatVersion, index_size_bytes,
                                  static_cast<uint32_t>(pages.size())});
   append_bytes(index, entries);
 
-  const Buffer chunk = Buffer::allocate(index.size() + column_bytes);
-  uint8_t* destination = std::ranges::copy(index, chunk.data()).out;
+  const Buffer chunk = Buffer::allocate(index_size_bytes + column_bytes);
+  size_t offset = write_part(index, chunk, 0);
   for (size_t column_index = 0; column_index < kSiteColumnCount; ++column_index) {
     for (const EncodedSitePage& page : pages) {
-      destination = std::ranges::copy(page.columns[column_index], destination).out;
+      offset = write_part(page.columns[column_index], chunk, offset);
     }
   }
   return {chunk, {chunk.size(), index_size_bytes, compute_digest(chunk)}};
@@ -99,18 +120,20 @@ Result<std::shared_ptr<const SiteChunkReader>> SiteChunkReader::open_index(const
                       version, kFormatVersion);
   }
   if (index_size_bytes > index.size() ||
-      index_size_bytes < kHeaderSizeBytes + (page_count * kMinPageEntrySizeBytes)) {
+      index_size_bytes <
+          kHeaderSizeBytes + kChecksumSizeBytes + (page_count * kMinPageEntrySizeBytes)) {
     return make_site_corruption_error("index size");
   }
 
-  ByteReader entries(header.read_bytes(index_size_bytes - kHeaderSizeBytes));
+  ByteReader entries(FIDELIS_TRY(verify_part(index.get_span().first(index_size_bytes), 0))
+                         .subspan(kHeaderSizeBytes));
   auto reader = std::make_shared<SiteChunkReader>();
   reader->offsets_.resize((kSiteColumnCount * page_count) + 1);
   for (size_t page = 0; page < page_count; ++page) {
     reader->pages_.push_back(FIDELIS_TRY(read_page_entry(entries, reader->get_site_count())));
     for (size_t column = 0; column < kSiteColumnCount; ++column) {
       const uint64_t size_bytes = entries.read_varint();
-      if (size_bytes == 0 || size_bytes > UINT32_MAX) {
+      if (size_bytes <= kChecksumSizeBytes || size_bytes > UINT32_MAX) {
         return make_site_corruption_error("column size");
       }
       reader->offsets_[(column * page_count) + page + 1] = size_bytes;
@@ -155,8 +178,8 @@ Result<SiteBlock> SiteChunkReader::decode_page(uint32_t page_index, SiteColumnMa
     const ByteRange range = get_column_range(page_index, column);
     const uint8_t* bytes = fragments.find_range(range);
     if (bytes == nullptr) return make_site_corruption_error("column range");
-    FIDELIS_TRY(decode_site_column(pages_[page_index], get_site_column(column), {bytes, range.size},
-                                   sites));
+    const ByteSpan content = FIDELIS_TRY(verify_part({bytes, range.size}, range.offset));
+    FIDELIS_TRY(decode_site_column(pages_[page_index], get_site_column(column), content, sites));
   }
   return sites;
 }

@@ -10,7 +10,7 @@ namespace fidelis {
 namespace {
 
 /// Lets encoding continue while a burst of finished tiles is written.
-constexpr size_t kMaxQueuedStripeCount = 32;
+constexpr size_t kMaxQueuedStripeCount = 8;
 /// Threads beyond the write window compute parity, place and record while others write.
 constexpr unsigned kExtraStripeThreadCount = 4;
 /// Three parity chunks, three decoded for the verification, and one source.

@@ -89,8 +89,8 @@ Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record)
                       earlier_length);
   }
   const HeaderKey key = describe_key(record);
-  HeaderKey& earlier_key = *std::ranges::find(
-      record.type == BCF_HL_FMT ? format_keys_ : info_keys_, name, &HeaderKey::name);
+  HeaderKey& earlier_key = *std::ranges::find(record.type == BCF_HL_FMT ? format_keys_ : info_keys_,
+                                              name, &HeaderKey::name);
   if (key.type != earlier_key.type) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{}/{} has Type={}, but Type={} in an earlier file", record.key, name,
@@ -151,7 +151,9 @@ Status BatchHeader::declare_name(NameKind kind, const std::string& name) {
   }
   if (kind == NameKind::kContig) FIDELIS_TRY(check_contig_alias(name, nullptr));
   line += kind == NameKind::kContig ? ">" : ",Description=\"Not declared in the input\">";
-  const bool is_appended = !name.empty() && bcf_hdr_append(header_->pointer.get(), line.c_str()) == 0;
+  // A comma would start another attribute, such as IDX.
+  const bool is_appended = !name.empty() && name.find(',') == std::string::npos &&
+                           bcf_hdr_append(header_->pointer.get(), line.c_str()) == 0;
   FIDELIS_TRY(synchronize_lists());
   if (!is_appended || !is_declared(kind, name)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid {} name \"{:.60}\"", kind_name, name);

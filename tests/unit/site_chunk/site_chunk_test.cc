@@ -157,17 +157,28 @@ TEST(SiteChunk, RefusesTruncationAndLaterVersions) {
   EXPECT_TRUE(decode_site_chunk(chunk).has_code(ErrorCode::kUnsupported));
 }
 
-TEST(SiteChunk, DamagedBytesGiveAnErrorOrConsistentColumns) {
-  const Buffer chunk = encode_site_chunk(generate_pages(6, {120}))->chunk;
-  for (size_t bit = 0; bit < chunk.size() * 8; bit += 3) {
-    const Buffer damaged = Buffer::copy_from(chunk);
-    damaged.data()[bit / 8] ^= 1U << (bit % 8);
-    const auto pages = decode_site_chunk(damaged);
-    if (!pages) continue;
-    const SiteBlock& sites = pages->at(0);
-    ASSERT_TRUE(std::ranges::is_sorted(sites.positions)) << "bit=" << bit;
-    ASSERT_EQ(sites.info.pairs.offsets.back(), sites.info.pairs.bytes.size()) << "bit=" << bit;
-    ASSERT_LT(std::ranges::max(sites.format_indexes), sites.formats.size()) << "bit=" << bit;
+TEST(SiteChunk, DetectsDamageToAnyByte) {
+  const Buffer chunk = encode_site_chunk(generate_pages(6, {50, 9}))->chunk;
+  for (uint8_t& byte : chunk) {
+    byte ^= 4;
+    ASSERT_FALSE(decode_site_chunk(chunk).is_ok()) << "offset=" << &byte - chunk.data();
+    byte ^= 4;
+  }
+}
+
+TEST(SiteChunk, InvalidColumnsUnderAValidChecksumGiveAnErrorOrConsistentSites) {
+  std::vector pages = {encode_site_page(generate_pages(6, {120})[0]).take_value()};
+  for (Bytes& column : pages[0].columns) {
+    for (size_t bit = 0; bit < column.size() * 8; bit += 3) {
+      column[bit / 8] ^= 1U << (bit % 8);
+      const auto decoded = decode_site_chunk(build_site_chunk(pages).chunk);
+      column[bit / 8] ^= 1U << (bit % 8);
+      if (!decoded) continue;
+      const SiteBlock& sites = decoded->at(0);
+      ASSERT_TRUE(std::ranges::is_sorted(sites.positions));
+      ASSERT_EQ(sites.info.pairs.offsets.back(), sites.info.pairs.bytes.size());
+      ASSERT_LT(std::ranges::max(sites.format_indexes), sites.formats.size());
+    }
   }
 }
 

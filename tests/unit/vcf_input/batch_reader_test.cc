@@ -136,6 +136,7 @@ TEST_F(InputTest, NamesTheLineOfAnInvalidRecord) {
            {replace_all(line, "\t", " "), "found 1 tab-separated columns"},
            {replace_all(make_line("chr1", 5, "1:1\t2:2"), "GT", "DP"), "a key twice"},
            {replace_all(line, "chr1", "1"), "\"1\" conflicts with \"chr1\""},
+           {make_line("a,IDX=70", 5), "invalid contig name"},
            {make_line("chr1", 5, "0/1:7"), "found 1 sample columns"},
            {make_line("chr1", 5, "0/1:7\t0/1:7\t0/1:7"), "found 3 sample columns"},
            {make_line("chr1", 5, "0/1:x\t0/1:7"), "chr1:5"},
