@@ -61,6 +61,7 @@ Result<proto::Empty> delete_chunks(const NodeContext& context,
 Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
                                             const proto::ScrubNodeRequest&,
                                             const ServerCall& call) {
+  FIDELIS_TRY(context.records.remove_corrupt_records());
   proto::ScrubNodeResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
     const bool is_intact =

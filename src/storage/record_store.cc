@@ -3,6 +3,7 @@
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "base/files.h"
+#include "base/log.h"
 #include "storage/directory_listing.h"
 
 namespace fidelis {
@@ -54,6 +55,17 @@ Result<std::vector<std::string>> RecordStore::list_records() const {
     if (path.extension() == kExtension) names.push_back(path.stem());
   }
   return names;
+}
+
+Status RecordStore::remove_corrupt_records() {
+  for (const std::string& name : FIDELIS_TRY(list_records())) {
+    const std::lock_guard lock(write_mutex_);
+    const Result<Buffer> content = get_record(name);
+    if (!content.has_code(ErrorCode::kCorruption)) continue;
+    log_error("removing a corrupt record: {}", content.get_error().message);
+    FIDELIS_TRY(remove_file(FIDELIS_TRY(get_record_path(name))));
+  }
+  return {};
 }
 
 }  // namespace fidelis

@@ -22,6 +22,8 @@ class RecordStore {
   /// Errors: kNotFound; kCorruption.
   Result<Buffer> get_record(const std::string& name) const;
   Result<std::vector<std::string>> list_records() const;
+  /// Removes each record whose checksum is wrong, so that a coordinator writes it again.
+  Status remove_corrupt_records();
 
  private:
   Result<std::filesystem::path> get_record_path(const std::string& name) const;

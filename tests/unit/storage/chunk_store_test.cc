@@ -144,7 +144,9 @@ TEST(RecordStore, ReplacesListsAndDetectsDamage) {
   flip_file_bit(path, 1);
   EXPECT_TRUE(records.get_record("commit.1").has_code(ErrorCode::kCorruption));
   std::filesystem::resize_file(path, 2);
-  EXPECT_TRUE(records.get_record("commit.1").has_code(ErrorCode::kCorruption));
+  ASSERT_TRUE(records.put_record("commit.2", {}));
+  ASSERT_TRUE(records.remove_corrupt_records());
+  EXPECT_EQ(*records.list_records(), std::vector<std::string>{"commit.2"});
 }
 
 }  // namespace
