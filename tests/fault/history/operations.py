@@ -1,0 +1,64 @@
+"""The record of a run."""
+
+import json
+import math
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Literal, Self
+
+from history.model import Matrix, Region
+
+
+@dataclass
+class Operation:
+    """One client command, or a period in which the test has more than 3 machines down."""
+
+    kind: Literal["ingest", "withdraw", "scan", "outage"]
+    # Monotonic seconds.
+    start_time: float
+    end_time: float = math.inf
+    succeeded: bool = False
+    error: str = ""
+    # Ingest: the batch. Withdraw: the sample. Scan: the selection, empty for all samples.
+    batch_index: int | None = None
+    sample_names: list[str] = field(default_factory=list)
+    region: Region | None = None
+    layout: str = "auto"
+    # Whether a failure breaks P5. A forced layout may be absent until repair has ended.
+    must_succeed: bool = True
+    # What a scan wrote, even if it then failed.
+    returned_samples: list[str] = field(default_factory=list)
+    row_count: int = 0
+    rows_digest: str = ""
+
+    def overlaps(self, other: Self) -> bool:
+        return self.start_time <= other.end_time and other.start_time <= self.end_time
+
+    def format_summary(self) -> str:
+        return (
+            f"{self.kind} start_time={self.start_time:.3f} end_time={self.end_time:.3f} "
+            f"samples={self.sample_names or 'all'} region={self.region} layout={self.layout}"
+        )
+
+
+@dataclass
+class History:
+    matrix: Matrix
+    operations: list[Operation] = field(default_factory=list)
+
+    def select_operations(self, kind: str, *, only_succeeded: bool = False) -> list[Operation]:
+        return [
+            operation
+            for operation in self.operations
+            if operation.kind == kind and (operation.succeeded or not only_succeeded)
+        ]
+
+    def write_file(self, path: Path) -> None:
+        """Writes JSON lines: the matrix, then the operations."""
+        records = [asdict(self.matrix), *map(asdict, self.operations)]
+        path.write_text("".join(json.dumps(record) + "\n" for record in records))
+
+    @classmethod
+    def read_file(cls, path: Path) -> Self:
+        matrix, *operations = map(json.loads, path.read_text().splitlines())
+        return cls(Matrix(**matrix), [Operation(**operation) for operation in operations])

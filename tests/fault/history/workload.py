@@ -1,0 +1,111 @@
+"""Concurrent ingests, scans and withdrawals."""
+
+import random
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Self
+
+from history.client import RecordingClient
+
+RETRY_INTERVAL_SECONDS = 0.3
+
+
+@dataclass(frozen=True)
+class WorkloadOptions:
+    scanner_count: int = 2
+    # Pauses between the commands of one client.
+    scan_interval_seconds: float = 0.1
+    ingest_interval_seconds: float = 1.0
+    # Whether the first sample of every other batch is withdrawn.
+    withdraws_samples: bool = False
+
+
+class Workload:
+    """A context manager that runs the clients on threads. A failed change is retried."""
+
+    def __init__(self, client: RecordingClient, options: WorkloadOptions) -> None:
+        self.client = client
+        self.options = options
+        self.matrix = client.history.matrix
+        # Batches from 0 to this count are acknowledged, in order.
+        self.batch_count = 0
+        self.stop_event = threading.Event()
+        self.executor = ThreadPoolExecutor(options.scanner_count + 2)
+        self.futures: list[Future[None]] = []
+
+    def __enter__(self) -> Self:
+        first_ingest = self.client.ingest_batch(0)
+        if not first_ingest.succeeded:
+            raise RuntimeError(f"the first ingest failed: {first_ingest.error}")
+        self.batch_count = 1
+        self.futures.append(self.executor.submit(self.run_ingester))
+        for index in range(self.options.scanner_count):
+            generator = random.Random(f"{self.matrix.seed}/scanner/{index}")
+            self.futures.append(self.executor.submit(self.run_scanner, generator))
+        if self.options.withdraws_samples:
+            self.futures.append(self.executor.submit(self.run_withdrawer))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop_clients()
+
+    def stop_clients(self) -> None:
+        """Waits for the running commands, and raises any client thread's exception."""
+        self.stop_event.set()
+        self.executor.shutdown()
+        for future in self.futures:
+            future.result()
+
+    def repeat_until_stopped(self, interval_seconds: float, run_step: Callable[[], bool]) -> None:
+        succeeded = True
+        while not self.stop_event.wait(interval_seconds if succeeded else RETRY_INTERVAL_SECONDS):
+            succeeded = run_step()
+
+    def run_ingester(self) -> None:
+        def ingest_next_batch() -> bool:
+            succeeded = self.client.ingest_batch(self.batch_count).succeeded
+            self.batch_count += succeeded
+            return succeeded
+
+        self.repeat_until_stopped(self.options.ingest_interval_seconds, ingest_next_batch)
+
+    def run_withdrawer(self) -> None:
+        batch_index = 0
+
+        def withdraw_next_sample() -> bool:
+            nonlocal batch_index
+            if batch_index >= self.batch_count:
+                return False
+            name = self.matrix.get_sample_names(batch_index)[0]
+            succeeded = self.client.withdraw_sample(name).succeeded
+            batch_index += 2 * succeeded
+            return succeeded
+
+        self.repeat_until_stopped(self.options.ingest_interval_seconds, withdraw_next_sample)
+
+    def run_scanner(self, generator: random.Random) -> None:
+        def scan_once() -> bool:
+            layout = generator.choices(["auto", "sample", "position"], [8, 1, 1])[0]
+            if generator.random() < 0.5:
+                names, region = [], self.matrix.choose_region(generator)
+            else:
+                # The newest batch is the likeliest to be stale or to lack its second layout.
+                newest = self.batch_count - 1
+                batch_index = generator.choice([newest, generator.randint(0, newest)])
+                names = [generator.choice(self.matrix.get_sample_names(batch_index)[1:])]
+                region = None
+            scan = self.client.scan_cells(names, region, layout, must_succeed=layout == "auto")
+            return scan.succeeded
+
+        self.repeat_until_stopped(self.options.scan_interval_seconds, scan_once)
+
+    def scan_whole_matrix(self, wait_timeout_seconds: int) -> str:
+        """Waits for repair and scans both layouts. Returns the error of `wait`, or ""."""
+        exit_code, _, errors = self.client.run_command(
+            "wait", f"--timeout={wait_timeout_seconds}", timeout=wait_timeout_seconds + 60
+        )
+        for layout in ("sample", "position") if exit_code == 0 else ("auto",):
+            self.client.scan_cells(layout=layout)
+        return "" if exit_code == 0 else f"wait failed: {errors}"

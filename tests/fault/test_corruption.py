@@ -1,0 +1,89 @@
+"""Damaged chunks are repaired or refused, never returned."""
+
+import itertools
+
+import corruption
+import pytest
+
+from harness import wait_until
+
+
+def count_found_chunks(scenario):
+    machines = scenario.cluster.get_status()["machines"]
+    return sum(node["corrupt_chunk_count"] for machine in machines for node in machine["nodes"])
+
+
+def stop_maintenance_when_settled(scenario):
+    """Returns the chunk files of the batches that are complete in both layouts."""
+    attempt_ids = {
+        path.name[:16] for path in scenario.faults.get_chunk_files(scenario.faults.machines)
+    }
+    scenario.wait_for_batches()
+    scenario.wait_for_repair()
+    scenario.cluster.run_command("admin", "pause-maintenance")
+    paths = scenario.faults.get_chunk_files(scenario.faults.machines)
+    return [path for path in paths if path.name[:16] in attempt_ids]
+
+
+def repair_and_check_disks(scenario, damaged_count):
+    scenario.cluster.run_command("admin", "resume-maintenance")
+    scenario.cluster.run_command("admin", "scrub")
+    wait_until(lambda: count_found_chunks(scenario) >= damaged_count, description="all damage")
+    scenario.finish_run()
+    scenario.cluster.run_command("admin", "scrub")
+    assert scenario.cluster.get_status()["scrub"]["corrupt_chunk_count"] == 0
+
+
+def test_every_chunk_of_three_machines_is_damaged(start_scenario):
+    scenario = start_scenario()
+    scenario.wait_for_batches(4)
+    settled_paths = stop_maintenance_when_settled(scenario)
+    victims = scenario.faults.choose_victims()
+    paths = sorted(set(scenario.faults.get_chunk_files(victims)) & set(settled_paths))
+    scenario.faults.generator.shuffle(paths)
+    damage_functions = [
+        corruption.flip_bit_in_each_page,
+        corruption.damage_index,
+        corruption.flip_bit_in_each_page,
+        corruption.damage_trailer,
+        corruption.truncate_file,
+        corruption.remove_file,
+    ]
+    assert len(paths) >= 2 + len(damage_functions)
+    corruption.swap_files(*paths[:2])
+    for path, damage_file in zip(paths[2:], itertools.cycle(damage_functions)):
+        damage_file(path, scenario.faults.generator)
+
+    scenario.client.scan_cells()
+    scenario.wait_for_scans(20)
+    scenario.assert_promises()
+    repair_and_check_disks(scenario, len(paths))
+
+
+def test_wrong_parity_under_a_valid_checksum(start_scenario):
+    scenario = start_scenario()
+    paths = corruption.find_parity_files(stop_maintenance_when_settled(scenario))
+    assert paths
+    for path in paths:
+        corruption.forge_first_page(path)
+    repair_and_check_disks(scenario, len(paths))
+    scenario.faults.kill_machines(scenario.faults.choose_victims())
+    scenario.client.scan_cells()
+    scenario.assert_promises()
+
+
+@pytest.mark.parametrize("damage_file", [corruption.flip_bit_in_each_page, corruption.remove_file])
+def test_scan_fails_by_name_when_too_little_is_left(start_scenario, damage_file):
+    scenario = start_scenario(machine_count=7)
+    scenario.workload.stop_clients()
+    scenario.wait_for_repair()
+    scenario.faults.cut_power(scenario.faults.machines)
+    for path in scenario.faults.get_chunk_files(scenario.faults.machines):
+        damage_file(path, scenario.faults.generator)
+    scenario.cluster.start_cluster()
+
+    scan = scenario.client.scan_cells(region=(1, 20000))
+    assert not scan.succeeded
+    assert scan.row_count == 0
+    assert f"history{scenario.history.matrix.seed}-" in scan.error
+    assert "chr17" in scan.error

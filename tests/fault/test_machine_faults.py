@@ -1,0 +1,125 @@
+"""Three voters fail under load, the etcd leader and the maintenance leader among them."""
+
+import signal
+
+import pytest
+
+from harness import wait_until
+
+SECONDS_PER_DAY = 86400
+
+
+def test_killed_machines_with_several_nodes(start_scenario):
+    scenario = start_scenario(machine_count=8, nodes_per_machine=3)
+    # Without the second layout and repair, only the placement of each stripe keeps it readable.
+    scenario.cluster.run_command("admin", "pause-maintenance")
+    scenario.wait_for_batches(4)
+    scenario.faults.kill_machines(scenario.faults.choose_victims())
+    scenario.client.scan_cells()
+    scenario.assert_promises()
+    scenario.wait_for_progress()
+    scenario.cluster.run_command("admin", "resume-maintenance")
+    scenario.cluster.start_cluster()
+    scenario.finish_run()
+
+
+def test_paused_machines(start_scenario):
+    scenario = start_scenario(withdraws_samples=True)
+    victims = scenario.faults.choose_victims()
+    assert scenario.cluster.signal_machines(victims, signal.SIGSTOP)
+    try:
+        wait_until(lambda: scenario.cluster.get_status()["live_machine_count"] == 7)
+        scenario.wait_for_progress()
+    finally:
+        scenario.cluster.signal_machines(victims, signal.SIGCONT)
+    scenario.wait_for_progress()
+    scenario.finish_run()
+
+
+@pytest.mark.parametrize(
+    ("fault_name", "values"),
+    [
+        ("disk_delay_milliseconds", [20, 100, 400]),
+        ("full_disk", [1, 1, 1]),
+        ("failed_fsync", [1, 1, 1]),
+        ("clock_offset_seconds", [-3 * SECONDS_PER_DAY, 90, 30 * SECONDS_PER_DAY]),
+    ],
+    ids=["slow_disk", "full_disk", "failed_fsync", "clock_skew"],
+)
+def test_disk_and_clock_faults(start_scenario, fault_name, values):
+    scenario = start_scenario()
+    victims = scenario.faults.choose_victims()
+    faults = [getattr(scenario.faults.shims[machine].control, fault_name) for machine in victims]
+    for fault, value in zip(faults, values, strict=True):
+        fault.value = value
+    scenario.wait_for_progress()
+    wait_until(lambda: all(fault.hit_count for fault in faults), description="faults to occur")
+    for fault in faults:
+        fault.value = 0
+
+    # Whatever the victims acknowledged must be on their disks, and must suffice without 3 others.
+    scenario.faults.cut_power(victims)
+    scenario.cluster.start_cluster()
+    scenario.wait_for_repair()
+    others = [machine for machine in scenario.faults.machines if machine not in victims]
+    scenario.faults.kill_machines(scenario.faults.generator.sample(others, 3))
+    scenario.client.scan_cells()
+    scenario.finish_run()
+
+
+def test_empty_disks(start_scenario):
+    scenario = start_scenario(withdraws_samples=True)
+    scenario.wait_for_batches()
+    victims = scenario.faults.choose_victims()
+    assert scenario.faults.get_chunk_files(victims)
+    scenario.faults.wipe_machines(victims)
+    scenario.cluster.start_cluster()
+    scenario.wait_for_progress()
+    scenario.finish_run()
+
+
+def test_old_disks(start_scenario):
+    scenario = start_scenario(withdraws_samples=True)
+    victims = scenario.faults.choose_victims()
+    scenario.faults.save_disks(victims)
+    old_files = set(scenario.faults.get_chunk_files(victims))
+    scenario.cluster.start_cluster()
+    scenario.wait_for_progress()
+    wait_until(lambda: set(scenario.faults.get_chunk_files(victims)) - old_files)
+    scenario.faults.restore_disks(victims)
+    scenario.cluster.start_cluster()
+    scenario.wait_for_progress()
+    scenario.finish_run()
+
+
+def test_old_disk_of_a_member_of_the_only_quorum(start_scenario):
+    """Plain etcd loses the batches that only 4 members had once one of them rolls back."""
+    scenario = start_scenario(machine_count=7, withdraws_samples=True)
+    absent = scenario.faults.choose_victims()
+    present = [machine for machine in scenario.faults.machines if machine not in absent]
+    scenario.faults.save_disks(present[:1])
+    scenario.cluster.start_cluster()
+    scenario.wait_for_repair()
+    scenario.faults.kill_machines(absent)
+    scenario.wait_for_progress()
+    with scenario.client.record_outage():
+        scenario.faults.cut_power(present)
+        scenario.faults.restore_disks(present[:1])
+        scenario.cluster.start_cluster()
+    scenario.wait_for_progress()
+    scenario.finish_run()
+
+
+def test_power_cut_of_the_whole_cluster(start_scenario):
+    scenario = start_scenario(withdraws_samples=True)
+    for _ in range(2):
+        scenario.wait_for_batches()
+        # One write is certain to be unsynced when the power fails.
+        wait_until(scenario.faults.arm_failpoint("write_before_file_sync", "pause").exists)
+        with scenario.client.record_outage():
+            assert scenario.faults.cut_power(scenario.faults.machines) > 0
+            scenario.cluster.start_cluster()
+        scenario.client.scan_cells()
+        scenario.assert_promises()
+    scenario.wait_for_progress()
+    scenario.finish_run()
