@@ -4,6 +4,7 @@ import json
 import signal
 
 import pytest
+
 from harness import SHARED_INPUT_DIRECTORY, Cohort, run_program, split_records
 
 COHORT = Cohort(samples_per_batch=150, site_count=3000, gene_count=3)

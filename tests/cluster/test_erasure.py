@@ -4,6 +4,7 @@ import collections
 import random
 
 import pytest
+
 from harness import read_bcftools_records, run_program, wait_until
 
 SMALL_TILES = ("--samples-per-tile", 8, "--extent-size", 1)

@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+
 from harness import Cohort, read_bcftools_records, wait_until
 
 SMALL_TILES = ("--samples-per-tile", 16, "--extent-size", 1)
