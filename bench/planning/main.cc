@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "client/catalog_queries.h"
 #include "coordinator/planning/query_service.h"
+#include "coordinator/planning/scan_planner.h"
 #include "tests/support/local_etcd.h"
 #include "tests/support/synthetic_batch.h"
 
@@ -73,10 +74,13 @@ struct Query {
   std::map<uint64_t, std::set<uint32_t>> sample_groups;
 };
 
-Query make_query(const Options& options, const QueryClass& query_class, uint64_t seed) {
+Query make_query(const Options& options, const QueryClass& query_class, uint64_t seed,
+                 const std::vector<std::string>& cached_digests) {
   std::mt19937_64 random(seed);
   const SyntheticBatch shape = make_batch(options, 0);
   Query query;
+  query.request.mutable_cached_manifest_digests()->Assign(cached_digests.begin(),
+                                                          cached_digests.end());
   const uint32_t first_group = query_class.has_region ? random() % shape.site_group_count : 0;
   for (uint32_t group = first_group; group < shape.site_group_count; ++group) {
     query.site_groups.insert(group);
@@ -138,9 +142,7 @@ Status measure_plans(Session& session, const Options& options, const QueryClass&
   std::atomic<uint64_t> size_bytes = 0;
   FIDELIS_TRY(ThreadPool(options.client_count - 1)
                   .run_parallel(options.plan_count, [&](size_t index) -> Status {
-                    Query query = make_query(options, query_class, index);
-                    query.request.mutable_cached_manifest_digests()->Assign(cached_digests.begin(),
-                                                                            cached_digests.end());
+                    const Query query = make_query(options, query_class, index, cached_digests);
                     std::promise<Result<Reply<Buffer>>> promise;
                     const TimePoint start = Clock::now();
                     session.get_rpc_client().start_raw_call(
@@ -163,10 +165,32 @@ Status measure_plans(Session& session, const Options& options, const QueryClass&
   return {};
 }
 
+/// Unlike the latencies, this depends little on the machine's other load.
+Status measure_planner_cpu(const Catalog& catalog, const Options& options,
+                           const QueryClass& query_class,
+                           const std::vector<std::string>& cached_digests) {
+  const auto get_thread_seconds = [] {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  };
+  const SnapshotPointer snapshot = catalog.get_snapshot();
+  const auto index = FIDELIS_TRY(MatrixIndex::build_index(*snapshot, nullptr));
+  std::vector<double> seconds;
+  for (uint32_t seed = 0; seed < options.plan_count; ++seed) {
+    const Query query = make_query(options, query_class, seed, cached_digests);
+    const double start = get_thread_seconds();
+    FIDELIS_TRY(plan_scan(*snapshot, *index, query.request, SIZE_MAX)).SerializeAsString();
+    seconds.push_back(get_thread_seconds() - start);
+  }
+  print_percentiles("planner CPU time", seconds);
+  return {};
+}
+
 Status measure_query_classes(Session& session, Catalog& catalog, const Options& options) {
   TimePoint start = Clock::now();
   std::vector<std::string> digests;
-  const Query query = make_query(options, {.has_region = true}, 0);
+  const Query query = make_query(options, {.has_region = true}, 0, {});
   const proto::PlanScanResponse first_plan = FIDELIS_TRY(request_scan_plan(session, query.request));
   for (const proto::BatchPlan& batch : first_plan.batches()) {
     digests.push_back(batch.manifest_digest());
@@ -188,6 +212,7 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
        {QueryClass{"gene region, all samples", true, 0}, QueryClass{"one genome", false, 1},
         QueryClass{"gene region, 1,000 samples", true, 1000}}) {
     FIDELIS_TRY(measure_plans(session, options, query_class, digests));
+    FIDELIS_TRY(measure_planner_cpu(catalog, options, query_class, digests));
     FIDELIS_TRY(measure_plans(session, options, query_class, {}));
   }
   fmt::print("concurrent stripe updates: {:.0f} a second\n",

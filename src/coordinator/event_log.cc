@@ -19,9 +19,9 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
 
 }  // namespace
 
-Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transaction transaction) {
+void convert_to_event(uint64_t sequence, Transaction& transaction) {
   proto::CatalogEvent event;
-  event.set_sequence(snapshot.get_last_sequence() + 1);
+  event.set_sequence(sequence);
   for (const Transaction::Put& put : transaction.puts) {
     proto::CatalogWrite& write = *event.add_writes();
     write.set_key(put.key);
@@ -29,11 +29,16 @@ Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transac
   }
   proto::CatalogHead head;
   head.set_last_sequence(event.sequence());
-  transaction.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey))
-      .put_value(kHeadKey, head.SerializeAsString())
+  transaction.put_value(kHeadKey, head.SerializeAsString())
       .put_value(make_event_key(event.sequence()), event.SerializeAsString());
+}
+
+Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transaction transaction) {
+  const uint64_t sequence = snapshot.get_last_sequence() + 1;
+  convert_to_event(sequence, transaction);
+  transaction.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey));
   FIDELIS_TRY(catalog_.commit_transaction(std::move(transaction)));
-  return event.sequence();
+  return sequence;
 }
 
 Status EventLog::replicate_events() const {

@@ -1,9 +1,10 @@
 """The catalog after etcd has lost acknowledged keys."""
 
 import shutil
+import subprocess
 
 import pytest
-from harness import wait_until
+from harness import run_program, wait_until
 from harness.small_vcf import write_small_vcf
 
 
@@ -41,6 +42,14 @@ def count_record_machines(cluster):
     return [len(holders) for holders in machines.values()]
 
 
+def read_watermark_revision(cluster):
+    for path in cluster.directory.glob("machines/*/chunks/*/*/watermark.record"):
+        message = path.read_bytes()[:-4]
+        fields = run_program("protoc", "--decode_raw", input=message, text=False).stdout
+        return int(fields.split()[-1])
+    return 0
+
+
 def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_batch, tmp_path):
     cluster = start_cluster(machine_count=10)
     for name in ("zeta", "mistake", "alpha"):
@@ -75,17 +84,25 @@ def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_bat
     add_batch(cluster, "mistake")
 
 
-def test_etcd_restored_from_an_old_copy_is_refused(cluster, add_batch, tmp_path):
+@pytest.mark.parametrize("lacks_events", [True, False])
+def test_etcd_restored_from_an_old_copy_is_refused(cluster, add_batch, tmp_path, lacks_events):
+    cluster.run_command("admin", "pause-maintenance")
     add_batch(cluster, "early")
     cluster.run_command("freeze", "create", "first")
+    cluster.run_command("withdraw", "--yes", "early_1")
     cluster.stop_cluster()
     directories = list_etcd_directories(cluster)
     for directory in directories:
         shutil.copytree(directory, tmp_path / directory.parent.name)
     cluster.start_cluster()
-    add_batch(cluster, "late")
-    cluster.run_command("withdraw", "--yes", "early_0")
+    if lacks_events:
+        add_batch(cluster, "late")
+        cluster.run_command("withdraw", "--yes", "early_0")
+    # The erasure deletes the chunks that the old copy refers to.
+    cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
+    settled_revision = cluster.get_status()["revision"]
+    wait_until(lambda: read_watermark_revision(cluster) >= settled_revision)
     expected = read_visible_state(cluster)
 
     cluster.stop_cluster()
@@ -96,6 +113,7 @@ def test_etcd_restored_from_an_old_copy_is_refused(cluster, add_batch, tmp_path)
     assert_catalog_is_refused(cluster)
     cluster.run_command("admin", "recover-catalog")
     assert read_visible_state(cluster) == expected
+    cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
 
 
@@ -106,3 +124,55 @@ def test_records_are_on_seven_machines_and_topped_up(start_cluster, add_batch):
     holders = {path.parts[-5] for path in cluster.directory.glob("machines/*/chunks/*/*/event.*")}
     cluster.wipe_machines(sorted(holders)[:3])
     wait_until(lambda: min(count_record_machines(cluster)) == 7)
+
+
+def test_restarted_catalog_waits_for_all_but_three_machines(start_cluster, add_batch):
+    cluster = start_cluster(machine_count=12)
+    add_batch(cluster, "only")
+    machines = cluster.get_machine_names()
+
+    def count_complete_machine_lists():
+        paths = cluster.directory.glob("machines/*/chunks/*/*/machines.record")
+        return sum(path.read_bytes().count(b"machine-") == len(machines) for path in paths)
+
+    wait_until(lambda: count_complete_machine_lists() == len(machines))
+    cluster.stop_cluster()
+    cluster.start_cluster("--no-wait", "--only", ",".join(machines[:8]))
+    log_path = cluster.directory / "logs" / f"{machines[0]}.coordinator.log"
+    wait_until(lambda: f"silent_machines=[{', '.join(machines[8:])}]" in log_path.read_text())
+    listing = cluster.start_command("batches", stdout=subprocess.PIPE, text=True)
+    with pytest.raises(subprocess.TimeoutExpired):
+        listing.wait(timeout=1)
+    cluster.start_cluster("--no-wait", "--only", machines[8])
+    assert listing.communicate()[0].startswith("only\t")
+
+
+def test_recovery_survives_lost_quorum_and_a_crash(start_cluster, add_batch, tmp_path):
+    cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
+    add_batch(cluster, "only")
+    cluster.run_command("freeze", "create", "first")
+    expected = read_visible_state(cluster)
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster)[:5]:
+        shutil.rmtree(directory)
+    (tmp_path / "recovery_before_end").touch()
+    cluster.start_cluster("--no-wait")
+    cluster.run_command("admin", "recover-catalog", "--timeout=120")
+    assert (tmp_path / "recovery_before_end.hit").exists()
+    assert read_visible_state(cluster) == expected
+
+
+def test_missing_record_stops_recovery_unless_allowed(cluster, add_batch):
+    add_batch(cluster, "lost")
+    add_batch(cluster, "kept")
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    for path in cluster.directory.glob("machines/*/chunks/*/*/event.0000000001.*"):
+        path.unlink()
+    cluster.start_cluster()
+    assert "sequence=1" in cluster.run_command("admin", "recover-catalog", check=False).stderr
+    assert_catalog_is_refused(cluster)
+    result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    assert "warning" in result.stderr
+    assert cluster.run_command("batches").stdout.startswith("kept\t")

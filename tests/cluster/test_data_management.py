@@ -72,7 +72,7 @@ def test_withdrawn_sample_leaves_scans_and_freezes(store, add_batch):
     name, samples, path = add_batch()
     store.run_command("freeze", "create", name)
     store.run_command("withdraw", "--yes", samples[1])
-    expected = read_bcftools_records("-s", f"^{samples[1]}", path)
+    expected = read_bcftools_records("--no-update", "-s", f"^{samples[1]}", path)
     assert store.view_records("--batch", name) == expected
     assert store.view_records("--batch", name, "--freeze", name) == expected
     assert samples[1] not in list_lines(store, "samples")

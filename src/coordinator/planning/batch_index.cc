@@ -1,15 +1,10 @@
 #include "coordinator/planning/batch_index.h"
 
 #include <algorithm>
-#include <limits>
 #include <numeric>
 
 namespace fidelis {
 namespace {
-
-int64_t clamp_position(uint64_t position) {
-  return static_cast<int64_t>(std::min<uint64_t>(position, std::numeric_limits<int64_t>::max()));
-}
 
 Status check_contig_order(const proto::Manifest& manifest) {
   std::vector<uint32_t> order(manifest.contig_order().begin(), manifest.contig_order().end());
@@ -23,22 +18,6 @@ Status check_contig_order(const proto::Manifest& manifest) {
 }
 
 }  // namespace
-
-PlanRegions::PlanRegions(const google::protobuf::RepeatedPtrField<proto::Interval>& regions) {
-  for (const proto::Interval& region : regions) {
-    contigs_[region.contig()].push_back(
-        {clamp_position(region.start()), clamp_position(region.end())});
-  }
-  for (auto& [contig, ranges] : contigs_) {
-    std::ranges::sort(ranges, {}, &Range::start);
-    std::vector<Range> joined;
-    for (const Range& range : ranges) {
-      if (joined.empty() || range.start > joined.back().end) joined.push_back(range);
-      joined.back().end = std::max(joined.back().end, range.end);
-    }
-    ranges = std::move(joined);
-  }
-}
 
 Result<BatchIndex> BatchIndex::build_index(const proto::Manifest& manifest, const Batch& batch) {
   FIDELIS_TRY(check_contig_order(manifest));
@@ -64,9 +43,8 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
         return make_error(ErrorCode::kInvalidArgument, "site_group_index={} has contig_index={}",
                           site_group_count_, span.contig_index());
       }
-      // A record at POS 0 starts at -1, and belongs to a region that starts at 0.
       spans_by_contig_[manifest.contigs(static_cast<int>(span.contig_index())).name()].push_back(
-          {span.first_position(), std::max({span.max_end(), span.last_position() + 1, int64_t{1}}),
+          {{span.first_position(), std::max(span.max_end(), span.last_position() + 1)},
            site_group_count_});
     }
     ++site_group_count_;
@@ -110,7 +88,7 @@ Status BatchIndex::add_slots(const Batch& batch, uint32_t stripe_count) {
   return {};
 }
 
-std::vector<uint32_t> BatchIndex::find_site_groups(const PlanRegions& regions) const {
+std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) const {
   std::vector<uint32_t> groups;
   if (regions.get_contigs().empty()) {
     groups.resize(site_group_count_);
@@ -121,8 +99,9 @@ std::vector<uint32_t> BatchIndex::find_site_groups(const PlanRegions& regions) c
     const auto spans = spans_by_contig_.find(contig);
     if (spans == spans_by_contig_.end()) continue;
     for (const Span& span : spans->second) {
-      const auto range = std::ranges::upper_bound(ranges, span.start, {}, &PlanRegions::Range::end);
-      if (range != ranges.end() && range->start < span.end) groups.push_back(span.site_group_index);
+      if (!find_overlapping_ranges(ranges, span.range).empty()) {
+        groups.push_back(span.site_group_index);
+      }
     }
   }
   std::ranges::sort(groups);

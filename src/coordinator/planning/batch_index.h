@@ -1,31 +1,14 @@
 #pragma once
 
-#include <map>
 #include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "client/scan/region_set.h"
 
 namespace fidelis {
-
-/// The regions of a request, sorted and joined.
-class PlanRegions {
- public:
-  struct Range {
-    int64_t start = 0;
-    int64_t end = 0;
-  };
-
-  explicit PlanRegions(const google::protobuf::RepeatedPtrField<proto::Interval>& regions);
-
-  /// Empty for the whole genome. The ranges of a contig are ascending and disjoint.
-  const std::map<std::string, std::vector<Range>>& get_contigs() const { return contigs_; }
-
- private:
-  std::map<std::string, std::vector<Range>> contigs_;
-};
 
 struct SlotPosition {
   uint32_t stripe_index : 24 = 0;
@@ -42,8 +25,9 @@ class BatchIndex {
   /// `batch` hold each of its site groups and tiles exactly once.
   static Result<BatchIndex> build_index(const proto::Manifest& manifest, const Batch& batch);
 
-  /// These return ascending group indexes. `sample_indexes` must be ascending and in range.
-  std::vector<uint32_t> find_site_groups(const PlanRegions& regions) const;
+  /// These return ascending group indexes. `regions` without a contig is the whole genome.
+  /// `sample_indexes` must be ascending and in range.
+  std::vector<uint32_t> find_site_groups(const RegionSet& regions) const;
   std::vector<uint32_t> find_sample_groups(std::span<const uint32_t> sample_indexes) const;
 
   uint32_t get_sample_group_count() const { return sample_group_starts_.size() - 1; }
@@ -56,8 +40,7 @@ class BatchIndex {
 
  private:
   struct Span {
-    int64_t start;
-    int64_t end;
+    PositionRange range;
     uint32_t site_group_index;
   };
 

@@ -1,11 +1,12 @@
 #include "coordinator/planning/scan_planner.h"
 
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <google/protobuf/unknown_field_set.h>
 
 #include <algorithm>
 #include <numeric>
 
-#include "base/byte_io.h"
 #include "base/text.h"
 
 namespace fidelis {
@@ -20,7 +21,17 @@ struct GroupSelection {
   size_t get_slot_count() const { return site_groups.size() * (sample_groups.size() + 1); }
 };
 
-Status check_contigs(const PlanRegions& regions, const BatchSet& set) {
+RegionSet parse_regions(const google::protobuf::RepeatedPtrField<proto::Interval>& regions) {
+  constexpr auto kMaxPosition = static_cast<uint64_t>(PositionRange().end);
+  RegionSet::RangesByContig ranges;
+  for (const proto::Interval& region : regions) {
+    ranges[region.contig()].push_back({static_cast<int64_t>(std::min(region.start(), kMaxPosition)),
+                                       static_cast<int64_t>(std::min(region.end(), kMaxPosition))});
+  }
+  return RegionSet(std::move(ranges));
+}
+
+Status check_contigs(const RegionSet& regions, const BatchSet& set) {
   for (const auto& [contig, ranges] : regions.get_contigs()) {
     if (set.contig_names.contains(contig)) continue;
     std::vector<std::string> names;
@@ -71,7 +82,7 @@ std::span<const uint32_t> select_samples(const IndexedBatch& batch,
   return named_samples = std::move(remaining);
 }
 
-GroupSelection select_groups(const BatchIndex& index, const PlanRegions& regions,
+GroupSelection select_groups(const BatchIndex& index, const RegionSet& regions,
                              std::span<const uint32_t> sample_indexes, bool selects_all_samples,
                              bool omits_tiles) {
   GroupSelection groups{.site_groups = index.find_site_groups(regions)};
@@ -116,24 +127,29 @@ std::vector<SelectedSlot> gather_slots(const Batch& batch, const BatchIndex& ind
   return slots;
 }
 
-/// Writes each LocatedSlot in wire format, which saves parsing and serializing the slot.
-void add_slots(const Batch& batch, const BatchIndex& index, const GroupSelection& groups,
-               proto::BatchPlan& plan) {
-  constexpr unsigned kWireTypeBits = 3;
-  constexpr unsigned kLengthDelimited = 2;
-  google::protobuf::UnknownFieldSet& fields = *plan.GetReflection()->MutableUnknownFields(&plan);
-  Bytes located_slot;
-  for (const SelectedSlot& slot : gather_slots(batch, index, groups)) {
-    located_slot.clear();
-    append_varint(located_slot, proto::LocatedSlot::kStripeIndexFieldNumber << kWireTypeBits);
-    append_varint(located_slot, slot.position.stripe_index);
-    append_varint(located_slot, proto::LocatedSlot::kSlotIndexFieldNumber << kWireTypeBits);
-    append_varint(located_slot, slot.position.slot_index);
-    append_varint(located_slot,
-                  proto::LocatedSlot::kSlotFieldNumber << kWireTypeBits | kLengthDelimited);
-    append_varint(located_slot, slot.serialized_slot.size());
-    append_bytes(located_slot, view_as_bytes(slot.serialized_slot));
-    *fields.AddLengthDelimited(proto::BatchPlan::kSlotsFieldNumber) = view_as_text(located_slot);
+/// Appends `BatchPlan.slots` in wire format, which saves parsing and serializing each slot.
+void append_slots(const std::vector<SelectedSlot>& slots, std::string& serialized_plan) {
+  using google::protobuf::io::CodedOutputStream;
+  constexpr auto make_tag = [](uint32_t field_number, bool is_length_delimited) {
+    return field_number << 3 | (is_length_delimited ? 2 : 0);
+  };
+  constexpr size_t kTagCount = 3;
+  constexpr size_t kTypicalSlotBytes = 128;
+  serialized_plan.reserve(serialized_plan.size() + slots.size() * kTypicalSlotBytes);
+  google::protobuf::io::StringOutputStream stream(&serialized_plan);
+  CodedOutputStream output(&stream);
+  for (const auto& [position, stripe, bytes] : slots) {
+    output.WriteTag(make_tag(proto::BatchPlan::kSlotsFieldNumber, true));
+    output.WriteVarint32(kTagCount + CodedOutputStream::VarintSize32(position.stripe_index) +
+                         CodedOutputStream::VarintSize32(position.slot_index) +
+                         CodedOutputStream::VarintSize32(bytes.size()) + bytes.size());
+    output.WriteTag(make_tag(proto::LocatedSlot::kStripeIndexFieldNumber, false));
+    output.WriteVarint32(position.stripe_index);
+    output.WriteTag(make_tag(proto::LocatedSlot::kSlotIndexFieldNumber, false));
+    output.WriteVarint32(position.slot_index);
+    output.WriteTag(make_tag(proto::LocatedSlot::kSlotFieldNumber, true));
+    output.WriteVarint32(bytes.size());
+    output.WriteRaw(bytes.data(), static_cast<int>(bytes.size()));
   }
 }
 
@@ -169,7 +185,7 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
                                           size_t max_slot_count) {
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
-  const PlanRegions regions(request.regions());
+  const RegionSet regions = parse_regions(request.regions());
   FIDELIS_TRY(check_contigs(regions, set));
   SamplesByBatch named_samples = FIDELIS_TRY(locate_samples(index, batches, request));
   const std::unordered_set<std::string_view> cached_digests(
@@ -184,14 +200,19 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
     const auto sample_indexes = select_samples(*indexed, request, named_samples[indexed]);
     if (sample_indexes.empty()) continue;
     const Batch& batch = *snapshot.find_batch(indexed->record.attempt_id());
-    proto::BatchPlan& plan = *response.add_batches();
+    proto::BatchPlan plan;
     describe_batch(batch, sample_indexes, cached_digests, plan);
     const GroupSelection groups = select_groups(*indexed->index, regions, sample_indexes,
                                                 plan.selects_all_samples(), request.omits_tiles());
     plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));
     slot_count += groups.get_slot_count();
     plan.set_has_deferred_slots(slot_count > max_slot_count);
-    if (!plan.has_deferred_slots()) add_slots(batch, *indexed->index, groups, plan);
+    std::string& serialized_plan =
+        *response.GetReflection()->MutableUnknownFields(&response)->AddLengthDelimited(
+            proto::PlanScanResponse::kBatchesFieldNumber);
+    plan.SerializeToString(&serialized_plan);
+    if (!plan.has_deferred_slots())
+      append_slots(gather_slots(batch, *indexed->index, groups), serialized_plan);
   }
   return response;
 }
@@ -212,7 +233,7 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
                       "sample_indexes must ascend and be less than sample_count={}", sample_count);
   }
   GroupSelection groups =
-      select_groups(*indexed->index, PlanRegions(request.regions()), sample_indexes,
+      select_groups(*indexed->index, parse_regions(request.regions()), sample_indexes,
                     request.selects_all_samples(), request.omits_tiles());
 
   const size_t slots_per_site_group = groups.sample_groups.size() + 1;
@@ -223,7 +244,10 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
   const size_t max_site_group_count = std::max<size_t>(max_slot_count / slots_per_site_group, 1);
   plan.set_has_deferred_slots(groups.site_groups.size() > max_site_group_count);
   if (plan.has_deferred_slots()) groups.site_groups.resize(max_site_group_count);
-  add_slots(*snapshot.find_batch(request.attempt_id()), *indexed->index, groups, plan);
+  std::string slots;
+  append_slots(gather_slots(*snapshot.find_batch(request.attempt_id()), *indexed->index, groups),
+               slots);
+  FIDELIS_CHECK(plan.MergeFromString(slots));
   return plan;
 }
 

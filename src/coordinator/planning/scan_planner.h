@@ -5,13 +5,12 @@
 
 namespace fidelis {
 
-/// Scan plans as pure functions of a snapshot and its index.
+/// Plans a scan from a snapshot and its index, and leaves `nodes` empty. A batch whose slots would
+/// exceed `max_slot_count` in total gets `has_deferred_slots`.
 ///
-/// Slots are copied from the stripe records as bytes, so a returned BatchPlan holds `slots` among
-/// its unknown fields: they appear once the message is serialized and parsed.
-
-/// Leaves `nodes` empty. A batch whose slots would exceed `max_slot_count` in total gets
-/// `has_deferred_slots`. Errors: kNotFound for a contig, sample, batch or freeze.
+/// Slots are copied from the stripe records as bytes, so the response holds `batches` among its
+/// unknown fields: they appear once it is serialized and parsed.
+/// Errors: kNotFound for a contig, sample, batch or freeze.
 Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                           const proto::PlanScanRequest& request,
                                           size_t max_slot_count);

@@ -13,6 +13,7 @@ constexpr Duration kAdmissionInterval = 100ms;
 constexpr Duration kAuditInterval = 1s;
 /// An audit also runs this often without a change, which finds deleted records.
 constexpr Duration kFullAuditInterval = 10min;
+constexpr Duration kWatermarkInterval = 30s;
 constexpr Duration kProbeTimeout = 500ms;
 
 }  // namespace
@@ -103,9 +104,11 @@ bool CatalogGuard::is_served_by_peer() const {
 
 Status CatalogGuard::audit_records(uint64_t epoch) {
   const std::vector<proto::HeartbeatRequest> live_nodes = context_.registry.list_live_nodes();
-  uint64_t fingerprint = mix_bits(epoch) ^ context_.catalog.get_snapshot()->get_last_sequence();
+  const auto position = CatalogPosition::from_snapshot(*context_.catalog.get_snapshot());
+  uint64_t fingerprint = mix_bits(epoch) ^ position.sequence;
   for (const auto& node : live_nodes) fingerprint = mix_bits(fingerprint ^ node.incarnation_id());
   if (fingerprint == audited_fingerprint_ && Clock::now() < audit_time_ + kFullAuditInterval) {
+    update_watermark(position);
     return {};
   }
   const RecordSurvey survey(context_.session.get_rpc_client(), live_nodes);
@@ -122,19 +125,35 @@ Status CatalogGuard::audit_records(uint64_t epoch) {
   }
   if (survey.get_nodes().size() == live_nodes.size()) audited_fingerprint_ = fingerprint;
   audit_time_ = Clock::now();
+  survey_.emplace(survey);
   return {};
+}
+
+/// A catalog that keeps changing gets a watermark only now and then, since each costs 7 fsyncs.
+void CatalogGuard::update_watermark(CatalogPosition position) {
+  const bool is_changing = std::exchange(observed_position_, position) != position;
+  if (position.sequence == 0 || position == watermark_ ||
+      (is_changing && Clock::now() < watermark_time_ + kWatermarkInterval)) {
+    return;
+  }
+  survey_->write_watermark(position);
+  watermark_ = position;
+  watermark_time_ = Clock::now();
 }
 
 Result<SnapshotPointer> CatalogGuard::compare_with_records(uint64_t epoch,
                                                            const RecordSurvey& survey) {
+  const CatalogPosition expected = survey.read_position();
   SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_epoch(epoch));
-  if (snapshot->get_last_sequence() >= survey.get_last_sequence() ||
+  if (CatalogPosition::from_snapshot(*snapshot) >= expected ||
       snapshot->find_value(kRecoveryKey) != nullptr) {
     return snapshot;
   }
-  const std::string reason =
-      fmt::format("the catalog is behind the records on the nodes: last_sequence={} expected={}",
-                  snapshot->get_last_sequence(), survey.get_last_sequence());
+  const std::string reason = fmt::format(
+      "the catalog is behind the records on the nodes: sequence={} revision={}, expected at least "
+      "sequence={} revision={}",
+      snapshot->get_last_sequence(), snapshot->get_revision(), expected.sequence,
+      expected.revision);
   log_error("{}", reason);
   Transaction transaction;
   transaction.require_revision(kRecoveryKey, 0)

@@ -17,8 +17,8 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
 /// After each start of the local member, or of any member without a quorum, it admits the catalog
 /// once another coordinator serves it or all but 3 machines have listed their records. On the
 /// maintenance leader it also repeats the comparison, and tops the records up, whenever a node or
-/// an event appears or a node is lost. A record that etcd lacks sets kRecoveryKey, which stops
-/// every coordinator.
+/// an event appears or a node is lost. A record or a watermark that is ahead of etcd sets
+/// kRecoveryKey, which stops every coordinator.
 class CatalogGuard {
  public:
   CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
@@ -29,6 +29,7 @@ class CatalogGuard {
   Status admit_epoch(uint64_t epoch);
   bool is_served_by_peer() const;
   Status audit_records(uint64_t epoch);
+  void update_watermark(CatalogPosition position);
   /// Returns a snapshot that is newer than `survey`.
   Result<SnapshotPointer> compare_with_records(uint64_t epoch, const RecordSurvey& survey);
 
@@ -44,6 +45,11 @@ class CatalogGuard {
   uint64_t audited_fingerprint_ = 0;
   TimePoint audit_time_;
   std::set<std::pair<uint32_t, uint64_t>> listed_disks_;
+  /// Of that audit.
+  std::optional<RecordSurvey> survey_;
+  CatalogPosition observed_position_;
+  CatalogPosition watermark_;
+  TimePoint watermark_time_;
   PeriodicTask task_;
 };
 

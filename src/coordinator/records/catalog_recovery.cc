@@ -28,9 +28,10 @@ class CatalogRecovery {
         snapshot_(snapshot),
         allows_incomplete_(allows_incomplete) {}
 
-  Result<proto::RecoverCatalogResponse> run_recovery() {
+  Result<proto::RecoverCatalogResponse> run_recovery(uint64_t recorded_sequence) {
     FIDELIS_TRY(tolerate_loss(check_survey_coverage(survey_, snapshot_, context_.registry)));
-    FIDELIS_TRY(read_events());
+    const uint64_t last_sequence = std::max(snapshot_.get_last_sequence(), recorded_sequence);
+    FIDELIS_TRY(read_events(last_sequence));
     fence_revision_ = FIDELIS_TRY(etcd_.commit_transaction(
         Transaction().put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
     for (const proto::HeartbeatRequest& node : survey_.get_nodes()) {
@@ -43,9 +44,8 @@ class CatalogRecovery {
     }
     FIDELIS_TRY(flush_writes());
     hit_failpoint("recovery_before_end");
-    proto::CatalogHead head;
-    head.set_last_sequence(last_sequence_);
-    pending_.put_value(kHeadKey, head.SerializeAsString()).delete_key(kRecoveryKey);
+    // An empty event puts the recovered catalog ahead of every watermark.
+    convert_to_event(last_sequence + 1, pending_.delete_key(kRecoveryKey));
     FIDELIS_TRY(flush_writes());
     response_.set_was_behind(true);
     return response_;
@@ -72,9 +72,8 @@ class CatalogRecovery {
     return record;
   }
 
-  Status read_events() {
-    last_sequence_ = std::max(snapshot_.get_last_sequence(), survey_.get_last_sequence());
-    for (uint64_t sequence = 1; sequence <= last_sequence_; ++sequence) {
+  Status read_events(uint64_t last_sequence) {
+    for (uint64_t sequence = 1; sequence <= last_sequence; ++sequence) {
       Result<proto::EventRecord> record = read_event(sequence);
       if (!record) {
         FIDELIS_TRY(tolerate_loss(record.get_error()));
@@ -87,7 +86,7 @@ class CatalogRecovery {
       }
       manifests_[sequence] = record->compressed_manifest();
     }
-    response_.set_event_count(last_sequence_);
+    response_.set_event_count(last_sequence);
     return {};
   }
 
@@ -197,7 +196,7 @@ class CatalogRecovery {
   const CatalogSnapshot& snapshot_;
   const bool allows_incomplete_;
   int64_t fence_revision_ = 0;
-  uint64_t last_sequence_ = 0;
+
   std::map<std::string, std::string> values_;
   /// By the sequence of their commit.
   std::map<uint64_t, std::string> manifests_;
@@ -214,14 +213,15 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   const uint64_t epoch = FIDELIS_TRY(context.catalog.get_epoch());
   FIDELIS_TRY(context.registry.check_first_contact());
   const RecordSurvey survey = context.event_log.survey_records();
+  const CatalogPosition expected = survey.read_position();
   const SnapshotPointer snapshot = FIDELIS_TRY(context.catalog.synchronize_epoch(epoch));
   proto::RecoverCatalogResponse response;
   if (snapshot->find_value(kRecoveryKey) != nullptr ||
-      snapshot->get_last_sequence() < survey.get_last_sequence()) {
+      CatalogPosition::from_snapshot(*snapshot) < expected) {
     log_warning("recovering the catalog from machine_count={}", survey.list_machines().size());
     response =
         FIDELIS_TRY(CatalogRecovery(context, etcd, survey, *snapshot, request.allows_incomplete())
-                        .run_recovery());
+                        .run_recovery(expected.sequence));
   } else if (!context.catalog.is_admitted(epoch) && !request.allows_incomplete()) {
     FIDELIS_TRY(check_survey_coverage(survey, *snapshot, context.registry));
   }

@@ -15,6 +15,7 @@ constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
 constexpr Duration kRecordTimeout = 10s;
 constexpr std::string_view kEventNamePrefix = "event.";
 const std::string kMachineListName = "machines";
+const std::string kWatermarkName = "watermark";
 
 std::string make_record_prefix(uint64_t sequence) {
   return fmt::format("{}{:010}.", kEventNamePrefix, sequence);
@@ -22,11 +23,6 @@ std::string make_record_prefix(uint64_t sequence) {
 
 Buffer serialize_record(const google::protobuf::MessageLite& record) {
   return Buffer::copy_from(view_as_bytes(record.SerializeAsString()));
-}
-
-bool parse_record(const Result<Reply<proto::Empty>>& reply, google::protobuf::MessageLite& record) {
-  return reply && record.ParseFromArray(reply->attachment.data(),
-                                        static_cast<int>(reply->attachment.size()));
 }
 
 }  // namespace
@@ -55,26 +51,51 @@ std::set<std::string> RecordSurvey::list_machines() const {
   return machines;
 }
 
-uint64_t RecordSurvey::get_last_sequence() const {
-  uint64_t last_sequence = 0;
+template <typename Record>
+std::vector<Record> RecordSurvey::read_copies(const std::string& name) const {
+  NodeList nodes;
+  if (const auto holders = holders_.find(name); holders != holders_.end()) {
+    for (const size_t index : holders->second) nodes.push_back(nodes_[index]);
+  }
+  proto::GetRecordRequest request;
+  request.set_name(name);
+  std::vector<Record> records;
+  for (const auto& reply :
+       call_nodes<proto::Empty>(rpc_client_, nodes, request, {.timeout = kRecordTimeout})) {
+    Record record;
+    if (reply && record.ParseFromArray(reply->attachment.data(),
+                                       static_cast<int>(reply->attachment.size()))) {
+      records.push_back(std::move(record));
+    }
+  }
+  return records;
+}
+
+CatalogPosition RecordSurvey::read_position() const {
+  CatalogPosition position;
   for (const auto& [name, holders] : holders_) {
     if (!name.starts_with(kEventNamePrefix)) continue;
     std::from_chars(name.data() + kEventNamePrefix.size(), name.data() + name.size(),
-                    last_sequence);
+                    position.sequence);
   }
-  return last_sequence;
+  for (const auto& record : read_copies<proto::WatermarkRecord>(kWatermarkName)) {
+    position = std::max(position, {record.sequence(), record.revision()});
+  }
+  return position;
+}
+
+void RecordSurvey::write_watermark(CatalogPosition position) const {
+  proto::WatermarkRecord record;
+  record.set_sequence(position.sequence);
+  record.set_revision(position.revision);
+  std::set<std::string> machines;
+  spread_record(kWatermarkName, serialize_record(record), 0, machines);
 }
 
 std::set<std::string> RecordSurvey::read_machine_list() const {
-  proto::GetRecordRequest request;
-  request.set_name(kMachineListName);
   std::map<std::set<std::string>, size_t> node_counts;
-  for (const auto& reply :
-       call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRecordTimeout})) {
-    proto::MachineListRecord record;
-    if (parse_record(reply, record)) {
-      ++node_counts[{record.machines().begin(), record.machines().end()}];
-    }
+  for (const auto& record : read_copies<proto::MachineListRecord>(kMachineListName)) {
+    ++node_counts[{record.machines().begin(), record.machines().end()}];
   }
   if (node_counts.empty()) return {};
   return std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; })
@@ -103,14 +124,8 @@ Result<proto::EventRecord> RecordSurvey::read_event(uint64_t sequence) const {
   std::ranges::sort(variants, std::greater(),
                     [](const auto& variant) { return variant.second.size(); });
   for (const auto& [name, holders] : variants) {
-    proto::GetRecordRequest request;
-    request.set_name(name);
-    for (const size_t index : holders) {
-      proto::EventRecord record;
-      auto call = rpc_client_.submit_call<proto::Empty>(nodes_[index].address(), request);
-      if (parse_record(call.get(), record) && make_record_name(record.event()) == name) {
-        return record;
-      }
+    for (proto::EventRecord& record : read_copies<proto::EventRecord>(name)) {
+      if (make_record_name(record.event()) == name) return std::move(record);
     }
   }
   return make_error(ErrorCode::kNotFound, "no live node holds the record of sequence={}", sequence);
@@ -125,8 +140,20 @@ Status RecordSurvey::replicate_event(const proto::CatalogEvent& event,
   }
   if (machines.size() >= kRecordMachineCount) return {};
 
-  const Buffer content = serialize_record(make_record());
-  NodeList candidates = rank_nodes(event.sequence());
+  spread_record(name, serialize_record(make_record()), event.sequence(), machines);
+  if (machines.size() > kToleratedLossCount) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the record of sequence={} is on machine_count={}, and needs {}",
+                    event.sequence(), machines.size(), kToleratedLossCount + 1);
+}
+
+void RecordSurvey::spread_record(const std::string& name, const Buffer& content, uint64_t seed,
+                                 std::set<std::string>& machines) const {
+  // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
+  NodeList candidates = nodes_;
+  std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
+    return mix_bits(mix_bits(seed) ^ node.node_id());
+  });
   while (machines.size() < kRecordMachineCount && !candidates.empty()) {
     NodeList targets;
     std::erase_if(candidates, [&](const proto::HeartbeatRequest& node) {
@@ -143,19 +170,6 @@ Status RecordSurvey::replicate_event(const proto::CatalogEvent& event,
       if (replies[index]) machines.insert(targets[index].machine());
     }
   }
-  if (machines.size() > kToleratedLossCount) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "the record of sequence={} is on machine_count={}, and needs {}",
-                    event.sequence(), machines.size(), kToleratedLossCount + 1);
-}
-
-/// Rendezvous hashing: coordinators that replicate one event at once choose the same nodes.
-RecordSurvey::NodeList RecordSurvey::rank_nodes(uint64_t sequence) const {
-  NodeList nodes = nodes_;
-  std::ranges::sort(nodes, {}, [&](const proto::HeartbeatRequest& node) {
-    return mix_bits(mix_bits(sequence) ^ node.node_id());
-  });
-  return nodes;
 }
 
 std::vector<Result<Reply<proto::Empty>>> RecordSurvey::put_record(const NodeList& nodes,

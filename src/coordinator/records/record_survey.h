@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "proto/catalog.pb.h"
+#include "catalog/catalog_snapshot.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -18,6 +18,17 @@ inline constexpr size_t kToleratedLossCount = 3;
 /// event that was lost before its acknowledgment can cause.
 std::string make_record_name(const proto::CatalogEvent& event);
 
+/// Orders states of the catalog, also across recoveries.
+struct CatalogPosition {
+  uint64_t sequence = 0;
+  int64_t revision = 0;
+
+  static CatalogPosition from_snapshot(const CatalogSnapshot& snapshot) {
+    return {snapshot.get_last_sequence(), snapshot.get_revision()};
+  }
+  auto operator<=>(const CatalogPosition&) const = default;
+};
+
 /// Which catalog records the live nodes held at one time, and access to them. Not thread-safe.
 class RecordSurvey {
  public:
@@ -26,8 +37,11 @@ class RecordSurvey {
 
   const std::vector<proto::HeartbeatRequest>& get_nodes() const { return nodes_; }
   std::set<std::string> list_machines() const;
-  /// The highest sequence of any record, or 0.
-  uint64_t get_last_sequence() const;
+
+  /// Returns the latest position that an event's record or a watermark proves.
+  CatalogPosition read_position() const;
+  /// Stores a watermark on 7 machines, as far as they accept it.
+  void write_watermark(CatalogPosition position) const;
 
   /// Returns the machine list that most nodes hold; it is empty when none holds one.
   std::set<std::string> read_machine_list() const;
@@ -44,7 +58,11 @@ class RecordSurvey {
  private:
   using NodeList = std::vector<proto::HeartbeatRequest>;
 
-  NodeList rank_nodes(uint64_t sequence) const;
+  template <typename Record>
+  std::vector<Record> read_copies(const std::string& name) const;
+  /// Adds nodes' machines to `machines` until it has 7.
+  void spread_record(const std::string& name, const Buffer& content, uint64_t seed,
+                     std::set<std::string>& machines) const;
   std::vector<Result<Reply<proto::Empty>>> put_record(const NodeList& nodes,
                                                       const std::string& name,
                                                       const Buffer& content) const;

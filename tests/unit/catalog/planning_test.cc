@@ -119,7 +119,7 @@ TEST_F(PlanningTest, DeferredSlotsArriveInPages) {
   request.set_selects_all_samples(true);
   while (plan.has_deferred_slots()) {
     request.set_skipped_slot_count(plan.slots_size());
-    const auto page = transmit_message(*list_slots(*snapshot_, *index_, request, 30));
+    const auto page = *list_slots(*snapshot_, *index_, request, 30);
     ASSERT_LE(page.slots_size(), 30);
     plan.mutable_slots()->MergeFrom(page.slots());
     plan.set_has_deferred_slots(page.has_deferred_slots());
