@@ -1,8 +1,8 @@
 #include "client/scan/scan_execution.h"
 
 #include <deque>
+#include <future>
 #include <numeric>
-#include <thread>
 
 #include "client/scan/pipeline/batch_stream.h"
 #include "client/scan/pipeline/block_builder.h"
@@ -45,18 +45,23 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
 
 void ScanExecution::stop_scan(const Error& error) {
   results_.fail_scan(error);
-  loop_->post_event([] {});
+  loop_->wake_thread();
 }
 
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
-  std::thread control_thread([&] { run_control_thread(process); });
+  const auto control_promise = std::make_shared<std::promise<void>>();
+  const std::future<void> control_end = control_promise->get_future();
+  resources_.control_pool.submit_task([&, control_promise] {
+    run_control_thread(process);
+    control_promise->set_value();
+  });
   consume_results(progress);
   Status status = results_.get_status();
   // After a worker's error the control thread may be waiting for a read.
-  loop_->post_event([] {});
-  control_thread.join();
+  loop_->wake_thread();
+  control_end.wait();
   results_.drain_blocks();
   stats_.total_seconds = get_elapsed_seconds(start_time_);
   return status;
@@ -126,7 +131,8 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
                                                slices = std::move(slices)]() mutable {
     auto result = run_block(sequence_number, std::move(slices), process);
     if (result) result->size_bytes = size_bytes;
-    loop_->post_event([this] { --running_block_count_; });
+    --running_block_count_;
+    loop_->wake_thread();
     results_.finish_block(sequence_number, std::move(result));
   });
 }
@@ -135,7 +141,10 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
                                              const Scan::ProcessFunction& process) const {
   FIDELIS_TRY(results_.get_status());
   const TimePoint decode_start = Clock::now();
-  RowBlock block = FIDELIS_TRY(build_row_block(snapshot_, std::exchange(slices, {})));
+  ThreadPool& thread_pool = *resources_.options.thread_pool;
+  RowBlock block =
+      FIDELIS_TRY(build_row_block(snapshot_, std::exchange(slices, {}), thread_pool,
+                                  thread_pool.get_max_thread_count() / running_block_count_));
   block.sequence_number = sequence_number;
   BlockResult result{.row_count = block.row_count};
   for (const BatchRows& batch : block.batches) {

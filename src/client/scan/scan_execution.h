@@ -53,8 +53,10 @@ class ScanExecution {
   /// The control thread writes the figures of the reads, and the calling thread the others.
   ScanStats stats_;
 
+  /// Queued or running in the pool.
+  std::atomic<size_t> running_block_count_ = 0;
+
   /// These belong to the control thread.
-  size_t running_block_count_ = 0;
   uint64_t output_size_bytes_ = 0;
   /// Per batch, the bytes of the segment that the latest block ends in.
   std::vector<uint64_t> segment_sizes_;

@@ -32,6 +32,8 @@ struct ScanResources {
   LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
+  /// One thread per running scan. They are kept, because a new thread's heap starts cold.
+  ThreadPool control_pool{std::numeric_limits<unsigned>::max()};
   /// For blocking calls, which must not occupy a decode thread or a scan's control thread.
   ThreadPool coordinator_pool{16};
   /// Each thread may hold 3 whole chunks.

@@ -81,7 +81,7 @@ std::vector<uint32_t> plan_site_groups(const std::optional<RegionSet>& regions) 
   const ScanBatch batch = make_batch(1, {0});
   const BatchPlan plan = plan_batch(batch, kContigIndexes, regions).take_value();
   std::vector<uint32_t> site_groups;
-  for (const SpanPlan& span : plan.spans) site_groups.push_back(span.site_group_index);
+  for (const SelectedSpan& span : plan.spans) site_groups.push_back(span.site_group_index);
   return site_groups;
 }
 
@@ -99,7 +99,7 @@ TEST(BatchPlan, SamplesAreGroupedByTile) {
   EXPECT_THAT(plan.tiles[0].sample_indexes, ElementsAre(1, 255));
   EXPECT_THAT(plan.tiles[1].sample_indexes, ElementsAre(0));
   EXPECT_EQ(plan.tiles[1].first_output_sample, 2);
-  EXPECT_EQ(plan.spans[0].tile_slots[1]->slot().sample_group_index(), 2);
+  EXPECT_EQ(plan.groups[0].tile_slots[1]->slot().sample_group_index(), 2);
 }
 
 TEST(BatchPlan, MissingSlotIsAnErrorAndNotAGap) {

@@ -20,6 +20,11 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// Thread-safe.
   void post_event(std::function<void()> event);
 
+  /// Makes the current or the next run_events() return. Thread-safe.
+  void wake_thread() {
+    post_event([] {});
+  }
+
   /// Runs the queued events, after waiting for the first until `deadline`, if there is one.
   void run_events(std::optional<TimePoint> deadline);
 

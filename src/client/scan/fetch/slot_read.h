@@ -8,7 +8,7 @@
 
 namespace fidelis {
 
-/// A slot and the ways to read it, which the reads of one span share.
+/// A slot and the ways to read it, which the reads of one GroupPlan share.
 struct SlotSources {
   std::shared_ptr<SlotState> state;
   /// The cheapest first.

@@ -10,6 +10,8 @@
 
 namespace fidelis {
 
+class SlotRead;
+
 /// What a scan knows about one slot. Its reads share it.
 struct SlotState {
   const ScanBatch* batch = nullptr;
@@ -21,6 +23,8 @@ struct SlotState {
   std::shared_ptr<const LocatedStripe> record;
   /// By digest, so that they do not depend on the client's cache.
   std::map<Digest, OpenedIndex> indexes;
+  /// By the source that they try first.
+  std::map<Source, std::weak_ptr<SlotRead>> index_reads;
   /// The primary that `slot` describes, once Source::kRecovery has rebuilt it.
   Buffer recovered_chunk;
   /// Bit i is set once Source i has failed permanently at the current locations.

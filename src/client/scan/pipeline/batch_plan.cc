@@ -64,16 +64,36 @@ Status add_span(BatchPlan& plan, uint32_t site_group_index, const proto::SiteSpa
   if (overlapping.empty()) return {};
 
   const auto contig_index = contig_indexes.find(contig);
-  const auto slots = plan.slots.find(site_group_index);
-  if (contig_index == contig_indexes.end() || slots == plan.slots.end() ||
-      std::ranges::count(slots->second, nullptr) > 0) {
-    return make_error(ErrorCode::kCorruption,
-                      "the catalog lacks contig=\"{}\" or a slot of site_group_index={}", contig,
-                      site_group_index);
+  if (contig_index == contig_indexes.end()) {
+    return make_error(ErrorCode::kCorruption, "the catalog lacks contig=\"{}\"", contig);
   }
-  plan.spans.push_back({site_group_index, &span, contig_index->second, overlapping,
-                        estimate_site_count(span, overlapping), slots->second.front(),
-                        std::span(slots->second).subspan(1)});
+  plan.spans.push_back({site_group_index, &span, contig_index->second, overlapping});
+  return {};
+}
+
+bool continues_group(const GroupPlan& group, const SelectedSpan& next) {
+  const SelectedSpan& last = group.spans.back();
+  return next.site_group_index == last.site_group_index &&
+         next.span->first_site_index() > last.span->first_site_index();
+}
+
+Status join_spans(BatchPlan& plan) {
+  for (const SelectedSpan& span : plan.spans) {
+    if (plan.groups.empty() || !continues_group(plan.groups.back(), span)) {
+      const auto slots = plan.slots.find(span.site_group_index);
+      if (slots == plan.slots.end() || std::ranges::count(slots->second, nullptr) > 0) {
+        return make_error(ErrorCode::kCorruption, "the catalog lacks a slot of site_group_index={}",
+                          span.site_group_index);
+      }
+      plan.groups.push_back({.spans = {&span, 1},
+                             .site_slot = slots->second.front(),
+                             .tile_slots = std::span(slots->second).subspan(1)});
+    }
+    GroupPlan& group = plan.groups.back();
+    group.spans = {group.spans.data(), &span + 1};
+    group.estimated_site_count += estimate_site_count(*span.span, span.regions);
+    group.region_count += span.regions.size();
+  }
   return {};
 }
 
@@ -96,10 +116,11 @@ Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig
       FIDELIS_TRY(add_span(plan, group, span, contig_indexes, regions));
     }
   }
-  std::ranges::sort(plan.spans, {}, [](const SpanPlan& span) {
+  std::ranges::sort(plan.spans, {}, [](const SelectedSpan& span) {
     return std::tuple(span.contig_index, span.span->first_position(), span.site_group_index,
                       span.span->first_site_index());
   });
+  FIDELIS_TRY(join_spans(plan));
   return plan;
 }
 

@@ -25,15 +25,22 @@ struct TileSamples {
 };
 
 /// A span of the manifest that overlaps the regions.
-struct SpanPlan {
+struct SelectedSpan {
   uint32_t site_group_index = 0;
   const proto::SiteSpan* span = nullptr;
   /// Index into ScanSnapshot::contigs.
   uint32_t contig_index = 0;
   /// Those that overlap the span.
   std::span<const PositionRange> regions;
+};
+
+/// Spans that follow each other both in the output and in one site group. They are read together,
+/// so that a site group of many small contigs costs no more reads than one of a single contig.
+struct GroupPlan {
+  std::span<const SelectedSpan> spans;
   /// Assumes evenly spaced sites. At least 1.
   uint32_t estimated_site_count = 0;
+  uint32_t region_count = 0;
   const proto::LocatedSlot* site_slot = nullptr;
   /// One per element of BatchPlan::tiles.
   std::span<const proto::LocatedSlot* const> tile_slots;
@@ -48,7 +55,8 @@ struct BatchPlan {
   std::vector<FieldId> position_major_field_ids;
   std::vector<FieldId> sample_major_field_ids;
   /// In output order.
-  std::vector<SpanPlan> spans;
+  std::vector<SelectedSpan> spans;
+  std::vector<GroupPlan> groups;
   /// By site group: the site slot, then the tile slots.
   std::map<uint32_t, std::vector<const proto::LocatedSlot*>> slots;
 

@@ -35,6 +35,7 @@ class BatchSegment {
 
   /// Complete after wait_for_cells().
   CellBlock& get_cells() { return cells_; }
+  size_t get_job_count() const { return job_list_.size(); }
   uint32_t get_site_count() const { return cells_.site_count; }
   uint64_t get_size_bytes(const RowSizeModel& model) const {
     return sum_slice_sizes(sites_, model);

@@ -2,12 +2,12 @@
 
 #include <deque>
 
-#include "client/scan/pipeline/span_reader.h"
+#include "client/scan/pipeline/group_reader.h"
 
 namespace fidelis {
 
-/// Fills the RowQueue of one batch. It keeps each stage (opening spans, requesting windows,
-/// decoding site pages, forming segments) as far ahead as its limit allows, across spans, so that
+/// Fills the RowQueue of one batch. It keeps each stage (opening groups, requesting windows,
+/// decoding site pages, forming segments) as far ahead as its limit allows, across groups, so that
 /// the disks stay busy while the output is in order. Use it on the scan's control thread.
 class BatchStream {
  public:
@@ -18,11 +18,11 @@ class BatchStream {
   void advance_stream();
 
   RowQueue& get_rows() { return rows_; }
-  /// Exact for the spans that are open.
+  /// Exact for the groups that are open.
   uint64_t get_estimated_site_count() const { return estimated_site_count_; }
 
  private:
-  bool open_spans();
+  bool open_groups();
   bool request_windows();
   bool produce_segments();
   RowPosition find_frontier() const;
@@ -31,12 +31,12 @@ class BatchStream {
   const uint64_t target_queue_bytes_;
   SitePageQueue pages_;
   RowQueue rows_;
-  /// The spans that have begun and not finished. The first `open_count_` are open, and all the
+  /// The groups that have begun and not finished. The first `open_count_` are open, and all the
   /// windows of the first `requested_count_` are requested.
-  std::deque<SpanReader> spans_;
+  std::deque<GroupReader> groups_;
   size_t open_count_ = 0;
   size_t requested_count_ = 0;
-  size_t next_span_index_ = 0;
+  size_t next_group_index_ = 0;
   uint64_t buffered_bytes_ = 0;
   uint64_t estimated_site_count_ = 0;
 };

@@ -6,20 +6,26 @@
 namespace fidelis {
 namespace {
 
-Status decode_segments(const BlockSlices& slices) {
+Status decode_segments(const BlockSlices& slices, ThreadPool& thread_pool,
+                       size_t max_thread_count) {
   std::vector<BatchSegment*> segments;
+  size_t job_count = 0;
   for (const std::vector<RowSlice>& batch : slices.batches) {
     for (const RowSlice& slice : batch) {
-      if (segments.empty() || segments.back() != slice.segment.get()) {
-        segments.push_back(slice.segment.get());
-      }
+      if (!segments.empty() && segments.back() == slice.segment.get()) continue;
+      segments.push_back(slice.segment.get());
+      job_count += slice.segment->get_job_count();
     }
   }
-  for (BatchSegment* segment : segments) segment->help_decode_stages();
-  for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
-  for (BatchSegment* segment : segments) segment->help_decode();
-  for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
-  return {};
+  // Waking a thread costs a good part of a job.
+  const size_t thread_count = std::max<size_t>(1, std::min(max_thread_count, job_count / 2));
+  return thread_pool.run_parallel(thread_count, [&](size_t) -> Status {
+    for (BatchSegment* segment : segments) segment->help_decode_stages();
+    for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
+    for (BatchSegment* segment : segments) segment->help_decode();
+    for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
+    return {};
+  });
 }
 
 template <typename T>
@@ -85,13 +91,14 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
 
 }  // namespace
 
-Result<RowBlock> build_row_block(const ScanSnapshot& snapshot, const BlockSlices& slices) {
+Result<RowBlock> build_row_block(const ScanSnapshot& snapshot, const BlockSlices& slices,
+                                 ThreadPool& thread_pool, size_t max_thread_count) {
   RowBlock block{.contig_index = slices.contig_index};
   block.batches.resize(slices.batches.size());
   for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
   merge_rows(block);
   // Last, so that the cells are still in the cache when the block is processed.
-  FIDELIS_TRY(decode_segments(slices));
+  FIDELIS_TRY(decode_segments(slices, thread_pool, max_thread_count));
   for (size_t i = 0; i < block.batches.size(); ++i) {
     add_cells(block.batches[i], snapshot.batches[i], slices.batches[i]);
   }

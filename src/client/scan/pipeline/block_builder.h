@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/result.h"
+#include "base/thread_pool.h"
 #include "client/scan/pipeline/row_queue.h"
 #include "client/scan/row_block.h"
 #include "client/scan/scan_snapshot.h"
@@ -8,7 +8,10 @@
 namespace fidelis {
 
 /// Decodes the segments of `slices`, together with any other worker that needs them, and merges
-/// the rows. Errors: kCorruption, which names the batch and the region.
-Result<RowBlock> build_row_block(const ScanSnapshot& snapshot, const BlockSlices& slices);
+/// the rows. It uses up to `max_thread_count` threads of `thread_pool`, the calling one included,
+/// so that a scan of few blocks, such as one variant of 500,000 samples, still uses every core.
+/// Errors: kCorruption, which names the batch and the region.
+Result<RowBlock> build_row_block(const ScanSnapshot& snapshot, const BlockSlices& slices,
+                                 ThreadPool& thread_pool, size_t max_thread_count);
 
 }  // namespace fidelis

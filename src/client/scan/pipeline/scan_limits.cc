@@ -12,7 +12,7 @@ constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
 /// Prefetch per disk, and per tile when there are more tiles than disks.
 constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
 constexpr uint64_t kMaxWindowBytesPerTile = 4 << 20;
-constexpr size_t kMaxOpenSpanCount = 32;
+constexpr size_t kMaxOpenGroupCount = 32;
 
 uint64_t estimate_site_size(const BatchPlan& plan) {
   constexpr uint64_t kSiteColumnBytes = 64;
@@ -55,8 +55,8 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .window_size_bytes =
             std::min(take_share(prefetch_bytes) / 2, kMaxWindowBytesPerTile * sources),
         .prefetch_size_bytes = take_share(prefetch_bytes),
-        .open_span_count =
-            std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenSpanCount),
+        .open_group_count =
+            std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
         .decoded_page_count = 2 + take_share(4 * thread_count),
         .target_segment_size_bytes = take_share(limits.target_block_size_bytes),
         .max_segment_size_bytes = take_share(quarter_bytes),

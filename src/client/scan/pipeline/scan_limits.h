@@ -14,8 +14,8 @@ struct BatchLimits {
   /// Compressed bytes of one window, and of all the windows that are requested or buffered.
   uint64_t window_size_bytes = 0;
   uint64_t prefetch_size_bytes = 0;
-  /// Spans whose indexes are read ahead of the windows.
-  size_t open_span_count = 0;
+  /// Site groups whose indexes are read ahead of the windows.
+  size_t open_group_count = 0;
   /// Site pages that are decoded ahead of the segments.
   size_t decoded_page_count = 0;
   /// A segment joins units up to the target, and splits a unit only past the maximum.

@@ -1,6 +1,6 @@
 #include "client/scan/pipeline/site_locator.h"
 
-#include "base/random.h"
+#include <algorithm>
 
 namespace fidelis {
 namespace {
@@ -9,16 +9,20 @@ namespace {
 /// again. More would hold too much memory until the scan reaches them.
 constexpr size_t kMaxKeptPageCount = 4;
 
+std::span<const PositionRange> find_regions(const SelectedSpan& span, const SitePage& page) {
+  return find_overlapping_ranges(span.regions, {page.first_position, page.max_end});
+}
+
 }  // namespace
 
-SiteLocator::SiteLocator(BatchContext& context, const SpanPlan& span,
+SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
                          std::shared_ptr<const std::string> description)
-    : context_(context), span_(span) {
-  const bool prefers_replica = (mix_bits(Clock::now().time_since_epoch().count()) & 1) != 0;
+    : context_(context), group_(group) {
+  const bool prefers_replica = context.prefers_site_replica(group.spans.front().site_group_index);
   sources_ = std::make_shared<const SlotSources>(SlotSources{
-      context.get_slot_state(*span.site_slot),
-      rank_site_sources(span.site_slot->slot(), prefers_replica), std::move(description)});
-  index_read_ = SlotRead::start_read(context.fetch, sources_);
+      context.get_slot_state(*group.site_slot),
+      rank_site_sources(group.site_slot->slot(), prefers_replica), std::move(description)});
+  index_read_ = context.start_index_read(sources_);
 }
 
 bool SiteLocator::advance_search(bool is_urgent) {
@@ -26,7 +30,10 @@ bool SiteLocator::advance_search(bool is_urgent) {
     if (is_urgent) index_read_->mark_urgent();
     return false;
   }
-  if (!std::exchange(has_listed_pages_, true)) list_pages();
+  if (!std::exchange(has_listed_pages_, true)) {
+    for (const SelectedSpan& span : group_.spans) list_pages(span);
+    load_edge_pages();
+  }
   while (started_filter_count_ < edge_pages_.size() &&
          started_filter_count_ - finished_filter_count_ < context_.limits.decoded_page_count) {
     SitePageLoad& load = *edge_pages_[started_filter_count_];
@@ -43,30 +50,29 @@ bool SiteLocator::advance_search(bool is_urgent) {
   return true;
 }
 
-std::span<const PositionRange> SiteLocator::find_regions(const SitePage& page) const {
-  return find_overlapping_ranges(span_.regions, {page.first_position, page.max_end});
-}
-
-void SiteLocator::list_pages() {
+void SiteLocator::list_pages(const SelectedSpan& span) {
   const std::vector<SitePage>& all_pages = get_index_data().index.site->get_pages();
-  const uint32_t first_site = span_.span->first_site_index();
+  const uint32_t first_site = span.span->first_site_index();
   uint32_t site_count = 0;
   for (auto page = std::ranges::lower_bound(all_pages, first_site, {}, &SitePage::first_site_index);
-       page != all_pages.end() && site_count < span_.span->site_count(); ++page) {
+       page != all_pages.end() && site_count < span.span->site_count(); ++page) {
     site_count += page->site_count;
-    const std::span<const PositionRange> regions = find_regions(*page);
+    const std::span<const PositionRange> regions = find_regions(span, *page);
     if (regions.empty()) continue;
-    pages_.push_back({static_cast<uint32_t>(page - all_pages.begin()), *page});
+    pages_.push_back({&span, static_cast<uint32_t>(page - all_pages.begin()), *page});
     if (regions.front().start <= page->first_position &&
         page->last_position < regions.front().end) {
       pages_.back().ranges = {{0, page->site_count}};
     }
   }
-  if (site_count != span_.span->site_count()) {
+  if (site_count != span.span->site_count()) {
     context_.fetch.fail_scan(make_error(
         ErrorCode::kCorruption, "{}: the site chunk has site_count={}, and the manifest {}",
-        *sources_->description, site_count, span_.span->site_count()));
+        *sources_->description, site_count, span.span->site_count()));
   }
+}
+
+void SiteLocator::load_edge_pages() {
   for (SitePageLoad& load : pages_) {
     if (load.ranges.empty()) edge_pages_.push_back(&load);
   }
@@ -76,7 +82,7 @@ void SiteLocator::list_pages() {
 
 void SiteLocator::start_filter(SitePageLoad& load) {
   const SitePageTask task(load, edge_columns_);
-  const std::span<const PositionRange> regions = find_regions(load.page);
+  const std::span<const PositionRange> regions = find_regions(*load.span, load.page);
   auto filter = [task,
                  regions = std::vector(regions.begin(), regions.end())]() -> Result<FilteredPage> {
     auto sites = FIDELIS_TRY(task.decode_page());

@@ -7,11 +7,11 @@
 
 namespace fidelis {
 
-/// Finds the sites of one span that overlap the regions. The site index settles the pages that lie
-/// inside a region, so only those on a region's edge are read. Destroying it cancels it.
+/// Finds the sites of a GroupPlan that overlap the regions. The site index settles the pages that
+/// lie inside a region, so only those on a region's edge are read. Destroying it cancels it.
 class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
  public:
-  SiteLocator(BatchContext& context, const SpanPlan& span,
+  SiteLocator(BatchContext& context, const GroupPlan& group,
               std::shared_ptr<const std::string> description);
 
   /// Takes the next step if its input has arrived. Returns true once the pages are known.
@@ -29,13 +29,13 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
     std::vector<SiteRange> ranges;
   };
 
-  void list_pages();
-  std::span<const PositionRange> find_regions(const SitePage& page) const;
+  void list_pages(const SelectedSpan& span);
+  void load_edge_pages();
   void start_filter(SitePageLoad& load);
   void finish_filter(SitePageLoad& load, const SitePageTask& task, Result<FilteredPage> filtered);
 
   BatchContext& context_;
-  const SpanPlan& span_;
+  const GroupPlan& group_;
   std::shared_ptr<const SlotSources> sources_;
   std::shared_ptr<SlotRead> index_read_;
   bool has_listed_pages_ = false;

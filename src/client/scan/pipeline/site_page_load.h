@@ -11,6 +11,7 @@ namespace fidelis {
 
 /// A site page on its way from the client's cache or from a node to a worker.
 struct SitePageLoad {
+  const SelectedSpan* span = nullptr;
   uint32_t page_index = 0;
   SitePage page;
   /// The selected sites, relative to the page.

@@ -13,10 +13,9 @@ struct DecodedPage {
 
 }  // namespace
 
-void SitePageQueue::push_page(SitePageLoad load, const SpanPlan& span,
-                              std::shared_ptr<const std::string> description) {
+void SitePageQueue::push_page(SitePageLoad load, std::shared_ptr<const std::string> description) {
   const SiteRange range{0, load.count_selected_sites()};
-  entries_.push_back({std::move(load), &span, std::move(description), {nullptr, range}});
+  entries_.push_back({std::move(load), std::move(description), {nullptr, range}});
 }
 
 void SitePageQueue::start_decodes(uint32_t min_site_count) {
@@ -35,8 +34,8 @@ void SitePageQueue::start_decode(Entry& entry) {
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(entry.load);
   auto decode = [task, first_site_index = entry.load.page.first_site_index,
                  ranges = std::move(entry.load.ranges), field_ids = context_.plan.batch->field_ids,
-                 contig_index = entry.span->contig_index,
-                 site_group_index = entry.span->site_group_index]() -> Result<DecodedPage> {
+                 contig_index = entry.load.span->contig_index,
+                 site_group_index = entry.load.span->site_group_index]() -> Result<DecodedPage> {
     const auto page = FIDELIS_TRY(task.decode_page());
     SelectedSites selected = select_sites(page, first_site_index, ranges, field_ids);
     selected.contig_index = contig_index;
@@ -60,7 +59,7 @@ std::optional<RowPosition> SitePageQueue::get_next_position() const {
   if (entries_.empty()) return std::nullopt;
   const Entry& entry = entries_.front();
   if (entry.sites.page) return entry.sites.get_position(0);
-  return RowPosition{entry.span->contig_index, entry.load.page.first_position};
+  return RowPosition{entry.load.span->contig_index, entry.load.page.first_position};
 }
 
 uint32_t SitePageQueue::count_ready_sites(uint64_t size_bytes) const {

@@ -16,8 +16,7 @@ class SitePageQueue {
  public:
   explicit SitePageQueue(BatchContext& context) : context_(context) {}
 
-  void push_page(SitePageLoad load, const SpanPlan& span,
-                 std::shared_ptr<const std::string> description);
+  void push_page(SitePageLoad load, std::shared_ptr<const std::string> description);
 
   /// Decodes the limit's number of pages, and more until they have `min_site_count` sites.
   void start_decodes(uint32_t min_site_count);
@@ -34,7 +33,6 @@ class SitePageQueue {
  private:
   struct Entry {
     SitePageLoad load;
-    const SpanPlan* span;
     std::shared_ptr<const std::string> description;
     /// The sites that have not been taken. `page` is null until they are decoded.
     SiteSlice sites;

@@ -21,7 +21,7 @@ struct SiteRange {
 std::vector<SiteRange> find_overlapping_sites(const SiteBlock& sites,
                                               std::span<const PositionRange> regions);
 
-/// The selected sites of one span, by their index in the site group. A site's rank is the number of
+/// The selected sites of one site group, by their index in it. A site's rank is the number of
 /// selected sites before it.
 class SiteSelection {
  public:

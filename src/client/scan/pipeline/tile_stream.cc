@@ -12,7 +12,7 @@ TileStream::TileStream(BatchContext& context, SlotSources sources, const TileSam
       samples_(samples),
       field_ids_(field_ids),
       selection_(selection),
-      index_read_(SlotRead::start_read(context.fetch, sources_)) {}
+      index_read_(context.start_index_read(sources_)) {}
 
 bool TileStream::is_open(bool is_urgent) {
   if (reader_) return true;

@@ -9,7 +9,7 @@
 
 namespace fidelis {
 
-/// Ranks [first, end) of a span's SiteSelection.
+/// Ranks [first, end) of a SiteSelection.
 struct RankRange {
   uint32_t first = 0;
   uint32_t end = 0;
@@ -22,7 +22,7 @@ struct TileRead {
   bool is_counted = false;
 };
 
-/// Reads some fields of one tile along one span. Its reads follow the units of the layout that
+/// Reads some fields of one tile along one GroupPlan. Its reads follow the units of the layout that
 /// serves it, so that a long unit is fetched and decoded once however short the windows are.
 class TileStream {
  public:

@@ -1,4 +1,4 @@
-#include "client/scan/pipeline/span_reader.h"
+#include "client/scan/pipeline/group_reader.h"
 
 #include <algorithm>
 #include <cmath>
@@ -9,37 +9,45 @@ namespace {
 /// Planning a few tiles is enough to size the windows.
 constexpr size_t kMeasuredTileCount = 4;
 
-std::shared_ptr<const std::string> describe_span(const ScanBatch& batch, const SpanPlan& span) {
+std::string describe_span(const proto::Manifest& manifest, const SelectedSpan& span) {
   const int64_t start = std::max(span.regions.front().start, span.span->first_position());
   const int64_t end = std::min(span.regions.back().end, span.span->max_end());
-  return std::make_shared<const std::string>(fmt::format(
-      "batch \"{}\" region {}:{}-{}", batch.manifest->batch_name(),
-      batch.manifest->contigs(static_cast<int>(span.span->contig_index())).name(), start + 1, end));
+  return fmt::format("{}:{}-{}",
+                     manifest.contigs(static_cast<int>(span.span->contig_index())).name(),
+                     start + 1, end);
+}
+
+std::shared_ptr<const std::string> describe_group(const proto::Manifest& manifest,
+                                                  const GroupPlan& group) {
+  std::string text = fmt::format("batch \"{}\" region {}", manifest.batch_name(),
+                                 describe_span(manifest, group.spans.front()));
+  if (group.spans.size() > 1) text += " to " + describe_span(manifest, group.spans.back());
+  return std::make_shared<const std::string>(std::move(text));
 }
 
 }  // namespace
 
-SpanReader::SpanReader(BatchContext& context, const SpanPlan& span, SitePageQueue& pages)
+GroupReader::GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages)
     : context_(context),
-      span_(span),
+      group_(group),
       pages_(pages),
-      description_(describe_span(*context.plan.batch, span)),
-      locator_(std::make_shared<SiteLocator>(context, span, description_)) {
-  for (size_t i = 0; i < span.tile_slots.size(); ++i) {
-    open_tile(context.plan.tiles[i], *span.tile_slots[i]);
+      description_(describe_group(*context.plan.batch->manifest, group)),
+      locator_(std::make_shared<SiteLocator>(context, group, description_)) {
+  for (size_t i = 0; i < group.tile_slots.size(); ++i) {
+    open_tile(context.plan.tiles[i], *group.tile_slots[i]);
   }
 }
 
-void SpanReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located) {
+void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located) {
   const BatchPlan& plan = context_.plan;
   const auto rank_sources = [&](bool has_position_major_fields) {
     const TileReadShape shape{
         .tile_site_count =
-            plan.batch->manifest->site_groups(static_cast<int>(span_.site_group_index))
+            plan.batch->manifest->site_groups(static_cast<int>(located.slot().site_group_index()))
                 .site_count(),
         .tile_sample_count = samples.tile_sample_count,
-        .selected_site_count = span_.estimated_site_count,
-        .site_run_count = static_cast<uint32_t>(span_.regions.size()),
+        .selected_site_count = group_.estimated_site_count,
+        .site_run_count = group_.region_count,
         .selected_sample_count = static_cast<uint32_t>(samples.sample_indexes.size()),
         .has_position_major_fields = has_position_major_fields};
     return rank_tile_sources(located.slot(), shape, context_.request.layout);
@@ -61,7 +69,7 @@ void SpanReader::open_tile(const TileSamples& samples, const proto::LocatedSlot&
   add_stream(plan.sample_major_field_ids, rank_sources(false));
 }
 
-bool SpanReader::advance_opening(bool is_urgent) {
+bool GroupReader::advance_opening(bool is_urgent) {
   if (is_open_) return true;
   bool has_inputs = locator_->advance_search(is_urgent);
   for (TileStream& tile : tiles_) has_inputs &= tile.is_open(is_urgent);
@@ -69,7 +77,7 @@ bool SpanReader::advance_opening(bool is_urgent) {
   return is_open_;
 }
 
-void SpanReader::finish_opening() {
+void GroupReader::finish_opening() {
   is_open_ = true;
   page_loads_ = locator_->take_pages();
   for (const SitePageLoad& load : page_loads_) {
@@ -82,7 +90,7 @@ void SpanReader::finish_opening() {
   site_size_bytes_ = estimate_site_size();
 }
 
-void SpanReader::update_unit_site_count() {
+void GroupReader::update_unit_site_count() {
   if (tiles_.empty()) return;
   unit_site_count_ = std::numeric_limits<uint32_t>::max();
   for (const TileStream& tile : tiles_) {
@@ -90,7 +98,7 @@ void SpanReader::update_unit_site_count() {
   }
 }
 
-double SpanReader::estimate_site_size() const {
+double GroupReader::estimate_site_size() const {
   double measured_bytes = 0;
   double measured_cost = 0;
   double total_cost = 0;
@@ -109,7 +117,7 @@ double SpanReader::estimate_site_size() const {
   return (cell_bytes + site_column_bytes + 1) / get_site_count();
 }
 
-uint32_t SpanReader::choose_window_end() const {
+uint32_t GroupReader::choose_window_end() const {
   // The remaining sites are divided evenly, so that the last window is not a sliver.
   const double remaining_count = get_site_count() - requested_rank_;
   const double window_count = std::clamp(
@@ -127,7 +135,7 @@ uint32_t SpanReader::choose_window_end() const {
   return end_rank;
 }
 
-uint64_t SpanReader::request_window() {
+uint64_t GroupReader::request_window() {
   const RankRange ranks{requested_rank_, choose_window_end()};
   requested_rank_ = ranks.end;
   request_pages(ranks.end);
@@ -137,7 +145,7 @@ uint64_t SpanReader::request_window() {
   return window.size_bytes;
 }
 
-void SpanReader::request_pages(uint32_t end_rank) {
+void GroupReader::request_pages(uint32_t end_rank) {
   std::vector<SitePageLoad*> loads;
   while (requested_page_rank_ < end_rank) {
     loads.push_back(&page_loads_[requested_page_count_++]);
@@ -145,10 +153,10 @@ void SpanReader::request_pages(uint32_t end_rank) {
   }
   start_page_loads(context_.fetch, locator_->get_sources(), locator_->get_index_data(),
                    context_.request.site_columns, loads);
-  for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), span_, description_);
+  for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), description_);
 }
 
-bool SpanReader::check_arrival(Window& window) {
+bool GroupReader::check_arrival(Window& window) {
   if (window.has_arrived) return true;
   window.has_arrived = true;
   for (size_t i = 0; i < tiles_.size(); ++i) {
@@ -158,7 +166,7 @@ bool SpanReader::check_arrival(Window& window) {
   return window.has_arrived;
 }
 
-uint32_t SpanReader::choose_segment_end(const Window& window) const {
+uint32_t GroupReader::choose_segment_end(const Window& window) const {
   const BatchLimits& limits = context_.limits;
   const uint32_t unit_end =
       std::min(window.end_rank, selection_.find_unit_end(produced_rank_, unit_site_count_));
@@ -174,8 +182,8 @@ uint32_t SpanReader::choose_segment_end(const Window& window) const {
   return produced_rank_ + unit_count / part_count;
 }
 
-std::vector<SegmentTile> SpanReader::make_segment_tiles(const Window& window, RankRange ranks,
-                                                        std::span<const SiteSlice> sites) {
+std::vector<SegmentTile> GroupReader::make_segment_tiles(const Window& window, RankRange ranks,
+                                                         std::span<const SiteSlice> sites) {
   RowSizeModel stage_model{.site_size_bytes = 1};
   for (const TileStream& tile : tiles_) {
     if (tile.get_unit_site_count() > unit_site_count_)
@@ -195,7 +203,7 @@ std::vector<SegmentTile> SpanReader::make_segment_tiles(const Window& window, Ra
   return tiles;
 }
 
-bool SpanReader::produce_segment(RowQueue& rows, uint64_t& buffered_bytes) {
+bool GroupReader::produce_segment(RowQueue& rows, uint64_t& buffered_bytes) {
   if (windows_.empty() || !check_arrival(windows_.front())) return false;
   const Window& window = windows_.front();
   const RankRange ranks{produced_rank_, choose_segment_end(window)};

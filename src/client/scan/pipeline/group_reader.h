@@ -11,18 +11,18 @@
 
 namespace fidelis {
 
-/// Reads one span of a batch. It first locates the sites and reads the indexes, then requests
+/// Reads one GroupPlan of a batch. It first locates the sites and reads the indexes, then requests
 /// windows of compressed bytes, and turns each window that has arrived into segments.
-class SpanReader {
+class GroupReader {
  public:
   /// Starts reading the site index and the tile indexes, in one round trip.
-  SpanReader(BatchContext& context, const SpanPlan& span, SitePageQueue& pages);
+  GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages);
 
   /// Advances the opening. Returns true once windows can be requested.
   bool advance_opening(bool is_urgent);
 
-  const SpanPlan& get_plan() const { return span_; }
-  /// The methods below need an open span.
+  const GroupPlan& get_plan() const { return group_; }
+  /// The methods below need an open reader.
   uint32_t get_site_count() const { return selection_.get_site_count(); }
   bool has_unrequested_sites() const { return requested_rank_ < get_site_count(); }
   bool is_finished() const { return !has_unrequested_sites() && windows_.empty(); }
@@ -57,7 +57,7 @@ class SpanReader {
                                               std::span<const SiteSlice> sites);
 
   BatchContext& context_;
-  const SpanPlan& span_;
+  const GroupPlan& group_;
   SitePageQueue& pages_;
   const std::shared_ptr<const std::string> description_;
   const std::shared_ptr<SiteLocator> locator_;
