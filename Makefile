@@ -1,9 +1,9 @@
 # A cluster test runs about 20 processes, so several cores go to each pytest worker.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 PYTHON := build/venv/bin/python
-PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist loadfile --timeout 1500 -q
+PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
 
-.PHONY: build demo test lint test-asan test-tsan fuzz bench
+.PHONY: build python demo test lint test-asan test-tsan fuzz bench
 
 build:
 	scripts/install-packages build
@@ -13,7 +13,12 @@ build:
 demo: build
 	PYTHONPATH=tests /usr/bin/python3 bench/demo.py
 
-test: build build/venv/test.stamp
+python: build build/venv/test.stamp
+	rm -rf build/wheel
+	$(PYTHON) -m pip wheel --quiet --no-deps --no-build-isolation -Cbuild-dir=build/python -w build/wheel .
+	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
+
+test: python
 	ctest --test-dir build/release --output-on-failure --parallel $$(nproc)
 	$(PYTEST)
 
@@ -21,6 +26,10 @@ lint: build build/venv/test.stamp
 	scripts/install-packages lint
 	scripts/lint
 
+# The sanitizers run the tests of real processes too. Those of Python's module and of the package
+# exercise no sanitized code.
+asan_tests := tests/cluster
+tsan_tests := tests/cluster
 test-asan test-tsan: test-%: build build/venv/test.stamp
 	scripts/install-packages lint
 	cmake --preset $*
@@ -29,7 +38,7 @@ test-asan test-tsan: test-%: build build/venv/test.stamp
 	FIDELIS_BIN_DIRECTORY=build/$*/bin $(PYTEST) $($*_tests)
 
 # Runs bench/$(NAME).py, as in `make bench NAME=tail_latency ARGS=--machines=48`.
-bench: build build/venv/bench.stamp
+bench: python build/venv/bench.stamp
 	PATH="$(CURDIR)/build/venv/bin:$$PATH" PYTHONPATH=tests $(PYTHON) bench/$(NAME).py $(ARGS)
 
 build/venv/bench.stamp: build/venv/test.stamp
