@@ -256,7 +256,9 @@ def test_position_fields_store_less_and_return_the_same(store, cohort_path):
 
 def test_spilled_ingest_writes_each_primary_chunk_once(store, tmp_path):
     path = Cohort(400, 30000).write_batch(tmp_path, index=False)
-    stats = ingest_with_stats(store, "a", path, "--memory-limit=64M", "--spill-directory", tmp_path)
+    stats = ingest_with_stats(
+        store, "a", path, "--memory-limit=256M", "--spill-directory", tmp_path
+    )
     sizes = stats["stored_bytes"]
     assert stats["spilled_bytes"] > 0
     assert stats["written_bytes"] == sizes["sample_major"] + sizes["site"] // 2 + sizes["parity"]

@@ -48,12 +48,13 @@ BatchEncoder::BatchEncoder(BatchEncoderOptions options, SpillStore& store)
       assembler_(schema_->block_site_count),
       cutter_(options_.geometry, get_sample_group_count()),
       tile_parts_(get_sample_group_count()),
-      tile_budget_(options_.tile_memory_bytes),
-      block_pool_(options_.thread_count),
-      tile_pool_(options_.thread_count),
-      block_tasks_(block_pool_, options_.record_memory_bytes,
+      tile_budget_(options_.memory.tile_build_bytes),
+      block_pool_(options_.memory.block_thread_count),
+      tile_pool_(options_.memory.tile_thread_count),
+      block_tasks_(block_pool_, options_.memory.record_bytes,
                    [this](EncodedBlock block) { return add_to_site_group(std::move(block)); }),
-      tile_tasks_(tile_pool_, get_sample_group_count() + (4 * size_t{options_.thread_count}),
+      tile_tasks_(tile_pool_,
+                  get_sample_group_count() + (4 * size_t{options_.memory.tile_thread_count}),
                   [this](GroupOutput output) { return consume_output(std::move(output)); }) {}
 
 BatchEncoder::~BatchEncoder() { is_stopping_ = true; }

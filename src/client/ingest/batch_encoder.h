@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/ingest/geometry.h"
+#include "client/ingest/ingest_options.h"
 #include "client/ingest/memory_budget.h"
 #include "client/ingest/site_group_builder.h"
 #include "client/ingest/stripe_packer.h"
@@ -15,10 +16,7 @@ namespace fidelis {
 
 struct BatchEncoderOptions {
   GeometryParameters geometry;
-  unsigned thread_count = 1;
-  /// For the input records that await encoding, and for the tiles that are being built.
-  size_t record_memory_bytes = 0;
-  size_t tile_memory_bytes = 0;
+  MemoryPlan memory;
   /// These run on the thread that calls the encoder. Each site group is followed by its tiles; the
   /// slots have no interval.
   std::function<Status(FinishedSiteGroup)> consume_site_group;

@@ -45,9 +45,7 @@ BatchEncoderOptions BatchWriter::make_encoder_options(const BatchReader& reader,
                        .max_tile_size_bytes = memory_plan_.max_tile_size_bytes,
                        .samples_per_tile = options_.samples_per_tile,
                        .extent_size_bytes = options_.extent_size_bytes},
-          .thread_count = options_.thread_count,
-          .record_memory_bytes = memory_plan_.record_bytes,
-          .tile_memory_bytes = memory_plan_.tile_build_bytes,
+          .memory = memory_plan_,
           .consume_site_group = std::bind_front(&BatchWriter::add_site_group, this),
           .consume_tile = std::bind_front(&BatchWriter::add_chunk, this)};
 }

@@ -38,8 +38,11 @@ struct IngestOptions {
 /// Errors: kInvalidArgument for a value out of range; those of creating a spill file.
 Result<IngestOptions> complete_options(IngestOptions options);
 
-/// How an ingest divides its memory limit. The rest is for the allocator and the codec's buffers.
+/// How an ingest divides its memory limit. The rest is for the allocator.
 struct MemoryPlan {
+  /// Fewer than `thread_count` when the limit cannot hold the codec's buffers of each thread.
+  unsigned block_thread_count = 1;
+  unsigned tile_thread_count = 1;
   /// Of decompressed input, at one time.
   size_t read_size_bytes = 0;
   size_t record_bytes = 0;
