@@ -2,10 +2,15 @@
 
 #include <future>
 
+#include "node/connection_quota.h"
+
 namespace fidelis {
 namespace {
 
 using PagesResult = Result<std::vector<Buffer>>;
+
+/// Bounds the memory that a client takes by sending reads and not receiving their answers.
+constexpr uint64_t kMaxPendingBytesPerConnection = uint64_t{1} << 30;
 
 Histogram& get_scan_latency() {
   static Histogram& histogram =
@@ -30,7 +35,8 @@ void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadR
   context.store.get_reader().start_read(std::move(request));
 }
 
-Status validate_read_request(const proto::ReadChunksRequest& request) {
+/// Returns the number of pages that the request counts for.
+Result<uint64_t> validate_read_request(const proto::ReadChunksRequest& request) {
   uint64_t page_count = 0;
   for (const proto::ChunkRead& read : request.reads()) {
     if (read.first_pages_size() != read.page_counts_size()) {
@@ -52,14 +58,16 @@ Status validate_read_request(const proto::ReadChunksRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "read too large: page_count={} limit={}",
                       page_count, kMaxReadPageCount);
   }
-  return {};
+  return page_count;
 }
 
 /// Collects the reads of one request. The last of them to finish releases it, which answers.
 class ReadResponder {
  public:
-  ReadResponder(std::shared_ptr<ServerCall> call, const proto::ReadChunksRequest& request)
+  ReadResponder(std::shared_ptr<ServerCall> call, const proto::ReadChunksRequest& request,
+                std::shared_ptr<void> reservation)
       : call_(std::move(call)),
+        reservation_(std::move(reservation)),
         traffic_class_(request.traffic_class()),
         results_(request.reads_size(), std::vector<Buffer>()) {}
 
@@ -95,16 +103,19 @@ class ReadResponder {
 
  private:
   const std::shared_ptr<ServerCall> call_;
+  const std::shared_ptr<void> reservation_;
   const proto::TrafficClass traffic_class_;
   const TimePoint start_time_ = Clock::now();
   std::vector<PagesResult> results_;
 };
 
-Status start_reads(const NodeContext& context, const proto::ReadChunksRequest& request,
+Status start_reads(const NodeContext& context, ConnectionQuota& quota,
+                   const proto::ReadChunksRequest& request,
                    const std::shared_ptr<ServerCall>& call) {
-  FIDELIS_TRY(validate_read_request(request));
+  const uint64_t size_bytes = FIDELIS_TRY(validate_read_request(request)) * kPageBytes;
+  auto reservation = FIDELIS_TRY(quota.reserve_bytes(call->get_connection_id(), size_bytes));
   const DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
-  const auto responder = std::make_shared<ReadResponder>(call, request);
+  const auto responder = std::make_shared<ReadResponder>(call, request, std::move(reservation));
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
     const proto::ChunkRead& read = request.reads(read_index);
     PageReadRequest page_read{.flow = flow};
@@ -143,9 +154,10 @@ void verify_suspect_chunk(const NodeContext& context, const ChunkKey& key) {
 }  // namespace
 
 void add_read_methods(const NodeContext& context) {
+  const auto quota = std::make_shared<ConnectionQuota>(kMaxPendingBytesPerConnection);
   context.server.add_async_method<proto::ReadChunksRequest>(
-      Access::kAnyRole, [context](const auto& request, const auto& call) {
-        if (const Status status = start_reads(context, request, call); !status) {
+      Access::kAnyRole, [context, quota](const auto& request, const auto& call) {
+        if (const Status status = start_reads(context, *quota, request, call); !status) {
           call->send_error(status.get_error());
         }
       });

@@ -1,0 +1,24 @@
+#include "node/connection_quota.h"
+
+namespace fidelis {
+
+Result<std::shared_ptr<void>> ConnectionQuota::reserve_bytes(uint64_t connection_id,
+                                                             uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& reserved_bytes = reserved_bytes_[connection_id];
+  if (reserved_bytes + size_bytes > limit_bytes_) {
+    return make_error(ErrorCode::kUnavailable,
+                      "too much is pending on this connection: pending_bytes={} limit_bytes={}",
+                      reserved_bytes, limit_bytes_);
+  }
+  reserved_bytes += size_bytes;
+  return std::shared_ptr<void>(nullptr,
+                               [self = shared_from_this(), connection_id, size_bytes](void*) {
+                                 const std::lock_guard release_lock(self->mutex_);
+                                 if ((self->reserved_bytes_[connection_id] -= size_bytes) == 0) {
+                                   self->reserved_bytes_.erase(connection_id);
+                                 }
+                               });
+}
+
+}  // namespace fidelis
