@@ -8,6 +8,7 @@ namespace {
 Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
                                                   const proto::GetInventoryRequest& request,
                                                   const ServerCall&) {
+  context.scrubber.check_for_missing_files();
   // The version is read before the list, so a change in between is sent again by the next call.
   const uint64_t version = context.store.get_summary().inventory_version;
   proto::GetInventoryResponse response;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/log.h"
 
@@ -75,6 +76,18 @@ void ChunkScrubber::schedule_verification(const StoredChunkPointer& chunk) {
     const std::lock_guard task_lock(mutex_);
     scheduled_file_ids_.erase(chunk->file_id);
   });
+}
+
+void ChunkScrubber::check_for_missing_files() {
+  std::error_code error;
+  const auto directory_time = std::filesystem::last_write_time(store_.get_directory(), error);
+  if (!error && directory_time == checked_directory_time_.load()) return;
+  for (const StoredChunkPointer& chunk : store_.list_chunks()) {
+    if (access(chunk->path.c_str(), F_OK) != 0) {
+      record_failure(*chunk, make_errno_error("access", chunk->path), ChunkHealth::kDamaged);
+    }
+  }
+  checked_directory_time_ = directory_time;
 }
 
 void ChunkScrubber::check_files() {

@@ -27,6 +27,9 @@ class ChunkScrubber {
   /// Verifies a chunk that a read found suspect. Does not block, and ignores repeated requests.
   void schedule_verification(const StoredChunkPointer& chunk);
 
+  /// Notices deleted files now. Costs one stat unless the directory has changed.
+  void check_for_missing_files();
+
  private:
   void check_files();
   /// Returns whether `chunk` counts as intact: it does when it was deleted meanwhile.
@@ -35,6 +38,7 @@ class ChunkScrubber {
   ChunkStore& store_;
   const std::function<void()> on_damage_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<std::filesystem::file_time_type> checked_directory_time_{};
   std::mutex mutex_;
   std::set<uint64_t> scheduled_file_ids_;
   ThreadPool verification_pool_{1};

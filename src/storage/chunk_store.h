@@ -77,6 +77,7 @@ class ChunkStore {
   /// Passes `status` through, and notes a failure of the disk for is_writable().
   Status record_write_status(Status status);
 
+  const std::filesystem::path& get_directory() const { return directory_; }
   Disk& get_disk() { return disk_; }
   ChunkReader& get_reader() { return reader_; }
 

@@ -73,10 +73,13 @@ class NodeFixture : public testing::Test {
     }
   }
 
-  void corrupt_primary(const TestStripe& stripe, uint32_t slot_index) {
-    flip_file_bit(get_data_directory(get_chunk(stripe.record, slot_index, false).node_id()) /
-                      format_chunk_file_name({make_chunk_key(stripe.record, slot_index, false), 1}),
-                  10);
+  std::filesystem::path get_primary_path(const TestStripe& stripe, uint32_t slot_index) const {
+    return get_data_directory(get_chunk(stripe.record, slot_index, false).node_id()) /
+           format_chunk_file_name({make_chunk_key(stripe.record, slot_index, false), 1});
+  }
+
+  void corrupt_primary(const TestStripe& stripe, uint32_t slot_index) const {
+    flip_file_bit(get_primary_path(stripe, slot_index), 10);
   }
 
   proto::GetInventoryResponse get_inventory(uint32_t node_id) {

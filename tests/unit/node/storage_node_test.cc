@@ -38,6 +38,12 @@ TEST_F(StorageNodeTest, CorruptChunkIsRefusedReportedAndReplaceable) {
   EXPECT_TRUE(read_slot(2));
 }
 
+TEST_F(StorageNodeTest, InventoryOmitsADeletedFileAtOnce) {
+  ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
+  std::filesystem::remove(get_primary_path(stripe_, 2));
+  EXPECT_EQ(get_inventory(1).chunks_size(), 0);
+}
+
 TEST_F(StorageNodeTest, IngesterCannotReplaceAChunk) {
   ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
   TestStripe other = make_test_stripe({1, 1, 50}, 2);
