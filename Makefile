@@ -15,7 +15,8 @@ demo: build
 
 python: build build/venv/test.stamp
 	rm -rf build/wheel
-	$(PYTHON) -m pip wheel --quiet --no-deps --no-build-isolation -Cbuild-dir=build/python -w build/wheel .
+	$(PYTHON) -m pip wheel --quiet --no-deps --no-build-isolation \
+	  --config-settings build-dir=build/python --wheel-dir build/wheel .
 	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
 
 test: python
