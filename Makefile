@@ -1,5 +1,6 @@
 # A cluster test runs about 20 processes, so several cores go to each pytest worker.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+FUZZ_SECONDS ?= 20
 PYTHON := build/venv/bin/python
 PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
 
@@ -37,6 +38,12 @@ test-asan test-tsan: test-%: build build/venv/test.stamp
 	cmake --build build/$*
 	ctest --test-dir build/$* --output-on-failure --parallel $$(nproc)
 	FIDELIS_BIN_DIRECTORY=build/$*/bin $(PYTEST) $($*_tests)
+
+fuzz:
+	scripts/install-packages build lint
+	cmake --preset fuzz
+	cmake --build build/fuzz --target fuzzers
+	scripts/fuzz $(FUZZ_SECONDS)
 
 # Runs bench/$(NAME).py, as in `make bench NAME=tail_latency ARGS=--machines=48`.
 bench: python build/venv/bench.stamp
