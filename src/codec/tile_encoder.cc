@@ -84,7 +84,8 @@ ChunkSummary summarize_chunk(const EncodedChunk& chunk) {
 /// against the cells of `source`.
 Result<EncodedTile> encode_tile(const TileSource& source, const ChunkHeader& tile,
                                 const std::optional<Digest>& cell_digest) {
-  ChunkHeader header = derive_header(tile, Layout::kSampleMajor);
+  const ScratchScope scratch_scope;
+ChunkHeader header = derive_header(tile, Layout::kSampleMajor);
   FIDELIS_TRY(fit_models(source, header));
   ChunkWriter position_writer(FIDELIS_TRY(derive_other_header(source, header)));
   ChunkWriter sample_writer(header);
@@ -154,7 +155,8 @@ Result<Buffer> encode_tile_block(const TileSchema& schema, const CellBlock& cell
                       "max_sample_count={}",
                       first_sample, sample_count, cells.sample_count, kMaxTileSampleCount);
   }
-  ChunkHeader header{Layout::kPositionMajor, cells.site_count, sample_count};
+  const ScratchScope scratch_scope;
+ChunkHeader header{Layout::kPositionMajor, cells.site_count, sample_count};
   for (const FieldColumn& column : cells.columns) {
     if (auto field = FIDELIS_TRY(describe_column(schema, column)))
       header.fields.push_back(std::move(*field));
@@ -213,7 +215,8 @@ Result<Buffer> transpose_chunk(const Buffer& chunk, const Digest& cell_digest) {
                       "the position-major chunk omits a field: field_count={}",
                       header.fields.size());
   }
-  const ChunkHeader other = FIDELIS_TRY(derive_other_header(source, header));
+  const ScratchScope scratch_scope;
+const ChunkHeader other = FIDELIS_TRY(derive_other_header(source, header));
   ChunkWriter writer(other);
   CellDigest source_digest;
   CellDigest kept_digest;

@@ -181,8 +181,9 @@ Result<std::vector<uint16_t>> ChunkReader::read_allele_counts(uint32_t block) co
 Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFragments& fragments,
                                  const CellBlock& output, uint32_t first_output_site,
                                  uint32_t first_output_sample) const {
-  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
-  FIDELIS_CHECK(output.columns.size() == selection.field_ids.size() &&
+  const ScratchScope scratch_scope;
+const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
+ FIDELIS_CHECK(output.columns.size() == selection.field_ids.size() &&
                 first_output_site + selection.site_indexes.size() <= output.site_count &&
                 first_output_sample + selection.sample_indexes.size() <= output.sample_count);
   for (size_t column = 0; column < output.columns.size() && !selection.sample_indexes.empty();

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
+
 
 #include "codec/simd/dispatch.h"
+#include "codec/simd/scratch_memory.h"
 
 namespace fidelis::codec {
 
@@ -21,20 +22,14 @@ class Plane {
   static constexpr size_t kSlackCount = 128;
 
   Plane() = default;
-  explicit Plane(size_t count)
-      : storage_(new uint8_t[(count + kSlackCount) * sizeof(T) + kAlignment]),
-        data_(reinterpret_cast<T*>(
-            storage_.get() + (0 - reinterpret_cast<uintptr_t>(storage_.get())) % kAlignment)) {}
-  Plane(size_t count, T value) : Plane(count) { std::fill_n(data_, count, value); }
+  explicit Plane(size_t count) : memory_((count + kSlackCount) * sizeof(T)) {}
+  Plane(size_t count, T value) : Plane(count) { std::fill_n(data(), count, value); }
 
-  T* data() const { return data_; }
-  T& operator[](size_t index) const { return data_[index]; }
+  T* data() const { return static_cast<T*>(memory_.get_address()); }
+  T& operator[](size_t index) const { return data()[index]; }
 
  private:
-  static constexpr size_t kAlignment = 64;
-
-  std::unique_ptr<uint8_t[]> storage_;
-  T* data_ = nullptr;
+  ScratchMemory memory_;
 };
 
 /// The layout of planes that have a row per site and a column per sample. The element of a cell is
