@@ -27,7 +27,7 @@ void ChunkHeader::choose_unit_size() {
   }
   // GT alone decodes an order of magnitude faster, and gains from a longer search for linkage.
   const bool is_genotype_only = fields.size() == 1 && fields[0].role == FieldRole::kGenotype;
-  unit_site_count = fit_site_count(is_genotype_only ? 1U << 16 : 1U << atoi(getenv("U")?:"14"), sample_count, 8);
+  unit_site_count = fit_site_count(is_genotype_only ? 1U << 16 : 1U << 14, sample_count, 32);
   unit_sample_count = sample_count;
 }
 

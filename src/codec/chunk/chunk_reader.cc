@@ -2,7 +2,7 @@
 
 #include "codec/entropy/site_column.h"
 #include "codec/field/block_codec.h"
-#include "codec/field/numeric_rows.h"
+#include "codec/field/row_output.h"
 
 namespace fidelis::codec {
 namespace {
@@ -41,8 +41,8 @@ struct SampleBatch {
 
 std::vector<SampleBatch> batch_samples(const ChunkHeader& header,
                                        std::span<const uint32_t> samples) {
-  // A grid costs as much as a full vector of samples, which is about 4 single ones.
-  constexpr size_t kMinBatchSize = 4;
+  // A grid costs as much as a full vector of samples, which is about 16 single ones.
+  constexpr size_t kMinBatchSize = 16;
   std::vector<SampleBatch> batches;
   const bool is_batched = samples.size() >= kMinBatchSize;
   while (!samples.empty()) {
@@ -182,8 +182,8 @@ Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFrag
                                  const CellBlock& output, uint32_t first_output_site,
                                  uint32_t first_output_sample) const {
   const ScratchScope scratch_scope;
-const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
- FIDELIS_CHECK(output.columns.size() == selection.field_ids.size() &&
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
+  FIDELIS_CHECK(output.columns.size() == selection.field_ids.size() &&
                 first_output_site + selection.site_indexes.size() <= output.site_count &&
                 first_output_sample + selection.sample_indexes.size() <= output.sample_count);
   for (size_t column = 0; column < output.columns.size() && !selection.sample_indexes.empty();

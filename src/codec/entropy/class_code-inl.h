@@ -13,92 +13,102 @@
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
 
-/// Looks up SymbolModel's widths and bases for a vector of symbols.
-class ClassTables {
+using WordTag = hn::Repartition<uint16_t, ByteTag>;
+using Words = hn::Vec<WordTag>;
+constexpr size_t kWordLaneCount = kByteLaneCount / 2;
+
+HWY_INLINE Words widen_half(hn::Vec<ByteTag> bytes, size_t half) {
+  const hn::Half<ByteTag> tag;
+  return hn::PromoteTo(WordTag(),
+                       half == 0 ? hn::LowerHalf(tag, bytes) : hn::UpperHalf(tag, bytes));
+}
+
+#if !FIDELIS_HAS_AVX512
+HWY_INLINE Words shuffle_row(const uint8_t* row, Words selectors) {
+  return hn::BitCast(WordTag(), hn::TableLookupBytesOr0(hn::LoadDup128(ByteTag(), row),
+                                                        hn::BitCast(ByteTag(), selectors)));
+}
+#endif
+
+/// The widths and bases of the classes of a vector of symbols.
+class ClassEntries {
  public:
-  using WordTag = hn::CappedTag<uint16_t, 32>;
-  using Words = hn::Vec<WordTag>;
-  static constexpr size_t kLaneCount = hn::MaxLanes(WordTag());
+  /// Uses the low 3 bits of `classes` and the low 4 of `contexts`.
+  HWY_INLINE ClassEntries(const SymbolModel& model, hn::Vec<ByteTag> classes,
+                          hn::Vec<ByteTag> contexts)
+      : widths_(look_up_entries(model.widths.data(), classes, contexts)),
+        low_bytes_(look_up_entries(model.base_low_bytes.data(), classes, contexts)),
+        high_bytes_(look_up_entries(model.base_high_bytes.data(), classes, contexts)) {}
 
-  HWY_INLINE explicit ClassTables(const SymbolModel& model) : model_(model) {}
-
-  static HWY_INLINE Words load_bytes(const uint8_t* bytes) {
-    return hn::PromoteTo(WordTag(), hn::LoadU(hn::Rebind<uint8_t, WordTag>(), bytes));
+  HWY_INLINE void keep_first_widths(size_t count) {
+    widths_ = hn::IfThenElseZero(hn::FirstN(ByteTag(), count), widths_);
   }
-
-  /// `indexes` are `class * kContextCount + context`.
-  HWY_INLINE Words get_widths(Words indexes) const {
-#if FIDELIS_HAS_AVX512
-    const uint8_t* table = model_.widths.data();
-    return {_mm512_maskz_permutex2var_epi8(0x5555555555555555, _mm512_loadu_si512(table),
-                                           indexes.raw, _mm512_loadu_si512(table + 64))};
-#else
-    return look_up_bytes(model_.widths.data(), indexes);
-#endif
-  }
-
-  HWY_INLINE Words get_bases(Words indexes) const {
-#if FIDELIS_HAS_AVX512
-    const uint16_t* table = model_.bases.data();
-    const auto look_up = [&](size_t first) HWY_ATTR {
-      return _mm512_permutex2var_epi16(_mm512_loadu_si512(table + first), indexes.raw,
-                                       _mm512_loadu_si512(table + first + 32));
-    };
-    return {_mm512_mask_blend_epi16(_mm512_test_epi16_mask(indexes.raw, _mm512_set1_epi16(64)),
-                                    look_up(0), look_up(64))};
-#else
-    return look_up_bytes(model_.base_low_bytes.data(), indexes) |
-           hn::ShiftLeft<8>(look_up_bytes(model_.base_high_bytes.data(), indexes));
-#endif
-  }
-
-  /// Returns the bases of one class.
-  HWY_INLINE Words get_class_bases(unsigned class_index, Words contexts) const {
-    const size_t first = class_index * kContextCount;
-#if FIDELIS_HAS_AVX512
-    return {_mm512_permutexvar_epi16(
-        contexts.raw, _mm512_zextsi256_si512(_mm256_loadu_epi16(&model_.bases[first])))};
-#else
-    const Words selectors = contexts | hn::Set(WordTag(), 0x8000);
-    return shuffle_row(&model_.base_low_bytes[first], selectors) |
-           hn::ShiftLeft<8>(shuffle_row(&model_.base_high_bytes[first], selectors));
-#endif
-  }
-
-  /// Returns `(1 << widths) - 1`.
-  static HWY_INLINE Words get_masks(Words widths) {
-#if FIDELIS_HAS_AVX512
-    return hn::Not(Words{_mm512_sllv_epi16(_mm512_set1_epi16(-1), widths.raw)});
-#else
-    alignas(16) static constexpr uint8_t kByteMasks[16] = {0, 1, 3, 7, 15, 31, 63, 127, 255};
-    const Words eight = hn::Set(WordTag(), 8);
-    const Words high_widths = hn::SaturatedSub(widths, eight);
-    return shuffle_row(kByteMasks, (widths - high_widths) | hn::ShiftLeft<8>(high_widths));
-#endif
+  HWY_INLINE Words get_widths(size_t half) const { return widen_half(widths_, half); }
+  HWY_INLINE Words get_bases(size_t half) const {
+    return widen_half(low_bytes_, half) | hn::ShiftLeft<8>(widen_half(high_bytes_, half));
   }
 
  private:
-#if !FIDELIS_HAS_AVX512
-  static HWY_INLINE Words shuffle_row(const uint8_t* row, Words selectors) {
-    const hn::Repartition<uint8_t, WordTag> tag;
-    return hn::BitCast(
-        WordTag(), hn::TableLookupBytesOr0(hn::LoadDup128(tag, row), hn::BitCast(tag, selectors)));
-  }
-
-  static HWY_INLINE Words look_up_bytes(const uint8_t* table, Words indexes) {
-    Words entries = hn::Zero(WordTag());
+  static HWY_INLINE hn::Vec<ByteTag> look_up_entries(const uint8_t* table, hn::Vec<ByteTag> classes,
+                                                     hn::Vec<ByteTag> contexts) {
+    const ByteTag tag;
+    contexts = contexts & hn::Set(tag, kContextCount - 1);
+#if FIDELIS_HAS_AVX512
+    return {_mm512_permutex2var_epi8(_mm512_loadu_si512(table),
+                                     (hn::ShiftLeft<4>(classes) | contexts).raw,
+                                     _mm512_loadu_si512(table + 64))};
+#else
+    hn::Vec<ByteTag> rows[kClassCount];
 #pragma unroll
-    for (uint16_t first = 0; first < kClassCount * kContextCount; first += kContextCount) {
-      // Adding 0x70 sets the high bit, which selects 0, unless the index is in this row.
-      const Words selectors = (indexes ^ hn::Set(WordTag(), first)) + hn::Set(WordTag(), 0x8070);
-      entries = entries | shuffle_row(table + first, selectors);
+    for (size_t row = 0; row < kClassCount; ++row)
+      rows[row] = hn::TableLookupBytes(hn::LoadDup128(tag, table + row * kContextCount), contexts);
+#pragma unroll
+    for (uint8_t bit = kClassCount / 2; bit != 0; bit /= 2) {
+#pragma unroll
+      for (size_t row = 0; row < bit; ++row)
+        rows[row] =
+            hn::IfThenElse(hn::TestBit(classes, hn::Set(tag, bit)), rows[row + bit], rows[row]);
     }
-    return entries;
-  }
+    return rows[0];
 #endif
+  }
 
-  const SymbolModel& model_;
+  hn::Vec<ByteTag> widths_;
+  hn::Vec<ByteTag> low_bytes_;
+  hn::Vec<ByteTag> high_bytes_;
 };
+
+/// Returns `(1 << widths) - 1`.
+HWY_INLINE Words get_width_masks(Words widths) {
+#if FIDELIS_HAS_AVX512
+  return hn::Not(Words{_mm512_sllv_epi16(_mm512_set1_epi16(-1), widths.raw)});
+#else
+  alignas(16) static constexpr uint8_t kByteMasks[16] = {0, 1, 3, 7, 15, 31, 63, 127, 255};
+  const Words high_widths = hn::SaturatedSub(widths, hn::Set(WordTag(), 8));
+  return shuffle_row(kByteMasks, (widths - high_widths) | hn::ShiftLeft<8>(high_widths));
+#endif
+}
+
+HWY_INLINE hn::Vec<hn::Half<ByteTag>> find_classes(const SymbolModel& model, Words ranks,
+                                                   Words contexts) {
+  const WordTag tag;
+  Words classes = hn::Zero(tag);
+#pragma unroll
+  for (size_t first = kContextCount; first < kClassCount * kContextCount; first += kContextCount) {
+#if FIDELIS_HAS_AVX512
+    const __m512i bases = _mm512_permutexvar_epi16(
+        contexts.raw, _mm512_zextsi256_si512(_mm256_loadu_epi16(&model.bases[first])));
+    classes.raw = _mm512_mask_sub_epi16(classes.raw, _mm512_cmpge_epu16_mask(ranks.raw, bases),
+                                        classes.raw, _mm512_set1_epi16(-1));
+#else
+    const Words bases =
+        shuffle_row(&model.base_low_bytes[first], contexts | hn::Set(tag, 0x8000)) |
+        shuffle_row(&model.base_high_bytes[first], hn::ShiftLeft<8>(contexts) | hn::Set(tag, 0x80));
+    classes = classes - hn::VecFromMask(tag, hn::Eq(hn::SaturatedSub(bases, ranks), hn::Zero(tag)));
+#endif
+  }
+  return hn::DemoteTo(hn::Half<ByteTag>(), hn::BitCast(hn::RebindToSigned<WordTag>(), classes));
+}
 
 /// Appends the bits of `values` that `masks` select, 8 bytes at a time.
 HWY_INLINE void write_masked_bits(const uint8_t* values, const uint8_t* masks, size_t size_bytes,
@@ -113,31 +123,29 @@ HWY_INLINE void write_masked_bits(const uint8_t* values, const uint8_t* masks, s
 /// Overwrites `contexts` and `ranks`.
 HWY_INLINE void encode_classes(const SymbolModel& model, uint8_t* contexts, uint16_t* ranks,
                                size_t count, BitWriter& writer) {
-  using Words = ClassTables::Words;
-  const ClassTables::WordTag tag;
-  const hn::Rebind<uint8_t, ClassTables::WordTag> byte_tag;
-  const hn::RebindToSigned<ClassTables::WordTag> signed_tag;
-  const ClassTables tables(model);
+  alignas(16) static constexpr uint8_t kUnaryCodes[16] = {1, 2, 4, 8, 16, 32, 64, 128};
+  const ByteTag byte_tag;
+  const WordTag tag;
   const Plane<uint16_t> offset_masks(count);
   const Plane<uint8_t> unary_masks(count);
   uint8_t* unary_codes = contexts;
-  for (size_t lane = 0; lane < count; lane += ClassTables::kLaneCount) {
-    const Words rank = hn::LoadU(tag, ranks + lane);
-    const Words context = ClassTables::load_bytes(contexts + lane) & hn::Set(tag, 15);
-    Words classes = hn::Zero(tag);
+  for (size_t lane = 0; lane < count; lane += kByteLaneCount) {
+    const auto lane_contexts = hn::LoadU(byte_tag, contexts + lane);
+    const Words halves[] = {hn::LoadU(tag, ranks + lane),
+                            hn::LoadU(tag, ranks + lane + kWordLaneCount)};
+    const auto classes =
+        hn::Combine(byte_tag, find_classes(model, halves[1], widen_half(lane_contexts, 1)),
+                    find_classes(model, halves[0], widen_half(lane_contexts, 0)));
+    const ClassEntries entries(model, classes, lane_contexts);
 #pragma unroll
-    for (unsigned index = 1; index < kClassCount; ++index) {
-      const Words excess = hn::SaturatedSub(tables.get_class_bases(index, context), rank);
-      classes = classes - hn::VecFromMask(tag, hn::Eq(excess, hn::Zero(tag)));
+    for (size_t half = 0; half < 2; ++half) {
+      hn::StoreU(halves[half] - entries.get_bases(half), tag, ranks + lane + half * kWordLaneCount);
+      hn::StoreU(get_width_masks(entries.get_widths(half)), tag,
+                 &offset_masks[lane + half * kWordLaneCount]);
     }
-    const Words indexes = hn::ShiftLeft<4>(classes) | context;
-    hn::StoreU(rank - tables.get_bases(indexes), tag, ranks + lane);
-    hn::StoreU(ClassTables::get_masks(tables.get_widths(indexes)), tag, &offset_masks[lane]);
-    const Words zero_bits = ClassTables::get_masks(classes);
-    const Words code = zero_bits + hn::Set(tag, 1);
-    hn::StoreU(hn::DemoteTo(byte_tag, hn::BitCast(signed_tag, code)), byte_tag, unary_codes + lane);
-    hn::StoreU(hn::DemoteTo(byte_tag, hn::BitCast(signed_tag, code | zero_bits)), byte_tag,
-               &unary_masks[lane]);
+    const auto codes = hn::TableLookupBytes(hn::LoadDup128(byte_tag, kUnaryCodes), classes);
+    hn::StoreU(codes, byte_tag, unary_codes + lane);
+    hn::StoreU(codes + codes - hn::Set(byte_tag, 1), byte_tag, &unary_masks[lane]);
   }
   std::fill_n(&unary_masks[count], 8, 0);
   std::fill_n(&offset_masks[count], 4, 0);
@@ -168,9 +176,8 @@ HWY_INLINE void read_terminators(BitReader& reader, size_t count, uint8_t* termi
 }
 
 /// Returns one field of `widths` bits per lane from bit `position` on, and advances `position`.
-HWY_INLINE ClassTables::Words read_offsets(const uint8_t* bytes, ClassTables::Words widths,
-                                           size_t& position) {
-  const ClassTables::Words masks = ClassTables::get_masks(widths);
+HWY_INLINE Words read_offsets(const uint8_t* bytes, Words widths, size_t& position) {
+  const Words masks = get_width_masks(widths);
 #if FIDELIS_HAS_AVX512
   // A prefix sum within each 64-bit quarter, then across the quarters.
   __m512i ends = _mm512_add_epi16(widths.raw, _mm512_slli_epi64(widths.raw, 16));
@@ -188,12 +195,12 @@ HWY_INLINE ClassTables::Words read_offsets(const uint8_t* bytes, ClassTables::Wo
   const __m512i words = _mm512_srli_epi16(starts, 4);
   const uint8_t* first = bytes + position / 8;
   position += _mm_extract_epi16(_mm512_extracti32x4_epi32(sums, 3), 7);
-  const ClassTables::Words fields{
+  const Words fields{
       _mm512_shrdv_epi16(_mm512_permutexvar_epi16(words, _mm512_loadu_si512(first)),
                          _mm512_permutexvar_epi16(words, _mm512_loadu_si512(first + 2)), starts)};
   return fields & masks;
 #else
-  const hn::Repartition<uint64_t, ClassTables::WordTag> quad_tag;
+  const hn::Repartition<uint64_t, WordTag> quad_tag;
   HWY_ALIGN uint64_t quads[hn::MaxLanes(quad_tag)];
   hn::Store(hn::BitCast(quad_tag, masks), quad_tag, quads);
   for (uint64_t& quad : quads) {
@@ -201,36 +208,31 @@ HWY_INLINE ClassTables::Words read_offsets(const uint8_t* bytes, ClassTables::Wo
     quad = deposit_bits(load_bits(bytes, position), mask);
     position += std::popcount(mask);
   }
-  return hn::BitCast(ClassTables::WordTag(), hn::Load(quad_tag, quads));
+  return hn::BitCast(WordTag(), hn::Load(quad_tag, quads));
 #endif
 }
 
 /// `count` is positive. `terminators` is scratch space for `count + 1` bytes.
 HWY_INLINE void decode_classes(const SymbolModel& model, const uint8_t* contexts, size_t count,
                                BitReader& reader, uint8_t* terminators, uint16_t* ranks) {
-  using Words = ClassTables::Words;
-  const ClassTables::WordTag tag;
-  const ClassTables tables(model);
+  const ByteTag tag;
   terminators[0] = 0xff;
   read_terminators(reader, count, terminators + 1);
   const uint8_t* bytes = reader.get_bytes();
   const size_t end = reader.get_end_position();
   size_t position = reader.get_position();
-  for (size_t lane = 0; lane < count; lane += ClassTables::kLaneCount) {
-    const Words classes = ClassTables::load_bytes(terminators + lane + 1) +
-                          hn::Not(ClassTables::load_bytes(terminators + lane));
-    const Words indexes = (hn::ShiftLeft<4>(classes) | ClassTables::load_bytes(contexts + lane)) &
-                          hn::Set(tag, kClassCount * kContextCount - 1);
-    Words widths = tables.get_widths(indexes);
-    if (count - lane < ClassTables::kLaneCount) {
-      widths = hn::IfThenElseZero(hn::FirstN(tag, count - lane), widths);
+  for (size_t lane = 0; lane < count; lane += kByteLaneCount) {
+    const auto classes =
+        hn::LoadU(tag, terminators + lane + 1) + hn::Not(hn::LoadU(tag, terminators + lane));
+    ClassEntries entries(model, classes, hn::LoadU(tag, contexts + lane));
+    if (count - lane < kByteLaneCount) entries.keep_first_widths(count - lane);
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      // Corrupt widths can run past the end; the reads must stay within the padding.
+      position = std::min(position, end + 1);
+      hn::StoreU(entries.get_bases(half) + read_offsets(bytes, entries.get_widths(half), position),
+                 WordTag(), ranks + lane + half * kWordLaneCount);
     }
-    if (position > end) [[unlikely]] {
-      std::fill_n(ranks + lane, count - lane, 0);
-      break;
-    }
-    hn::StoreU(tables.get_bases(indexes) + read_offsets(bytes, widths, position), tag,
-               ranks + lane);
   }
   reader.set_position(position);
 }

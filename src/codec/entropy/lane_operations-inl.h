@@ -61,8 +61,7 @@ HWY_INLINE uint64_t get_mask_bits(Tag tag, hn::Mask<Tag> mask) {
 /// The entries of a 16-byte table that 64 contexts select; 0 for kSkippedContext.
 class GroupLookup {
  public:
-  HWY_INLINE GroupLookup(const uint8_t* table, const uint8_t* contexts) {
-    const auto entries = hn::LoadDup128(ByteTag(), table);
+  HWY_INLINE GroupLookup(hn::Vec<ByteTag> entries, const uint8_t* contexts) {
     for (size_t part = 0; part < kPartCount; ++part) {
       parts_[part] =
           hn::TableLookupBytesOr0(entries, hn::LoadU(ByteTag(), contexts + part * kByteLaneCount));
@@ -188,6 +187,23 @@ HWY_INLINE void list_bit_positions(uint64_t bits, uint8_t first_position, uint8_
     positions += std::popcount(byte);
   }
 #endif
+}
+
+/// As list_bit_positions(), in 32 bits and for any `first_position`. May overwrite 64 elements.
+HWY_INLINE void list_wide_bit_positions(uint64_t bits, uint32_t first_position,
+                                        uint32_t* positions) {
+  const hn::CappedTag<uint32_t, 16> tag;
+  const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
+  HWY_ALIGN uint8_t indexes[kGroupSize + 16] = {};
+  list_bit_positions(bits, 0, indexes);
+  const size_t count = std::popcount(bits);
+  for (size_t lane = 0; lane < count; lane += 16) {
+    for (size_t part = lane; part < lane + 16; part += hn::MaxLanes(tag)) {
+      hn::StoreU(
+          hn::PromoteTo(tag, hn::LoadU(byte_tag, indexes + part)) + hn::Set(tag, first_position),
+          tag, positions + part);
+    }
+  }
 }
 
 /// Replaces each symbol below 256 with its entry in `table`. May overwrite 32 more symbols.

@@ -10,8 +10,15 @@ namespace fidelis::codec {
 
 void write_rice_array(std::span<const uint32_t> values, unsigned low_bit_count, BitWriter& writer);
 
-/// Fills `values`. `low_bit_count` is below 32.
+/// Fills `values`, and may overwrite 128 elements after them. `low_bit_count` is below 32.
 void read_rice_array(BitReader& reader, unsigned low_bit_count, std::span<uint32_t> values);
+
+/// Writes the gaps between ascending `positions` as a Rice array, and overwrites `positions`.
+void write_rice_positions(std::span<uint32_t> positions, unsigned low_bit_count, BitWriter& writer);
+
+/// As read_rice_array(). Returns false, and fails `reader`, unless all positions are below `limit`.
+bool read_rice_positions(BitReader& reader, unsigned low_bit_count, size_t limit,
+                         std::span<uint32_t> positions);
 
 /// Returns the best `low_bit_count` for `count` geometrically distributed values that sum to `sum`.
 inline unsigned choose_rice_parameter(uint64_t sum, uint64_t count) {

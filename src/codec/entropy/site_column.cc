@@ -27,30 +27,36 @@ unsigned choose_gap_parameter(size_t value_count, size_t exception_count) {
 
 void write_site_column(std::span<const int32_t> values, BitWriter& writer) {
   if (values.empty()) return;
-  const auto [minimum, maximum] = std::ranges::minmax(values);
+  const auto [minimum, maximum] = run_vectorized([=] {
+    std::pair range(INT32_MAX, INT32_MIN);
+    for (const int32_t value : values)
+      range = {value < range.first ? value : range.first,
+               value > range.second ? value : range.second};
+    return range;
+  });
   const int32_t center = minimum == maximum ? minimum : find_frequent_value(values);
   writer.write_gamma(fold_sign(center));
   if (minimum == maximum) return writer.write_gamma(0);
 
   const bool is_signed = center != minimum;
-  const Plane<uint32_t> gaps(values.size());
+  const Plane<uint32_t> positions(values.size());
   const Plane<uint32_t> differences(values.size());
   size_t count = 0;
-  uint32_t gap = 0;
+  uint32_t position = 0;
   uint64_t difference_sum = 0;
   for (const int32_t value : values) {
     const uint32_t difference = static_cast<uint32_t>(value) - center;
     const uint32_t code = is_signed ? fold_sign(difference) : difference;
-    gaps[count] = gap;
+    positions[count] = position++;
     differences[count] = code - 1;
     difference_sum += code;
     count += code != 0;
-    gap = code != 0 ? 0 : gap + 1;
   }
   const unsigned low_bit_count = choose_rice_parameter(difference_sum - count, count);
   writer.write_gamma(count);
   writer.write_gamma(low_bit_count * 2 + is_signed);
-  write_rice_array({gaps.data(), count}, choose_gap_parameter(values.size(), count), writer);
+  write_rice_positions({positions.data(), count}, choose_gap_parameter(values.size(), count),
+                       writer);
   write_rice_array({differences.data(), count}, low_bit_count, writer);
 }
 
@@ -63,19 +69,22 @@ void read_site_column(BitReader& reader, std::span<int32_t> values) {
   const uint32_t parameters = reader.read_gamma();
   if (count > values.size() || parameters >= 64) return reader.set_failed();
 
-  const Plane<uint32_t> storage(2 * count);
-  const std::span<uint32_t> gaps(storage.data(), count);
-  const std::span<uint32_t> differences(storage.data() + count, count);
-  read_rice_array(reader, choose_gap_parameter(values.size(), count), gaps);
-  read_rice_array(reader, parameters / 2, differences);
-  const bool is_signed = parameters % 2 != 0;
-  size_t position = 0;
-  for (size_t index = 0; index < count; ++index, ++position) {
-    position += gaps[index];
-    if (position >= values.size()) return reader.set_failed();
-    const uint32_t code = differences[index] + 1;
-    values[position] = static_cast<int32_t>(center + (is_signed ? unfold_sign(code) : code));
-  }
+  const Plane<uint32_t> positions(count);
+  const Plane<uint32_t> differences(count);
+  if (!read_rice_positions(reader, choose_gap_parameter(values.size(), count), values.size(),
+                           {positions.data(), count}))
+    return;
+  read_rice_array(reader, parameters / 2, {differences.data(), count});
+  run_vectorized([=, is_signed = parameters % 2 != 0, positions = positions.data(),
+                  differences = differences.data()] {
+    visit_lanes(round_up(count, kWordLoop), [=](size_t index) {
+      const uint32_t code = differences[index] + 1;
+      differences[index] = center + (is_signed ? unfold_sign(code) : code);
+    });
+#pragma clang loop vectorize(disable) unroll_count(4)
+    for (size_t index = 0; index < count; ++index)
+      values[positions[index]] = static_cast<int32_t>(differences[index]);
+  });
 }
 
 }  // namespace fidelis::codec

@@ -1,13 +1,14 @@
 #include "codec/entropy/symbol_coder.h"
 
+#include "codec/entropy/residual.h"
 #include "codec/entropy/rice_code.h"
+#include "codec/simd/highway_targets.h"
 #include "codec/simd/plane.h"
 
 // NOLINTBEGIN(bugprone-suspicious-include)
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/entropy/symbol_coder.cc"
-#define HWY_WANT_AVX3_DL
-#define HWY_DISABLED_TARGETS (HWY_SSE4 | HWY_AVX3)
+
 #include <hwy/foreach_target.h>
 // NOLINTEND(bugprone-suspicious-include)
 
@@ -45,35 +46,30 @@ HWY_INLINE unsigned find_levels(const SymbolModel& model, const uint8_t* context
 }
 
 /// Calls `visit(level, lanes)` for the sparse levels among `level_bits`, with the lanes of that
-/// level in one group. Returns the dense lanes.
+/// level in one group. May omit levels without lanes.
 template <typename Visitor>
-HWY_INLINE uint64_t visit_levels(const SymbolModel& model, const uint8_t* contexts,
-                                 uint64_t valid_lanes, unsigned level_bits, Visitor visit) {
-  const GroupLookup levels(model.level_bits.data(), contexts);
+HWY_INLINE void visit_sparse_levels(const SymbolModel& model, const GroupLookup& levels,
+                                    uint8_t first_context, unsigned level_bits, Visitor visit) {
   unsigned sparse_bits = level_bits & ~unsigned{kDenseLevelBit};
-  if (std::popcount(sparse_bits) > 3) {
+  if (std::popcount(sparse_bits) > 2) {
     // When the context depends only on the site, most groups have one level.
-    const uint8_t first_bit = contexts[0] == kSkippedContext ? 0 : model.level_bits[contexts[0]];
+    const uint8_t first_bit = model.level_bits[first_context % kContextCount];
     if ((levels.find_equal(first_bit) | levels.find_equal(0)) == ~uint64_t{0})
       sparse_bits &= first_bit;
   }
   for (; sparse_bits != 0; sparse_bits &= sparse_bits - 1) {
-    visit(std::countr_zero(sparse_bits),
-          levels.find_equal(sparse_bits & (0 - sparse_bits)) & valid_lanes);
+    visit(std::countr_zero(sparse_bits), levels.find_equal(sparse_bits & (0 - sparse_bits)));
   }
-  return levels.find_equal(kDenseLevelBit) & valid_lanes;
 }
 
+/// For one group.
 HWY_INLINE void apply_xor_masks(const SymbolModel& model, const uint8_t* contexts,
-                                const int16_t* input, size_t count, int16_t* output) {
-  for (size_t first = 0; first < count; first += kGroupSize) {
-    uint8_t masks[kGroupSize];
-    GroupLookup(model.xor_masks.data(), contexts + first).store_entries(masks);
-#pragma clang loop vectorize(assume_safety)
-    for (size_t lane = 0; lane < kGroupSize; ++lane) {
-      output[first + lane] = static_cast<int16_t>(input[first + lane] ^ masks[lane]);
-    }
-  }
+                                const int16_t* input, int16_t* output) {
+  uint8_t masks[kGroupSize];
+  GroupLookup(hn::LoadDup128(ByteTag(), model.xor_masks.data()), contexts).store_entries(masks);
+  visit_lanes(kGroupSize, [&, input, output](size_t lane) {
+    output[lane] = static_cast<int16_t>(input[lane] ^ masks[lane]);
+  });
 }
 
 /// One bit per lane of each sparse level, set where the symbol is not 0.
@@ -92,38 +88,37 @@ class LevelBitmaps {
 
 HWY_INLINE void write_gap_list(const uint8_t* bitmap, size_t bit_count, unsigned level,
                                BitWriter& writer) {
-  const Plane<uint32_t> gaps(bit_count);
+  const Plane<uint32_t> positions(bit_count);
   size_t gap_count = 0;
-  size_t next_position = 0;
   for (size_t first = 0; first < bit_count; first += 64) {
-    for (auto bits = load_unaligned<uint64_t>(bitmap + first / 8); bits != 0; bits &= bits - 1) {
-      const size_t position = first + std::countr_zero(bits);
-      gaps[gap_count++] = position - next_position;
-      next_position = position + 1;
-    }
+    const auto bits = load_unaligned<uint64_t>(bitmap + first / 8);
+    list_wide_bit_positions(bits, first, &positions[gap_count]);
+    gap_count += std::popcount(bits);
   }
   writer.write_gamma(gap_count);
-  write_rice_array({gaps.data(), gap_count}, kGapLowBitCounts[level], writer);
+  write_rice_positions({positions.data(), gap_count}, kGapLowBitCounts[level], writer);
 }
 
-/// Sets bits below `max_bit_count` in a cleared bitmap, and returns how many.
-HWY_INLINE size_t read_gap_list(BitReader& reader, unsigned level, size_t max_bit_count,
-                                uint8_t* bitmap) {
+/// Sets bits below `max_bit_count`, and returns whether there are any. Clears the others if so.
+HWY_INLINE bool read_gap_list(BitReader& reader, unsigned level, size_t max_bit_count,
+                              const LevelBitmaps& bitmaps) {
   const size_t gap_count = reader.read_gamma();
   if (gap_count > max_bit_count) reader.set_failed();
-  if (gap_count == 0 || reader.has_failed()) return 0;
-  const Plane<uint32_t> gaps(gap_count);
-  read_rice_array(reader, kGapLowBitCounts[level], {gaps.data(), gap_count});
-  size_t position = 0;
-  for (size_t index = 0; index < gap_count; ++index, ++position) {
-    position += gaps[index];
-    if (position >= max_bit_count) {
-      reader.set_failed();
-      break;
+  if (gap_count == 0 || reader.has_failed()) return false;
+  const Plane<uint32_t> positions(gap_count);
+  if (!read_rice_positions(reader, kGapLowBitCounts[level], max_bit_count,
+                           {positions.data(), gap_count}))
+    return false;
+  bitmaps.clear_bitmap(level);
+  uint8_t* bitmap = bitmaps.get_bitmap(level);
+  // Two distant positions at a time, because neighbours often wait for the same byte.
+  const size_t half_count = (gap_count + 1) / 2;
+  for (size_t index = 0; index < half_count; ++index) {
+    for (const uint32_t position : {positions[index], positions[gap_count - half_count + index]}) {
+      bitmap[position / 8] |= 1U << position % 8;
     }
-    bitmap[position / 8] |= 1U << position % 8;
   }
-  return gap_count;
+  return true;
 }
 
 void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16_t* symbols,
@@ -142,18 +137,20 @@ void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16
     int16_t masked_symbols[kGroupSize + 1];
     const int16_t* group = symbols + lane;
     if (model.has_xor_masks) {
-      apply_xor_masks(model, contexts + lane, group, kGroupSize, masked_symbols);
+      apply_xor_masks(model, contexts + lane, group, masked_symbols);
       group = masked_symbols;
     }
     const uint64_t nonzero_lanes = find_nonzero_lanes(group);
-    uint64_t coded_lanes = 0;
-    const uint64_t dense_lanes = visit_levels(
-        model, contexts + lane, get_valid_lanes(lane, count), level_bits,
-        [&](unsigned level, uint64_t lanes) HWY_ATTR {
-          cursors[level].write_bits(extract_bits(nonzero_lanes, lanes), std::popcount(lanes));
+    const uint64_t valid_lanes = get_valid_lanes(lane, count);
+    const GroupLookup levels(hn::LoadDup128(ByteTag(), model.level_bits.data()), contexts + lane);
+    uint64_t coded_lanes = levels.find_equal(kDenseLevelBit);
+    visit_sparse_levels(
+        model, levels, contexts[lane], level_bits, [&](unsigned level, uint64_t lanes) HWY_ATTR {
+          cursors[level].write_bits(extract_bits(nonzero_lanes, lanes & valid_lanes),
+                                    std::popcount(lanes & valid_lanes));
           coded_lanes |= nonzero_lanes & lanes;
         });
-    coded_lanes |= dense_lanes;
+    coded_lanes &= valid_lanes;
     compress_lanes(contexts + lane, coded_lanes, &coded_contexts[coded_count]);
     compress_lanes(group, coded_lanes, &coded_symbols[coded_count]);
     coded_count += std::popcount(coded_lanes);
@@ -171,62 +168,99 @@ void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16
                  coded_count, writer);
 }
 
-/// Decodes the lanes of `level_bits`; `bitmaps` has those of its sparse levels.
-HWY_INLINE void decode_coded_lanes(const SymbolModel& model, const uint8_t* contexts, size_t count,
+/// Writes each group's mask of coded lanes and packs their contexts. Returns their number.
+/// `kSparseCount` is the number of sparse levels in `level_bits`, or 2 for any higher number.
+template <int kSparseCount>
+HWY_INLINE size_t find_coded_lanes(const SymbolModel& model, const uint8_t* contexts, size_t count,
                                    unsigned level_bits, const LevelBitmaps& bitmaps,
-                                   BitReader& reader, int16_t* symbols) {
-  const Plane<uint64_t> group_masks(count / kGroupSize);
-  const Plane<uint8_t> coded_contexts(count);
+                                   uint64_t* group_masks, uint8_t* coded_contexts) {
+  const auto table = hn::LoadDup128(ByteTag(), model.level_bits.data());
+  const unsigned first_level =
+      std::countr_zero((level_bits & ~unsigned{kDenseLevelBit}) | 1U << (kLevelCount - 1));
+  const uint8_t* first_bitmap = bitmaps.get_bitmap(first_level);
+  size_t first_position = 0;
   size_t positions[kLevelCount] = {};
   size_t coded_count = 0;
   for (size_t lane = 0; lane < count; lane += kGroupSize) {
-    uint64_t coded_lanes = 0;
-    const uint64_t dense_lanes =
-        visit_levels(model, contexts + lane, get_valid_lanes(lane, count), level_bits,
-                     [&](unsigned level, uint64_t lanes) HWY_ATTR {
-                       coded_lanes |= deposit_bits(
-                           load_bits(bitmaps.get_bitmap(level), positions[level]), lanes);
-                       positions[level] += std::popcount(lanes);
-                     });
-    coded_lanes |= dense_lanes;
-    group_masks[lane / kGroupSize] = coded_lanes;
-    compress_lanes(contexts + lane, coded_lanes, &coded_contexts[coded_count]);
+    const GroupLookup levels(table, contexts + lane);
+    uint64_t coded_lanes = levels.find_equal(kDenseLevelBit);
+    const auto add_lanes = [&](const uint8_t* bitmap, uint64_t lanes, size_t& position) HWY_ATTR {
+      coded_lanes |= deposit_bits(load_bits(bitmap, position), lanes);
+      position += std::popcount(lanes);
+    };
+    if constexpr (kSparseCount == 1) {
+      add_lanes(first_bitmap, levels.find_equal(1U << first_level), first_position);
+    } else if constexpr (kSparseCount > 1) {
+      visit_sparse_levels(model, levels, contexts[lane], level_bits,
+                          [&](unsigned level, uint64_t lanes) HWY_ATTR {
+                            add_lanes(bitmaps.get_bitmap(level), lanes, positions[level]);
+                          });
+    }
+    if (count - lane < kGroupSize) coded_lanes &= get_valid_lanes(lane, count);
+    *group_masks++ = coded_lanes;
+    compress_lanes(contexts + lane, coded_lanes, coded_contexts + coded_count);
     coded_count += std::popcount(coded_lanes);
   }
-  const Plane<uint8_t> terminators(coded_count);
-  const Plane<int16_t> coded_symbols(coded_count);
-  if (coded_count != 0) {
-    decode_classes(model, coded_contexts.data(), coded_count, reader, terminators.data(),
-                   reinterpret_cast<uint16_t*>(coded_symbols.data()));
-  }
-  if (!model.code.ranked_symbols.empty()) {
-    translate_symbols(model.symbol_of_rank.data(), coded_symbols.data(), coded_count);
-  }
-  const int16_t* next_symbol = coded_symbols.data();
-  for (size_t lane = 0; lane < count; lane += kGroupSize) {
-    const uint64_t coded_lanes = group_masks[lane / kGroupSize];
-    expand_lanes(next_symbol, coded_lanes, symbols + lane);
-    next_symbol += std::popcount(coded_lanes);
+  return coded_count;
+}
+
+template <SymbolUse kUse, bool kHasXorMasks>
+HWY_INLINE void distribute_symbols(const SymbolModel& model, const uint8_t* contexts, size_t count,
+                                   const uint64_t* group_masks, const int16_t* coded_symbols,
+                                   int16_t* output) {
+  for (size_t first = 0; first < count; first += kGroupSize) {
+    const uint64_t coded_lanes = *group_masks++;
+    HWY_ALIGN int16_t symbols[kGroupSize];
+    expand_lanes(coded_symbols, coded_lanes, symbols);
+    coded_symbols += std::popcount(coded_lanes);
+    if constexpr (kHasXorMasks) apply_xor_masks(model, contexts + first, symbols, symbols);
+    visit_lanes(kGroupSize, [&, lanes = output + first](size_t lane) {
+      lanes[lane] =
+          kUse == SymbolUse::kStore ? symbols[lane] : add_prediction(symbols[lane], lanes[lane]);
+    });
   }
 }
 
-void decode_plane(const SymbolModel& model, const uint8_t* contexts, size_t count,
-                  BitReader& reader, int16_t* symbols) {
+template <SymbolUse kUse>
+HWY_INLINE void decode_plane_as(const SymbolModel& model, const uint8_t* contexts, size_t count,
+                                BitReader& reader, int16_t* output) {
   unsigned level_bits = find_levels(model, contexts, count);
   const LevelBitmaps bitmaps(count);
   for (unsigned level = 1; level < kLevelCount; ++level) {
-    if ((level_bits >> level & 1) == 0) continue;
-    bitmaps.clear_bitmap(level);
-    if (read_gap_list(reader, level, count, bitmaps.get_bitmap(level)) == 0) {
+    if ((level_bits >> level & 1) != 0 && !read_gap_list(reader, level, count, bitmaps))
       level_bits ^= 1U << level;
-    }
   }
-  if (level_bits == 0) {
-    std::fill_n(symbols, count, 0);
-  } else {
-    decode_coded_lanes(model, contexts, count, level_bits, bitmaps, reader, symbols);
+  if (level_bits == 0 && !model.has_xor_masks) {
+    if (kUse == SymbolUse::kStore) std::fill_n(output, count, 0);
+    return;
   }
-  if (model.has_xor_masks) apply_xor_masks(model, contexts, symbols, count, symbols);
+  const Plane<uint64_t> group_masks(count / kGroupSize);
+  const Plane<uint8_t> coded_contexts(count);
+  const int sparse_count = std::popcount(level_bits / 2);
+  const size_t coded_count =
+      (sparse_count == 0   ? find_coded_lanes<0>
+       : sparse_count == 1 ? find_coded_lanes<1>
+                           : find_coded_lanes<2>)(model, contexts, count, level_bits, bitmaps,
+                                                  group_masks.data(), coded_contexts.data());
+  const Plane<int16_t> coded_symbols(coded_count);
+  if (coded_count != 0) {
+    const Plane<uint8_t> terminators(coded_count);
+    decode_classes(model, coded_contexts.data(), coded_count, reader, terminators.data(),
+                   reinterpret_cast<uint16_t*>(coded_symbols.data()));
+  }
+  if (!model.code.ranked_symbols.empty())
+    translate_symbols(model.symbol_of_rank.data(), coded_symbols.data(), coded_count);
+  (model.has_xor_masks ? distribute_symbols<kUse, true>
+                       : distribute_symbols<kUse, false>)(model, contexts, count,
+                                                          group_masks.data(), coded_symbols.data(),
+                                                          output);
+}
+
+void decode_plane(const SymbolModel& model, const uint8_t* contexts, size_t count,
+                  BitReader& reader, SymbolUse use, int16_t* output) {
+  if (use == SymbolUse::kStore)
+    return decode_plane_as<SymbolUse::kStore>(model, contexts, count, reader, output);
+  decode_plane_as<SymbolUse::kAddPrediction>(model, contexts, count, reader, output);
 }
 
 }  // namespace
@@ -235,29 +269,15 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace fidelis::codec {
-namespace {
-
-// get_simd_level() replaces HWY_DYNAMIC_DISPATCH, so that one setting governs all vector code.
-template <typename Function>
-Function choose_target(Function baseline, std::type_identity_t<Function> avx2,
-                       std::type_identity_t<Function> avx512) {
-  const Function functions[] = {baseline, avx2, avx512};
-  const Function function = functions[static_cast<size_t>(get_simd_level())];
-  return function != nullptr ? function : baseline;
-}
-
-}  // namespace
 
 void encode_symbols(const SymbolModel& model, const uint8_t* contexts, const int16_t* symbols,
                     size_t count, BitWriter& writer) {
-  choose_target(&HWY_STATIC_DISPATCH(encode_plane), HWY_CHOOSE_AVX2(encode_plane),
-                HWY_CHOOSE_AVX3_DL(encode_plane))(model, contexts, symbols, count, writer);
+  FIDELIS_DISPATCH(encode_plane)(model, contexts, symbols, count, writer);
 }
 
 void decode_symbols(const SymbolModel& model, const uint8_t* contexts, size_t count,
-                    BitReader& reader, int16_t* symbols) {
-  choose_target(&HWY_STATIC_DISPATCH(decode_plane), HWY_CHOOSE_AVX2(decode_plane),
-                HWY_CHOOSE_AVX3_DL(decode_plane))(model, contexts, count, reader, symbols);
+                    BitReader& reader, SymbolUse use, int16_t* symbols) {
+  FIDELIS_DISPATCH(decode_plane)(model, contexts, count, reader, use, symbols);
 }
 
 }  // namespace fidelis::codec

@@ -19,26 +19,26 @@ void offset_value_counts(const SiteOrder& order, uint32_t sign, FieldPlanes& fie
 }
 
 bool has_valid_shapes(const SiteOrder& order, const FieldPlanes& field, uint32_t max_cell_size) {
-  uint32_t invalid_count = 0;
-  run_vectorized([&, role = field.role, types = field.types.data(),
-                  counts = field.value_counts.data(), forms = field.forms.data(),
-                  allele_counts = order.allele_counts.data()] {
-    uint32_t count = 0;
-    for (size_t row = 0; row < order.row_count; ++row) {
-      const uint32_t type = types[row];
+  return run_vectorized([max_cell_size, row_count = order.row_count, role = field.role,
+                         types = field.types.data(), counts = field.value_counts.data(),
+                         forms = field.forms.data(), allele_counts = order.allele_counts.data()] {
+    // Bit sets of type codes.
+    constexpr uint32_t kValidTypes = 0b10101111;
+    constexpr uint32_t kAtLeast2Bytes = 0b00101100;
+    constexpr uint32_t kAtLeast4Bytes = 0b00101000;
+    uint32_t invalid_count = 0;
+    for (size_t row = 0; row < row_count; ++row) {
+      const uint32_t type = std::min<uint32_t>(types[row], 8);
       const uint32_t form = forms[row];
-      const uint32_t max_count = type == 3 || type == 5 ? max_cell_size / 4
-                                 : type == 2            ? max_cell_size / 2
-                                                        : max_cell_size;
-      const bool is_numeric =
-          allows_numeric_form(role, types[row], counts[row], allele_counts[row]);
-      count += (type > 7) | (type == 4) | (type == 6) | (form >= kScales.size()) |
-               ((type != 0) & (static_cast<uint32_t>(counts[row]) > max_count)) |
-               ((form != kOpaqueForm) & !is_numeric);
+      const uint32_t count = counts[row];
+      const uint32_t max_count =
+          max_cell_size >> ((kAtLeast2Bytes >> type & 1) + (kAtLeast4Bytes >> type & 1));
+      const bool is_numeric = allows_numeric_form(role, type, count, allele_counts[row]);
+      invalid_count += ((kValidTypes >> type & 1) == 0) | (form >= kScales.size()) |
+                       ((type != 0) & (count > max_count)) | ((form != kOpaqueForm) & !is_numeric);
     }
-    invalid_count = count;
+    return invalid_count == 0;
   });
-  return invalid_count == 0;
 }
 
 }  // namespace
@@ -50,6 +50,7 @@ FieldPlanes& BlockCodec::create_field(size_t field_index) {
                                  .value_counts = Plane<int32_t>(row_count),
                                  .forms = Plane<int32_t>(row_count),
                                  .numeric_counts = Plane<int32_t>(row_count),
+                                 .row_keys = Plane<int32_t>(row_count),
                                  .cells = Plane<const uint8_t*>(row_count)};
 }
 
@@ -97,28 +98,32 @@ void BlockCodec::code_shapes(FieldPlanes& field, PlaneCoder& coder) const {
 
 void BlockCodec::code_cells(size_t field_index, PlaneCoder& coder) {
   FieldPlanes& field = fields_[field_index];
-  int32_t max_count = 0;
-  uint32_t opaque_count = 0;
-  run_vectorized([&, counts = field.value_counts.data(), forms = field.forms.data(),
-                  numeric_counts = field.numeric_counts.data(),
-                  row_count = size_t{order_.row_count}] {
-    int32_t maximum = 0;
-    uint32_t count = 0;
-    visit_lanes(row_count, [=, &maximum, &count](size_t row) {
-      numeric_counts[row] = forms[row] != kOpaqueForm ? counts[row] : 0;
-      maximum = std::max(maximum, numeric_counts[row]);
-      count += numeric_counts[row] != counts[row];
-    });
-    max_count = maximum;
-    opaque_count = count;
-  });
-  if (max_count != 0) code_numeric_cells(field_index, coder);
+  const auto [max_count, opaque_count] =
+      run_vectorized([types = field.types.data(), counts = field.value_counts.data(),
+                      forms = field.forms.data(), numeric_counts = field.numeric_counts.data(),
+                      keys = field.row_keys.data(), row_count = order_.row_count] {
+        int32_t maximum = 0;
+        uint32_t other_count = 0;
+        visit_lanes(row_count, [=, &maximum, &other_count](size_t row) {
+          const int32_t value_count = counts[row];
+          const int32_t count = forms[row] != kOpaqueForm ? value_count : 0;
+          const int32_t key = count << 8 | types[row] << 4 | forms[row];
+          numeric_counts[row] = count;
+          keys[row] = count != 0 ? key : kOpaqueRowKey;
+          maximum = count > maximum ? count : maximum;
+          other_count += count != value_count;
+        });
+        return std::pair(maximum, other_count);
+      });
+  if (max_count != 0) code_numeric_cells(field_index, max_count, coder);
   if (opaque_count != 0) code_opaque_rows(coder, order_.row_count, field);
 }
 
-void BlockCodec::code_numeric_cells(size_t field_index, PlaneCoder& coder) {
+void BlockCodec::code_numeric_cells(size_t field_index, uint32_t max_value_count,
+                                    PlaneCoder& coder) {
   FieldPlanes& field = fields_[field_index];
-  allocate_value_planes(grid_, order_.row_count, field);
+  allocate_value_planes(grid_, order_.row_count,
+                        field.role == FieldRole::kGenotype ? 1 : max_value_count, field);
   if (field.role == FieldRole::kGenotype) return code_genotypes(coder, order_, field);
   if (coder.is_encoding()) load_value_planes(grid_, field);
 
@@ -136,7 +141,7 @@ void BlockCodec::code_numeric_cells(size_t field_index, PlaneCoder& coder) {
       is_local ? localize_calls(grid_, order_.row_count, *calls_) : CallPlanes();
   const FieldContext context{coder, grid_, is_local ? local_calls : *calls_,
                              get_predictor(find_source_field(field.role, roles_)), field};
-  code_cell_patterns(coder, context.calls, context.source, field);
+  code_cell_ends(coder, context.calls, context.source, field);
   switch (field.role) {
     case FieldRole::kAlleleDepths:
     case FieldRole::kLocalAlleleDepths:

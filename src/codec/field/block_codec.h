@@ -34,7 +34,7 @@ class BlockCodec {
   FieldPlanes& create_field(size_t field_index);
   void code_shapes(FieldPlanes& field, PlaneCoder& coder) const;
   void code_cells(size_t field_index, PlaneCoder& coder);
-  void code_numeric_cells(size_t field_index, PlaneCoder& coder);
+  void code_numeric_cells(size_t field_index, uint32_t max_value_count, PlaneCoder& coder);
 
   const Grid& grid_;
   const SiteOrder& order_;

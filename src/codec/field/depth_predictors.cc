@@ -4,14 +4,19 @@
 namespace fidelis::codec {
 namespace {
 
-/// Adds `sign` times the ALT depths to `sums`. A sentinel counts as 0, and stays one in `sums`.
-void add_alternate_depths(const FieldContext& context, int16_t sign, int16_t* sums) {
+/// Sets `sums` to `input` plus `sign` times the ALT depths, among which a sentinel counts as 0.
+void add_alternate_depths(const FieldContext& context, const int16_t* input, int16_t sign,
+                          int16_t* sums) {
   const FieldPlanes& field = context.field;
-  for (size_t index = 1; index < field.values.size(); ++index) {
+  const size_t alternate_lane_count =
+      field.values.size() > 1 ? context.grid.get_lane_count(field.row_counts[1]) : 0;
+  std::copy(input + alternate_lane_count, input + context.grid.get_lane_count(field.row_counts[0]),
+            sums + alternate_lane_count);
+  for (size_t index = 1; index < field.values.size(); ++index, input = sums) {
     for_each_lane(context.grid, field.row_counts[index],
                   [=, depths = field.values[index].data()](size_t lane) {
                     sums[lane] =
-                        static_cast<int16_t>(sums[lane] + sign * clamp_value(depths[lane]));
+                        static_cast<int16_t>(input[lane] + sign * clamp_value(depths[lane]));
                   });
   }
 }
@@ -25,15 +30,14 @@ void code_alternate_depths(const FieldContext& context, size_t index) {
         const int16_t total = clamp_value(totals[lane]);
         const bool is_low = lows[lane] == allele;
         const bool is_high = highs[lane] == allele;
-        const uint8_t size = quantize_value<4, 8, 16, 32, 64>(total);
-        const uint8_t coarse_size = size >> 1;
-        const uint8_t absent_context = states[lane] == kMissingCall ? 3 : coarse_size;
-        const auto present_context =
-            static_cast<uint8_t>((is_low & is_high) ? 4 + coarse_size : 8 + size);
-        const auto share = static_cast<int16_t>((is_low & is_high) ? total : total >> 1);
+        const bool is_homozygous = is_low & is_high;
         const bool is_present = is_low | is_high;
+        const int16_t size = get_octave(total);
+        const auto coarse_size = static_cast<int16_t>((size >> 1) + (is_homozygous ? 4 : 0));
+        const int16_t other_context = states[lane] == kMissingCall ? int16_t{15} : coarse_size;
+        const auto share = static_cast<int16_t>(is_homozygous ? total : total >> 1);
         return Prediction{is_present ? share : int16_t{0},
-                          is_present ? present_context : absent_context};
+                          is_low != is_high ? static_cast<int16_t>(8 + size) : other_context};
       });
 }
 
@@ -49,21 +53,15 @@ void code_generic_values(const FieldContext& context) {
 
 void code_allele_depths(const FieldContext& context) {
   FieldPlanes& field = context.field;
-  const size_t lane_count = context.grid.get_lane_count(field.row_counts[0]);
+
   field.total_depths = context.grid.allocate_plane<int16_t>(field.row_counts[0]);
   int16_t* totals = field.total_depths.data();
   int16_t* reference_depths = field.values[0].data();
-  if (context.coder.is_encoding()) {
-    std::copy_n(reference_depths, lane_count, totals);
-    add_alternate_depths(context, 1, totals);
-  }
+  if (context.coder.is_encoding()) add_alternate_depths(context, reference_depths, 1, totals);
   code_along_genome(context, 0, kFirstValueStream, totals);
   for (size_t index = 1; index < field.values.size(); ++index)
     code_alternate_depths(context, index);
-  if (context.coder.is_decoding()) {
-    std::copy_n(totals, lane_count, reference_depths);
-    add_alternate_depths(context, -1, reference_depths);
-  }
+  if (context.coder.is_decoding()) add_alternate_depths(context, totals, -1, reference_depths);
 }
 
 void code_depths(const FieldContext& context) {
@@ -73,9 +71,9 @@ void code_depths(const FieldContext& context) {
                         [totals = context.source->total_depths.data(),
                          states = context.calls.states.data()](size_t /*row*/, size_t lane) {
                           const int16_t total = totals[lane];
-                          const uint8_t size = quantize_value<0, 12, 40>(total);
+                          const int16_t size = total < 0 ? 0 : total < 12 ? 4 : total < 40 ? 8 : 12;
                           return Prediction{clamp_value(total),
-                                            static_cast<uint8_t>(size * 4 + states[lane])};
+                                            static_cast<int16_t>(size + states[lane])};
                         });
 }
 

@@ -20,7 +20,7 @@ void code_with_site_contexts(const FieldContext& context, size_t index, unsigned
   if (context.coder.is_encoding()) {
     run_vectorized([&, predict, pitch = size_t{context.grid.pitch},
                     values = context.field.values[index].data(),
-                    lengths = context.field.lengths.data()] {
+                    slot = ValueSlot(context.field, index)] {
       constexpr uint8_t kMergedContexts[kContextCount] = {0, 1, 2, 3, 4, 4, 4, 5,
                                                           5, 5, 6, 6, 6, 7, 7, 7};
       int32_t row_context = kContextCount / 2;
@@ -30,7 +30,7 @@ void code_with_site_contexts(const FieldContext& context, size_t index, unsigned
           Prediction prediction;
           [[clang::always_inline]] prediction = predict(row, lane);
           const auto error = static_cast<int16_t>(values[lane] - prediction.value);
-          const bool is_present = static_cast<uint8_t>(index) < lengths[lane];
+          const bool is_present = slot.is_present(lane);
           residuals.value_count += is_present;
           residuals.nonzero_count += is_present & (error != 0);
           residuals.magnitude_sum += is_present ? std::abs(error) : 0;
@@ -46,7 +46,7 @@ void code_with_site_contexts(const FieldContext& context, size_t index, unsigned
         Prediction prediction;
         [[clang::always_inline]] prediction = predict(row, lane);
         return Prediction{prediction.value,
-                          static_cast<uint8_t>(prediction.context * 8 + (row_contexts[row] & 7))};
+                          static_cast<int16_t>(prediction.context * 8 + (row_contexts[row] & 7))};
       });
 }
 

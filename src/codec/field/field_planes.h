@@ -12,12 +12,13 @@ namespace fidelis::codec {
 /// Value planes use BCF's 16-bit sentinels, whatever the field's type.
 constexpr int16_t kMissingValue = INT16_MIN;
 constexpr int16_t kEndOfVector = INT16_MIN + 1;
-constexpr int32_t kMaxNumericValueCount = 255;
+constexpr int32_t kMaxNumericValueCount = 127;
 
 /// A row's form is kOpaqueForm or an index into kScales. A float is stored as its value times the
 /// scale; an integer row has kIntegerForm.
 constexpr int32_t kOpaqueForm = 0;
 constexpr int32_t kIntegerForm = 1;
+constexpr int32_t kOpaqueRowKey = 0;
 constexpr std::array<int16_t, 7> kScales = {1, 1, 10, 20, 100, 1000, 10000};
 
 /// One field of a block of sites. Site columns and planes are indexed by the rows of a SiteOrder.
@@ -29,14 +30,15 @@ struct FieldPlanes {
   Plane<int32_t> forms;
   /// `value_counts` of numeric rows, and 0 for the others.
   Plane<int32_t> numeric_counts;
+  /// Equal for numeric rows of the same shape and form; kOpaqueRowKey for the others.
+  Plane<int32_t> row_keys;
 
   /// Plane `index` has each cell's value `index`, in its first `row_counts[index]` rows.
   /// Sentinels fill the lanes without one. GT has one plane with both bytes of a cell.
   std::vector<Plane<int16_t>> values;
   std::vector<uint32_t> row_counts;
-  /// How each cell ends, and its number of values before that; see cell_pattern.h. All rows.
-  Plane<int16_t> patterns;
-  Plane<uint8_t> lengths;
+  /// See cell_ends.h. All rows.
+  Plane<uint8_t> ends;
   /// The sum of a cell's allele depths. All rows.
   Plane<int16_t> total_depths;
 

@@ -1,5 +1,7 @@
 #include "codec/field/genome_predictor.h"
 
+#include "codec/entropy/residual.h"
+
 namespace fidelis::codec {
 namespace {
 
@@ -52,11 +54,11 @@ struct RowParameters {
 /// One row of the plane that is being encoded.
 struct RowValues {
   const int16_t* values;
-  const uint8_t* lengths;
-  uint8_t index;
+  ValueSlot slot;
+  size_t first_lane;
   size_t lane_count;
 
-  bool is_present(size_t lane) const { return index < lengths[lane]; }
+  bool is_present(size_t lane) const { return slot.is_present(first_lane + lane); }
 };
 
 [[gnu::always_inline]] inline uint16_t get_magnitude(int16_t residual) {
@@ -160,8 +162,8 @@ void encode_rows(const FieldContext& context, size_t index, const int16_t* value
     int32_t row_context = kContextCount / 2;
     for (size_t row = 0; row < context.field.row_counts[index]; ++row) {
       const size_t lane = context.grid.get_lane_count(row);
-      const RowValues row_values{values + lane, &context.field.lengths[lane],
-                                 static_cast<uint8_t>(index), context.grid.pitch};
+      const RowValues row_values{values + lane, ValueSlot(context.field, index), lane,
+                                 context.grid.pitch};
       RowResiduals residuals;
       const RowParameters parameters =
           fit_row(row_values, history, previous, residuals.value_count);
@@ -177,14 +179,14 @@ void encode_rows(const FieldContext& context, size_t index, const int16_t* value
 
 /// Replaces the symbols in `values` with the values.
 void decode_rows(const FieldContext& context, size_t index, const SiteColumns& columns,
-                 const uint8_t* contexts, int16_t* values) {
-  const auto decode_lane = [=, patterns = context.field.patterns.data(), is_first = index == 0](
+                 int16_t* values) {
+  const auto decode_lane = [=, slot = ValueSlot(context.field, index)](
                                size_t lane, RowParameters parameters, int weight_shift,
                                int16_t& average, int16_t& last) {
-    const bool is_present = contexts[lane] != kSkippedContext;
+    const bool is_present = slot.is_present(lane);
     const auto deviation = static_cast<int16_t>(predict_deviation(parameters.blend, average, last) +
                                                 unfold_residual(values[lane]));
-    const int16_t fill_value = get_fill_value(patterns[lane], is_first);
+    const int16_t fill_value = slot.get_sentinel(lane);
     values[lane] = is_present ? static_cast<int16_t>(parameters.center + deviation) : fill_value;
     SampleHistory::add_deviation(is_present, deviation, weight_shift, average, last);
   };
@@ -256,16 +258,15 @@ void code_along_genome(const FieldContext& context, size_t index, unsigned strea
   coder.code_site_column(columns.contexts.data(), row_count);
 
   const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count);
-  for_each_cell(context.grid, row_count,
-                [contexts = contexts.data(), row_contexts = columns.contexts.data(),
-                 lengths = context.field.lengths.data(),
-                 index = static_cast<uint8_t>(index)](size_t row, size_t lane) {
-                  const uint8_t row_context = row_contexts[row] & (kContextCount - 1);
-                  contexts[lane] = index < lengths[lane] ? row_context : kSkippedContext;
-                });
+  for_each_cell<kByteLoop>(context.grid, row_count,
+                           [contexts = contexts.data(), row_contexts = columns.contexts.data(),
+                            slot = ValueSlot(context.field, index)](size_t row, size_t lane) {
+                             const uint8_t row_context = row_contexts[row] & (kContextCount - 1);
+                             contexts[lane] = slot.is_present(lane) ? row_context : kSkippedContext;
+                           });
   coder.code_symbols(stream, row_count, contexts.data(),
                      coder.is_encoding() ? symbols.data() : values);
-  if (coder.is_decoding()) decode_rows(context, index, columns, contexts.data(), values);
+  if (coder.is_decoding()) decode_rows(context, index, columns, values);
 }
 
 }  // namespace fidelis::codec

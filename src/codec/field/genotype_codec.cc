@@ -28,6 +28,9 @@ constexpr uint16_t kEndOfVectorByte = 0x81;
 /// Stands for an irregular cell until its own word is decoded.
 constexpr uint16_t kIrregularWord = 0x8181;
 
+/// What the kinds of a block need, in ascending order of cost.
+enum KindRange : int32_t { kUsualKinds, kUsualOrMissingKinds, kRegularKinds, kAllKinds };
+
 enum Stream : unsigned {
   kKindStream,
   kAlleleStream,
@@ -46,8 +49,7 @@ enum Stream : unsigned {
                                : phases == 0x0100 ? kPhased
                                : phases == 0x0101 ? kBothPhased
                                                   : kIrregular;
-  const int16_t haploid_kind =
-      second == kEndOfVectorByte && phases == 0x0100 ? kHaploid : kIrregular;
+  const int16_t haploid_kind = (word & 0xff01) == kEndOfVectorByte << 8 ? kHaploid : kIrregular;
   const int16_t missing_kind = word == 0                       ? kUnphasedMissing
                                : word == 0x0100                ? kPhasedMissing
                                : word == kEndOfVectorByte << 8 ? kHaploidMissing
@@ -82,6 +84,64 @@ enum Stream : unsigned {
   return kind == kIrregular ? kIrregularWord : word;
 }
 
+[[gnu::always_inline]] inline uint16_t join_cell(int16_t kind, int16_t symbol, int16_t style) {
+  return build_word(kind, flip_allele_bits(apply_gray_code(symbol, style), style));
+}
+
+struct RowCounts {
+  /// Homozygous ALT cells minus homozygous REF cells.
+  int16_t balance;
+  bool has_missing_cells;
+  bool has_other_cells;
+};
+
+/// The fast case of split_any_cells(): cells of `usual_kind` with alleles 0 and 1, or missing ones.
+/// Writes kinds already XORed with `usual_kind`.
+[[gnu::always_inline]] inline RowCounts split_usual_cells(const uint16_t* words, size_t count,
+                                                          int16_t usual_kind, int16_t* kinds,
+                                                          int16_t* alleles) {
+  const uint16_t reference_word = build_word(usual_kind, 0);
+
+  const uint16_t missing_word = build_word(static_cast<int16_t>(usual_kind | 1), 0);
+  const bool has_missing_kind = usual_kind != kBothPhased;
+  const uint16_t allele_mask = usual_kind == kHaploid ? 0x0002 : 0x0202;
+  const int second_shift = usual_kind == kHaploid ? 1 : 9;
+  int16_t balance = 0;
+  uint16_t missing_bits = 0;
+  uint16_t other_bits = 0;
+  visit_lanes(count, [=, &balance, &missing_bits, &other_bits](size_t lane) {
+    const bool is_missing = (words[lane] == missing_word) & has_missing_kind;
+    // Allele 1 differs from allele 0 in bits 1 and 2.
+    const uint16_t difference = is_missing ? 0 : words[lane] ^ reference_word;
+    const auto bits = static_cast<int16_t>((difference & 2) | (difference >> second_shift & 1));
+    other_bits |= difference ^ static_cast<uint16_t>((difference & allele_mask) * 3);
+    missing_bits |= is_missing;
+    kinds[lane] = is_missing;
+    alleles[lane] = is_missing ? kIgnoredSymbol : bits;
+    balance = static_cast<int16_t>(balance + (bits == 3) - (bits == 0));
+  });
+  return {balance, missing_bits != 0, other_bits != 0};
+}
+
+/// Writes each cell's kind and allele bits, and returns RowCounts::balance.
+[[gnu::always_inline]] inline int16_t split_any_cells(const uint16_t* words, size_t count,
+                                                      uint16_t allele_count, int16_t* kinds,
+                                                      int16_t* alleles) {
+  int16_t balance = 0;
+  visit_lanes(count, [=, &balance](size_t lane) {
+    const uint16_t word = words[lane];
+    const int16_t kind = get_cell_kind(word, allele_count);
+    const uint16_t first = word & 0xff;
+    const uint16_t second = kind == kHaploid ? first : word >> 8;
+    const auto bits = static_cast<int16_t>((first >= 4 ? 2 : 0) + (second >= 4));
+    const int16_t symbol = (kind & 1) != 0 ? kIgnoredSymbol : bits;
+    kinds[lane] = kind;
+    alleles[lane] = symbol;
+    balance = static_cast<int16_t>(balance + (symbol == 3) - (symbol == 0));
+  });
+  return balance;
+}
+
 class GenotypeCoder {
  public:
   GenotypeCoder(PlaneCoder& coder, const SiteOrder& order, FieldPlanes& field)
@@ -92,20 +152,23 @@ class GenotypeCoder {
         words_(reinterpret_cast<uint16_t*>(field.values[0].data())),
         styles_(order.row_count),
         kinds_(grid_.allocate_plane<int16_t>(order.row_count)),
-        alleles_(grid_.allocate_plane<int16_t>(order.row_count)) {}
+        allele_storage_(coder.is_encoding() ? grid_.allocate_plane<int16_t>(order.row_count)
+                                            : Plane<int16_t>()),
+        alleles_(coder.is_encoding() ? allele_storage_.data() : field.values[0].data()) {}
 
   void code_rows() {
     const uint32_t row_count = order_.row_count;
     if (coder_.is_encoding()) run_vectorized([this] { [[clang::always_inline]] split_rows(); });
     coder_.code_site_column(styles_.data(), row_count);
-    coder_.code_site_column(&has_irregular_cells_, 1);
+    coder_.code_site_column(&kind_range_, 1);
     const Plane<int32_t> is_phased(row_count);
     for (size_t row = 0; row < row_count; ++row) is_phased[row] = styles_[row] / kPhased & 1;
-    code_linked_rows(coder_, row_count, {kKindStream, 2, nullptr}, kinds_.data());
-    code_linked_rows(coder_, row_count, {kAlleleStream, 64, is_phased.data()}, alleles_.data());
+    if (kind_range_ != kUsualKinds)
+      code_linked_rows(coder_, row_count, {kKindStream, 2, nullptr}, kinds_.data());
+    code_linked_rows(coder_, row_count, {kAlleleStream, 64, is_phased.data()}, alleles_);
     if (coder_.is_decoding()) join_rows();
     code_alternate_alleles();
-    if (has_irregular_cells_ != 0) code_irregular_cells();
+    if (kind_range_ == kAllKinds) code_irregular_cells();
   }
 
  private:
@@ -118,6 +181,7 @@ class GenotypeCoder {
       const size_t sample_count = field_.numeric_counts[row] != 0 ? grid_.sample_count : 0;
       [[clang::always_inline]] style = split_row(first_lane, sample_count, allele_count, style & 6);
       styles_[row] = style;
+      if (sample_count == grid_.pitch) continue;
       std::fill(&kinds_[first_lane + sample_count], &kinds_[first_lane + grid_.pitch], 0);
       std::fill(&alleles_[first_lane + sample_count], &alleles_[first_lane + grid_.pitch], 0);
     }
@@ -134,45 +198,47 @@ class GenotypeCoder {
   }
 
   /// Fills one row of `kinds_` and `alleles_`, and returns its style.
-  int16_t split_row(size_t first_lane, size_t sample_count, uint16_t allele_count, int16_t style) {
+  int16_t split_row(size_t first_lane, size_t sample_count, uint16_t allele_count,
+                    int16_t usual_kind) {
     const uint16_t* words = words_ + first_lane;
     int16_t* kinds = &kinds_[first_lane];
     int16_t* alleles = &alleles_[first_lane];
-    const uint16_t reference_word = build_word(style, 0);
-    uint16_t differences = 0;
-    for (size_t lane = 0; lane < sample_count; ++lane) differences |= words[lane] ^ reference_word;
-    if (differences == 0) {
-      std::fill_n(kinds, sample_count, 0);
-      std::fill_n(alleles, sample_count, 0);
-      return style;
+    const RowCounts counts = split_usual_cells(words, sample_count, usual_kind, kinds, alleles);
+    int16_t balance = counts.balance;
+    if (counts.has_other_cells) {
+      balance = split_any_cells(words, sample_count, allele_count, kinds, alleles);
+      usual_kind = choose_usual_kind({kinds, sample_count}, usual_kind);
+    } else if (counts.has_missing_cells) {
+      kind_range_ = std::max<int32_t>(kind_range_, kUsualOrMissingKinds);
     }
-    uint16_t other_kind_count = 0;
-    int16_t balance = 0;
-    int16_t max_kind = 0;
-    visit_lanes(sample_count, [&, words, kinds, alleles, allele_count, style](size_t lane) {
-      const uint16_t word = words[lane];
-      const int16_t kind = get_cell_kind(word, allele_count);
-      const bool is_first_alternate = (word & 0xff) >= 4;
-      const bool is_second_alternate = kind == kHaploid ? is_first_alternate : word >= 0x0400;
-      const auto bits = static_cast<int16_t>(is_first_alternate * 2 + is_second_alternate);
-      const int16_t symbol = (kind & 1) != 0 ? kIgnoredSymbol : bits;
-      kinds[lane] = kind;
-      alleles[lane] = symbol;
-      other_kind_count += (kind & 6) != style;
-      balance = static_cast<int16_t>(balance + (symbol == 3) - (symbol == 0));
-      max_kind = std::max(max_kind, kind);
-    });
-    has_irregular_cells_ |= max_kind == kIrregular;
-    // The margin keeps the style constant where two kinds are about as frequent, as on chrX.
-    if (size_t{other_kind_count} * 3 > sample_count * 2)
-      style = find_frequent_kind({kinds, sample_count});
-    const auto row_style = static_cast<int16_t>(style | (balance > 0 ? kFlippedStyle : 0));
+    const auto style = static_cast<int16_t>(usual_kind | (balance > 0 ? kFlippedStyle : 0));
+    if (style == kPhased) return style;
     visit_lanes(sample_count, [=](size_t lane) {
-      kinds[lane] = static_cast<int16_t>(kinds[lane] ^ style);
-      const int16_t symbol = apply_gray_code(flip_allele_bits(alleles[lane], row_style), row_style);
-      alleles[lane] = alleles[lane] == kIgnoredSymbol ? kIgnoredSymbol : symbol;
+      const int16_t bits = alleles[lane];
+      const int16_t symbol = apply_gray_code(flip_allele_bits(bits, style), style);
+      alleles[lane] = bits == kIgnoredSymbol ? kIgnoredSymbol : symbol;
     });
-    return row_style;
+    return style;
+  }
+
+  /// Returns the kind of most cells, and XORs `kinds` with it.
+  [[gnu::always_inline]] int16_t choose_usual_kind(std::span<int16_t> kinds, int16_t usual_kind) {
+    uint16_t other_count = 0;
+    uint16_t irregular_count = 0;
+    for (const int16_t kind : kinds) {
+      other_count += (kind & 6) != usual_kind;
+      irregular_count += kind == kIrregular;
+    }
+    // The margin keeps the style constant where two kinds are about as frequent, as on chrX.
+    if (size_t{other_count} * 3 > kinds.size() * 2) usual_kind = find_frequent_kind(kinds);
+    int16_t bits = 0;
+    for (int16_t& kind : kinds) {
+      kind = static_cast<int16_t>(kind ^ usual_kind);
+      bits = static_cast<int16_t>(bits | kind);
+    }
+    kind_range_ = std::max<int32_t>(
+        kind_range_, irregular_count != 0 ? kAllKinds : std::min<int32_t>(bits, kRegularKinds));
+    return usual_kind;
   }
 
   static int16_t find_frequent_kind(std::span<const int16_t> kinds) {
@@ -182,13 +248,42 @@ class GenotypeCoder {
   }
 
   void join_rows() {
+    if (kind_range_ == kUsualKinds) return join_usual_rows<false>();
+    if (kind_range_ == kUsualOrMissingKinds) return join_usual_rows<true>();
+    for_each_cell(
+        grid_, order_.row_count,
+        [words = words_, styles = styles_.data(), kinds = kinds_.data()](size_t row, size_t lane) {
+          const auto style = static_cast<int16_t>(styles[row]);
+          words[lane] = join_cell(static_cast<int16_t>(kinds[lane] ^ (style & 6)),
+                                  static_cast<int16_t>(words[lane]), style);
+        });
+  }
+
+  /// With one kind, each bit of the symbol toggles fixed bits of the word.
+  template <bool kHasMissingCells>
+  void join_usual_rows() {
+    const Plane<uint16_t> columns(size_t{order_.row_count} * 4);
+    uint16_t* bases = columns.data();
+    uint16_t* low_toggles = bases + order_.row_count;
+    uint16_t* high_toggles = low_toggles + order_.row_count;
+    uint16_t* missing_words = high_toggles + order_.row_count;
+    for_each_lane(Grid(1), order_.row_count, [=, styles = styles_.data()](size_t row) {
+      const auto style = static_cast<int16_t>(styles[row]);
+      const auto kind = static_cast<int16_t>(style & 6);
+      const uint16_t base = join_cell(kind, 0, style);
+      bases[row] = base;
+      low_toggles[row] = join_cell(kind, 1, style) ^ base;
+      high_toggles[row] = join_cell(kind, 2, style) ^ base;
+      missing_words[row] = build_word(static_cast<int16_t>(kind | 1), 0);
+    });
     for_each_cell(grid_, order_.row_count,
-                  [words = words_, styles = styles_.data(), kinds = kinds_.data(),
-                   alleles = alleles_.data()](size_t row, size_t lane) {
-                    const auto style = static_cast<int16_t>(styles[row]);
-                    words[lane] =
-                        build_word(static_cast<int16_t>(kinds[lane] ^ (style & 6)),
-                                   flip_allele_bits(apply_gray_code(alleles[lane], style), style));
+                  [=, words = words_, kinds = kinds_.data()](size_t row, size_t lane) {
+                    const uint16_t symbol = words[lane];
+                    const uint16_t word = bases[row] ^
+                                          static_cast<uint16_t>((symbol & 1) * low_toggles[row]) ^
+                                          static_cast<uint16_t>((symbol >> 1) * high_toggles[row]);
+                    const uint16_t missing_word = missing_words[row];
+                    words[lane] = kHasMissingCells && kinds[lane] != 0 ? missing_word : word;
                   });
   }
 
@@ -217,6 +312,7 @@ class GenotypeCoder {
   void code_alternate_alleles() {
     const uint32_t row_count = order_.multiallelic_row_count;
     const Plane<int32_t> row_classes(row_count);
+    if (kind_range_ == kUsualKinds) std::fill_n(kinds_.data(), grid_.get_lane_count(row_count), 0);
     if (coder_.is_encoding()) classify_alternate_alleles(row_classes.data());
     coder_.code_site_column(row_classes.data(), row_count);
     const Plane<uint8_t> contexts = grid_.allocate_plane<uint8_t>(row_count);
@@ -274,8 +370,10 @@ class GenotypeCoder {
   Plane<int32_t> styles_;
   /// Each cell's kind XOR its row's usual one.
   Plane<int16_t> kinds_;
-  Plane<int16_t> alleles_;
-  int32_t has_irregular_cells_ = 0;
+  Plane<int16_t> allele_storage_;
+  /// When decoding, the words replace these symbols in place.
+  int16_t* alleles_;
+  int32_t kind_range_ = kUsualKinds;
 };
 
 CallPlanes allocate_calls(const Grid& grid, uint32_t row_count) {

@@ -1,5 +1,7 @@
 #include "codec/field/linked_rows.h"
 
+#include <optional>
+
 namespace fidelis::codec {
 namespace {
 
@@ -34,23 +36,75 @@ uint32_t estimate_row_size(uint32_t nonzero_count, uint32_t sample_count) {
   return count;
 }
 
+/// The low two bits of the first 256 symbols of recent rows, stored so that one vector operation
+/// compares a row with several of them.
+class RowSignatures {
+ public:
+  static constexpr size_t kWordCount = 8;
+  using Signature = std::array<uint64_t, kWordCount>;
+
+  /// `capacity` is a power of two.
+  explicit RowSignatures(size_t capacity)
+      : capacity_(capacity), words_(capacity * kWordCount), rows_(capacity) {}
+
+  /// Sets `mask` to one bit for each symbol that is not ignored.
+  [[gnu::always_inline]] static Signature compute_signature(const int16_t* symbols,
+                                                            size_t lane_count, Signature& mask) {
+    constexpr size_t kLaneCount = sizeof(Signature) / 2;
+    std::array<uint16_t, kLaneCount> bits{};
+    std::array<uint16_t, kLaneCount> mask_bits{};
+    for (size_t step = 0; step < std::min<size_t>(lane_count / kLaneCount, 8); ++step) {
+      visit_lanes(kLaneCount, [&, step_symbols = symbols + step * kLaneCount](size_t lane) {
+        const bool is_known = step_symbols[lane] != kIgnoredSymbol;
+        bits[lane] = bits[lane] * 4 + (is_known ? step_symbols[lane] & 3 : 0);
+        mask_bits[lane] = mask_bits[lane] * 4 + is_known;
+      });
+    }
+    mask = std::bit_cast<Signature>(mask_bits);
+    return std::bit_cast<Signature>(bits);
+  }
+
+  [[gnu::always_inline]] void add_row(uint32_t row, const Signature& signature) {
+    const size_t slot = added_count_++ & (capacity_ - 1);
+    rows_[slot] = row;
+    for (size_t word = 0; word < kWordCount; ++word)
+      words_[word * capacity_ + slot] = signature[word];
+  }
+
+  /// Returns the most similar row, and of several the last.
+  [[gnu::always_inline]] std::optional<uint32_t> find_nearest_row(const Signature& signature,
+                                                                  const Signature& mask) const {
+    uint64_t best = UINT64_MAX;
+    for (size_t slot = 0; slot < std::min(added_count_, capacity_); ++slot) {
+      uint64_t difference_count = 0;
+#pragma unroll
+      for (size_t word = 0; word < kWordCount; ++word) {
+        const uint64_t bits = words_[word * capacity_ + slot] ^ signature[word];
+        difference_count += std::popcount((bits | bits >> 1) & mask[word]);
+      }
+      best = std::min(best, difference_count << 32 | ~rows_[slot]);
+    }
+    return added_count_ == 0 ? std::nullopt : std::optional(~static_cast<uint32_t>(best));
+  }
+
+ private:
+  size_t capacity_;
+  size_t added_count_ = 0;
+  Plane<uint64_t> words_;
+  Plane<uint32_t> rows_;
+};
+
 class RowLinker {
  public:
   RowLinker(const Grid& grid, size_t search_row_count, int16_t* symbols)
-      : grid_(grid),
-        search_row_count_(search_row_count),
-        symbols_(symbols),
-        zero_row_(grid.pitch, 0) {}
+      : grid_(grid), signatures_(search_row_count), symbols_(symbols), zero_row_(grid.pitch, 0) {}
 
   /// Chooses the reference of `row`, and writes what remains to `residuals` unless that is nothing.
   [[gnu::always_inline]] void link_row(uint32_t row, const RowLinks& links, int16_t* residuals) {
     int16_t* lanes = symbols_ + grid_.get_lane_count(row);
     const uint32_t nonzero_count = count_differences(lanes, zero_row_.data(), grid_.pitch);
-    Candidate best{row, nonzero_count};
-    if (nonzero_count >= kMinNonzeroCount) {
-      best = find_reference(row, nonzero_count);
-      candidates_.push_back({row, nonzero_count});
-    }
+    const Candidate best = nonzero_count >= kMinNonzeroCount ? find_reference(row, nonzero_count)
+                                                             : Candidate{row, nonzero_count};
     links.distances[row] = static_cast<int32_t>(row - best.row);
     links.classes[row] = get_frequency_class(best.count, grid_.sample_count);
     if (nonzero_count == 0) return;
@@ -71,31 +125,26 @@ class RowLinker {
     uint32_t count;
   };
 
-  /// Returns the best row and its differences, or `row` itself.
-  [[gnu::always_inline]] Candidate find_reference(uint32_t row, uint32_t nonzero_count) const {
+  /// Returns the best row and its differences, or `row` itself; later rows may refer to `row`.
+  [[gnu::always_inline]] Candidate find_reference(uint32_t row, uint32_t nonzero_count) {
     const int16_t* lanes = symbols_ + grid_.get_lane_count(row);
-    Candidate best{row, nonzero_count - nonzero_count / 8};
-    const size_t first = candidates_.size() - std::min(candidates_.size(), search_row_count_);
-    for (size_t index = candidates_.size(); index-- > first && best.count != 0;) {
-      const Candidate& candidate = candidates_[index];
-      // The difference of the counts is a lower bound of the differences, ignored lanes aside.
-      if (candidate.count >= nonzero_count + best.count ||
-          nonzero_count >= candidate.count + best.count)
-        continue;
-      const uint32_t count =
-          count_differences(lanes, symbols_ + grid_.get_lane_count(candidate.row), grid_.pitch);
-      if (count < best.count) best = {candidate.row, count};
-    }
-    const bool is_smaller = estimate_row_size(best.count, grid_.sample_count) + kReferenceBitCount <
-                            estimate_row_size(nonzero_count, grid_.sample_count);
-    return best.row != row && is_smaller ? best : Candidate{row, nonzero_count};
+    RowSignatures::Signature mask;
+    const auto signature = RowSignatures::compute_signature(lanes, grid_.pitch, mask);
+    const std::optional<uint32_t> nearest_row = signatures_.find_nearest_row(signature, mask);
+    signatures_.add_row(row, signature);
+    if (!nearest_row) return {row, nonzero_count};
+    const uint32_t count =
+        count_differences(lanes, symbols_ + grid_.get_lane_count(*nearest_row), grid_.pitch);
+    const bool is_smaller =
+        count < nonzero_count && estimate_row_size(count, grid_.sample_count) + kReferenceBitCount <
+                                     estimate_row_size(nonzero_count, grid_.sample_count);
+    return is_smaller ? Candidate{*nearest_row, count} : Candidate{row, nonzero_count};
   }
 
   const Grid& grid_;
-  size_t search_row_count_;
+  RowSignatures signatures_;
   int16_t* symbols_;
   Plane<int16_t> zero_row_;
-  std::vector<Candidate> candidates_;
 };
 
 /// Lists the rows for which `column` is not 0, and returns their number.
@@ -162,9 +211,9 @@ void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOpti
         (links.classes[row] & 7) + (options.row_kinds != nullptr ? options.row_kinds[row] * 8 : 0);
   }
   const Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(coded_count);
-  for_each_cell(grid, coded_count,
-                [contexts = contexts.data(), row_contexts = row_contexts.data()](
-                    size_t row, size_t lane) { contexts[lane] = row_contexts[row]; });
+  for_each_cell<kByteLoop>(grid, coded_count,
+                           [contexts = contexts.data(), row_contexts = row_contexts.data()](
+                               size_t row, size_t lane) { contexts[lane] = row_contexts[row]; });
   coder.code_symbols(options.stream, coded_count, contexts.data(), residuals.data());
   if (coder.is_decoding()) {
     restore_rows(coder, row_count, links, {coded_rows.data(), coded_count}, residuals.data(),

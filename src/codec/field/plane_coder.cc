@@ -1,5 +1,6 @@
 #include "codec/field/plane_coder.h"
 
+#include "codec/entropy/residual.h"
 #include "codec/entropy/site_column.h"
 #include "codec/entropy/symbol_coder.h"
 #include "codec/simd/transpose.h"
@@ -58,12 +59,16 @@ class SampleStrip {
   Plane<int16_t> symbols_;
 };
 
+bool is_transposed(const Grid& grid, uint32_t unit_sample_count) {
+  return unit_sample_count != 0 && grid.sample_count != 1;
+}
+
 /// The only step of coding in which the layouts differ.
 template <typename UnitCoder>
 void code_units(const PlaneCoder& coder, uint32_t unit_sample_count, uint32_t row_count,
                 const uint8_t* contexts, int16_t* symbols, UnitCoder code_unit) {
   const Grid& grid = coder.get_grid();
-  if (unit_sample_count == 0 || grid.sample_count == 1) {
+  if (!is_transposed(grid, unit_sample_count)) {
     return code_unit(0, contexts, symbols, grid.get_lane_count(row_count));
   }
   SampleStrip(grid, row_count, unit_sample_count)
@@ -73,13 +78,13 @@ void code_units(const PlaneCoder& coder, uint32_t unit_sample_count, uint32_t ro
 }  // namespace
 
 void PlaneCoder::code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts,
-                              int16_t* symbols) {
+                              int16_t* symbols, SymbolUse use) {
   if (row_count == 0) return;
   const size_t padding_count = grid_.pitch - grid_.sample_count;
   for (size_t row = 0; row < row_count && padding_count != 0; ++row) {
     std::fill_n(contexts + row * grid_.pitch + grid_.sample_count, padding_count, kSkippedContext);
   }
-  code_plane(stream, row_count, contexts, symbols);
+  code_plane(stream, row_count, contexts, symbols, use);
 }
 
 void PlaneEncoder::code_site_column(int32_t* values, size_t count) {
@@ -87,7 +92,7 @@ void PlaneEncoder::code_site_column(int32_t* values, size_t count) {
 }
 
 void PlaneEncoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                              int16_t* symbols) {
+                              int16_t* symbols, SymbolUse /*use*/) {
   code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
              [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
                encode_symbols(model_.get_model(stream), unit_contexts, unit_symbols, count,
@@ -105,16 +110,23 @@ bool PlaneDecoder::has_failed() const {
 }
 
 void PlaneDecoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                              int16_t* symbols) {
+                              int16_t* symbols, SymbolUse use) {
+  if (use == SymbolUse::kAddPrediction && is_transposed(get_grid(), streams_.unit_sample_count)) {
+    const Plane<int16_t> residuals = get_grid().allocate_plane<int16_t>(row_count);
+    code_plane(stream, row_count, contexts, residuals.data(), SymbolUse::kStore);
+    return for_each_lane(get_grid(), row_count, [=, residuals = residuals.data()](size_t lane) {
+      symbols[lane] = add_prediction(residuals[lane], symbols[lane]);
+    });
+  }
   code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
              [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
                decode_symbols(model_.get_model(stream), unit_contexts, count,
-                              streams_.cell_streams[unit], unit_symbols);
+                              streams_.cell_streams[unit], use, unit_symbols);
              });
 }
 
 void PlaneCounter::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                              int16_t* symbols) {
+                              int16_t* symbols, SymbolUse /*use*/) {
   histogram_.get_histogram(stream).add_symbols(contexts, symbols,
                                                get_grid().get_lane_count(row_count));
 }

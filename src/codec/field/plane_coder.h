@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "codec/entropy/symbol_coder.h"
 #include "codec/entropy/symbol_histogram.h"
 #include "codec/simd/plane.h"
 
@@ -23,8 +24,10 @@ class PlaneCoder {
   virtual void code_site_column(int32_t* values, size_t count) = 0;
 
   /// Codes the first `row_count` rows of `symbols` with the model of `stream`. Both planes come
-  /// from Grid::allocate_plane(). Overwrites the contexts of padding lanes.
-  void code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts, int16_t* symbols);
+  /// from Grid::allocate_plane(). Overwrites the contexts of padding lanes. `use` applies to
+  /// decoding.
+  void code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts, int16_t* symbols,
+                    SymbolUse use = SymbolUse::kStore);
 
   /// Records that the decoded data is invalid.
   void set_failed() { has_failed_ = true; }
@@ -32,7 +35,7 @@ class PlaneCoder {
 
  private:
   virtual void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                          int16_t* symbols) = 0;
+                          int16_t* symbols, SymbolUse use) = 0;
 
   Grid grid_;
   bool is_decoding_;
@@ -57,8 +60,8 @@ class PlaneEncoder final : public PlaneCoder {
   void code_site_column(int32_t* values, size_t count) override;
 
  private:
-  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                  int16_t* symbols) override;
+  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
+                  SymbolUse use) override;
 
   const FieldModel& model_;
   FieldStreams<BitWriter> streams_;
@@ -73,8 +76,8 @@ class PlaneDecoder final : public PlaneCoder {
   bool has_failed() const override;
 
  private:
-  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                  int16_t* symbols) override;
+  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
+                  SymbolUse use) override;
 
   const FieldModel& model_;
   FieldStreams<BitReader> streams_;
@@ -89,8 +92,8 @@ class PlaneCounter final : public PlaneCoder {
   void code_site_column(int32_t* /*values*/, size_t /*count*/) override {}
 
  private:
-  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                  int16_t* symbols) override;
+  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
+                  SymbolUse use) override;
 
   FieldHistogram& histogram_;
 };

@@ -2,7 +2,7 @@
 
 #include "codec/field/value_coder.h"
 
-/// Each function codes all value planes of `context.field`, whose patterns are already coded.
+/// Each function codes all value planes of `context.field`, whose ends are already coded.
 namespace fidelis::codec {
 
 /// Any numeric field, along the genome.

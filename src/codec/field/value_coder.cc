@@ -1,30 +1,28 @@
 #include "codec/field/value_coder.h"
 
+#include "codec/entropy/residual.h"
+
 namespace fidelis::codec {
 
-// Values are rarely negative, so a residual from a prediction of 0 needs no sign.
-void code_residuals(const FieldContext& context, size_t index, unsigned stream, uint8_t* contexts,
-                    int16_t* predictions) {
-  const uint32_t row_count = context.field.row_counts[index];
-  int16_t* values = context.field.values[index].data();
-  if (context.coder.is_encoding()) {
-    for_each_lane(context.grid, row_count, [=](size_t lane) {
-      const int16_t prediction = predictions[lane];
-      const int16_t folded = fold_residual(static_cast<int16_t>(values[lane] - prediction));
-      predictions[lane] = prediction == 0 ? values[lane] : folded;
-    });
-    return context.coder.code_symbols(stream, row_count, contexts, predictions);
+PredictedPlane::PredictedPlane(const FieldContext& context, size_t index)
+    : context_(context),
+      index_(index),
+      contexts_(context.grid.allocate_plane<uint8_t>(context.field.row_counts[index])) {
+  if (context.coder.is_encoding())
+    predictions_ = context.grid.allocate_plane<int16_t>(context.field.row_counts[index]);
+}
+
+void PredictedPlane::code_values(unsigned stream) const {
+  const uint32_t row_count = context_.field.row_counts[index_];
+  int16_t* predictions = get_predictions();
+  if (context_.coder.is_encoding()) {
+    for_each_lane(context_.grid, row_count,
+                  [=, values = context_.field.values[index_].data()](size_t lane) {
+                    predictions[lane] = subtract_prediction(values[lane], predictions[lane]);
+                  });
   }
-  context.coder.code_symbols(stream, row_count, contexts, values);
-  for_each_lane(context.grid, row_count,
-                [=, patterns = context.field.patterns.data(), is_first = index == 0](size_t lane) {
-                  const int16_t prediction = predictions[lane];
-                  const int16_t symbol = values[lane];
-                  const auto sum = static_cast<int16_t>(prediction + unfold_residual(symbol));
-                  const int16_t value = prediction == 0 ? symbol : sum;
-                  const int16_t fill_value = get_fill_value(patterns[lane], is_first);
-                  values[lane] = contexts[lane] == kSkippedContext ? fill_value : value;
-                });
+  context_.coder.code_symbols(stream, row_count, contexts_.data(), predictions,
+                              SymbolUse::kAddPrediction);
 }
 
 SourcePlane::SourcePlane(const Grid& grid, const FieldPlanes& field, size_t index,

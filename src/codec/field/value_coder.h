@@ -1,13 +1,13 @@
 #pragma once
 
-#include "codec/field/cell_pattern.h"
+#include "codec/field/cell_ends.h"
 
 /// Codes the value planes of numeric fields as differences from a prediction. Arithmetic wraps at
 /// 16 bits, so a prediction changes only the size.
 namespace fidelis::codec {
 
-/// Streams of a numeric field.
-constexpr unsigned kFirstValueStream = kPatternStream + 1;
+/// The streams of a numeric field. Those of a cross-field predictor follow the value streams.
+constexpr unsigned kFirstValueStream = kEndStream + 1;
 constexpr unsigned kValueStreamCount = 8;
 
 /// Everything that the predictor of one field works with.
@@ -22,43 +22,61 @@ struct FieldContext {
 
 struct Prediction {
   int16_t value;
-  uint8_t context;
+  int16_t context;
 };
 
-inline int16_t fold_residual(int16_t residual) {
-  return static_cast<int16_t>(residual * 2 ^ residual >> 15);
-}
-inline int16_t unfold_residual(int16_t symbol) {
-  return static_cast<int16_t>(static_cast<uint16_t>(symbol) >> 1 ^ -(symbol & 1));
-}
-
-/// Returns how many of the ascending `kThresholds` are at most `value`.
-template <int16_t... kThresholds>
-uint8_t quantize_value(int16_t value) {
-  return static_cast<uint8_t>((uint8_t{value >= kThresholds} + ...));
+/// Returns floor(log2(value)) of a value that is not negative, limited to 0 to 6.
+[[gnu::always_inline]] inline int16_t get_octave(int16_t value) {
+  const auto get_step = [=](int shift) {
+    return std::min<uint16_t>(static_cast<uint16_t>(value) >> shift, 2);
+  };
+  return static_cast<int16_t>(get_step(1) + get_step(3) + get_step(5));
 }
 
-/// Codes value plane `index` against `predictions`, which it may overwrite.
-void code_residuals(const FieldContext& context, size_t index, unsigned stream, uint8_t* contexts,
-                    int16_t* predictions);
+/// The predictions and contexts of value plane `index`.
+class PredictedPlane {
+ public:
+  PredictedPlane(const FieldContext& context, size_t index);
 
-/// Codes value plane `index` against `predict(row, lane)`, which returns a Prediction.
+  /// Calls `predict(row, lane)`, which returns a Prediction. A lane without a value is predicted
+  /// as its sentinel, and skipped.
+  template <typename Predictor>
+  void predict_values(Predictor predict) const {
+    for_each_cell(context_.grid, context_.field.row_counts[index_],
+                  [=, contexts = get_contexts(), predictions = get_predictions(),
+                   slot = ValueSlot(context_.field, index_)](size_t row, size_t lane) {
+                    Prediction prediction;
+                    [[clang::always_inline]] prediction = predict(row, lane);
+                    const int16_t sentinel = slot.get_sentinel(lane);
+                    predictions[lane] = slot.is_present(lane) ? prediction.value : sentinel;
+                    contexts[lane] = slot.is_present(lane)
+                                         ? static_cast<uint8_t>(prediction.context)
+                                         : kSkippedContext;
+                  });
+  }
+
+  uint8_t* get_contexts() const { return contexts_.data(); }
+  /// When decoding, this is the value plane itself.
+  int16_t* get_predictions() const {
+    return context_.coder.is_decoding() ? context_.field.values[index_].data()
+                                        : predictions_.data();
+  }
+
+  void code_values(unsigned stream) const;
+
+ private:
+  const FieldContext& context_;
+  size_t index_;
+  Plane<uint8_t> contexts_;
+  Plane<int16_t> predictions_;
+};
+
 template <typename Predictor>
 void code_predicted_values(const FieldContext& context, size_t index, unsigned stream,
                            Predictor predict) {
-  const uint32_t row_count = context.field.row_counts[index];
-  const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count);
-  const Plane<int16_t> predictions = context.grid.allocate_plane<int16_t>(row_count);
-  for_each_cell(context.grid, row_count,
-                [=, contexts = contexts.data(), predictions = predictions.data(),
-                 lengths = context.field.lengths.data(),
-                 index = static_cast<uint8_t>(index)](size_t row, size_t lane) {
-                  Prediction prediction;
-                  [[clang::always_inline]] prediction = predict(row, lane);
-                  predictions[lane] = prediction.value;
-                  contexts[lane] = index < lengths[lane] ? prediction.context : kSkippedContext;
-                });
-  code_residuals(context, index, stream, contexts.data(), predictions.data());
+  const PredictedPlane plane(context, index);
+  plane.predict_values(predict);
+  plane.code_values(stream);
 }
 
 /// A value plane of another field, extended with sentinels where it has too few rows.

@@ -4,7 +4,6 @@
 #include <cstddef>
 #include <cstdint>
 
-
 #include "codec/simd/dispatch.h"
 #include "codec/simd/scratch_memory.h"
 
@@ -35,7 +34,7 @@ class Plane {
 /// The layout of planes that have a row per site and a column per sample. The element of a cell is
 /// its lane: `row * pitch + sample`. Lanes between `sample_count` and `pitch` are padding.
 struct Grid {
-  static constexpr uint32_t kVectorLaneCount = 32;
+  static constexpr uint32_t kVectorLaneCount = 64;
   /// Transposition reads and writes this many rows at once.
   static constexpr uint32_t kRowAlignment = 16;
 
@@ -60,36 +59,45 @@ struct Grid {
   uint32_t pitch;
 };
 
-/// Calls `visit(index)` for each index below `count`, in a loop that the compiler may vectorize
-/// without alias checks. For use inside run_vectorized().
-template <typename Visitor>
-[[gnu::always_inline]] inline void visit_lanes(size_t count, Visitor visit) {
+/// The lanes per iteration of a vectorized loop, by the size of its widest planes.
+constexpr size_t kWordLoop = 32;
+constexpr size_t kByteLoop = 64;
+
+// A sanitizer's checks prevent vectorization, which is not an error.
 #pragma clang diagnostic push
 #pragma clang diagnostic ignored "-Wpass-failed"
-#pragma clang loop vectorize(assume_safety) interleave_count(1)
+
+/// Calls `visit(index)` for each index below `count`, in a loop that the compiler vectorizes
+/// without alias checks. For use inside run_vectorized().
+template <size_t kWidth = kWordLoop, typename Visitor>
+[[gnu::always_inline]] inline void visit_lanes(size_t count, Visitor visit) {
+#pragma clang loop vectorize(assume_safety) vectorize_width(kWidth) interleave_count(1)
   for (size_t index = 0; index < count; ++index) [[clang::always_inline]]
     visit(index);
-#pragma clang diagnostic pop
 }
+
+#pragma clang diagnostic pop
 
 /// Calls `visit(lane)` for the first `row_count` rows, padding included. Calls must be independent,
 /// and `visit` should capture by value.
-template <typename Visitor>
+template <size_t kWidth = kWordLoop, typename Visitor>
 void for_each_lane(const Grid& grid, size_t row_count, Visitor visit) {
-  run_vectorized([=, count = grid.get_lane_count(row_count)] { visit_lanes(count, visit); });
+  run_vectorized(
+      [=, count = grid.get_lane_count(row_count)] { visit_lanes<kWidth>(count, visit); });
 }
 
 /// As for_each_lane(), calling `visit(row, lane)`. Vectorizes across samples, or across rows when
 /// there is one sample.
-template <typename Visitor>
+template <size_t kWidth = kWordLoop, typename Visitor>
 void for_each_cell(const Grid& grid, size_t row_count, Visitor visit) {
   if (grid.pitch == 1) {
     return for_each_lane(grid, row_count,
                          [=](size_t lane) { [[clang::always_inline]] visit(lane, lane); });
   }
-  run_vectorized([=, pitch = size_t{grid.pitch} & ~size_t{Grid::kVectorLaneCount - 1}] {
+  run_vectorized([=, vector_count = grid.pitch / Grid::kVectorLaneCount] {
+    const size_t pitch = size_t{vector_count} * Grid::kVectorLaneCount;
     for (size_t row = 0; row < row_count; ++row) {
-      visit_lanes(
+      visit_lanes<kWidth>(
           pitch, [=](size_t sample) { [[clang::always_inline]] visit(row, row * pitch + sample); });
     }
   });

@@ -1,11 +1,17 @@
 #include "codec/simd/scratch_memory.h"
 
-#include <sanitizer/asan_interface.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <new>
+
+#if __has_feature(address_sanitizer)
+#include <sanitizer/asan_interface.h>
+#else
+#define ASAN_POISON_MEMORY_REGION(address, size_bytes)
+#define ASAN_UNPOISON_MEMORY_REGION(address, size_bytes)
+#endif
 
 namespace fidelis::codec {
 namespace {
@@ -38,7 +44,8 @@ size_t get_class_size(size_t size_class) { return (5 + size_class % 4) << size_c
 
 Header* allocate_block(size_t size_class) {
   auto* allocation = new uint8_t[get_class_size(size_class) + sizeof(Header) + kAlignment];
-  const size_t padding = (0 - reinterpret_cast<uintptr_t>(allocation + sizeof(Header))) % kAlignment;
+  const size_t padding =
+      (0 - reinterpret_cast<uintptr_t>(allocation + sizeof(Header))) % kAlignment;
   return new (allocation + padding) Header{allocation, nullptr, size_class};
 }
 

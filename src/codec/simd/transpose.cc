@@ -1,5 +1,7 @@
 #include "codec/simd/transpose.h"
 
+#include "codec/simd/highway_targets.h"
+// Highway must follow its configuration.
 #include <hwy/highway.h>
 
 #include <algorithm>

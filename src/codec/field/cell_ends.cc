@@ -1,0 +1,115 @@
+#include "codec/field/cell_ends.h"
+
+namespace fidelis::codec {
+namespace {
+
+/// Most blocks follow a rule, and then need no plane.
+enum EndRule : int32_t { kAllComplete, kDotIfCallMissing, kAllMissingIfCallMissing, kNoRule };
+
+[[gnu::always_inline]] inline uint8_t apply_rule(int32_t rule, uint8_t value_count, uint8_t state) {
+  const uint8_t complete_end = value_count * 2;
+  const uint8_t missing_end =
+      rule == kAllComplete ? complete_end : rule == kAllMissingIfCallMissing && value_count > 1;
+  return state == kMissingCall ? missing_end : complete_end;
+}
+
+/// Moves each cell's end from after its last value towards its first.
+void find_ends(const Grid& grid, const FieldPlanes& field) {
+  uint8_t* ends = field.ends.data();
+  const int32_t* counts = field.numeric_counts.data();
+  for_each_cell<kByteLoop>(grid, field.row_counts[0],
+                           [=](size_t row, size_t lane) { ends[lane] = counts[row] * 2; });
+  for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
+    for_each_cell(
+        grid, field.row_counts[index],
+        [=, values = field.values[index].data()](size_t row, size_t lane) {
+          const uint8_t end = ends[lane];
+          const uint8_t next_end = index * 2 + 2;
+          const bool is_last = counts[row] == index + 1;
+          const bool is_missing = values[lane] == kMissingValue;
+          const bool extends_missing =
+              is_missing & (end == static_cast<uint8_t>(next_end + !is_last));
+          const bool extends_vector_end =
+              (values[lane] == static_cast<int16_t>(kEndOfVector - (index == 0))) &
+              (end == next_end);
+          ends[lane] = extends_vector_end ? next_end - 2 : extends_missing ? next_end - 1 : end;
+        });
+  }
+}
+
+int32_t find_rule(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field) {
+  return run_vectorized([grid, row_count = field.row_counts[0],
+                         counts = field.numeric_counts.data(), states = calls.states.data(),
+                         ends = field.ends.data()] {
+    uint8_t broken_rules = 0;
+    for (size_t row = 0; row < row_count && broken_rules != get_low_mask(kNoRule); ++row) {
+      const auto count = static_cast<uint8_t>(counts[row]);
+      for (size_t lane = row * grid.pitch; lane < row * grid.pitch + grid.sample_count; ++lane) {
+#pragma unroll
+        for (int32_t rule = 0; rule < kNoRule; ++rule) {
+          broken_rules |= ends[lane] != apply_rule(rule, count, states[lane]) ? 1U << rule : 0;
+        }
+      }
+    }
+    return std::countr_one(broken_rules);
+  });
+}
+
+/// A symbol is 0 for a complete cell, 1 for ".", and otherwise counts the end from the back.
+void code_end_plane(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
+                    const FieldPlanes& field) {
+  const Grid& grid = coder.get_grid();
+  const uint32_t row_count = field.row_counts[0];
+  const Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(row_count);
+  const Plane<int16_t> symbol_plane = grid.allocate_plane<int16_t>(row_count);
+  const int32_t* counts = field.numeric_counts.data();
+  const uint8_t* states = calls.states.data();
+  uint8_t* ends = field.ends.data();
+  int16_t* symbols = symbol_plane.data();
+  for_each_cell<kByteLoop>(grid, row_count,
+                           [=, source_ends = source != nullptr ? source->ends.data() : states,
+                            max_class = static_cast<uint8_t>(source != nullptr ? 3 : 0),
+                            contexts = contexts.data()](size_t row, size_t lane) {
+                             const auto context = static_cast<uint8_t>(
+                                 states[lane] + std::min(source_ends[lane], max_class) * 4);
+                             contexts[lane] = counts[row] != 0 ? context : kSkippedContext;
+                           });
+  if (coder.is_encoding()) {
+    for_each_cell(grid, row_count, [=](size_t row, size_t lane) {
+      const uint8_t end = ends[lane];
+      symbols[lane] = static_cast<uint8_t>(end == 0 ? 1 : counts[row] * 2 - (end & ~1) + (end & 1));
+    });
+  }
+  coder.code_symbols(kEndStream, row_count, contexts.data(), symbols);
+  if (coder.is_encoding()) return;
+  for_each_cell<kByteLoop>(grid, row_count, [=](size_t row, size_t lane) {
+    const auto complete_end = static_cast<uint8_t>(counts[row] * 2);
+    const auto symbol = static_cast<uint8_t>(symbols[lane]);
+    const auto end = static_cast<uint8_t>(complete_end - (symbol & ~1) + (symbol & 1));
+    ends[lane] = symbol == 1 ? 0 : std::min(end, complete_end);
+  });
+}
+
+}  // namespace
+
+void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
+                    FieldPlanes& field) {
+  const Grid& grid = coder.get_grid();
+  field.ends = grid.allocate_plane<uint8_t>(field.row_counts[0]);
+  int32_t rule = kNoRule;
+  if (coder.is_encoding()) {
+    find_ends(grid, field);
+    rule = find_rule(grid, calls, field);
+  }
+  coder.code_site_column(&rule, 1);
+  if (rule == kNoRule) return code_end_plane(coder, calls, source, field);
+  if (coder.is_encoding()) return;
+  for_each_cell<kByteLoop>(
+      grid, field.row_counts[0],
+      [rule, counts = field.numeric_counts.data(), states = calls.states.data(),
+       ends = field.ends.data()](size_t row, size_t lane) {
+        ends[lane] = apply_rule(rule, counts[row], states[lane]);
+      });
+}
+
+}  // namespace fidelis::codec

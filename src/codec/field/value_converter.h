@@ -1,0 +1,151 @@
+#pragma once
+
+#include <bit>
+
+#include "base/byte_io.h"
+#include "codec/field/field_planes.h"
+
+/// Each converter maps a BCF value to a plane value (`load`) and back (`store`).
+namespace fidelis::codec {
+
+struct Int8Converter {
+  using Value = int8_t;
+  static int16_t load(int8_t value) {
+    return static_cast<int16_t>(value <= INT8_MIN + 1 ? value - INT8_MIN + INT16_MIN : value);
+  }
+  static int8_t store(int16_t value) { return static_cast<int8_t>(value | (value >> 8 & 0x80)); }
+};
+
+/// For 16-bit values, and for the words of GT.
+template <typename T>
+struct PlainConverter {
+  using Value = T;
+  static int16_t load(T value) { return value; }
+  static T store(int16_t value) { return static_cast<T>(value); }
+};
+
+struct Int32Converter {
+  using Value = int32_t;
+  static int16_t load(int32_t value) {
+    return static_cast<int16_t>(value <= INT32_MIN + 1 ? value | 0x8000 : value);
+  }
+  static int32_t store(int16_t value) {
+    return value <= kEndOfVector ? INT32_MIN + (value & 1) : value;
+  }
+};
+
+/// IEEE 754 defines multiplication, addition and division exactly, so every CPU agrees.
+struct FloatConverter {
+  using Value = uint32_t;
+  static constexpr uint32_t kMissingBits = 0x7f800001;
+
+  int16_t load(uint32_t bits) const {
+    // Adding 1.5 * 2^23 rounds to an integer and leaves it in the low bits.
+    const auto rounded = std::bit_cast<uint32_t>(std::bit_cast<float>(bits) * scale + 12582912.0F);
+    return static_cast<int16_t>(bits - kMissingBits < 2 ? bits - kMissingBits + 0x8000 : rounded);
+  }
+  uint32_t store(int16_t value) const {
+    const auto bits = std::bit_cast<uint32_t>(static_cast<float>(value) / scale);
+    return value <= kEndOfVector ? kMissingBits + (value & 1) : bits;
+  }
+
+  float scale;
+};
+
+/// Interleaves planes into cells and back. `kValueCount` is the values per cell if that is small,
+/// which lets the compiler vectorize, and otherwise 0.
+template <typename Converter, size_t kValueCount>
+class RowConverter {
+ public:
+  using Value = typename Converter::Value;
+
+  [[gnu::always_inline]] RowConverter(Converter converter, const FieldPlanes& field,
+                                      size_t value_count)
+      : converter_(converter), planes_(field.values.data()), value_count_(value_count) {
+    for (size_t index = 0; index < kValueCount; ++index)
+      fixed_planes_[index] = planes_[index].data();
+  }
+
+  [[gnu::always_inline]] size_t get_cell_size() const {
+    return (kValueCount != 0 ? kValueCount : value_count_) * sizeof(Value);
+  }
+
+  [[gnu::always_inline]] void load_cells(const uint8_t* cells, size_t count,
+                                         size_t first_lane) const {
+    visit_values(count, [=, converter = converter_](int16_t* plane, size_t cell, size_t position) {
+      plane[first_lane + cell] =
+          converter.load(load_unaligned<Value>(cells + position * sizeof(Value)));
+    });
+  }
+
+  [[gnu::always_inline]] void store_cells(size_t first_lane, size_t count, uint8_t* cells) const {
+    visit_values(count, [=, converter = converter_](const int16_t* plane, size_t cell,
+                                                    size_t position) {
+      store_unaligned(cells + position * sizeof(Value), converter.store(plane[first_lane + cell]));
+    });
+  }
+
+ private:
+  template <typename Visitor>
+  [[gnu::always_inline]] void visit_values(size_t cell_count, Visitor visit) const {
+    if constexpr (kValueCount != 0) {
+      visit_lanes(cell_count, [=, planes = fixed_planes_](size_t cell) {
+#pragma unroll
+        for (size_t index = 0; index < kValueCount; ++index) {
+          [[clang::always_inline]] visit(planes[index], cell, cell * kValueCount + index);
+        }
+      });
+    } else {
+      for (size_t index = 0, value_count = value_count_; index < value_count; ++index) {
+        int16_t* plane = planes_[index].data();
+#pragma clang loop vectorize(disable) unroll_count(4)
+        for (size_t cell = 0; cell < cell_count; ++cell)
+          visit(plane, cell, cell * value_count + index);
+      }
+    }
+  }
+
+  Converter converter_;
+  const Plane<int16_t>* planes_;
+  size_t value_count_;
+  std::array<int16_t*, kValueCount> fixed_planes_;
+};
+
+template <typename Converter, typename Visitor>
+[[gnu::always_inline]] inline void visit_value_count(Converter converter, const FieldPlanes& field,
+                                                     size_t count, Visitor& visit) {
+  [[clang::always_inline]] switch (count) {
+    case 1:
+      return visit(RowConverter<Converter, 1>(converter, field, count));
+    case 2:
+      return visit(RowConverter<Converter, 2>(converter, field, count));
+    case 3:
+      return visit(RowConverter<Converter, 3>(converter, field, count));
+    default:
+      return visit(RowConverter<Converter, 0>(converter, field, count));
+  }
+}
+
+/// Calls `visit` with the RowConverter of a numeric row. It serves all rows with the same key.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_row_converter(const FieldPlanes& field, size_t row,
+                                                       Visitor visit) {
+  const size_t count = field.numeric_counts[row];
+  [[clang::always_inline]] if (field.role == FieldRole::kGenotype) {
+    if (count == 2) return visit(RowConverter<PlainConverter<int16_t>, 1>({}, field, 1));
+    return visit(RowConverter<PlainConverter<uint8_t>, 1>({}, field, 1));
+  }
+  switch (static_cast<ValueType>(field.types[row])) {
+    case ValueType::kInt8:
+      return visit_value_count(Int8Converter(), field, count, visit);
+    case ValueType::kInt16:
+      return visit_value_count(PlainConverter<int16_t>(), field, count, visit);
+    case ValueType::kInt32:
+      return visit_value_count(Int32Converter(), field, count, visit);
+    default:
+      return visit_value_count(FloatConverter{static_cast<float>(kScales[field.forms[row]])}, field,
+                               count, visit);
+  }
+}
+
+}  // namespace fidelis::codec
