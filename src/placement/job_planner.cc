@@ -5,8 +5,8 @@
 namespace fidelis {
 namespace {
 
-/// A transfer waits for a busy node that is better than every idle one by more than this. Taking
-/// any idle node would trade lasting balance for a moment's concurrency (journal/placement.md).
+/// A transfer that is not urgent waits for a busy node that is better than every idle one by more
+/// than this. So a replaced disk is refilled directly, and not by a later rebalancing.
 constexpr double kBusyPenalty = 0.5;
 /// A node that already holds an intact copy needs no transfer.
 constexpr double kAdoptionPenalty = -kLastResortPenalty / 2;

@@ -1,6 +1,7 @@
 #include "placement/load_model.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fidelis {
 namespace {
@@ -90,6 +91,12 @@ double LoadModel::compute_mean_stored_bytes() const {
   return node_count == 0 ? 0 : static_cast<double>(stored_bytes) / static_cast<double>(node_count);
 }
 
+double LoadModel::compute_typical_chunk_bytes() const {
+  double stored_bytes = 0;
+  for (const NodeLoad& node : nodes_) stored_bytes += static_cast<double>(node.stored_bytes);
+  return stored_bytes == 0 ? 0 : squared_size_sum_ / stored_bytes;
+}
+
 uint32_t LoadModel::register_node(uint32_t node_id) {
   const auto [entry, is_new] = node_indexes_.try_emplace(node_id, nodes_.size());
   if (is_new) {
@@ -123,6 +130,7 @@ void LoadModel::add_chunk(const proto::Stripe& stripe, ChunkPosition position) {
   const uint32_t node_index = register_node(chunk.node_id());
   nodes_[node_index].stored_bytes += chunk.size_bytes();
   ++nodes_[node_index].chunk_count;
+  squared_size_sum_ += std::pow(chunk.size_bytes(), 2);
   if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
   get_shares(stripe, position).push_back({node_index, static_cast<float>(chunk.size_bytes())});
 }
@@ -133,6 +141,7 @@ void LoadModel::remove_chunk(const proto::Stripe& stripe, ChunkPosition position
   const uint32_t node_index = get_node_index(chunk.node_id());
   nodes_[node_index].stored_bytes -= chunk.size_bytes();
   --nodes_[node_index].chunk_count;
+  squared_size_sum_ -= std::pow(chunk.size_bytes(), 2);
   if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
   Shares& shares = get_shares(stripe, position);
   const auto share = std::ranges::find_if(shares, [&](const Share& candidate) {

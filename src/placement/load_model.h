@@ -55,6 +55,8 @@ class LoadModel {
   size_t get_machine_count() const { return machine_indexes_.size(); }
   /// Over the nodes that accept chunks.
   double compute_mean_stored_bytes() const;
+  /// The mean size of the chunk that a stored byte is in, so small chunks hardly count.
+  double compute_typical_chunk_bytes() const;
 
  private:
   struct Share {
@@ -82,6 +84,7 @@ class LoadModel {
 
   const bool spreads_across_batches_;
   std::vector<NodeLoad> nodes_;
+  double squared_size_sum_ = 0;
   std::unordered_map<uint32_t, uint32_t> node_indexes_;
   std::unordered_map<std::string, uint32_t> machine_indexes_;
   std::map<GroupKey, Shares> groups_;

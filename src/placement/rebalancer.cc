@@ -10,7 +10,7 @@ namespace {
 constexpr double kStartDeviation = 0.08;
 constexpr double kEndDeviation = 0.03;
 /// Placement itself leaves a few chunks of imbalance, which is not worth rewriting data for.
-constexpr double kStartDeviationChunkCount = 3;
+constexpr double kStartDeviationChunkCount = 2;
 /// By pass: how many more chunks of the same scan the source must hold than the target. The last
 /// pass, which accepts any move, is repeated while it finds one.
 constexpr std::array kMinScanGaps = {3.5, 2.5, 1.5, 0.5, -1e9};
@@ -20,17 +20,12 @@ constexpr std::array kMinScanGaps = {3.5, 2.5, 1.5, 0.5, -1e9};
 void Rebalancer::update_state(const LoadModel& load) {
   const double mean_bytes = load.compute_mean_stored_bytes();
   double max_deviation_bytes = 0;
-  double stored_bytes = 0;
-  double chunk_count = 0;
   for (const NodeLoad& node : load.get_nodes()) {
     if (!node.accepts_chunks) continue;
     max_deviation_bytes = std::max(max_deviation_bytes, std::abs(node.stored_bytes - mean_bytes));
-    stored_bytes += node.stored_bytes;
-    chunk_count += node.chunk_count;
   }
-  const double start_bytes =
-      std::max(kStartDeviation * mean_bytes,
-               kStartDeviationChunkCount * stored_bytes / std::max(chunk_count, 1.0));
+  const double start_bytes = std::max(
+      kStartDeviation * mean_bytes, kStartDeviationChunkCount * load.compute_typical_chunk_bytes());
   if (max_deviation_bytes <= kEndDeviation * mean_bytes) {
     cursor_.reset();
   } else if (!cursor_ && !is_exhausted_ && max_deviation_bytes > start_bytes) {

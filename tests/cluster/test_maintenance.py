@@ -146,7 +146,6 @@ def test_drain_empties_a_machine_and_cancelling_it_rebalances(start_store, batch
         cluster.run_command("admin", "drain", machine)
     result = cluster.run_command("admin", "drain", machines[-4], check=False)
     assert "remaining_machine_count=8 required_machine_count=9" in result.stderr
-    cluster.wait_for_chunks()
     assert list_chunk_files(cluster, machines[-1]) == []
 
     for machine in machines[-3:]:

@@ -21,12 +21,15 @@ Result<proto::ClusterStatus> poll_status(Session& session, Duration timeout) {
   return session.call_coordinator<proto::ClusterStatus>(request, timeout);
 }
 
-/// Derives progress from the amount of work that remains, which may also grow.
-class RemainderProgress {
+/// Derives progress from the chunks that remain, whose number may also grow.
+class SettlingProgress {
  public:
-  explicit RemainderProgress(const ProgressCallback& progress) : progress_(progress) {}
+  explicit SettlingProgress(const ProgressCallback& progress) : progress_(progress) {}
 
-  void report_remainder(uint64_t remainder) {
+  void report_status(const proto::ClusterStatus& status) {
+    const uint64_t remainder = status.lagging_chunk_count() + status.missing_chunk_count() +
+                               status.misplaced_chunk_count() +
+                               status.erasure().pending_stripe_count();
     completed_ += remainder_ - std::min(remainder_, remainder);
     remainder_ = remainder;
     if (progress_) progress_(completed_, completed_ + remainder_);
@@ -59,7 +62,7 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
   // Even a zero timeout allows one answer.
   constexpr Duration kMinRequestTimeout = 5s;
   const TimePoint start_time = Clock::now();
-  RemainderProgress remainder_progress(progress);
+  SettlingProgress settling_progress(progress);
   while (true) {
     const Duration request_timeout =
         timeout ? std::max(kMinRequestTimeout, *timeout - (Clock::now() - start_time))
@@ -70,9 +73,7 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
       return make_error(ErrorCode::kTimeout, "the cluster has not settled: timeout_seconds={}: {}",
                         convert_to_seconds(*timeout), format_remaining_work(status));
     }
-    remainder_progress.report_remainder(
-        status.lagging_chunk_count() + status.missing_chunk_count() +
-        status.misplaced_chunk_count() + status.erasure().pending_stripe_count());
+    settling_progress.report_status(status);
   }
 }
 
@@ -99,24 +100,20 @@ Result<proto::ScrubStatus> scrub_cluster(Session& session, const ProgressCallbac
 Status drain_machine(Session& session, const std::string& machine,
                      const ProgressCallback& progress) {
   FIDELIS_TRY(set_drained(session, machine, true));
-  RemainderProgress remainder_progress(progress);
+  SettlingProgress settling_progress(progress);
   while (true) {
     const proto::ClusterStatus status = FIDELIS_TRY(poll_status(session, kRequestTimeout));
     const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
     if (found == status.machines().end() || !found->is_drained()) {
-      return make_error(ErrorCode::kCancelled, "the drain of machine \"{}\" was cancelled",
-                        machine);
+      return make_error(ErrorCode::kConflict, "the drain of machine \"{}\" was cancelled", machine);
     }
-    uint64_t chunk_count = 0;
-    for (const proto::NodeStatus& node : found->nodes()) chunk_count += node.chunk_count();
-    if (chunk_count == 0) return {};
+    if (status.is_settled()) return {};
     if (status.is_paused()) {
       return make_error(ErrorCode::kFailedPrecondition,
-                        "machine \"{}\" is marked as drained, but maintenance is paused: "
-                        "remaining_chunk_count={}",
-                        machine, chunk_count);
+                        "machine \"{}\" is marked as drained, but {}", machine,
+                        format_remaining_work(status));
     }
-    remainder_progress.report_remainder(chunk_count);
+    settling_progress.report_status(status);
   }
 }
 

@@ -26,10 +26,10 @@ Status request_maintenance_pause(Session& session, bool is_paused);
 /// Returns once a full pass that started after the call has ended; repairs may still be running.
 Result<proto::ScrubStatus> scrub_cluster(Session& session, const ProgressCallback& progress = {});
 
-/// Moves every chunk off `machine`, and returns once that is done. The machine receives no chunks
-/// from then on, even if this call is interrupted. `progress` counts chunks.
-/// Errors: kNotFound; kFailedPrecondition when too few machines would remain, or while maintenance
-/// is paused.
+/// Moves every chunk off `machine`, and returns once the cluster has settled. The machine receives
+/// no chunks from then on, even if this call is interrupted. `progress` counts chunks. Errors:
+/// kNotFound; kFailedPrecondition when too few machines would remain, or while maintenance is
+/// paused.
 Status drain_machine(Session& session, const std::string& machine,
                      const ProgressCallback& progress = {});
 
