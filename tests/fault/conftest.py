@@ -1,4 +1,4 @@
-"""Fixtures of the fault suite. $FIDELIS_FAULT_SEED selects the data, the queries and the victims."""
+"""Fixtures of the fault suite. $FIDELIS_FAULT_SEED selects the data, queries and victims."""
 
 import contextlib
 import os

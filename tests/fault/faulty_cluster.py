@@ -54,6 +54,9 @@ class FaultyCluster:
     def get_group_ids(self, machines: Iterable[str]) -> set[int]:
         return {self.shims[machine].control.group_id for machine in machines}
 
+    def get_other_machines(self, machines: list[str]) -> list[str]:
+        return [name for name in self.machines if name not in machines]
+
     def get_voters(self) -> list[str]:
         return [name for name in self.machines if self.cluster.get_process_ids(name, "etcd")]
 

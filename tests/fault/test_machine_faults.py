@@ -61,7 +61,7 @@ def test_disk_and_clock_faults(start_scenario, fault_name, values):
     scenario.faults.cut_power(victims)
     scenario.cluster.start_cluster()
     scenario.wait_for_repair()
-    others = [machine for machine in scenario.faults.machines if machine not in victims]
+    others = scenario.faults.get_other_machines(victims)
     scenario.faults.kill_machines(scenario.faults.generator.sample(others, 3))
     scenario.client.scan_cells()
     scenario.finish_run()
@@ -96,7 +96,7 @@ def test_old_disk_of_a_member_of_the_only_quorum(start_scenario):
     """Plain etcd loses the batches that only 4 members had once one of them rolls back."""
     scenario = start_scenario(machine_count=7, withdraws_samples=True)
     absent = scenario.faults.choose_victims()
-    present = [machine for machine in scenario.faults.machines if machine not in absent]
+    present = scenario.faults.get_other_machines(absent)
     scenario.faults.save_disks(present[:1])
     scenario.cluster.start_cluster()
     scenario.wait_for_repair()
