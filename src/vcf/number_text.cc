@@ -1,5 +1,6 @@
 #include "vcf/number_text.h"
 
+#include <algorithm>
 #include <charconv>
 #include <cmath>
 
@@ -29,12 +30,14 @@ uint8_t* write_unsigned(uint8_t* output, uint64_t value) {
 
 /// Writes `value`, which is from 0.0001 to 999999, without an exponent.
 uint8_t* write_fixed_point(uint8_t* output, double value) {
-  static constexpr std::array<double, 10> kDecades = {1e-4, 1e-3, 1e-2, 1e-1, 1,
-                                                      1e1,  1e2,  1e3,  1e4,  1e5};
+  static constexpr std::array<double, 11> kDecades = {1e-4, 1e-3, 1e-2, 1e-1, 1,  1e1,
+                                                      1e2,  1e3,  1e4,  1e5,  1e6};
   static constexpr std::array<double, 10> kScales = {1e9, 1e8, 1e7, 1e6, 1e5,
                                                      1e4, 1e3, 1e2, 1e1, 1};
-  size_t decade = 0;
-  for (size_t index = 1; index < kDecades.size(); ++index) decade += value >= kDecades[index];
+  // 1233 / 4096 is log10(2), so the binary exponent gives the decade or the one before it.
+  const int exponent = static_cast<int>(std::bit_cast<uint64_t>(value) >> 52) - 1023;
+  size_t decade = std::max(0, ((exponent * 1233) >> 12) + 4);
+  decade += value >= kDecades[decade + 1];
   // The product is exact. Ties round up, as in htslib and unlike in printf.
   auto significand = static_cast<uint32_t>(std::floor(value * kScales[decade] + 0.5));
   if (significand == 1000000) {

@@ -9,10 +9,35 @@
 
 namespace fidelis {
 
+/// Returns the end of the copy. Most pieces of a record have a few bytes, for which two overlapping
+/// moves take a fraction of the time of a call to memcpy.
+inline uint8_t* copy_bytes(ByteSpan bytes, uint8_t* output) {
+  const size_t size = bytes.size();
+  const auto copy_ends = [&](auto word) {
+    std::memcpy(output, bytes.data(), sizeof(word));
+    std::memcpy(output + size - sizeof(word), bytes.data() + size - sizeof(word), sizeof(word));
+  };
+  if (size > 16) {
+    std::memcpy(output, bytes.data(), size);
+  } else if (size >= 8) {
+    copy_ends(uint64_t{});
+  } else if (size >= 4) {
+    copy_ends(uint32_t{});
+  } else if (size >= 2) {
+    copy_ends(uint16_t{});
+  } else if (size == 1) {
+    *output = bytes[0];
+  }
+  return output + size;
+}
+
 /// A sequence of output bytes. Small pieces are copied; large ones may stay where they were
 /// decoded and reach the kernel through writev(2). Not thread-safe.
 class OutputBuffer {
  public:
+  /// Below this size a copy costs less than another iovec.
+  static constexpr size_t kMinReferenceBytes = 1024;
+
   /// Returns the address of at least `size_bytes` writable bytes at the end. They join the
   /// sequence with commit_bytes(). Invalidates earlier addresses.
   uint8_t* reserve_bytes(size_t size_bytes) {
@@ -25,9 +50,7 @@ class OutputBuffer {
   void commit_bytes(const uint8_t* end) { copied_size_ = end - storage_.data(); }
 
   void append_bytes(ByteSpan bytes) {
-    if (bytes.empty()) return;
-    std::memcpy(reserve_bytes(bytes.size()), bytes.data(), bytes.size());
-    copied_size_ += bytes.size();
+    commit_bytes(copy_bytes(bytes, reserve_bytes(bytes.size())));
   }
   void append_text(std::string_view text) { append_bytes(view_as_bytes(text)); }
 
@@ -36,21 +59,14 @@ class OutputBuffer {
   void append_reference(ByteSpan bytes) {
     if (bytes.size() < kMinReferenceBytes) return append_bytes(bytes);
     references_.push_back({copied_size_, bytes});
-    referenced_size_ += bytes.size();
   }
   void retain_buffer(Buffer buffer) { retained_buffers_.push_back(std::move(buffer)); }
 
-  size_t get_size() const { return copied_size_ + referenced_size_; }
-  /// The copied bytes alone, so that a length can be filled in after what it measures.
-  uint8_t* get_copied_data() { return storage_.data(); }
   size_t get_copied_size() const { return copied_size_; }
   /// Returns the sequence as non-empty pieces, valid until the next change.
   std::vector<ByteSpan> list_segments() const;
 
  private:
-  /// Below this size a copy costs less than another iovec.
-  static constexpr size_t kMinReferenceBytes = 1024;
-
   struct Reference {
     /// The number of copied bytes that precede it.
     size_t copied_offset;
@@ -62,7 +78,6 @@ class OutputBuffer {
   Buffer storage_;
   size_t copied_size_ = 0;
   std::vector<Reference> references_;
-  size_t referenced_size_ = 0;
   std::vector<Buffer> retained_buffers_;
 };
 

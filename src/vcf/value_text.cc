@@ -1,6 +1,6 @@
 #include "vcf/value_text.h"
 
-#include <algorithm>
+#include <vector>
 
 #include "vcf/output_record.h"
 
@@ -16,24 +16,20 @@ uint8_t* write_missing_value(uint8_t* output) {
 }
 
 template <typename T>
-void fill_integer_texts(internal::IntegerTexts<std::make_unsigned_t<T>>& texts) {
-  constexpr int32_t kMissing = +std::numeric_limits<T>::min();
-  for (int32_t value = kMissing; value <= std::numeric_limits<T>::max(); ++value) {
-    std::array<uint8_t, kMaxNumberTextBytes> text{};
-    uint8_t* end =
-        value == kMissing ? write_missing_value(text.data()) : write_integer(text.data(), value);
-    *end++ = ',';
-    text[7] = end - text.data();
-    texts[static_cast<std::make_unsigned_t<T>>(value)] =
-        value == kMissing + 1 ? 0 : load_unaligned<uint64_t>(text.data());
+std::vector<TextWord> make_integer_words() {
+  constexpr int32_t kMissing = +std::numeric_limits<std::make_signed_t<T>>::min();
+  std::vector<TextWord> words(size_t{1} << (8 * sizeof(T)));
+  for (int32_t value = kMissing; value < -kMissing; ++value) {
+    if (value == kMissing + 1) continue;
+    std::array<uint8_t, 1 + kMaxNumberTextBytes> text = {','};
+    const uint8_t* const end =
+        value == kMissing ? write_missing_value(&text[1]) : write_integer(&text[1], value);
+    const size_t size = end - text.data();
+    const uint64_t mask = (uint64_t{1} << (8 * size)) - 1;
+    words[static_cast<T>(value)] =
+        make_text_word(load_unaligned<uint64_t>(text.data()) & mask, size);
   }
-}
-
-template <typename T>
-const auto& get_integer_texts() {
-  static internal::IntegerTexts<std::make_unsigned_t<T>> texts;
-  [[maybe_unused]] static const bool is_filled = (fill_integer_texts<T>(texts), true);
-  return texts;
+  return words;
 }
 
 uint8_t* write_characters(uint8_t* output, ByteSpan characters) {
@@ -46,16 +42,15 @@ uint8_t* write_characters(uint8_t* output, ByteSpan characters) {
 
 }  // namespace
 
-const internal::IntegerTexts<uint8_t>& internal::get_int8_texts() {
-  return get_integer_texts<int8_t>();
+template <typename T>
+const TextWord* get_integer_words() {
+  static const std::vector<TextWord> words = make_integer_words<T>();
+  return words.data();
 }
+template const TextWord* get_integer_words<uint8_t>();
+template const TextWord* get_integer_words<uint16_t>();
 
-const internal::IntegerTexts<uint16_t>& internal::get_int16_texts() {
-  return get_integer_texts<int16_t>();
-}
-
-uint8_t* ValueTextWriter::write_other_vector(uint8_t* output, FieldShape shape,
-                                             const uint8_t* values) {
+uint8_t* internal::write_wide_vector(uint8_t* output, FieldShape shape, const uint8_t* values) {
   if (shape.get_cell_size() == 0) return write_missing_value(output);
   if (shape.type == ValueType::kChar) return write_characters(output, {values, shape.value_count});
   const bool is_float = shape.type == ValueType::kFloat;
@@ -74,10 +69,9 @@ uint8_t* ValueTextWriter::write_other_vector(uint8_t* output, FieldShape shape,
   return output;
 }
 
-uint8_t* ValueTextWriter::write_other_genotype(uint8_t* output, FieldShape shape,
-                                               const uint8_t* values) {
+uint8_t* internal::write_any_genotype(uint8_t* output, FieldShape shape, const uint8_t* values) {
   const TypedValue cell{shape, {values, shape.get_cell_size()}};
-  if (!cell.is_integer()) return write_other_vector(output, shape, values);
+  if (!cell.is_integer()) return write_wide_vector(output, shape, values);
   size_t index = 0;
   for (; index < shape.value_count; ++index) {
     const int32_t code = cell.get_integer(index);
@@ -86,30 +80,6 @@ uint8_t* ValueTextWriter::write_other_genotype(uint8_t* output, FieldShape shape
     output = code < 2 ? write_missing_value(output) : write_integer(output, (code >> 1) - 1);
   }
   return index == 0 ? write_missing_value(output) : output;
-}
-
-uint8_t* ValueTextWriter::write_genotype_columns(uint8_t* __restrict output, FieldShape shape,
-                                                 const uint8_t* __restrict cells,
-                                                 size_t sample_count) const {
-  if (shape == kDiploidShape) {
-    uint8_t max_code = 0;
-    for (size_t index = 0; index < 2 * sample_count; ++index) {
-      max_code = std::max(max_code, cells[index]);
-    }
-    if (max_code <= kMaxOneDigitCode) {
-      // Every column has four bytes, so the compiler vectorizes this loop.
-      for (size_t index = 0; index < sample_count; ++index) {
-        store_unaligned(output + (4 * index),
-                        get_diploid_text(cells[2 * index], cells[(2 * index) + 1]));
-      }
-      return output + (4 * sample_count);
-    }
-  }
-  for (size_t index = 0; index < sample_count; ++index) {
-    *output++ = '\t';
-    output = write_genotype(output, shape, cells + (index * shape.get_cell_size()));
-  }
-  return output;
 }
 
 }  // namespace fidelis

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "vcf/typed_output.h"
+
 namespace fidelis {
 
 Status VcfFormatter::append_record(const OutputRecord& record) {
@@ -11,11 +13,10 @@ Status VcfFormatter::append_record(const OutputRecord& record) {
   uint8_t* const text = output_.reserve_bytes(1 + kMaxNumberTextBytes);
   *text = '\t';
   output_.commit_bytes(write_integer(text + 1, site.position + 1));
-  bool is_valid = append_id_and_alleles(site);
+  append_id_and_alleles(site);
   append_value('\t', {{ValueType::kFloat, 1},
                       {reinterpret_cast<const uint8_t*>(&site.quality_bits), sizeof(float)}});
-  is_valid = is_valid && append_filters(site) && append_info(site);
-  if (!is_valid) {
+  if (!append_filters(site) || !append_info(site)) {
     return make_error(ErrorCode::kCorruption, "invalid site columns at {}:{}", contig_name,
                       site.position + 1);
   }
@@ -24,29 +25,20 @@ Status VcfFormatter::append_record(const OutputRecord& record) {
   return {};
 }
 
-bool VcfFormatter::append_id_and_alleles(const OutputSite& site) {
-  ByteReader id_reader(site.id);
-  const std::optional<TypedValue> id = read_typed_value(id_reader);
-  if (!id) return false;
-  append_value('\t', *id);
-  ByteReader reader(site.alleles);
+void VcfFormatter::append_id_and_alleles(const OutputSite& site) {
+  append_value('\t', parse_typed_value(site.id));
+  ByteSpan alleles = site.alleles;
   for (uint32_t index = 0; index < site.allele_count; ++index) {
-    const std::optional<TypedValue> allele = read_typed_value(reader);
-    if (!allele) return false;
-    append_value(index < 2 ? '\t' : ',', *allele);
+    append_value(index < 2 ? '\t' : ',', take_typed_value(alleles));
   }
   for (uint32_t index = site.allele_count; index < 2; ++index) output_.append_text("\t.");
-  return true;
 }
 
 bool VcfFormatter::append_filters(const OutputSite& site) {
-  ByteReader reader(site.filters);
-  const std::optional<TypedValue> filters = read_typed_value(reader);
-  if (!filters) return false;
-  if (filters->shape.value_count == 0) output_.append_text("\t.");
-  for (uint32_t index = 0; index < filters->shape.value_count; ++index) {
-    if (!filters->is_integer() ||
-        !append_key(index == 0 ? '\t' : ';', filters->get_integer(index))) {
+  const TypedValue filters = parse_typed_value(site.filters);
+  if (filters.shape.value_count == 0) output_.append_text("\t.");
+  for (uint32_t index = 0; index < filters.shape.value_count; ++index) {
+    if (!filters.is_integer() || !append_key(index == 0 ? '\t' : ';', filters.get_integer(index))) {
       return false;
     }
   }
@@ -55,26 +47,29 @@ bool VcfFormatter::append_filters(const OutputSite& site) {
 
 bool VcfFormatter::append_info(const OutputSite& site) {
   if (site.info_pair_count == 0) output_.append_text("\t.");
-  ByteReader reader(site.info);
-  for (uint32_t index = 0; index < site.info_pair_count; ++index) {
-    const std::optional<InfoPair> pair = read_info_pair(reader);
-    if (!pair || !append_key(index == 0 ? '\t' : ';', pair->key_index)) return false;
-    if (pair->value.shape.value_count > 0) append_value('=', pair->value);
-  }
-  return true;
+  char separator = '\t';
+  bool has_valid_keys = true;
+  return visit_info_pairs(site.info,
+                          [&](const InfoPair& pair) {
+                            has_valid_keys &=
+                                append_key(std::exchange(separator, ';'), pair.key_index);
+                            if (pair.value.shape.value_count > 0) append_value('=', pair.value);
+                          }) &&
+         has_valid_keys;
 }
 
 bool VcfFormatter::append_key(char separator, int32_t key_index) {
   if (static_cast<size_t>(key_index) >= header_.key_names.size()) return false;
-  output_.append_text({&separator, 1});
-  output_.append_text(header_.key_names[key_index]);
+  const std::string& name = header_.key_names[key_index];
+  uint8_t* const text = output_.reserve_bytes(1 + name.size());
+  *text = separator;
+  output_.commit_bytes(copy_bytes(view_as_bytes(name), text + 1));
   return true;
 }
 
 void VcfFormatter::append_value(char separator, const TypedValue& value) {
   uint8_t* const text = output_.reserve_bytes(get_max_text_size(value.shape) + kMaxNumberTextBytes);
-  *text = separator;
-  output_.commit_bytes(value_writer_.write_vector(text + 1, value.shape, value.data.data()));
+  output_.commit_bytes(value_writer_.write_vector(text, separator, value.shape, value.data.data()));
 }
 
 void VcfFormatter::append_samples(const OutputRecord& record) {
@@ -83,48 +78,30 @@ void VcfFormatter::append_samples(const OutputRecord& record) {
       output_.append_text("\t.");
     return;
   }
-  cursors_.clear();
+  cursors_.resize(record.fields.size());
   size_t max_sample_text_size = 0;
-  for (const OutputField& field : record.fields) {
-    append_key(cursors_.empty() ? '\t' : ':', field.key_index);
-    cursors_.push_back({field.shape, field.key_index == header_.genotype_key_index,
-                        field.shape.get_cell_size(), nullptr});
+  for (size_t index = 0; index < cursors_.size(); ++index) {
+    const OutputField& field = record.fields[index];
+    append_key(index == 0 ? '\t' : ':', field.key_index);
+    cursors_[index].shape = field.shape;
+    cursors_[index].is_genotype = field.key_index == header_.genotype_key_index;
     max_sample_text_size += get_max_text_size(field.shape);
   }
+  // The intermediate words of this many samples stay in the first-level cache.
+  constexpr size_t kStepSampleCount = 256;
   for (size_t segment = 0; segment < record.segment_sample_counts.size(); ++segment) {
-    for (size_t field = 0; field < cursors_.size(); ++field) {
-      cursors_[field].cell = record.get_segment(field, segment).data;
-    }
-    // The reservation is several times the text, so it is made for a few samples at a time.
-    constexpr size_t kStepSampleCount = 512;
     const size_t sample_count = record.segment_sample_counts[segment];
     for (size_t first = 0; first < sample_count; first += kStepSampleCount) {
-      append_segment(std::min(kStepSampleCount, sample_count - first), max_sample_text_size);
-    }
-  }
-}
-
-void VcfFormatter::append_segment(size_t sample_count, size_t max_sample_text_size) {
-  uint8_t* text =
-      output_.reserve_bytes((sample_count * max_sample_text_size) + kMaxNumberTextBytes);
-  // Local copies stay in registers, although the byte stores may alias the members.
-  const ValueTextWriter writer = value_writer_;
-  const std::span<FieldCursor> cursors = cursors_;
-  if (cursors.size() == 1 && cursors[0].is_genotype) {
-    text = writer.write_genotype_columns(text, cursors[0].shape, cursors[0].cell, sample_count);
-  } else {
-    for (size_t sample = 0; sample < sample_count; ++sample) {
-      uint8_t separator = '\t';
-      for (const FieldCursor& cursor : cursors) {
-        const uint8_t* const cell = cursor.cell + (sample * cursor.cell_size);
-        *text = std::exchange(separator, ':');
-        text = cursor.is_genotype ? writer.write_genotype(text + 1, cursor.shape, cell)
-                                  : writer.write_vector(text + 1, cursor.shape, cell);
+      for (size_t index = 0; index < cursors_.size(); ++index) {
+        cursors_[index].cells = record.get_segment(index, segment).data +
+                                (first * cursors_[index].shape.get_cell_size());
       }
+      const size_t count = std::min(kStepSampleCount, sample_count - first);
+      uint8_t* const text =
+          output_.reserve_bytes((count * max_sample_text_size) + kMaxNumberTextBytes);
+      output_.commit_bytes(sample_writer_.write_samples(text, cursors_, count));
     }
   }
-  output_.commit_bytes(text);
-  for (FieldCursor& cursor : cursors) cursor.cell += sample_count * cursor.cell_size;
 }
 
 }  // namespace fidelis

@@ -3,7 +3,7 @@
 #include "base/result.h"
 #include "vcf/output_header.h"
 #include "vcf/output_record.h"
-#include "vcf/value_text.h"
+#include "vcf/sample_text.h"
 
 namespace fidelis {
 
@@ -18,26 +18,19 @@ class VcfFormatter {
   Status append_record(const OutputRecord& record);
 
  private:
-  struct FieldCursor {
-    FieldShape shape;
-    bool is_genotype;
-    size_t cell_size;
-    const uint8_t* cell;
-  };
-
   /// These return false for invalid bytes.
-  bool append_id_and_alleles(const OutputSite& site);
   bool append_filters(const OutputSite& site);
   bool append_info(const OutputSite& site);
   bool append_key(char separator, int32_t key_index);
 
+  void append_id_and_alleles(const OutputSite& site);
   void append_value(char separator, const TypedValue& value);
   void append_samples(const OutputRecord& record);
-  void append_segment(size_t sample_count, size_t max_sample_text_size);
 
   const OutputHeader& header_;
   OutputBuffer& output_;
   const ValueTextWriter value_writer_;
+  SampleTextWriter sample_writer_;
   std::vector<FieldCursor> cursors_;
 };
 

@@ -71,9 +71,9 @@ class ArrayWriter {
     const std::string_view id = view_as_text(parse_typed_value(site.id).data);
     ids_.append_value(view_as_bytes(id.empty() ? "." : id));
     store_element(kIdMaskArray, id.empty() || id == ".");
-    ByteReader reader(site.alleles);
+    ByteSpan alleles = site.alleles;
     for (size_t index = 0; index < arrays_[kAlleleArray].shape[1]; ++index) {
-      alleles_.append_value(read_typed_value(reader).value_or(TypedValue{}).data);
+      alleles_.append_value(take_typed_value(alleles).data);
     }
   }
 

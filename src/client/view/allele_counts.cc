@@ -2,20 +2,24 @@
 
 #include <algorithm>
 
+#include "vcf/byte_vector.h"
+
 namespace fidelis {
 namespace {
 
+/// The size of `codes` is a multiple of the vector size.
 uint32_t count_int8_calls(ByteSpan codes, uint32_t allele_index) {
-  // A byte counter lets the compiler vectorize without widening.
-  constexpr size_t kStepBytes = 224;
+  // The byte counters are summed before they can overflow.
+  constexpr size_t kStepBytes = 255 * sizeof(ByteVector);
   const auto code = static_cast<uint8_t>(2 * (allele_index + 1));
   uint32_t total = 0;
   for (size_t first = 0; first < codes.size(); first += kStepBytes) {
-    uint8_t count = 0;
-    for (const uint8_t value : codes.subspan(first, std::min(kStepBytes, codes.size() - first))) {
-      count += (value & 0xfe) == code;
+    const size_t end = std::min(first + kStepBytes, codes.size());
+    ByteVector counts = {};
+    for (size_t offset = first; offset < end; offset += sizeof(ByteVector)) {
+      counts -= (load_unaligned<ByteVector>(&codes[offset]) & 0xfe) == code;
     }
-    total += count;
+    for (size_t lane = 0; lane < sizeof(ByteVector); ++lane) total += counts[lane];
   }
   return total;
 }
@@ -25,15 +29,16 @@ void add_source_counts(const TypedValue& codes, const SiteSource& source, uint32
   const auto get_count = [&](uint32_t allele_index) -> uint32_t& {
     return counts[source.allele_map.empty() ? allele_index : source.allele_map[allele_index]];
   };
-  const size_t code_count = codes.data.size() / get_value_size(codes.shape.type);
+  const size_t code_count = codes.data.size() >> std::countr_zero(get_value_size(codes.shape.type));
+  size_t index = 0;
   // One vector pass per allele is faster than a histogram while the alleles are few.
   if (codes.shape.type == ValueType::kInt8 && allele_count <= 16 && code_count >= 32) {
-    for (uint32_t index = 0; index < allele_count; ++index) {
-      get_count(index) += count_int8_calls(codes.data, index);
+    index = code_count - (code_count % sizeof(ByteVector));
+    for (uint32_t allele_index = 0; allele_index < allele_count; ++allele_index) {
+      get_count(allele_index) += count_int8_calls(codes.data.first(index), allele_index);
     }
-    return;
   }
-  for (size_t index = 0; index < code_count; ++index) {
+  for (; index < code_count; ++index) {
     const auto allele_index = static_cast<uint32_t>((codes.get_integer(index) >> 1) - 1);
     if (allele_index < allele_count) ++get_count(allele_index);
   }

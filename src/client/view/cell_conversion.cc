@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <array>
 
+#include "vcf/byte_vector.h"
 #include "vcf/output_record.h"
 
 namespace fidelis {
 namespace {
-
-using ByteVector = uint8_t __attribute__((vector_size(16)));
 
 /// The end of a vector is the next bit pattern in every numeric type.
 uint32_t get_missing_bits(ValueType type) {
@@ -97,6 +96,16 @@ void clear_after_vector_ends(const FieldCells& cells, FieldShape shape, size_t s
   }
 }
 
+/// A copy of a fixed size needs no call; the next cell overwrites the excess.
+template <size_t kCopySize>
+void gather_small_cells(const uint8_t* input, size_t cell_size,
+                        std::span<const uint32_t> sample_order, uint8_t* output) {
+  for (const uint32_t sample_index : sample_order) {
+    std::memcpy(output, input + (sample_index * cell_size), kCopySize);
+    output += cell_size;
+  }
+}
+
 }  // namespace
 
 void fill_missing_values(ValueType type, size_t value_count, uint8_t* output) {
@@ -162,14 +171,12 @@ void clear_stale_values(const FieldCells& cells, FieldShape shape, size_t sample
 
 void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,
                   uint8_t* output) {
-  // A fixed-size copy is one load and one store; the next cell overwrites the excess.
+  if (cell_size == 1) return gather_small_cells<1>(input, cell_size, sample_order, output);
+  if (cell_size == 2) return gather_small_cells<2>(input, cell_size, sample_order, output);
+  if (cell_size <= 8) return gather_small_cells<8>(input, cell_size, sample_order, output);
+  if (cell_size <= 32) return gather_small_cells<32>(input, cell_size, sample_order, output);
   for (const uint32_t sample_index : sample_order) {
-    if (cell_size <= sizeof(ByteVector)) {
-      std::memcpy(output, input + (sample_index * cell_size), sizeof(ByteVector));
-    } else {
-      std::memcpy(output, input + (sample_index * cell_size), cell_size);
-    }
-    output += cell_size;
+    output = std::copy_n(input + (sample_index * cell_size), cell_size, output);
   }
 }
 

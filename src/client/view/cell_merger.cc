@@ -9,15 +9,16 @@ namespace fidelis {
 
 Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
   arena_.release_bytes();
-  record.fields.clear();
-  record.segments.clear();
-  record.segment_sample_counts.clear();
-  for (const BatchMapping& batch : plan_.batches) {
-    record.segment_sample_counts.push_back(batch.sample_count);
+  if (record.segment_sample_counts.size() != plan_.batches.size()) {
+    record.segment_sample_counts.clear();
+    for (const BatchMapping& batch : plan_.batches)
+      record.segment_sample_counts.push_back(batch.sample_count);
   }
   if (plan_.batches.size() == 1) {
     use_stored_cells(row.sources[0], record);
   } else {
+    record.fields.clear();
+    record.segments.clear();
     source_fields_.clear();
     for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
     FIDELIS_TRY(choose_shapes(record));
@@ -28,12 +29,22 @@ Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
 }
 
 void CellMerger::use_stored_cells(const SiteSource& source, OutputRecord& record) const {
-  for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
-    const FieldMapping& mapping = plan_.batches[0].fields[field.field_id];
+  const FieldColumn* const columns = block_.batches[0].cells.columns.data();
+  const FieldMapping* const mappings = plan_.batches[0].fields.data();
+  const RecordFormat& format = get_sites(block_, source).get_format(source.site_index);
+  // The sizes rarely change from row to row, so this costs less than appending.
+  record.fields.resize(std::min(format.size(), block_.batches[0].cells.columns.size()));
+  record.segments.resize(record.fields.size());
+  OutputField* output_field = record.fields.data();
+  CellSegment* segment = record.segments.data();
+  for (const RecordField& field : format) {
+    const FieldMapping& mapping = mappings[field.field_id];
     if (mapping.column_index == kNoColumn) continue;
-    record.fields.push_back({mapping.key_index, field.shape});
-    record.segments.push_back({get_field_cells(block_, source, mapping.column_index).data});
+    *output_field++ = {mapping.key_index, field.shape};
+    *segment++ = {columns[mapping.column_index].rows[source.site_index], false};
   }
+  record.fields.resize(output_field - record.fields.data());
+  record.segments.resize(record.fields.size());
 }
 
 Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource& source) {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "client/scan/row_block.h"
-#include "codec/typed_value.h"
+#include "vcf/typed_output.h"
 
 namespace fidelis {
 
@@ -34,18 +34,6 @@ struct FieldCells {
     return {shape, {data + (sample_index * shape.get_cell_size()), shape.get_cell_size()}};
   }
 };
-
-/// The site chunk's decoder has validated the bytes that these two functions parse.
-inline TypedValue parse_typed_value(ByteSpan bytes) {
-  ByteReader reader(bytes);
-  return read_typed_value(reader).value_or(TypedValue{});
-}
-
-template <typename Visitor>
-void visit_info_pairs(ByteSpan info, const Visitor& visit_pair) {
-  ByteReader reader(info);
-  while (const std::optional<InfoPair> pair = read_info_pair(reader)) visit_pair(*pair);
-}
 
 inline FieldCells get_field_cells(const RowBlock& block, const SiteSource& source,
                                   uint32_t column_index) {

@@ -44,11 +44,11 @@ class RecordBuilder {
   }
 
  private:
-  void load_row(uint32_t row_index, MergedRow& row) const {
+  [[gnu::flatten]] void load_row(uint32_t row_index, MergedRow& row) const {
     row.sources.clear();
     for (uint32_t batch_index = 0; batch_index < block_.batches.size(); ++batch_index) {
       const uint32_t site_index = block_.batches[batch_index].site_indexes[row_index];
-      if (site_index != kNoSite) row.sources.push_back({batch_index, site_index});
+      if (site_index != kNoSite) row.sources.emplace_back(batch_index, site_index);
     }
     const SiteBlock& sites = get_sites(block_, row.sources[0]);
     row.allele_count = sites.allele_counts[row.sources[0].site_index];

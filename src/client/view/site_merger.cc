@@ -10,49 +10,37 @@ namespace {
 
 constexpr uint32_t kPassKeyIndex = 0;
 
-/// Appends a typed vector of the narrowest type that holds `values`.
-void append_typed_integers(Bytes& output, std::span<const uint32_t> values) {
-  uint32_t all_bits = 0;
-  for (const uint32_t value : values) all_bits |= value;
-  const ValueType type = values.empty()      ? ValueType::kAbsent
-                         : all_bits <= 127   ? ValueType::kInt8
-                         : all_bits <= 32767 ? ValueType::kInt16
-                                             : ValueType::kInt32;
-  append_type_descriptor(output, {type, static_cast<uint32_t>(values.size())});
-  for (const uint32_t value : values) {
-    for (size_t index = 0; index < get_value_size(type); ++index) {
-      output.push_back(static_cast<uint8_t>(value >> (8 * index)));
-    }
-  }
+/// Grows `buffer` to at least `size_bytes`, and returns its start.
+uint8_t* reserve_bytes(Bytes& buffer, size_t size_bytes) {
+  if (buffer.size() < size_bytes) buffer.resize(size_bytes);
+  return buffer.data();
 }
 
-void append_key(Bytes& output, int32_t key_index) {
-  // Nearly every index takes this branch, which needs no call.
-  if (key_index > 127) return append_typed_integer(output, key_index);
-  output.push_back(0x11);
-  output.push_back(static_cast<uint8_t>(key_index));
-}
+size_t get_max_pair_size(size_t value_count) { return kMaxKeyPrefixBytes + (4 * value_count); }
 
-/// Appends AC, AN or AF, and returns the number of pairs appended: none where it is undefined.
-uint32_t append_computed_pair(Bytes& output, int32_t key_index, InfoAction action,
-                              std::span<const uint32_t> allele_counts) {
+/// Writes AC, AN or AF at `output` and advances it. Returns the number of pairs written: none where
+/// the value is undefined.
+uint32_t write_computed_pair(uint8_t*& output, int32_t key_index, InfoAction action,
+                             std::span<const uint32_t> allele_counts) {
   if (allele_counts.size() < (action == InfoAction::kAlleleNumber ? 1 : 2)) return 0;
   const std::span<const uint32_t> alternate_counts = allele_counts.subspan(1);
-  append_key(output, key_index);
+  output = write_typed_index(output, key_index);
   if (action == InfoAction::kAlleleCounts) {
-    append_typed_integers(output, alternate_counts);
+    output = write_typed_indexes(output, alternate_counts);
     return 1;
   }
   const uint32_t total = std::accumulate(allele_counts.begin(), allele_counts.end(), 0U);
   if (action == InfoAction::kAlleleNumber) {
-    append_typed_integers(output, {&total, 1});
+    output = write_typed_index(output, total);
     return 1;
   }
-  append_type_descriptor(output,
-                         {ValueType::kFloat, static_cast<uint32_t>(alternate_counts.size())});
+  output = write_type_descriptor(
+      output, {ValueType::kFloat, static_cast<uint32_t>(alternate_counts.size())});
   for (const double count : alternate_counts) {
-    append_fixed(output, total == 0 ? kMissingFloatBits
-                                    : std::bit_cast<uint32_t>(static_cast<float>(count / total)));
+    store_unaligned(output, total == 0
+                                ? kMissingFloatBits
+                                : std::bit_cast<uint32_t>(static_cast<float>(count / total)));
+    output += sizeof(float);
   }
   return 1;
 }
@@ -89,21 +77,22 @@ const InfoColumn& SiteMerger::get_info_column(const SiteSource& source) const {
 }
 
 void SiteMerger::recompute_info(std::span<const uint32_t> allele_counts, OutputSite& site) {
-  info_.clear();
-  // Runs of unchanged pairs are copied at once; a single batch keeps its dictionary indexes.
-  const uint8_t* run_start = site.info.data();
+  uint8_t* const start = reserve_bytes(
+      info_, site.info.size() + (site.info_pair_count * get_max_pair_size(allele_counts.size())));
+  uint8_t* end = start;
+  uint32_t pair_count = 0;
   visit_info_pairs(site.info, [&](const InfoPair& pair) {
+    // A single batch keeps its dictionary indexes.
     const InfoAction action = plan_.get_info_action(pair.key_index);
-    if (action == InfoAction::kCopy) return;
-    if (run_start != pair.bytes.data()) append_bytes(info_, {run_start, pair.bytes.data()});
-    run_start = pair.bytes.data() + pair.bytes.size();
-    --site.info_pair_count;
-    if (action == InfoAction::kDrop) return;
-    site.info_pair_count += append_computed_pair(info_, pair.key_index, action, allele_counts);
+    if (action == InfoAction::kCopy) {
+      end = copy_bytes(pair.bytes, end);
+      ++pair_count;
+    } else if (action != InfoAction::kDrop) {
+      pair_count += write_computed_pair(end, pair.key_index, action, allele_counts);
+    }
   });
-  if (run_start == site.info.data()) return;
-  append_bytes(info_, {run_start, site.info.data() + site.info.size()});
-  site.info = info_;
+  site.info = {start, end};
+  site.info_pair_count = pair_count;
 }
 
 void SiteMerger::merge_ids(const MergedRow& row, OutputSite& site) {
@@ -152,9 +141,8 @@ void SiteMerger::merge_filters(const MergedRow& row, OutputSite& site) {
     }
   }
   if (filter_indexes_.size() > 1) std::erase(filter_indexes_, kPassKeyIndex);
-  filters_.clear();
-  append_typed_integers(filters_, filter_indexes_);
-  site.filters = filters_;
+  uint8_t* const start = reserve_bytes(filters_, get_max_pair_size(filter_indexes_.size()));
+  site.filters = {start, write_typed_indexes(start, filter_indexes_)};
 }
 
 void SiteMerger::collect_candidates(const SiteSource& source, bool is_first_source) {
@@ -184,26 +172,28 @@ void SiteMerger::merge_info(const MergedRow& row, std::span<const uint32_t> alle
     collect_candidates(source, &source == row.sources.data());
     unlisted_count -= plan_.batches[source.batch_index].sample_count;
   }
-  info_.clear();
+  size_t max_size_bytes = 3 * get_max_pair_size(row.allele_count);
+  for (const Candidate& candidate : candidates_)
+    max_size_bytes += kMaxKeyPrefixBytes + candidate.value.data.size();
+  uint8_t* const start = reserve_bytes(info_, max_size_bytes);
+  uint8_t* end = start;
   site.info_pair_count = 0;
   for (const Candidate& candidate : candidates_) {
     const bool is_agreed = candidate.source_count >= row.sources.size();
     if (!is_agreed && plan_.get_info_action(candidate.key_index) != InfoAction::kCopy) continue;
-    append_key(info_, candidate.key_index);
-    append_type_descriptor(info_, candidate.value.shape);
-    append_bytes(info_, candidate.value.data);
+    end = write_type_descriptor(write_typed_index(end, candidate.key_index), candidate.value.shape);
+    end = copy_bytes(candidate.value.data, end);
     ++site.info_pair_count;
   }
   if (plan_.counts_alleles) {
-    site.info_pair_count += append_computed_pair(info_, plan_.allele_counts_key_index,
-                                                 InfoAction::kAlleleCounts, allele_counts);
-    site.info_pair_count += append_computed_pair(info_, plan_.allele_number_key_index,
-                                                 InfoAction::kAlleleNumber, allele_counts);
-    append_key(info_, plan_.unlisted_count_key_index);
-    append_typed_integers(info_, {&unlisted_count, 1});
+    site.info_pair_count += write_computed_pair(end, plan_.allele_counts_key_index,
+                                                InfoAction::kAlleleCounts, allele_counts);
+    site.info_pair_count += write_computed_pair(end, plan_.allele_number_key_index,
+                                                InfoAction::kAlleleNumber, allele_counts);
+    end = write_typed_index(write_typed_index(end, plan_.unlisted_count_key_index), unlisted_count);
     ++site.info_pair_count;
   }
-  site.info = info_;
+  site.info = {start, end};
 }
 
 }  // namespace fidelis

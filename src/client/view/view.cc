@@ -1,5 +1,7 @@
 #include "client/view/view.h"
 
+#include <atomic>
+
 #include "client/view/output_file.h"
 #include "client/view/record_builder.h"
 #include "vcf/bcf_encoder.h"
@@ -8,6 +10,8 @@
 
 namespace fidelis {
 namespace {
+
+constexpr size_t kMaxInitialBytes = 64 << 20;
 
 OutputBuffer compress_output(OutputBuffer buffer, const OutputFormat& format) {
   if (!format.compression_level) return buffer;
@@ -20,9 +24,12 @@ OutputBuffer format_header(const OutputHeader& header, const OutputFormat& forma
   return compress_output(std::move(buffer), format);
 }
 
+/// `row_size_estimate` passes from block to block, and saves the copies of a growing buffer.
 Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
-                                  const OutputFormat& format) {
+                                  const OutputFormat& format,
+                                  std::atomic<size_t>& row_size_estimate) {
   OutputBuffer buffer;
+  buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
   if (format.is_bcf) {
     FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) {
       return append_bcf_record(plan.header, record, buffer);
@@ -35,6 +42,7 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
     FIDELIS_TRY(visit_block_records(
         plan, block, [&](const OutputRecord& record) { return formatter.append_record(record); }));
   }
+  row_size_estimate = buffer.get_copied_size() / block.row_count;
   return compress_output(std::move(buffer), format);
 }
 
@@ -70,9 +78,12 @@ Status write_view(const View& view, const OutputOptions& options,
     FIDELIS_TRY(file.write_buffer(format_header(view.plan.header, options.format)));
   }
   Status status;
+  std::atomic<size_t> row_size_estimate = 0;
   if (options.includes_records) {
     status = view.scan->run_scan<OutputBuffer>(
-        [&](RowBlock& block) { return format_block(view.plan, block, options.format); },
+        [&](RowBlock& block) {
+          return format_block(view.plan, block, options.format, row_size_estimate);
+        },
         [&](const OutputBuffer& buffer) { return file.write_buffer(buffer); }, progress);
   }
   const Status trailer_status = file.write_buffer(make_trailer(options.format, status.is_ok()));

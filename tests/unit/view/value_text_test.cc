@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "client/view/cell_conversion.h"
+#include "vcf/sample_text.h"
 
 namespace fidelis {
 namespace {
@@ -25,8 +26,8 @@ std::string format_with_htslib(FieldShape shape, const void* values) {
 /// The buffer has exactly the promised size, so that ASan sees an overrun.
 std::string format_vector(FieldShape shape, const void* values) {
   Bytes text(get_max_text_size(shape) + kMaxNumberTextBytes);
-  return {text.data(),
-          ValueTextWriter().write_vector(text.data(), shape, static_cast<const uint8_t*>(values))};
+  return {text.data() + 1, ValueTextWriter().write_vector(text.data(), ':', shape,
+                                                          static_cast<const uint8_t*>(values))};
 }
 
 /// A third of the values are missing or the end of a vector.
@@ -73,14 +74,39 @@ TEST(ValueText, IntegerVectorsEqualHtslib) {
   }
 }
 
-TEST(ValueText, GenotypeColumns) {
-  const auto format_columns = [](const Bytes& codes) {
-    Bytes text(100);
-    return std::string(text.data(), ValueTextWriter().write_genotype_columns(
-                                        text.data(), {ValueType::kInt8, 2}, codes.data(), 2));
-  };
-  EXPECT_EQ(format_columns({2, 21, 0, 1}), "\t0|9\t.|.");
-  EXPECT_EQ(format_columns({2, 22, 4, 0x81}), "\t0/10\t1");
+std::string format_samples(const std::vector<FieldCursor>& fields, size_t sample_count) {
+  Bytes text(1 << 16);
+  return {text.data(), SampleTextWriter().write_samples(text.data(), fields, sample_count)};
+}
+
+TEST(SampleText, Genotypes) {
+  const Bytes codes = {2, 21, 0, 1, 2, 4, 5, 3, 2, 2, 2, 2, 2, 2, 0, 0, 4, 4, 2, 22, 4, 0x81};
+  const std::string expected = "\t0|9\t.|.\t0/1\t1|0\t0/0\t0/0\t0/0\t./.\t1/1";
+  EXPECT_EQ(format_samples({{kDiploidShape, true, codes.data()}}, 9), expected);
+  EXPECT_EQ(format_samples({{kDiploidShape, true, codes.data()}}, 11), expected + "\t0/10\t1");
+}
+
+TEST(SampleText, IntegerFieldsEqualHtslib) {
+  std::mt19937 generator(3);
+  for (size_t sample_count = 1; sample_count < 100; ++sample_count) {
+    std::vector<Bytes> values(3);
+    std::vector<FieldCursor> fields;
+    for (Bytes& cells : values) {
+      const FieldShape shape{kIntegerTypes[generator() % 2],
+                             static_cast<uint32_t>(1 + generator() % 4)};
+      cells = make_random_values(shape.type, sample_count * shape.value_count, generator);
+      fields.push_back({shape, false, cells.data()});
+    }
+    std::string expected;
+    for (size_t sample = 0; sample < sample_count; ++sample) {
+      for (const FieldCursor& field : fields) {
+        expected += &field == fields.data() ? '\t' : ':';
+        expected +=
+            format_with_htslib(field.shape, field.cells + (sample * field.shape.get_cell_size()));
+      }
+    }
+    ASSERT_EQ(format_samples(fields, sample_count), expected);
+  }
 }
 
 TEST(CellConversion, WideningKeepsTheText) {
