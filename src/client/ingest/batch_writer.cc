@@ -27,33 +27,40 @@ BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader
                          ScanClient& scan_client)
     : options_(options),
       memory_plan_(plan_memory(options)),
+      geometry_{.sample_count = static_cast<uint32_t>(reader.get_sample_names().size()),
+                .machine_count = cluster.machine_count(),
+                .data_slot_count = cluster.max_data_slot_count(),
+                .input_size_bytes = reader.get_input_size(),
+                .max_tile_size_bytes = memory_plan_.max_tile_size_bytes,
+                .samples_per_tile = options.samples_per_tile,
+                .extent_size_bytes = options.extent_size_bytes},
       attempt_(attempt),
       scan_client_(scan_client),
       chunk_store_(options.spill_directory, memory_plan_.chunk_store_bytes),
       reference_store_(options.spill_directory, memory_plan_.reference_store_bytes),
       reference_index_(reference_store_),
       stripe_writer_(attempt, cluster.max_data_slot_count(), options.write_window,
-                     memory_plan_.stripe_bytes),
-      encoder_(make_encoder_options(reader, cluster), chunk_store_) {}
+                     memory_plan_.stripe_bytes) {}
 
-BatchEncoderOptions BatchWriter::make_encoder_options(const BatchReader& reader,
-                                                      const proto::BeginIngestResponse& cluster) {
-  return {.geometry = {.sample_count = static_cast<uint32_t>(reader.get_sample_names().size()),
-                       .machine_count = cluster.machine_count(),
-                       .data_slot_count = cluster.max_data_slot_count(),
-                       .input_size_bytes = reader.get_input_size(),
-                       .max_tile_size_bytes = memory_plan_.max_tile_size_bytes,
-                       .samples_per_tile = options_.samples_per_tile,
-                       .extent_size_bytes = options_.extent_size_bytes},
-          .memory = memory_plan_,
-          .consume_site_group = std::bind_front(&BatchWriter::add_site_group, this),
-          .consume_tile = std::bind_front(&BatchWriter::add_chunk, this)};
+void BatchWriter::start_encoder(const RecordBlocks& first_blocks) {
+  if (!first_blocks.empty()) {
+    const RecordBlock& block = *first_blocks.front();
+    geometry_.cell_size_bytes = static_cast<double>(block.record_size_bytes) /
+                                block.cells.site_count / block.cells.sample_count;
+  }
+  encoder_.emplace(
+      BatchEncoderOptions{.geometry = geometry_,
+                          .memory = memory_plan_,
+                          .consume_site_group = std::bind_front(&BatchWriter::add_site_group, this),
+                          .consume_tile = std::bind_front(&BatchWriter::add_chunk, this)},
+      chunk_store_);
 }
 
 Status BatchWriter::add_records(const PrefetchedRecords& records) {
   for (const HeaderContig& contig : records.new_contigs) contig_names_.push_back(contig.name);
   FIDELIS_TRY(check_position_fields(records.format_keys, options_));
-  FIDELIS_TRY(encoder_.add_records(records.blocks, list_fields(records.format_keys, options_)));
+  if (!encoder_) start_encoder(records.blocks);
+  FIDELIS_TRY(encoder_->add_records(records.blocks, list_fields(records.format_keys, options_)));
   if (records.blocks.empty()) stripe_totals_ = FIDELIS_TRY(stripe_writer_.finish_stripes());
   return {};
 }
@@ -95,7 +102,7 @@ Status BatchWriter::check_references(std::vector<uint64_t>& checked_attempt_ids)
 }
 
 Status BatchWriter::commit_batch(proto::Manifest& manifest, Duration timeout) {
-  const std::vector<uint32_t>& starts = encoder_.get_sample_group_starts();
+  const std::vector<uint32_t>& starts = encoder_->get_sample_group_starts();
   manifest.mutable_sample_group_starts()->Assign(starts.begin(), starts.end());
   manifest.mutable_site_groups()->Assign(site_groups_.begin(), site_groups_.end());
   manifest.set_stripe_count(stripe_totals_.stripe_count);

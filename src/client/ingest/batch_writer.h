@@ -28,14 +28,14 @@ class BatchWriter {
   uint64_t get_spilled_bytes() const;
 
  private:
-  BatchEncoderOptions make_encoder_options(const BatchReader& reader,
-                                           const proto::BeginIngestResponse& cluster);
+  void start_encoder(const RecordBlocks& first_blocks);
   Status add_site_group(FinishedSiteGroup group);
   Status add_chunk(PendingChunk chunk);
   Status check_references(std::vector<uint64_t>& checked_attempt_ids) const;
 
   const IngestOptions& options_;
   const MemoryPlan memory_plan_;
+  GeometryParameters geometry_;
   IngestAttempt& attempt_;
   ScanClient& scan_client_;
   std::vector<std::string> contig_names_;
@@ -46,7 +46,8 @@ class BatchWriter {
   SpillStore reference_store_;
   ReferenceIndex reference_index_;
   StripeWriter stripe_writer_;
-  BatchEncoder encoder_;
+  /// Created with the first records, on which the geometry depends.
+  std::optional<BatchEncoder> encoder_;
 };
 
 /// Sends `request` until it is answered, refused, or `timeout` has passed.

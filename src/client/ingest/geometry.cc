@@ -6,7 +6,10 @@
 namespace fidelis {
 namespace {
 
-constexpr uint32_t kMinDefaultSamplesPerTile = 64;
+constexpr double kMinDefaultSamplesPerTile = 64;
+/// Uncompressed bytes per site and tile. Below this, what each tile stores per site outweighs the
+/// cells, so GT alone keeps 256 samples per tile.
+constexpr double kMinTileRowBytes = 768;
 /// Later batches spread a region over the remaining machines.
 constexpr uint32_t kMaxSpreadGroupCount = 32;
 /// A smaller input is read faster from few large chunks than from many machines.
@@ -48,8 +51,11 @@ std::vector<uint32_t> choose_sample_groups(const GeometryParameters& parameters)
   uint32_t group_count = divide_rounding_up(
       sample_count, is_default ? kDefaultSamplesPerTile : parameters.samples_per_tile);
   if (is_default && parameters.input_size_bytes.value_or(UINT64_MAX) >= kMinSpreadInputBytes) {
-    group_count = std::max(group_count, std::min({parameters.machine_count, kMaxSpreadGroupCount,
-                                                  sample_count / kMinDefaultSamplesPerTile}));
+    const auto max_spread_count = static_cast<uint32_t>(
+        sample_count *
+        std::min(1 / kMinDefaultSamplesPerTile, parameters.cell_size_bytes / kMinTileRowBytes));
+    group_count = std::max(
+        group_count, std::min({parameters.machine_count, kMaxSpreadGroupCount, max_spread_count}));
   }
   std::vector<uint32_t> starts;
   for (uint64_t group = 0; group <= group_count; ++group) {

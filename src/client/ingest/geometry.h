@@ -18,6 +18,8 @@ struct GeometryParameters {
   uint32_t data_slot_count = 0;
   /// Absent for a pipe.
   std::optional<uint64_t> input_size_bytes;
+  /// The mean size of a cell in uncompressed BCF, from the first records.
+  double cell_size_bytes = 0;
   /// Bounds the default extent size.
   uint64_t max_tile_size_bytes = 0;
   /// The settings; zero selects the default.

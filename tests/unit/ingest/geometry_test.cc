@@ -19,6 +19,7 @@ GeometryParameters make_parameters(uint32_t sample_count, uint32_t machine_count
           .machine_count = machine_count,
           .data_slot_count = std::min(17U, machine_count - 6),
           .input_size_bytes = input_size_bytes,
+          .cell_size_bytes = 12,
           .max_tile_size_bytes = 1024 * kMebibyte};
 }
 
@@ -68,6 +69,12 @@ TEST(Geometry, SmallBatchSpreadsOverTheMachinesInBothDirections) {
   const std::vector<double> extent_sizes = cut_batch(parameters, kInputBytes, 4000);
   EXPECT_GE(extent_sizes.size(), 23);
   EXPECT_LE(std::ranges::max(extent_sizes), 1.03 * std::ranges::min(extent_sizes));
+}
+
+TEST(Geometry, GenotypesAloneKeepFullSampleGroups) {
+  GeometryParameters parameters = make_parameters(2048, 24, 9000 * kMebibyte);
+  parameters.cell_size_bytes = 2;
+  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 8);
 }
 
 TEST(Geometry, FewSamplesStillFillWholeStripes) {

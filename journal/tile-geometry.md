@@ -1,0 +1,47 @@
+# Tile geometry
+
+## Problem
+
+The design fixes the tile at full size: 256 samples by 1 MiB per sample. Nothing that can be tested on one machine is that large. With the full-size tile, 2,048 samples by 100,000 sites would be 8 tiles: a region scan would use 8 of 24 machines, a sample scan one, and the only stripe would be half empty. The default has to scale down, before the compressed size is known, and without a second pass over the input.
+
+## Decision
+
+- Sample groups are equal, at most 256 wide. A small batch gets one group per machine (at most 32), as long as a group keeps 64 samples and 768 uncompressed bytes per site.
+- Blocks of sites are compressed before anyone decides which site group they belong to. The cutter sees their real sizes, extrapolates the batch from the share of the input file consumed, and cuts the remainder into equal parts. It aims at one site group per machine, with extents from 32 KiB to 1 MiB, and moves the count by −30% to +50% if that fills the last stripe.
+- A pipe has no size. Its guess is the next power of 4 above what has been read, so groups come in a few sizes, each of which fills stripes.
+- Stripes take chunks of similar size from a pool of up to 8 stripes' worth.
+
+## Measurements
+
+24 machines, k = 17, 2,048 generated samples, `du` of the nodes after transposition. "Region" is one 200 kb gene, "sample" one whole genome; MB are tile bytes read, indexes included. The machine was shared and loaded (load 60 to 77), so only sizes and counts are reported. The codec was its first version.
+
+All fields, about 95,000 sites:
+
+| Setting | Tiles | du ÷ BCF | du ÷ one layout | Parity padding | Region: MB, nodes | Sample: MB, nodes |
+|---|---|---|---|---|---|---|
+| Default (85 samples, about 25 KiB) | 24 × 7 | 0.755 | 2.191 | 0.24% | 16.3, 24 | 0.50, 10 |
+| 32 samples | 64 × 6 | 0.772 | 2.197 | 0.24% | 20.0, 24 | 0.47, 10 |
+| 256 samples | 8 × 6 | 0.751 | 2.196 | 0.59% | 15.1, 9 | 0.57, 9 |
+| 1,024 samples | 2 × 8 | 0.753 | 2.182 | 0.53% | 14.9, 3 | 1.28, 12 |
+| 8 KiB extents | 24 × 26 | 0.762 | 2.208 | 0.20% | 16.5, 24 | 0.64, 24 |
+| 1 MiB extents | 24 × 1 | 0.777 | 2.259 | 0.84% | 16.1, 21 | 0.46, 2 |
+
+Narrower groups take a region from 9 nodes to 24 for 0.5% of storage and 8% of the region's bytes. Below 64 samples the cost rises quickly. Extents of 8 KiB reach every node but read 28% more, because reads are whole 4 KiB pages. One site group leaves 10 of 34 data slots empty, which alone breaks the bound of 2.2.
+
+GT only, about 900,000 sites:
+
+| Samples per tile | Tiles | du ÷ BCF | du ÷ one layout | Parity padding | Region: MB, nodes | Sample: MB |
+|---|---|---|---|---|---|---|
+| 32 | 64 × 1 | 1.341 | 2.529 | 14.2% | 3.58, 20 | 0.39 |
+| 85 (the first default) | 24 × 1 | 1.159 | 2.593 | 13.6% | 1.56, 23 | 0.52 |
+| 128 | 16 × 1 | 1.070 | 2.506 | 14.0% | 1.09, 17 | 0.58 |
+| 256 (the default now) | 8 × 2 | 0.992 | 2.417 | 4.4% | 0.45, 9 | 0.68 |
+| 1,024 | 2 × 8 | 0.982 | 2.122 | 0.4% | 0.20, 3 | 1.75 |
+
+## Wrong guess
+
+The first default narrowed the sample groups whatever the fields. For GT alone that cost 17% of storage and 3.5 times the region's bytes, to spread a read of half a megabyte. Each tile has its own per-site data and index, and the site chunk became larger than the tiles, so it set the size of its stripe's parity. The rule of 768 bytes per site came from this table.
+
+## Not done
+
+A batch with one or two site groups whose site chunk is larger than its tiles still pays 3 to 4% of padding. More site groups would shrink that chunk, but each tile costs about 16 KB of trailers and page padding in its two files. By arithmetic the best count gains 0.7% for 20,000 samples by 200,000 sites, and nothing at full size, where site chunks fill stripes of their own.
