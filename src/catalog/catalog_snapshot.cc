@@ -7,6 +7,13 @@
 
 namespace fidelis {
 
+Status check_catalog_format(uint32_t format_version) {
+  if (format_version <= kCatalogFormatVersion) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "the catalog has format_version={}, and this release reads up to {}",
+                    format_version, kCatalogFormatVersion);
+}
+
 uint64_t CatalogSnapshot::get_last_sequence() const {
   return parse_value<proto::CatalogHead>(kHeadKey).last_sequence();
 }

@@ -48,6 +48,8 @@ Status SnapshotBuilder::apply_change(WatchEvent change) {
 }
 
 Result<SnapshotPointer> SnapshotBuilder::build_snapshot(int64_t revision) {
+  FIDELIS_TRY(
+      check_catalog_format(snapshot_->parse_value<proto::CatalogHead>(kHeadKey).format_version()));
   for (auto& [attempt_id, batch] : changed_batches_) {
     while (!batch->stripes.empty() && !batch->stripes.back()) batch->stripes.pop_back();
     if (batch->stripes.empty()) batch->stripes.shrink_to_fit();

@@ -15,7 +15,7 @@ class SnapshotBuilder {
   /// The changes may come in any key order. Errors: kCorruption for an invalid key or value.
   Status apply_change(WatchEvent change);
 
-  /// Call once. Errors: kCorruption when a manifest is missing or invalid.
+  /// Call once. Errors: kCorruption when a manifest is missing or invalid; kUnsupported.
   Result<SnapshotPointer> build_snapshot(int64_t revision);
 
  private:

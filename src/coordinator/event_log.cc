@@ -8,6 +8,7 @@ namespace {
 proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
                                      const proto::CatalogEvent& event) {
   proto::EventRecord record;
+  record.set_format_version(kCatalogFormatVersion);
   *record.mutable_event() = event;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     if (batch->record.commit_sequence() == event.sequence()) {
@@ -28,6 +29,7 @@ void convert_to_event(uint64_t sequence, Transaction& transaction) {
     write.set_value(put.value);
   }
   proto::CatalogHead head;
+  head.set_format_version(kCatalogFormatVersion);
   head.set_last_sequence(event.sequence());
   transaction.put_value(kHeadKey, head.SerializeAsString())
       .put_value(make_event_key(event.sequence()), event.SerializeAsString());

@@ -64,13 +64,15 @@ void CatalogGuard::run_checks() {
   }
   const Result<uint64_t> epoch = context_.catalog.get_epoch();
   if (!epoch) return;
-  Status status;
-  if (!context_.catalog.is_admitted(*epoch)) {
-    status = admit_epoch(*epoch);
-  } else if (Clock::now() >= next_check_time_) {
-    if (is_leader_()) status = audit_records(*epoch);
-    next_check_time_ = Clock::now() + kAuditInterval;
-  }
+  const bool is_admitted = context_.catalog.is_admitted(*epoch);
+  const TimePoint start = Clock::now();
+  if (start < next_check_time_ || (is_admitted && (start < next_audit_time_ || !is_leader_())))
+    return;
+  const Status status = is_admitted ? audit_records(*epoch) : admit_epoch(*epoch);
+  // A check calls every node, so on a large cluster it pauses for as long as it took.
+  const TimePoint end = Clock::now();
+  next_check_time_ = end + std::min(end - start, kAuditInterval);
+  next_audit_time_ = end + kAuditInterval;
   if (!status && status.get_error().message != logged_message_) {
     logged_message_ = status.get_error().message;
     log_info("catalog records are not verified yet: {}", logged_message_);

@@ -41,6 +41,7 @@ class CatalogGuard {
   std::atomic<uint64_t> cold_start_id_ = 0;
   std::string logged_message_;
   TimePoint next_check_time_;
+  TimePoint next_audit_time_;
   /// Of the epoch, the last event and the live node processes at the last complete audit.
   uint64_t audited_fingerprint_ = 0;
   TimePoint audit_time_;

@@ -79,6 +79,7 @@ class CatalogRecovery {
         FIDELIS_TRY(tolerate_loss(record.get_error()));
         record = proto::EventRecord();
       }
+      FIDELIS_TRY(check_catalog_format(record->format_version()));
       record->mutable_event()->set_sequence(sequence);
       values_[make_event_key(sequence)] = record->event().SerializeAsString();
       for (const proto::CatalogWrite& write : record->event().writes()) {

@@ -163,6 +163,14 @@ TEST_F(CatalogTest, RecoveryKeyStopsReadsAndWrites) {
   EXPECT_FALSE(catalog_.commit_transaction(Transaction().put_value("a", "1")));
 }
 
+TEST_F(CatalogTest, LaterFormatIsRefused) {
+  proto::CatalogHead head;
+  head.set_format_version(kCatalogFormatVersion + 1);
+  put_value(kHeadKey, head.SerializeAsString());
+  ASSERT_TRUE(wait_until([&] { return !catalog_.get_epoch(); }));
+  EXPECT_THAT(catalog_.synchronize_snapshot().get_error().message, HasSubstr("format_version=2"));
+}
+
 class SmallCatalogTest : public CatalogTest {
  protected:
   SmallCatalogTest() : CatalogTest(1 << 20) {}
