@@ -145,14 +145,14 @@ class CodecBenchmark {
       const ChunkIndex index =
           FIDELIS_TRY(ChunkIndex::parse_chunk(tile.chunks[static_cast<size_t>(layout)].bytes));
       const ChunkHeader& header = index.get_header();
-      const auto add_extent = [&](uint64_t record) {
-        size_bytes += index.locate_records(record, header.get_block_count()).size;
+      const auto add_extent = [&](size_t extent) {
+        size_bytes += index.locate_blocks(extent, 0, header.get_block_count()).size;
       };
       for (size_t field = 0; field < header.fields.size(); ++field) {
         if (std::ranges::count(field_ids, header.fields[field].id) == 0) continue;
-        if (header.is_sample_major()) add_extent(header.get_site_record(field, 0));
+        if (header.is_sample_major()) add_extent(field);
         for (uint32_t group = 0; group < header.get_group_count(); ++group)
-          add_extent(header.get_cell_record(group, field, 0));
+          add_extent(header.get_cell_extent(group, field));
       }
     }
     return static_cast<double>(size_bytes) / cell_count_;

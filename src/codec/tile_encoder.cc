@@ -22,36 +22,32 @@ ChunkHeader derive_header(const ChunkHeader& tile, Layout layout) {
                               return !field.is_position_major;
                             }) == 0;
   }
-  header.choose_unit_size();
+  header.complete_geometry();
   return header;
 }
 
-/// Fits the models of `header` to evenly spaced runs of sites: a quarter of a small tile, and a
-/// bounded number of cells of a large one.
-Status fit_models(const TileSource& source, ChunkHeader& header) {
-  constexpr uint64_t kMaxRunCount = 16;
+/// Fits the models of each header to evenly spaced runs of sites: all of a short tile, and a
+/// bounded number of cells of a long one.
+Status fit_models(const TileSource& source, std::initializer_list<ChunkHeader*> headers) {
   constexpr uint64_t kMinRunCount = 4;
-  const uint32_t run_site_count = derive_header(header, Layout::kPositionMajor).unit_site_count * 2;
-  const uint64_t candidate_count = (header.site_count + run_site_count - 1) / run_site_count;
+  constexpr uint64_t kMaxRunCount = 16;
+  const uint32_t site_count = source.get_header().site_count;
+  const uint32_t run_site_count = choose_block_site_count(source.get_header().sample_count);
+  const uint64_t candidate_count = (site_count + run_site_count - 1) / run_site_count;
   const uint64_t run_count =
-      std::min(candidate_count, std::clamp(candidate_count / 4, kMinRunCount, kMaxRunCount));
-  ModelFitter fitter(header);
+      std::min(candidate_count, std::clamp(candidate_count / 32, kMinRunCount, kMaxRunCount));
+  std::vector<ModelFitter> fitters;
+  for (ChunkHeader* header : headers) fitters.emplace_back(*header);
   for (uint64_t run = 0; run < run_count; ++run) {
     const uint32_t first_site = (2 * run + 1) * candidate_count / (2 * run_count) * run_site_count;
-    FIDELIS_TRY(source.visit_sites(
-        first_site, std::min(run_site_count, header.site_count - first_site),
-        [&](const CellBlock& cells) { fitter.add_cells(cells, cells.site_count); }));
+    FIDELIS_TRY(source.visit_sites(first_site, std::min(run_site_count, site_count - first_site),
+                                   [&](const CellBlock& cells) {
+                                     for (ModelFitter& fitter : fitters)
+                                       fitter.add_cells(cells, cells.site_count);
+                                   }));
   }
-  fitter.fit_models(FitEffort::kThorough);
+  for (ModelFitter& fitter : fitters) fitter.fit_models(FitEffort::kThorough);
   return {};
-}
-
-/// Both chunks have the same models, so transposition fits none, unless one omits a field.
-Result<ChunkHeader> derive_other_header(const TileSource& source, const ChunkHeader& header) {
-  ChunkHeader other = derive_header(
-      header, header.is_sample_major() ? Layout::kPositionMajor : Layout::kSampleMajor);
-  if (!other.has_all_fields) FIDELIS_TRY(fit_models(source, other));
-  return other;
 }
 
 /// The sites that are decoded at once: a multiple of the units of both layouts.
@@ -85,9 +81,10 @@ ChunkSummary summarize_chunk(const EncodedChunk& chunk) {
 Result<EncodedTile> encode_tile(const TileSource& source, const ChunkHeader& tile,
                                 const std::optional<Digest>& cell_digest) {
   const ScratchScope scratch_scope;
-ChunkHeader header = derive_header(tile, Layout::kSampleMajor);
-  FIDELIS_TRY(fit_models(source, header));
-  ChunkWriter position_writer(FIDELIS_TRY(derive_other_header(source, header)));
+  ChunkHeader header = derive_header(tile, Layout::kSampleMajor);
+  ChunkHeader position_header = derive_header(tile, Layout::kPositionMajor);
+  FIDELIS_TRY(fit_models(source, {&header, &position_header}));
+  ChunkWriter position_writer(position_header);
   ChunkWriter sample_writer(header);
   CellDigest source_digest;
   FIDELIS_TRY(source.visit_all_sites(header.unit_site_count, [&](const CellBlock& cells) {
@@ -108,7 +105,7 @@ ChunkHeader header = derive_header(tile, Layout::kSampleMajor);
 /// Returns the field of `column`, or nothing if no site has it.
 Result<std::optional<ChunkField>> describe_column(const TileSchema& schema,
                                                   const FieldColumn& column) {
-  if (column.field_id >= schema.fields.size()) {
+  if (column.field_id >= std::min<size_t>(schema.fields.size(), kPlaceholderFieldId)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "field_id={} is not in the schema: field_count={}", column.field_id,
                       schema.fields.size());
@@ -156,14 +153,14 @@ Result<Buffer> encode_tile_block(const TileSchema& schema, const CellBlock& cell
                       first_sample, sample_count, cells.sample_count, kMaxTileSampleCount);
   }
   const ScratchScope scratch_scope;
-ChunkHeader header{Layout::kPositionMajor, cells.site_count, sample_count};
+  ChunkHeader header{Layout::kPositionMajor, cells.site_count, sample_count};
   for (const FieldColumn& column : cells.columns) {
     if (auto field = FIDELIS_TRY(describe_column(schema, column)))
       header.fields.push_back(std::move(*field));
   }
   std::ranges::sort(header.fields, {},
                     [](const ChunkField& field) { return std::pair(field.role, field.id); });
-  header.choose_unit_size();
+  header.complete_geometry();
 
   const CellBlock slice = slice_samples(cells, first_sample, sample_count);
   ModelFitter fitter(header);
@@ -216,7 +213,9 @@ Result<Buffer> transpose_chunk(const Buffer& chunk, const Digest& cell_digest) {
                       header.fields.size());
   }
   const ScratchScope scratch_scope;
-const ChunkHeader other = FIDELIS_TRY(derive_other_header(source, header));
+  ChunkHeader other = derive_header(
+      header, header.is_sample_major() ? Layout::kPositionMajor : Layout::kSampleMajor);
+  FIDELIS_TRY(fit_models(source, {&other}));
   ChunkWriter writer(other);
   CellDigest source_digest;
   CellDigest kept_digest;

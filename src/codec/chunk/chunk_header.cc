@@ -18,7 +18,8 @@ uint32_t read_count(ByteReader& reader, uint32_t minimum, uint32_t maximum, bool
 
 }  // namespace
 
-void ChunkHeader::choose_unit_size() {
+void ChunkHeader::complete_geometry() {
+  if (fields.empty()) fields.emplace_back();
   if (is_sample_major()) {
     unit_site_count = fit_site_count(1U << 20, sample_count, 256);
     // Reads are in pages, so the samples of a very short tile share units and their overhead.
@@ -26,9 +27,15 @@ void ChunkHeader::choose_unit_size() {
     return;
   }
   // GT alone decodes an order of magnitude faster, and gains from a longer search for linkage.
-  const bool is_genotype_only = fields.size() == 1 && fields[0].role == FieldRole::kGenotype;
-  unit_site_count = fit_site_count(is_genotype_only ? 1U << 16 : 1U << 14, sample_count, 32);
+
+  unit_site_count = fit_site_count(is_genotype_only() ? 1U << 16 : 1U << 14, sample_count, 32);
   unit_sample_count = sample_count;
+}
+
+bool ChunkHeader::needs_minimal_site_columns() const {
+  // The columns of a short tile take a page or two. Without them, GT alone would be 3 times larger.
+  constexpr uint32_t kMaxShortSiteCount = 2048;
+  return is_sample_major() && site_count > kMaxShortSiteCount && !is_genotype_only();
 }
 
 Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
@@ -41,7 +48,8 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
   header.unit_sample_count = read_count(reader, header.is_sample_major() ? 1 : header.sample_count,
                                         header.sample_count, is_valid);
   header.has_all_fields = read_count(reader, 0, 1, is_valid) != 0;
-  const uint32_t field_count = read_count(reader, 0, UINT16_MAX + 1, is_valid);
+  const uint32_t field_count = read_count(reader, 1, UINT16_MAX, is_valid);
+  header.index_extent_count = read_count(reader, 0, field_count, is_valid);
   while (header.fields.size() < field_count && is_valid && !reader.has_failed()) {
     const uint32_t min_role =
         header.fields.empty() ? 0 : static_cast<uint32_t>(header.fields.back().role);
@@ -51,6 +59,8 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
         read_count(reader, min_role, static_cast<uint32_t>(FieldRole::kGeneric), is_valid));
     field.is_position_major = read_count(reader, 0, 1, is_valid) != 0;
     field.max_cell_size = read_count(reader, 0, kMaxCellSize, is_valid);
+    field.site_record_block_count = read_count(reader, 1, kMaxRecordBlockCount, is_valid);
+    field.cell_record_block_count = read_count(reader, 1, kMaxRecordBlockCount, is_valid);
     const ByteSpan model_bytes = reader.read_bytes(reader.read_varint());
     if (reader.has_failed()) break;
     BitReader model_reader(model_bytes);
@@ -67,7 +77,7 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
 void ChunkHeader::append_header(Bytes& output) const {
   for (const uint64_t value : std::initializer_list<uint64_t>{
            static_cast<uint8_t>(layout), site_count, sample_count, unit_site_count,
-           unit_sample_count, has_all_fields, fields.size()}) {
+           unit_sample_count, has_all_fields, fields.size(), index_extent_count}) {
     append_varint(output, value);
   }
   for (const ChunkField& field : fields) {
@@ -75,7 +85,8 @@ void ChunkHeader::append_header(Bytes& output) const {
     field.model.write_model(model_writer);
     for (const uint64_t value : std::initializer_list<uint64_t>{
              field.id, static_cast<uint8_t>(field.role), field.is_position_major,
-             field.max_cell_size, model_writer.get_bytes().size()}) {
+             field.max_cell_size, field.site_record_block_count, field.cell_record_block_count,
+             model_writer.get_bytes().size()}) {
       append_varint(output, value);
     }
     append_bytes(output, model_writer.get_bytes());

@@ -11,22 +11,28 @@ namespace fidelis::codec {
 constexpr uint32_t kMaxTileSampleCount = 32768;
 constexpr uint32_t kMaxUnitSiteCount = 4096;
 constexpr uint32_t kMaxCellSize = 1U << 28;
+constexpr uint32_t kMaxRecordBlockCount = 64;
+/// The first field carries the allele counts, so a chunk without fields has this one.
+constexpr FieldId kPlaceholderFieldId = UINT16_MAX;
 
 struct ChunkField {
-  FieldId id = 0;
+  FieldId id = kPlaceholderFieldId;
   FieldRole role = FieldRole::kGeneric;
   bool is_position_major = true;
   /// Of any site of the tile; bounds what a damaged record can make a decoder allocate.
   uint32_t max_cell_size = 0;
+  /// Blocks per record in the field's extent of site columns, and in its extents of cells.
+  uint32_t site_record_block_count = 1;
+  uint32_t cell_record_block_count = 1;
   FieldModel model;
 };
 
-/// Describes a chunk, and numbers its records in the order in which they are stored.
+/// Describes a chunk, and numbers its extents in the order in which they are stored.
 ///
-/// The tile is cut into blocks of `unit_site_count` sites. A unit is one block of one sample group.
-/// Both layouts begin with each block's allele counts. A position-major chunk has one sample group,
-/// and a record per field and block. A sample-major chunk has a record of site columns per field
-/// and block, and then a record of cells per sample group, field and block.
+/// The tile is cut into blocks of `unit_site_count` sites and groups of `unit_sample_count`
+/// samples. An extent has one bit stream for every block. A position-major chunk has one group, and
+/// an extent per field. A sample-major chunk has an extent of site columns per field, and then an
+/// extent of cells per group and field.
 struct ChunkHeader {
   Layout layout = Layout::kSampleMajor;
   uint32_t site_count = 0;
@@ -35,20 +41,25 @@ struct ChunkHeader {
   uint32_t unit_sample_count = 0;
   /// False in a position-major chunk that omits a field.
   bool has_all_fields = true;
+  /// This many first extents are part of the index.
+  uint32_t index_extent_count = 0;
   /// Ascending by role, then by id.
   std::vector<ChunkField> fields;
 
-  /// Sets the unit size from the other members.
-  void choose_unit_size();
+  /// Sets the unit size from the other members, and adds the placeholder field if there is none.
+  void complete_geometry();
+  /// Whether to trade size for short site columns, which every scan of one sample has to read.
+  bool needs_minimal_site_columns() const;
 
   static Result<ChunkHeader> parse_header(ByteReader& reader);
   void append_header(Bytes& output) const;
 
   std::vector<FieldRole> get_roles() const;
   bool is_sample_major() const { return layout == Layout::kSampleMajor; }
-  uint64_t get_block_count() const {
-    return (uint64_t{site_count} + unit_site_count - 1) / unit_site_count;
+  bool is_genotype_only() const {
+    return fields.size() == 1 && fields[0].role == FieldRole::kGenotype;
   }
+  uint32_t get_block_count() const { return (site_count + unit_site_count - 1) / unit_site_count; }
   uint32_t get_block_site_count(uint32_t block) const {
     return std::min(unit_site_count, site_count - block * unit_site_count);
   }
@@ -56,18 +67,15 @@ struct ChunkHeader {
     return (sample_count + unit_sample_count - 1) / unit_sample_count;
   }
 
-  uint64_t get_site_record(size_t field_index, uint64_t block) const {
-    return (1 + field_index) * get_block_count() + block;
+  /// A field's site columns are in extent `field_index`.
+  size_t get_cell_extent(uint32_t group, size_t field_index) const {
+    return (size_t{group} + is_sample_major()) * fields.size() + field_index;
   }
-  uint64_t get_cell_record(uint32_t group, size_t field_index, uint64_t block) const {
-    return get_index_record_count() + (group * fields.size() + field_index) * get_block_count() +
-           block;
+  size_t get_extent_count() const { return get_cell_extent(get_group_count(), 0); }
+  uint32_t get_record_block_count(size_t extent) const {
+    const ChunkField& field = fields[extent % fields.size()];
+    return extent < fields.size() ? field.site_record_block_count : field.cell_record_block_count;
   }
-  /// The records that are part of the index.
-  uint64_t get_index_record_count() const {
-    return get_site_record(is_sample_major() ? fields.size() : 0, 0);
-  }
-  uint64_t get_record_count() const { return get_cell_record(get_group_count(), 0, 0); }
 };
 
 }  // namespace fidelis::codec

@@ -15,16 +15,18 @@ constexpr size_t kPreambleSize = 13;
 /// first record in 6 bytes, and the offset of its size in 4.
 constexpr uint64_t kCheckpointInterval = 64;
 constexpr size_t kCheckpointSize = 10;
+constexpr uint64_t kOffsetMask = get_low_mask(48);
 
 uint32_t compute_index_checksum(ByteSpan index) {
   return compute_crc32c(index.subspan(kIndexSizeOffset));
 }
 
-/// A short record, as GT has, keeps only 16 bits of its checksum.
-size_t get_cell_checksum_size(size_t payload_size) { return payload_size < 128 ? 2 : 4; }
+/// A sample-major record ends with a checksum, because a range that was decoded from parity has no
+/// other. That of a short record has 16 bits.
+size_t get_record_checksum_size(size_t payload_size) { return payload_size < 128 ? 2 : 4; }
 
-Result<BitReader> open_checked_record(uint64_t record, ByteSpan bytes) {
-  const size_t checksum_size = std::min(get_cell_checksum_size(bytes.size() - 2), bytes.size());
+Result<ByteSpan> remove_record_checksum(uint64_t record, ByteSpan bytes) {
+  const size_t checksum_size = std::min(get_record_checksum_size(bytes.size() - 2), bytes.size());
   const ByteSpan payload = bytes.first(bytes.size() - checksum_size);
   const uint32_t checksum = compute_crc32c(payload, record);
   if (payload.empty() || std::memcmp(&checksum, &bytes[payload.size()], checksum_size) != 0) {
@@ -32,7 +34,22 @@ Result<BitReader> open_checked_record(uint64_t record, ByteSpan bytes) {
                       "tile record checksum mismatch: record={} size_bytes={}", record,
                       bytes.size());
   }
-  return BitReader(payload);
+  return payload;
+}
+
+/// A record has the sizes of all streams but the last, and then the streams.
+std::optional<ByteSpan> find_stream(ByteSpan payload, uint32_t index, uint32_t stream_count) {
+  ByteReader reader(payload);
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  for (uint32_t stream = 0; stream + 1 < stream_count; ++stream) {
+    const uint64_t stream_size = reader.read_varint() & kOffsetMask;
+    offset += stream < index ? stream_size : 0;
+    size += stream == index ? stream_size : 0;
+  }
+  if (reader.has_failed() || offset + size > reader.get_remaining().size()) return std::nullopt;
+  return reader.get_remaining().subspan(offset,
+                                        index + 1 < stream_count ? size : std::dynamic_extent);
 }
 
 Status check_preamble(ByteSpan index) {
@@ -65,7 +82,8 @@ Result<ChunkIndex> ChunkIndex::parse_index(Buffer bytes) {
   ByteReader reader(bytes.get_span().subspan(kPreambleSize));
   ChunkIndex index;
   index.header_ = FIDELIS_TRY(ChunkHeader::parse_header(reader));
-  const uint64_t record_count = index.header_.get_record_count();
+  index.number_records();
+  const uint64_t record_count = index.get_first_record(index.header_.get_extent_count());
   index.record_sizes_ = reader.read_bytes(reader.read_varint());
   index.checkpoints_ = reader.read_bytes(record_count / kCheckpointInterval * kCheckpointSize);
   if (reader.has_failed() || record_count > index.record_sizes_.size()) {
@@ -84,7 +102,7 @@ Result<ChunkIndex> ChunkIndex::parse_chunk(const Buffer& chunk) {
   return parse_index(chunk.get_slice(0, std::min(index_size, chunk.size())));
 }
 
-Bytes ChunkIndex::build_prefix(const ChunkHeader& header, std::span<const uint32_t> record_sizes) {
+Bytes ChunkIndex::build_prefix(const ChunkHeader& header, std::span<const uint64_t> record_sizes) {
   Bytes sizes;
   Bytes checkpoints;
   uint64_t offset = 0;
@@ -112,11 +130,34 @@ void ChunkIndex::seal_index(MutableByteSpan index) {
   store_unaligned(&index[kChecksumOffset], compute_index_checksum(index));
 }
 
-void ChunkIndex::append_cell_checksum(uint64_t record, ByteSpan payload, Bytes& output) {
-  if (payload.empty()) return;
-  const uint32_t checksum = compute_crc32c(payload, record);
+void ChunkIndex::append_record(const ChunkHeader& header, uint64_t record,
+                               std::span<const ByteSpan> streams, Bytes& output) {
+  const size_t start = output.size();
+  for (const ByteSpan stream : streams.first(streams.size() - 1))
+    append_varint(output, stream.size());
+  for (const ByteSpan stream : streams) append_bytes(output, stream);
+  const size_t payload_size = output.size() - start;
+  if (!header.is_sample_major() || payload_size == 0) return;
+  const uint32_t checksum = compute_crc32c(ByteSpan(output).last(payload_size), record);
   append_bytes(output, {reinterpret_cast<const uint8_t*>(&checksum),
-                        get_cell_checksum_size(payload.size())});
+                        get_record_checksum_size(payload_size)});
+}
+
+void ChunkIndex::number_records() {
+  first_records_ = {0};
+  for (size_t extent = 0; extent < header_.fields.size() * 2; ++extent) {
+    const uint32_t block_count = header_.get_record_block_count(extent);
+    first_records_.push_back(first_records_.back() +
+                             (header_.get_block_count() + block_count - 1) / block_count);
+  }
+}
+
+uint64_t ChunkIndex::get_first_record(size_t extent) const {
+  const size_t field_count = header_.fields.size();
+  if (extent < field_count) return first_records_[extent];
+  const uint64_t group_record_count = first_records_.back() - first_records_[field_count];
+  return (extent / field_count - 1) * group_record_count +
+         first_records_[field_count + extent % field_count];
 }
 
 uint64_t ChunkIndex::seek_record(uint64_t record, ByteReader& sizes) const {
@@ -124,36 +165,52 @@ uint64_t ChunkIndex::seek_record(uint64_t record, ByteReader& sizes) const {
   size_t size_offset = 0;
   if (record >= kCheckpointInterval) {
     const uint8_t* checkpoint = &checkpoints_[(record / kCheckpointInterval - 1) * kCheckpointSize];
-    offset = load_unaligned<uint64_t>(checkpoint) & get_low_mask(48);
+    offset = load_unaligned<uint64_t>(checkpoint) & kOffsetMask;
     size_offset = std::min<size_t>(load_unaligned<uint32_t>(checkpoint + 6), record_sizes_.size());
   }
   sizes = ByteReader(record_sizes_.subspan(size_offset));
   for (uint64_t count = record % kCheckpointInterval; count > 0; --count) {
-    offset += static_cast<uint32_t>(sizes.read_varint());
+    offset += sizes.read_varint();
   }
-  return first_record_offset_ + offset;
+  return first_record_offset_ + (offset & kOffsetMask);
 }
 
 ByteRange ChunkIndex::locate_records(uint64_t first_record, uint64_t count) const {
   ByteReader sizes({});
   const uint64_t offset = seek_record(first_record, sizes);
-  if (count == 1) return {offset, static_cast<uint32_t>(sizes.read_varint())};
+  if (count == 1) return {offset, sizes.read_varint() & kOffsetMask};
   return {offset, std::max(offset, seek_record(first_record + count, sizes)) - offset};
 }
 
-Result<BitReader> ChunkIndex::open_record(uint64_t record, const ChunkFragments& fragments) const {
-  const ByteRange range = locate_records(record);
+ByteRange ChunkIndex::locate_blocks(size_t extent, uint32_t first_block,
+                                    uint32_t block_count) const {
+  const uint32_t record_block_count = header_.get_record_block_count(extent);
+  const uint32_t first = first_block / record_block_count;
+  return locate_records(get_first_record(extent) + first,
+                        (first_block + block_count - 1) / record_block_count - first + 1);
+}
+
+Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block,
+                                          const ChunkFragments& fragments) const {
+  const uint32_t record_block_count = header_.get_record_block_count(extent);
+  const uint64_t record = get_first_record(extent) + block / record_block_count;
+  const ByteRange range = locate_records(record, 1);
   if (range.size == 0) return BitReader({bytes_.data(), 0});
-  if (record < header_.get_index_record_count()) {
-    if (range.get_end() <= bytes_.size())
-      return BitReader({bytes_.data() + range.offset, range.size});
-  } else if (const uint8_t* bytes = fragments.find_range(range); bytes != nullptr) {
-    if (header_.is_sample_major()) return open_checked_record(record, {bytes, range.size});
-    return BitReader({bytes, range.size});
+  const uint8_t* address =
+      range.get_end() <= bytes_.size() ? bytes_.data() + range.offset : fragments.find_range(range);
+  if (address == nullptr || range.size > INT32_MAX) {
+    return make_error(ErrorCode::kCorruption,
+                      "tile record is outside the bytes read: record={} offset={} size_bytes={}",
+                      record, range.offset, range.size);
   }
-  return make_error(ErrorCode::kCorruption,
-                    "tile record is outside the bytes read: record={} offset={} size_bytes={}",
-                    record, range.offset, range.size);
+  ByteSpan payload(address, range.size);
+  if (header_.is_sample_major()) payload = FIDELIS_TRY(remove_record_checksum(record, payload));
+  const uint32_t index = block % record_block_count;
+  const std::optional<ByteSpan> stream = find_stream(
+      payload, index, std::min(record_block_count, header_.get_block_count() - (block - index)));
+  if (!stream)
+    return make_error(ErrorCode::kCorruption, "invalid stream sizes in tile record={}", record);
+  return BitReader(*stream);
 }
 
 }  // namespace fidelis::codec

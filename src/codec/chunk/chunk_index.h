@@ -6,7 +6,8 @@
 
 namespace fidelis::codec {
 
-/// The start of a chunk: its header, the size of every record, and the first records.
+/// The start of a chunk: its header, the size of every record, and the first extents. A record is
+/// the least that can be read: the streams of a few consecutive blocks of one extent.
 /// docs/format/tile-chunk.md gives the bytes. Opening does not parse the sizes.
 class ChunkIndex {
  public:
@@ -15,30 +16,35 @@ class ChunkIndex {
   /// As parse_index(), given the whole chunk.
   static Result<ChunkIndex> parse_chunk(const Buffer& chunk);
 
+  /// Appends record number `record` of a chunk with `header`.
+  static void append_record(const ChunkHeader& header, uint64_t record,
+                            std::span<const ByteSpan> streams, Bytes& output);
   /// Returns the bytes that precede the records. seal_index() completes them.
-  static Bytes build_prefix(const ChunkHeader& header, std::span<const uint32_t> record_sizes);
+  static Bytes build_prefix(const ChunkHeader& header, std::span<const uint64_t> record_sizes);
   /// Writes the size and the checksum of `index` into it.
   static void seal_index(MutableByteSpan index);
-
-  /// Appends the checksum that ends a sample-major record of cells, given the bytes before it.
-  /// A range decoded from parity has no other: its pages were never written with one.
-  static void append_cell_checksum(uint64_t record, ByteSpan payload, Bytes& output);
 
   const ChunkHeader& get_header() const { return header_; }
   size_t get_size() const { return bytes_.size(); }
 
-  /// Returns the part of the chunk that holds `count` records from `first_record` on.
-  ByteRange locate_records(uint64_t first_record, uint64_t count = 1) const;
+  /// Returns the records of `extent` that hold `block_count` blocks from `first_block` on.
+  ByteRange locate_blocks(size_t extent, uint32_t first_block, uint32_t block_count) const;
 
-  /// Returns a record from the index or from `fragments`. Errors: kCorruption.
-  Result<BitReader> open_record(uint64_t record, const ChunkFragments& fragments) const;
+  /// Returns a stream from the index or from `fragments`. Errors: kCorruption.
+  Result<BitReader> open_stream(size_t extent, uint32_t block,
+                                const ChunkFragments& fragments) const;
 
  private:
+  void number_records();
+  uint64_t get_first_record(size_t extent) const;
+  ByteRange locate_records(uint64_t first_record, uint64_t count) const;
   /// Returns the offset of `record`, and leaves `sizes` at its size.
   uint64_t seek_record(uint64_t record, ByteReader& sizes) const;
 
   Buffer bytes_;
   ChunkHeader header_;
+  /// Of the first two extents of each field, and of the next one.
+  std::vector<uint64_t> first_records_;
   ByteSpan checkpoints_;
   ByteSpan record_sizes_;
   uint64_t first_record_offset_ = 0;

@@ -67,49 +67,47 @@ std::vector<SampleBatch> batch_samples(const ChunkHeader& header,
 /// Decodes the fields of one block of sites for one batch of samples.
 class ChunkReader::UnitDecoder {
  public:
-  UnitDecoder(const ChunkReader& reader, const ChunkFragments& fragments, uint32_t block,
+  UnitDecoder(const ChunkReader& reader, const ChunkFragments& fragments, const BlockStart& start,
               const SiteOrder& order, const SampleBatch& batch)
-      : index_(reader.index_),
+      : reader_(reader),
         fragments_(fragments),
-        block_(block),
+        start_(start),
         batch_(batch),
         grid_(batch.sample_count),
         codec_(grid_, order, reader.roles_) {}
 
   /// Writes the field to `destination`, unless that is null.
   Status decode_field(size_t field_index, const RowDestination* destination) {
-    const ChunkHeader& header = index_.get_header();
+    const ChunkHeader& header = reader_.get_header();
     const ChunkField& field = header.fields[field_index];
+    BitReader site_reader = FIDELIS_TRY(reader_.open_site_stream(field_index, start_, fragments_));
+    FieldStreams<BitReader> streams{&site_reader, {&site_reader, 1}};
     std::vector<BitReader> cell_readers;
-    cell_readers.reserve(batch_.groups.size());
-    for (const uint32_t group : batch_.groups) {
-      cell_readers.push_back(FIDELIS_TRY(
-          index_.open_record(header.get_cell_record(group, field_index, block_), fragments_)));
-    }
-    BitReader site_reader;
-    FieldStreams<BitReader> streams{cell_readers.data(), cell_readers};
     if (header.is_sample_major()) {
-      site_reader =
-          FIDELIS_TRY(index_.open_record(header.get_site_record(field_index, block_), fragments_));
+      cell_readers.reserve(batch_.groups.size());
+      for (const uint32_t group : batch_.groups) {
+        cell_readers.push_back(FIDELIS_TRY(reader_.index_.open_stream(
+            header.get_cell_extent(group, field_index), start_.block, fragments_)));
+      }
       streams = {&site_reader, cell_readers, header.unit_sample_count};
     }
     PlaneDecoder decoder(grid_, field.model, streams);
     codec_.decode_shapes(field_index, field.max_cell_size, decoder);
     const FieldPlanes& planes = codec_.decode_cells(field_index, decoder);
-    if (decoder.has_failed()) return make_block_error(field, block_);
+    if (decoder.has_failed()) return make_block_error(field, start_.block);
     if (destination != nullptr && !store_rows(grid_, planes, *destination)) {
       return make_error(ErrorCode::kCorruption,
                         "stored shapes differ from the output's: field_id={} block={}", field.id,
-                        block_);
+                        start_.block);
     }
     codec_.release_field(field_index);
     return {};
   }
 
  private:
-  const ChunkIndex& index_;
+  const ChunkReader& reader_;
   const ChunkFragments& fragments_;
-  uint32_t block_;
+  const BlockStart& start_;
   const SampleBatch& batch_;
   Grid grid_;
   BlockCodec codec_;
@@ -155,27 +153,36 @@ Result<std::vector<ByteRange>> ChunkReader::plan_ranges(const TileSelection& sel
   }
   block_runs = coalesce_ranges(std::move(block_runs));
   std::vector<ByteRange> ranges;
-  for (auto samples = selection.sample_indexes; !samples.empty();) {
+  const auto add_extent = [&](size_t extent) {
+    if (extent < header.index_extent_count) return;
+    for (const ByteRange& run : block_runs)
+      ranges.push_back(index_.locate_blocks(extent, run.offset, run.size));
+  };
+  add_extent(0);
+  for (const PlannedField& field : fields) add_extent(field.index);
+  for (auto samples = selection.sample_indexes; header.is_sample_major() && !samples.empty();) {
     const uint32_t group =
         take_unit(samples, header.unit_sample_count)[0] / header.unit_sample_count;
-    for (const PlannedField& field : fields) {
-      for (const ByteRange& run : block_runs) {
-        ranges.push_back(index_.locate_records(
-            header.get_cell_record(group, field.index, run.offset), run.size));
-      }
-    }
+    for (const PlannedField& field : fields) add_extent(header.get_cell_extent(group, field.index));
   }
   return coalesce_ranges(std::move(ranges));
 }
 
-Result<std::vector<uint16_t>> ChunkReader::read_allele_counts(uint32_t block) const {
-  BitReader reader = FIDELIS_TRY(index_.open_record(block, {}));
+Result<ChunkReader::BlockStart> ChunkReader::start_block(uint32_t block,
+                                                         const ChunkFragments& fragments) const {
+  BitReader reader = FIDELIS_TRY(index_.open_stream(0, block, fragments));
   const uint32_t site_count = get_header().get_block_site_count(block);
   const Plane<int32_t> counts(site_count);
   read_site_column(reader, {counts.data(), site_count});
   if (reader.has_failed())
     return make_error(ErrorCode::kCorruption, "invalid allele counts in tile: block={}", block);
-  return std::vector<uint16_t>(counts.data(), counts.data() + site_count);
+  return BlockStart{block, {counts.data(), counts.data() + site_count}, reader};
+}
+
+Result<BitReader> ChunkReader::open_site_stream(size_t field_index, const BlockStart& start,
+                                                const ChunkFragments& fragments) const {
+  if (field_index == 0) return start.first_field_reader;
+  return index_.open_stream(field_index, start.block, fragments);
 }
 
 Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFragments& fragments,
@@ -204,14 +211,15 @@ Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFrag
   for (auto remaining_sites = selection.site_indexes; !remaining_sites.empty();) {
     const auto sites = take_unit(remaining_sites, unit_site_count);
     const uint32_t block = sites[0] / unit_site_count;
-    const SiteOrder order(FIDELIS_TRY(read_allele_counts(block)));
+    const BlockStart start = FIDELIS_TRY(start_block(block, fragments));
+    const SiteOrder order(start.allele_counts);
     const Plane<uint32_t> rows(sites.size());
     for (size_t index = 0; index < sites.size(); ++index)
       rows[index] = order.row_of_site[sites[index] - block * unit_site_count];
     RowDestination destination{.rows = {rows.data(), sites.size()},
                                .first_output_sample = first_output_sample};
     for (const SampleBatch& batch : batches) {
-      UnitDecoder decoder(*this, fragments, block, order, batch);
+      UnitDecoder decoder(*this, fragments, start, order, batch);
       destination.samples = batch.columns;
       for (const PlannedField& field : fields) {
         if (field.column) {
@@ -234,17 +242,16 @@ Status ChunkReader::read_shapes(std::span<const uint32_t> sites,
   const ChunkHeader& header = get_header();
   const uint32_t block = sites[0] / header.unit_site_count;
   const uint32_t first_site = block * header.unit_site_count;
-  const std::vector<uint16_t> allele_counts = FIDELIS_TRY(read_allele_counts(block));
+  const BlockStart start = FIDELIS_TRY(start_block(block, fragments));
   for (const uint32_t site : sites)
-    output.allele_counts.push_back(allele_counts[site - first_site]);
-  const SiteOrder order(allele_counts);
+    output.allele_counts.push_back(start.allele_counts[site - first_site]);
+  const SiteOrder order(start.allele_counts);
   const Grid grid(1);
   BlockCodec codec(grid, order, roles_);
   for (const PlannedField& planned : fields) {
     if (!planned.column) continue;
     const ChunkField& field = header.fields[planned.index];
-    BitReader reader =
-        FIDELIS_TRY(index_.open_record(header.get_site_record(planned.index, block), fragments));
+    BitReader reader = FIDELIS_TRY(open_site_stream(planned.index, start, fragments));
     PlaneDecoder decoder(grid, field.model, {&reader});
     const FieldPlanes& planes = codec.decode_shapes(planned.index, field.max_cell_size, decoder);
     if (decoder.has_failed()) return make_block_error(field, block);
@@ -257,9 +264,8 @@ Status ChunkReader::read_shapes(std::span<const uint32_t> sites,
 
 Result<CellBlock> ChunkReader::decode_block(const TileSelection& selection,
                                             const ChunkFragments& fragments) const {
-  std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
-  // Without samples, plan_ranges() has not covered the records that hold these shapes.
-  if (selection.sample_indexes.empty() && !get_header().is_sample_major()) fields.clear();
+  const ScratchScope scratch_scope;
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
   CellBlock block;
   block.site_count = selection.site_indexes.size();
   block.sample_count = selection.sample_indexes.size();

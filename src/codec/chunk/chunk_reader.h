@@ -32,11 +32,19 @@ class ChunkReader final : public TileReader {
     /// Its index among the selected fields; absent if it only predicts another.
     std::optional<size_t> column;
   };
+  /// The start of a block's first stream, and the reader that continues after it.
+  struct BlockStart {
+    uint32_t block;
+    std::vector<uint16_t> allele_counts;
+    BitReader first_field_reader;
+  };
   class UnitDecoder;
 
   /// Validates `selection`, and returns the fields to decode in coding order.
   Result<std::vector<PlannedField>> plan_fields(const TileSelection& selection) const;
-  Result<std::vector<uint16_t>> read_allele_counts(uint32_t block) const;
+  Result<BlockStart> start_block(uint32_t block, const ChunkFragments& fragments) const;
+  Result<BitReader> open_site_stream(size_t field_index, const BlockStart& start,
+                                     const ChunkFragments& fragments) const;
   /// Sets the allele counts and shapes of the selected `sites` of one block in `output`.
   Status read_shapes(std::span<const uint32_t> sites, std::span<const PlannedField> fields,
                      const ChunkFragments& fragments, size_t first_output_site,

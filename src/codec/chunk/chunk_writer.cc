@@ -1,5 +1,7 @@
 #include "codec/chunk/chunk_writer.h"
 
+#include <numeric>
+
 #include "codec/chunk/chunk_index.h"
 #include "codec/entropy/site_column.h"
 #include "codec/field/block_codec.h"
@@ -17,8 +19,7 @@ const FieldColumn* find_column(const CellBlock& cells, FieldId field_id) {
 ChunkWriter::ChunkWriter(ChunkHeader header)
     : header_(std::move(header)),
       roles_(header_.get_roles()),
-      extents_(header_.site_count == 0 ? 0
-                                       : header_.get_record_count() / header_.get_block_count()),
+      extents_(header_.get_extent_count()),
       cell_writers_(header_.get_group_count()) {}
 
 void ChunkWriter::add_cells(const CellBlock& cells) {
@@ -29,50 +30,98 @@ void ChunkWriter::add_cells(const CellBlock& cells) {
 
 void ChunkWriter::add_block(const CellBlock& cells, uint32_t first_site, uint32_t site_count) {
   const auto allele_counts = std::span(cells.allele_counts).subspan(first_site, site_count);
-  write_site_column(std::vector<int32_t>(allele_counts.begin(), allele_counts.end()), site_writer_);
-  add_record(0, site_writer_);
+  const bool is_sample_major = header_.is_sample_major();
+  BitWriter& site_writer = is_sample_major ? site_writer_ : cell_writers_[0];
+  write_site_column(std::vector<int32_t>(allele_counts.begin(), allele_counts.end()), site_writer);
 
   const Grid grid(header_.sample_count);
   const SiteOrder order(allele_counts);
   BlockCodec codec(grid, order, roles_);
-  const bool is_sample_major = header_.is_sample_major();
   for (size_t field = 0; field < header_.fields.size(); ++field) {
-    PlaneEncoder encoder(grid, header_.fields[field].model,
-                         {is_sample_major ? &site_writer_ : cell_writers_.data(), cell_writers_,
-                          is_sample_major ? header_.unit_sample_count : 0});
+    PlaneEncoder encoder(
+        grid, header_.needs_minimal_site_columns(), header_.fields[field].model,
+        {&site_writer, cell_writers_, is_sample_major ? header_.unit_sample_count : 0});
     codec.encode_field(field, find_column(cells, header_.fields[field].id), first_site, encoder);
-    if (is_sample_major) add_record(header_.get_site_record(field, 0), site_writer_);
+    if (is_sample_major) add_stream(field, site_writer_);
     for (uint32_t group = 0; group < cell_writers_.size(); ++group) {
-      add_record(header_.get_cell_record(group, field, 0), cell_writers_[group]);
+      add_stream(header_.get_cell_extent(group, field), cell_writers_[group]);
     }
   }
 }
 
-void ChunkWriter::add_record(uint64_t first_record, BitWriter& writer) {
-  Extent& extent = extents_[first_record / header_.get_block_count()];
-  const size_t start = extent.bytes.size();
-  append_bytes(extent.bytes, writer.get_bytes());
-  if (header_.is_sample_major() && first_record >= header_.get_index_record_count()) {
-    ChunkIndex::append_cell_checksum(first_record + extent.record_sizes.size(), writer.get_bytes(),
-                                     extent.bytes);
-  }
-  FIDELIS_CHECK(extent.bytes.size() - start <= UINT32_MAX);
-  extent.record_sizes.push_back(extent.bytes.size() - start);
+void ChunkWriter::add_stream(size_t extent, BitWriter& writer) {
+  append_bytes(extents_[extent].bytes, writer.get_bytes());
+  extents_[extent].stream_sizes.push_back(writer.get_bytes().size());
   writer.clear_bits();
 }
 
-Result<EncodedChunk> ChunkWriter::finish_chunk() {
-  std::vector<uint32_t> record_sizes;
-  uint64_t record_bytes = 0;
-  uint64_t index_record_bytes = 0;
-  for (const Extent& extent : extents_) {
-    record_sizes.insert(record_sizes.end(), extent.record_sizes.begin(), extent.record_sizes.end());
-    record_bytes += extent.bytes.size();
-    if (record_sizes.size() <= header_.get_index_record_count()) index_record_bytes = record_bytes;
+// Reads are in pages, so locating less than one or two would only enlarge the index.
+void ChunkWriter::choose_record_sizes() {
+  constexpr uint64_t kRecordSizeBytes = 8192;
+  const auto choose_block_count = [&](uint64_t size_bytes, uint64_t extent_count) {
+    const uint64_t block_count =
+        kRecordSizeBytes * extent_count * header_.get_block_count() / (size_bytes + 1);
+    return static_cast<uint32_t>(std::clamp<uint64_t>(block_count, 1, kMaxRecordBlockCount));
+  };
+  for (size_t index = 0; index < header_.fields.size(); ++index) {
+    uint64_t cell_size_bytes = 0;
+    for (uint32_t group = 0; group < header_.get_group_count(); ++group) {
+      cell_size_bytes += extents_[header_.get_cell_extent(group, index)].bytes.size();
+    }
+    header_.fields[index].site_record_block_count =
+        choose_block_count(extents_[index].bytes.size(), 1);
+    header_.fields[index].cell_record_block_count =
+        choose_block_count(cell_size_bytes, header_.get_group_count());
   }
-  FIDELIS_CHECK(record_sizes.size() == header_.get_record_count());
+}
+
+void ChunkWriter::frame_records(size_t extent, std::vector<uint64_t>& record_sizes) {
+  const Extent input = std::exchange(extents_[extent], {});
+  FIDELIS_CHECK(input.stream_sizes.size() == header_.get_block_count());
+  Bytes& records = extents_[extent].bytes;
+  records.reserve(input.bytes.size() + input.stream_sizes.size() * 8);
+  ByteReader reader(input.bytes);
+  std::vector<ByteSpan> streams;
+  for (const size_t& size : input.stream_sizes) {
+    streams.push_back(reader.read_bytes(size));
+    if (streams.size() < header_.get_record_block_count(extent) &&
+        &size != &input.stream_sizes.back())
+      continue;
+    const size_t start = records.size();
+    ChunkIndex::append_record(header_, record_sizes.size(), streams, records);
+    record_sizes.push_back(records.size() - start);
+    streams.clear();
+  }
+}
+
+// Clients cache the index, and it saves a seek. Every read needs the first field's site columns;
+// the others join them while they are short.
+uint32_t ChunkWriter::choose_index_extent_count() const {
+  if (!header_.is_sample_major()) return 0;
+  uint64_t size_bytes = 0;
+  uint32_t count = 1;
+  for (; count < header_.fields.size(); ++count) {
+    size_bytes += extents_[count].bytes.size();
+    if (size_bytes > 4096 + header_.site_count / 32) break;
+  }
+  return count;
+}
+
+Result<EncodedChunk> ChunkWriter::finish_chunk() {
+  choose_record_sizes();
+  std::vector<uint64_t> record_sizes;
+  for (size_t extent = 0; extent < extents_.size(); ++extent) frame_records(extent, record_sizes);
+  header_.index_extent_count = choose_index_extent_count();
   const Bytes prefix = ChunkIndex::build_prefix(header_, record_sizes);
-  const uint64_t index_size = prefix.size() + index_record_bytes;
+  uint64_t index_size = prefix.size();
+  for (size_t extent = 0; extent < header_.index_extent_count; ++extent)
+    index_size += extents_[extent].bytes.size();
+  const uint64_t record_bytes = std::reduce(record_sizes.begin(), record_sizes.end());
+  if (!record_sizes.empty() && std::ranges::max(record_sizes) > INT32_MAX) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "tile record is too large: size_bytes={} max={}",
+                      std::ranges::max(record_sizes), INT32_MAX);
+  }
   if (index_size > INT32_MAX) {
     return make_error(ErrorCode::kResourceExhausted,
                       "tile index is too large: index_size_bytes={} max={}", index_size, INT32_MAX);
@@ -93,7 +142,7 @@ void ModelFitter::add_cells(const CellBlock& cells, uint32_t site_count) {
   const std::vector<FieldRole> roles = header_.get_roles();
   BlockCodec codec(grid, order, roles);
   for (size_t field = 0; field < roles.size(); ++field) {
-    PlaneCounter counter(grid, histograms_[field]);
+    PlaneCounter counter(grid, header_.needs_minimal_site_columns(), histograms_[field]);
     codec.encode_field(field, find_column(cells, header_.fields[field].id), 0, counter);
   }
 }

@@ -50,8 +50,8 @@ Status TileSource::add_chunk(const Buffer& chunk) {
   const ChunkHeader& header = index.get_header();
   if (parts_.empty()) {
     header_ = header;
-    parts_.push_back({0, chunk});
-    return {};
+    header_.site_count = 0;
+    header_.fields.clear();
   }
   if (header.sample_count != header_.sample_count ||
       header.site_count > INT32_MAX - header_.site_count) {
@@ -69,6 +69,7 @@ Status TileSource::add_chunk(const Buffer& chunk) {
 void TileSource::add_fields(const ChunkHeader& header) {
   const auto get_key = [](const ChunkField& field) { return std::pair(field.role, field.id); };
   for (const ChunkField& field : header.fields) {
+    if (field.id == kPlaceholderFieldId) continue;
     const auto position = std::ranges::lower_bound(header_.fields, get_key(field), {}, get_key);
     if (position == header_.fields.end() || position->id != field.id) {
       header_.fields.insert(position, field);

@@ -57,6 +57,7 @@ FieldPlanes& BlockCodec::create_field(size_t field_index) {
 void BlockCodec::encode_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
                               PlaneCoder& coder) {
   FieldPlanes& field = create_field(field_index);
+  int32_t preferred_form = kIntegerForm;
   for (uint32_t row = 0; row < order_.row_count; ++row) {
     const uint32_t site = first_site + order_.site_of_row[row];
     const FieldShape shape = column != nullptr ? column->shapes[site] : FieldShape();
@@ -64,7 +65,9 @@ void BlockCodec::encode_field(size_t field_index, const FieldColumn* column, uin
     field.value_counts[row] = static_cast<int32_t>(shape.value_count);
     field.cells[row] = column != nullptr ? column->rows[site] : nullptr;
     field.forms[row] = choose_row_form(field.role, shape, order_.allele_counts[row],
-                                       field.cells[row], grid_.sample_count);
+                                       field.cells[row], grid_.sample_count, preferred_form);
+    if (coder.has_minimal_site_columns())
+      preferred_form = std::max(preferred_form, field.forms[row]);
   }
   code_shapes(field, coder);
   code_cells(field_index, coder);

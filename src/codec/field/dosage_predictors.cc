@@ -16,8 +16,8 @@ template <typename Predictor>
 void code_with_site_contexts(const FieldContext& context, size_t index, unsigned stream,
                              Predictor predict) {
   const uint32_t row_count = context.field.row_counts[index];
-  const Plane<int32_t> row_contexts(row_count);
-  if (context.coder.is_encoding()) {
+  const Plane<int32_t> row_contexts(row_count, 0);
+  if (context.coder.is_encoding() && !context.coder.has_minimal_site_columns()) {
     run_vectorized([&, predict, pitch = size_t{context.grid.pitch},
                     values = context.field.values[index].data(),
                     slot = ValueSlot(context.field, index)] {

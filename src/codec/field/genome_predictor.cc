@@ -154,25 +154,54 @@ struct SiteColumns {
   residuals.magnitude_sum = magnitude_sum;
 }
 
+RowValues get_row_values(const FieldContext& context, size_t index, const int16_t* values,
+                         size_t row) {
+  const size_t lane = context.grid.get_lane_count(row);
+  return {values + lane, ValueSlot(context.field, index), lane, context.grid.pitch};
+}
+
+/// Returns the parameters that suit the last rows, for use in all of them.
+[[gnu::always_inline]] inline RowParameters fit_block(const FieldContext& context, size_t index,
+                                                      const int16_t* values) {
+  constexpr size_t kFitRowCount = 48;
+  const size_t row_count = context.field.row_counts[index];
+  const size_t first_row = row_count - std::min(row_count, kFitRowCount);
+  const SampleHistory history(context.grid);
+  const Plane<int16_t> symbols(context.grid.pitch);
+  RowResiduals residuals;
+  RowParameters parameters{
+      find_center(get_row_values(context, index, values, first_row), residuals.value_count)};
+  std::array<uint32_t, kBlendCount> sums{};
+  for (size_t row = first_row; row < row_count; ++row) {
+    const RowValues row_values = get_row_values(context, index, values, row);
+    std::ranges::transform(sums, sum_magnitudes(row_values, parameters.center, history),
+                           sums.begin(), std::plus());
+    encode_row(row_values, parameters, SampleHistory::get_weight_shift(row - first_row), history,
+               symbols.data(), residuals);
+  }
+  parameters.blend = static_cast<int16_t>(std::ranges::min_element(sums) - sums.begin());
+  return parameters;
+}
+
 void encode_rows(const FieldContext& context, size_t index, const int16_t* values,
                  const SiteColumns& columns, int16_t* symbols) {
-  run_vectorized([&] {
+  run_vectorized([&, is_per_block = context.coder.has_minimal_site_columns()] {
     const SampleHistory history(context.grid);
-    RowParameters previous;
+    RowParameters parameters = is_per_block ? fit_block(context, index, values) : RowParameters();
+    int16_t previous_center = 0;
     int32_t row_context = kContextCount / 2;
     for (size_t row = 0; row < context.field.row_counts[index]; ++row) {
-      const size_t lane = context.grid.get_lane_count(row);
-      const RowValues row_values{values + lane, ValueSlot(context.field, index), lane,
-                                 context.grid.pitch};
+      const RowValues row_values = get_row_values(context, index, values, row);
       RowResiduals residuals;
-      const RowParameters parameters =
-          fit_row(row_values, history, previous, residuals.value_count);
+      if (!is_per_block)
+        parameters = fit_row(row_values, history, parameters, residuals.value_count);
       encode_row(row_values, parameters, SampleHistory::get_weight_shift(row), history,
-                 symbols + lane, residuals);
-      columns.center_steps[row] = static_cast<int16_t>(parameters.center - previous.center);
+                 symbols + row_values.first_lane, residuals);
+      if (!is_per_block) row_context = classify_residuals(residuals, row_context);
+      columns.center_steps[row] = static_cast<int16_t>(
+          parameters.center - std::exchange(previous_center, parameters.center));
       columns.blends[row] = parameters.blend;
-      columns.contexts[row] = row_context = classify_residuals(residuals, row_context);
-      previous = parameters;
+      columns.contexts[row] = row_context;
     }
   });
 }

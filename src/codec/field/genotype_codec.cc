@@ -165,7 +165,9 @@ class GenotypeCoder {
     for (size_t row = 0; row < row_count; ++row) is_phased[row] = styles_[row] / kPhased & 1;
     if (kind_range_ != kUsualKinds)
       code_linked_rows(coder_, row_count, {kKindStream, 2, nullptr}, kinds_.data());
-    code_linked_rows(coder_, row_count, {kAlleleStream, 64, is_phased.data()}, alleles_);
+    code_linked_rows(
+        coder_, row_count,
+        {kAlleleStream, coder_.has_minimal_site_columns() ? 0U : 64U, is_phased.data()}, alleles_);
     if (coder_.is_decoding()) join_rows();
     code_alternate_alleles();
     if (kind_range_ == kAllKinds) code_irregular_cells();
@@ -211,7 +213,8 @@ class GenotypeCoder {
     } else if (counts.has_missing_cells) {
       kind_range_ = std::max<int32_t>(kind_range_, kUsualOrMissingKinds);
     }
-    const auto style = static_cast<int16_t>(usual_kind | (balance > 0 ? kFlippedStyle : 0));
+    const auto style = static_cast<int16_t>(
+        usual_kind | (balance > 0 && !coder_.has_minimal_site_columns() ? kFlippedStyle : 0));
     if (style == kPhased) return style;
     visit_lanes(sample_count, [=](size_t lane) {
       const int16_t bits = alleles[lane];
@@ -311,9 +314,10 @@ class GenotypeCoder {
 
   void code_alternate_alleles() {
     const uint32_t row_count = order_.multiallelic_row_count;
-    const Plane<int32_t> row_classes(row_count);
+    const Plane<int32_t> row_classes(row_count, 1);
     if (kind_range_ == kUsualKinds) std::fill_n(kinds_.data(), grid_.get_lane_count(row_count), 0);
-    if (coder_.is_encoding()) classify_alternate_alleles(row_classes.data());
+    if (coder_.is_encoding() && !coder_.has_minimal_site_columns())
+      classify_alternate_alleles(row_classes.data());
     coder_.code_site_column(row_classes.data(), row_count);
     const Plane<uint8_t> contexts = grid_.allocate_plane<uint8_t>(row_count);
     const Plane<int16_t> symbols = grid_.allocate_plane<int16_t>(row_count);

@@ -4,6 +4,8 @@ namespace fidelis::codec {
 namespace {
 
 constexpr int16_t kInitialQuality = 33 * 4;
+constexpr int32_t kInitialMatchNoise = 2;
+constexpr int32_t kInitialMismatchNoise = 3;
 /// Enough to fit a site's parameters.
 constexpr uint32_t kMaxFitLaneCount = 128;
 
@@ -47,14 +49,23 @@ template <bool kHasMismatches>
           sums.magnitude_sum + magnitude_sum, sums.signed_sum + signed_sum};
 }
 
+/// Adds the errors of both homozygous genotypes; of a haploid row, those of both alleles.
+[[gnu::always_inline]] inline void add_mismatch_errors(const FieldContext& context,
+                                                       const std::array<GenotypeReads, 3>& reads,
+                                                       size_t row, int16_t quality,
+                                                       ErrorSums& sums) {
+  add_errors<true>(context, reads[0], row, quality, sums);
+  add_errors<true>(context, reads[context.field.numeric_counts[row] == 2 ? 1 : 2], row, quality,
+                   sums);
+}
+
 /// Returns the change that removes the bias, if that is worth its bits.
 int32_t fit_quality_step(const ErrorSums& sums, int16_t quality) {
   // A bias of a fraction `f` of the mean error costs about `f * f / 2` bits per cell.
   const uint64_t bias = std::abs(sums.signed_sum);
   if (bias * bias * sums.cell_count <= uint64_t{sums.magnitude_sum} * sums.magnitude_sum * 16)
     return 0;
-  return std::clamp<int32_t>(quality + sums.signed_sum * 4 / static_cast<int32_t>(sums.read_count),
-                             0, 1023) -
+  return std::clamp<int64_t>(quality + int64_t{sums.signed_sum} * 4 / sums.read_count, 0, 1023) -
          quality;
 }
 
@@ -69,17 +80,30 @@ int32_t update_noise(const ErrorSums& sums, uint64_t metric, int32_t previous,
 
 }  // namespace
 
-void LikelihoodColumns::fit_columns(const FieldContext& context,
-                                    const std::array<GenotypeReads, 3>& reads) {
+void LikelihoodColumns::fit_block(const FieldContext& context,
+                                  const std::array<GenotypeReads, 3>& reads) {
+  constexpr size_t kFitRowCount = 32;
+  const size_t row_count = context.field.row_counts[0];
+  std::fill_n(qualities_.data(), row_count, 0);
+  std::fill_n(match_noises_.data(), row_count, kInitialMatchNoise);
+  std::fill_n(mismatch_noises_.data(), row_count, kInitialMismatchNoise);
+  qualities_[0] = run_vectorized([&] {
+    ErrorSums sums;
+    for (size_t row = 0; row < row_count; row += row_count / kFitRowCount + 1)
+      add_mismatch_errors(context, reads, row, kInitialQuality, sums);
+    return fit_quality_step(sums, kInitialQuality);
+  });
+}
+
+void LikelihoodColumns::fit_sites(const FieldContext& context,
+                                  const std::array<GenotypeReads, 3>& reads) {
   run_vectorized([&] {
     int16_t quality = kInitialQuality;
-    int32_t match_noise = 2;
-    int32_t mismatch_noise = 3;
+    int32_t match_noise = kInitialMatchNoise;
+    int32_t mismatch_noise = kInitialMismatchNoise;
     for (size_t row = 0; row < context.field.row_counts[0]; ++row) {
       ErrorSums sums;
-      add_errors<true>(context, reads[0], row, quality, sums);
-      add_errors<true>(context, reads[context.field.numeric_counts[row] == 2 ? 1 : 2], row, quality,
-                       sums);
+      add_mismatch_errors(context, reads, row, quality, sums);
       qualities_[row] = fit_quality_step(sums, quality);
       if (qualities_[row] != 0) {
         quality = static_cast<int16_t>(quality + qualities_[row]);
@@ -104,7 +128,11 @@ void LikelihoodColumns::fit_columns(const FieldContext& context,
 void LikelihoodColumns::code_columns(const FieldContext& context,
                                      const std::array<GenotypeReads, 3>& reads) {
   const uint32_t row_count = context.field.row_counts[0];
-  if (context.coder.is_encoding()) fit_columns(context, reads);
+  if (context.coder.has_minimal_site_columns()) {
+    fit_block(context, reads);
+  } else if (context.coder.is_encoding()) {
+    fit_sites(context, reads);
+  }
   context.coder.code_site_column(qualities_.data(), row_count);
   context.coder.code_site_column(match_noises_.data(), row_count);
   context.coder.code_site_column(mismatch_noises_.data(), row_count);

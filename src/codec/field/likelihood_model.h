@@ -101,7 +101,8 @@ class LikelihoodColumns {
   }
 
  private:
-  void fit_columns(const FieldContext& context, const std::array<GenotypeReads, 3>& reads);
+  void fit_sites(const FieldContext& context, const std::array<GenotypeReads, 3>& reads);
+  void fit_block(const FieldContext& context, const std::array<GenotypeReads, 3>& reads);
 
   Plane<int32_t> qualities_;
   Plane<int32_t> match_noises_;

@@ -43,7 +43,7 @@ class RowSignatures {
   static constexpr size_t kWordCount = 8;
   using Signature = std::array<uint64_t, kWordCount>;
 
-  /// `capacity` is a power of two.
+  /// `capacity` is a power of two, unless no row is added.
   explicit RowSignatures(size_t capacity)
       : capacity_(capacity), words_(capacity * kWordCount), rows_(capacity) {}
 
@@ -96,18 +96,26 @@ class RowSignatures {
 
 class RowLinker {
  public:
-  RowLinker(const Grid& grid, size_t search_row_count, int16_t* symbols)
-      : grid_(grid), signatures_(search_row_count), symbols_(symbols), zero_row_(grid.pitch, 0) {}
+  RowLinker(const PlaneCoder& coder, size_t search_row_count, int16_t* symbols)
+      : grid_(coder.get_grid()),
+        is_coarse_(coder.has_minimal_site_columns()),
+        min_linked_count_(search_row_count == 0 ? UINT32_MAX
+                          : is_coarse_          ? grid_.sample_count / 4 + 2
+                                                : 2),
+        signatures_(search_row_count),
+        symbols_(symbols),
+        zero_row_(grid_.pitch, 0) {}
 
   /// Chooses the reference of `row`, and writes what remains to `residuals` unless that is nothing.
   [[gnu::always_inline]] void link_row(uint32_t row, const RowLinks& links, int16_t* residuals) {
     int16_t* lanes = symbols_ + grid_.get_lane_count(row);
     const uint32_t nonzero_count = count_differences(lanes, zero_row_.data(), grid_.pitch);
-    const Candidate best = nonzero_count >= kMinNonzeroCount ? find_reference(row, nonzero_count)
-                                                             : Candidate{row, nonzero_count};
+    const Candidate best = nonzero_count >= min_linked_count_ ? find_reference(row, nonzero_count)
+                                                              : Candidate{row, nonzero_count};
     links.distances[row] = static_cast<int32_t>(row - best.row);
-    links.classes[row] = get_frequency_class(best.count, grid_.sample_count);
-    if (nonzero_count == 0) return;
+    links.classes[row] = is_coarse_ ? 1 + (best.count * 8 > grid_.sample_count)
+                                    : get_frequency_class(best.count, grid_.sample_count);
+    if (nonzero_count == 0 && !is_coarse_) return;
     const int16_t* reference =
         best.row == row ? zero_row_.data() : symbols_ + grid_.get_lane_count(best.row);
     visit_lanes(grid_.pitch, [=](size_t lane) {
@@ -117,7 +125,6 @@ class RowLinker {
   }
 
  private:
-  static constexpr uint32_t kMinNonzeroCount = 2;
   static constexpr uint32_t kReferenceBitCount = 12;
 
   struct Candidate {
@@ -142,6 +149,9 @@ class RowLinker {
   }
 
   const Grid& grid_;
+  /// Two classes and few references keep the site columns short.
+  bool is_coarse_;
+  uint32_t min_linked_count_;
   RowSignatures signatures_;
   int16_t* symbols_;
   Plane<int16_t> zero_row_;
@@ -192,7 +202,7 @@ void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOpti
   const Plane<int16_t> residuals = grid.allocate_plane<int16_t>(row_count);
   if (coder.is_encoding()) {
     run_vectorized([&] {
-      RowLinker linker(grid, options.search_row_count, symbols);
+      RowLinker linker(coder, options.search_row_count, symbols);
       for (uint32_t row = 0, coded_count = 0; row < row_count; ++row) {
         linker.link_row(row, links, &residuals[grid.get_lane_count(coded_count)]);
         coded_count += links.classes[row] != 0;

@@ -10,7 +10,7 @@ constexpr int16_t kIgnoredSymbol = -1;
 struct LinkedRowOptions {
   unsigned stream;
   /// How many of the preceding rows with several non-zero symbols the encoder compares a row with.
-  /// A power of two.
+  /// A power of two, or 0.
   size_t search_row_count;
   /// Per row: 0 or 1, selecting one of two sets of contexts. May be null.
   const int32_t* row_kinds;

@@ -25,7 +25,7 @@ bool is_lossless(Converter converter, const uint8_t* cells, size_t value_count) 
 }  // namespace
 
 int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
-                        const uint8_t* cells, uint32_t sample_count) {
+                        const uint8_t* cells, uint32_t sample_count, int32_t preferred_form) {
   if (!allows_numeric_form(role, static_cast<uint32_t>(shape.type), shape.value_count,
                            allele_count)) {
     return kOpaqueForm;
@@ -36,7 +36,9 @@ int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
         shape.type != ValueType::kInt32 || is_lossless(Int32Converter(), cells, value_count);
     return fits ? kIntegerForm : kOpaqueForm;
   }
-  for (size_t form = kIntegerForm; form < kScales.size(); ++form) {
+  constexpr size_t kFormCount = kScales.size() - kIntegerForm;
+  for (size_t step = 0; step < kFormCount; ++step) {
+    const size_t form = kIntegerForm + (preferred_form - kIntegerForm + step) % kFormCount;
     if (is_lossless(FloatConverter{static_cast<float>(kScales[form])}, cells, value_count)) {
       return static_cast<int32_t>(form);
     }

@@ -5,9 +5,10 @@
 /// Conversion of BCF rows to value planes.
 namespace fidelis::codec {
 
-/// Returns the form of a row: opaque unless 16-bit planes reproduce every bit of it.
+/// Returns the form of a row: opaque unless 16-bit planes reproduce every bit of it. A float row
+/// gets the first form that does, starting from `preferred_form`.
 int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
-                        const uint8_t* cells, uint32_t sample_count);
+                        const uint8_t* cells, uint32_t sample_count, int32_t preferred_form);
 
 /// Whether a row of this shape can have a form other than kOpaqueForm.
 [[gnu::always_inline]] inline bool allows_numeric_form(FieldRole role, uint32_t type,

@@ -13,12 +13,18 @@ namespace fidelis::codec {
 /// encoding and an output when decoding.
 class PlaneCoder {
  public:
-  PlaneCoder(const Grid& grid, bool is_decoding) : grid_(grid), is_decoding_(is_decoding) {}
+  PlaneCoder(const Grid& grid, bool is_decoding, bool has_minimal_site_columns)
+      : grid_(grid),
+        is_decoding_(is_decoding),
+        has_minimal_site_columns_(has_minimal_site_columns) {}
   virtual ~PlaneCoder() = default;
 
   const Grid& get_grid() const { return grid_; }
   bool is_decoding() const { return is_decoding_; }
   bool is_encoding() const { return !is_decoding_; }
+
+  /// Whether the encoder should choose parameters per block rather than per site.
+  bool has_minimal_site_columns() const { return has_minimal_site_columns_; }
 
   /// Codes one number per site. All samples of the tile share it. A decoded number is untrusted.
   virtual void code_site_column(int32_t* values, size_t count) = 0;
@@ -39,6 +45,7 @@ class PlaneCoder {
 
   Grid grid_;
   bool is_decoding_;
+  bool has_minimal_site_columns_;
   bool has_failed_ = false;
 };
 
@@ -54,8 +61,9 @@ struct FieldStreams {
 
 class PlaneEncoder final : public PlaneCoder {
  public:
-  PlaneEncoder(const Grid& grid, const FieldModel& model, FieldStreams<BitWriter> streams)
-      : PlaneCoder(grid, false), model_(model), streams_(streams) {}
+  PlaneEncoder(const Grid& grid, bool has_minimal_site_columns, const FieldModel& model,
+               FieldStreams<BitWriter> streams)
+      : PlaneCoder(grid, false, has_minimal_site_columns), model_(model), streams_(streams) {}
 
   void code_site_column(int32_t* values, size_t count) override;
 
@@ -70,7 +78,7 @@ class PlaneEncoder final : public PlaneCoder {
 class PlaneDecoder final : public PlaneCoder {
  public:
   PlaneDecoder(const Grid& grid, const FieldModel& model, FieldStreams<BitReader> streams)
-      : PlaneCoder(grid, true), model_(model), streams_(streams) {}
+      : PlaneCoder(grid, true, false), model_(model), streams_(streams) {}
 
   void code_site_column(int32_t* values, size_t count) override;
   bool has_failed() const override;
@@ -86,8 +94,8 @@ class PlaneDecoder final : public PlaneCoder {
 /// Encodes into a histogram.
 class PlaneCounter final : public PlaneCoder {
  public:
-  PlaneCounter(const Grid& grid, FieldHistogram& histogram)
-      : PlaneCoder(grid, false), histogram_(histogram) {}
+  PlaneCounter(const Grid& grid, bool has_minimal_site_columns, FieldHistogram& histogram)
+      : PlaneCoder(grid, false, has_minimal_site_columns), histogram_(histogram) {}
 
   void code_site_column(int32_t* /*values*/, size_t /*count*/) override {}
 
