@@ -98,18 +98,32 @@ TEST_F(ParityDecode, SpareSourceDetectsWrongParity) {
   EXPECT_TRUE(decode_first_slot({3, 2, 4, 1}).has_code(ErrorCode::kCorruption));
 }
 
-TEST(HedgePolicy, DelayIgnoresRareStragglers) {
+TEST(HedgePolicy, TypicalLatencyIgnoresRareStragglers) {
   HedgePolicy policy;
   for (int i = 0; i < 100; ++i) policy.record_response(i % 20 == 0 ? 5000ms : 40ms, 0);
-  EXPECT_EQ(policy.get_delay(), 80ms);
+  EXPECT_EQ(policy.get_typical_latency(), 40ms);
 }
 
-TEST(HedgePolicy, BudgetIsAShareOfTheBytesRead) {
+TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {
+  EXPECT_TRUE(HedgePolicy::is_overdue({200ms, 1000, 1000}, 40ms));
+  EXPECT_FALSE(HedgePolicy::is_overdue({200ms, 1000, 18'000}, 40ms));
+  EXPECT_FALSE(HedgePolicy::is_overdue({200ms, 1000, 1000}, 100ms));
+}
+
+TEST(HedgePolicy, HedgesAreASmallShareOfTheBytesRead) {
   HedgePolicy policy;
-  EXPECT_TRUE(policy.take_budget(HedgePolicy::kMaxBudgetBytes));
-  policy.record_response(1ms, 1000);
-  EXPECT_FALSE(policy.take_budget(51));
-  EXPECT_TRUE(policy.take_budget(50));
+  int hedge_count = 0;
+  for (int i = 0; i < 10'000; ++i) {
+    policy.record_response(1s, 1000);
+    hedge_count += policy.take_budget({20s, 1000, 20'000}, 1s);
+  }
+  EXPECT_NEAR(hedge_count, 10, 1);
+}
+
+TEST(HedgePolicy, FarSlowerNodeIsBypassedWithoutABudget) {
+  HedgePolicy policy;
+  EXPECT_FALSE(policy.take_budget({500ms, 1000, 1000}, 10ms));
+  EXPECT_TRUE(policy.take_budget({2s, 1000, 1000}, 10ms));
 }
 
 }  // namespace

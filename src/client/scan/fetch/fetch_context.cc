@@ -26,20 +26,29 @@ void FetchContext::run_events() {
   const TimePoint now = Clock::now();
   if (now < next_check_time_) return;
   next_check_time_ = now + kCheckInterval;
-  fetcher.check_requests();
+  typical_latency_ = resources.hedge_policy.get_typical_latency();
+  fetcher.check_requests(HedgePolicy::get_silence_limit(typical_latency_));
   check_timed_reads(now);
 }
 
 void FetchContext::check_timed_reads(TimePoint now) {
-  if (timed_reads_.empty()) return;
-  const TimePoint slow_start_time = resources.options.hedges_slow_reads
-                                        ? now - resources.hedge_policy.get_delay()
-                                        : TimePoint::min();
   for (auto next = timed_reads_.begin(); next != timed_reads_.end();) {
     const auto read = next->lock();
-    const bool is_pending = read && read->check_progress(now, slow_start_time);
+    const bool is_pending = read && read->check_progress(now);
     next = is_pending ? std::next(next) : timed_reads_.erase(next);
   }
+}
+
+bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
+  return resources.options.hedges_slow_reads &&
+         HedgePolicy::is_overdue(candidate, typical_latency_) &&
+         !fetcher.has_many_late_machines(Clock::now() - candidate.age / 2);
+}
+
+bool FetchContext::admit_hedge(const HedgeCandidate& candidate) {
+  const bool is_admitted = resources.hedge_policy.take_budget(candidate, typical_latency_);
+  stats.hedged_read_count += is_admitted;
+  return is_admitted;
 }
 
 void FetchContext::fail_scan(const Error& error) {

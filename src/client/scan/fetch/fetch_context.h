@@ -11,9 +11,8 @@ namespace fidelis {
 class TimedRead {
  public:
   virtual ~TimedRead() = default;
-  /// Called periodically until it returns false. Reads that started before `slow_start_time` are
-  /// slow.
-  virtual bool check_progress(TimePoint now, TimePoint slow_start_time) = 0;
+  /// Called periodically until it returns false.
+  virtual bool check_progress(TimePoint now) = 0;
 };
 
 /// What the reads of one scan share. Use it on the scan's control thread.
@@ -28,6 +27,11 @@ class FetchContext {
 
   /// Sends the queued requests, waits for events or the next timer, and runs them.
   void run_events();
+
+  /// Whether `candidate` is overdue on its own, and not because the cluster or the client is busy.
+  bool is_straggler(const HedgeCandidate& candidate) const;
+  /// Charges and counts the hedge of a straggler. Returns false when the budget is spent.
+  bool admit_hedge(const HedgeCandidate& candidate);
 
   /// Makes the scan fail. The first error is kept.
   void fail_scan(const Error& error);
@@ -47,6 +51,8 @@ class FetchContext {
 
   std::list<std::weak_ptr<TimedRead>> timed_reads_;
   TimePoint next_check_time_;
+  /// As of the latest check.
+  Duration typical_latency_{};
   Status status_;
 };
 

@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace fidelis {
+namespace {
+
+/// Each byte read earns this many bytes of hedged reads.
+constexpr double kBudgetFraction = 0.02;
+constexpr double kMaxBudgetBytes = 16 << 20;
+constexpr Duration kInitialLatency = 200ms;
+constexpr Duration kMinHedgeDelay = 30ms;
+constexpr Duration kMinUnbudgetedDelay = 1s;
+/// Longer than TCP's shortest retransmission timeout, so that one lost packet is not a failure.
+constexpr Duration kMinSilenceLimit = 250ms;
+constexpr Duration kMaxSilenceLimit = 3s;
+
+}  // namespace
 
 void HedgePolicy::record_response(Duration latency, uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
@@ -10,22 +23,33 @@ void HedgePolicy::record_response(Duration latency, uint64_t size_bytes) {
   budget_bytes_ = std::min(kMaxBudgetBytes, budget_bytes_ + kBudgetFraction * size_bytes);
 }
 
-Duration HedgePolicy::get_delay() const {
-  constexpr size_t kMinResponseCount = 4;
+Duration HedgePolicy::get_typical_latency() const {
   std::unique_lock lock(mutex_);
   auto latencies = latencies_;
   const size_t count = std::min(response_count_, latencies.size());
   lock.unlock();
-  if (count < kMinResponseCount) return kInitialDelay;
+  if (count == 0) return kInitialLatency;
   const auto percentile = latencies.begin() + (count - 1) * 9 / 10;
   std::nth_element(latencies.begin(), percentile, latencies.begin() + count);
-  return std::max(kMinDelay, 2 * *percentile);
+  return *percentile;
 }
 
-bool HedgePolicy::take_budget(double size_bytes) {
+Duration HedgePolicy::get_silence_limit(Duration typical_latency) {
+  return std::clamp(3 * typical_latency, kMinSilenceLimit, kMaxSilenceLimit);
+}
+
+bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration typical_latency) {
+  // A costlier hedge takes longer itself, so it has to wait for a longer delay to be of use.
+  const double cost_ratio = candidate.hedge_bytes / std::max<uint64_t>(candidate.pending_bytes, 1);
+  return candidate.age > kMinHedgeDelay &&
+         candidate.age > std::clamp(cost_ratio, 3.0, 16.0) * typical_latency;
+}
+
+bool HedgePolicy::take_budget(const HedgeCandidate& candidate, Duration typical_latency) {
+  if (candidate.age > std::max(kMinUnbudgetedDelay, 32 * typical_latency)) return true;
   const std::lock_guard lock(mutex_);
-  if (size_bytes > budget_bytes_) return false;
-  budget_bytes_ -= size_bytes;
+  if (budget_bytes_ <= 0) return false;
+  budget_bytes_ -= candidate.hedge_bytes;
   return true;
 }
 

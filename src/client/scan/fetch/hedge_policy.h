@@ -8,29 +8,41 @@
 
 namespace fidelis {
 
-/// Decides when a read from a responsive node is slow enough for a second read, and bounds the
-/// bytes of such reads, so that hedging cannot overload saturated disks. Thread-safe.
+/// A read from a responsive node that a second read might overtake.
+struct HedgeCandidate {
+  Duration age{};
+  uint64_t pending_bytes = 0;
+  /// All that the second read would fetch: its index and every parity source too.
+  double hedge_bytes = 0;
+};
+
+/// Decides how long a client waits for a node before it reads elsewhere. Every delay scales with
+/// the client's recent latencies, and hedges have a budget, because the other sources cost up to
+/// 100 times the bytes: on saturated disks they would make all reads slower still
+/// (journal/hedging.md). Thread-safe.
 class HedgePolicy {
  public:
-  /// Each byte read earns this many bytes of hedged reads, up to kMaxBudgetBytes.
-  static constexpr double kBudgetFraction = 0.05;
-  static constexpr double kMaxBudgetBytes = 32 << 20;
-  static constexpr Duration kMinDelay = 20ms;
-  static constexpr Duration kInitialDelay = 200ms;
-
   void record_response(Duration latency, uint64_t size_bytes);
 
-  /// Twice the 90th percentile of the recent latencies.
-  Duration get_delay() const;
+  /// The 90th percentile of the recent requests.
+  Duration get_typical_latency() const;
 
-  /// Returns false, and takes nothing, when less than `size_bytes` is left.
-  bool take_budget(double size_bytes);
+  /// Returns the silence after which a node that owes a response counts as failed.
+  static Duration get_silence_limit(Duration typical_latency);
+
+  /// Whether `candidate` has waited long enough for its cost.
+  static bool is_overdue(const HedgeCandidate& candidate, Duration typical_latency);
+
+  /// Charges the hedge of an overdue candidate, or refuses it while earlier ones are not repaid.
+  /// A node that is slower by more than an order of magnitude is bypassed without a budget.
+  bool take_budget(const HedgeCandidate& candidate, Duration typical_latency);
 
  private:
   mutable std::mutex mutex_;
   std::array<Duration, 128> latencies_{};
   size_t response_count_ = 0;
-  double budget_bytes_ = kMaxBudgetBytes;
+  /// Negative after a hedge that cost more than had been earned.
+  double budget_bytes_ = 0;
 };
 
 }  // namespace fidelis

@@ -44,14 +44,17 @@ ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStrip
 
 ParityRead::~ParityRead() { context_.free_parity_bytes += reserved_bytes_; }
 
-bool ParityRead::check_progress(TimePoint /*now*/, TimePoint slow_start_time) {
+bool ParityRead::check_progress(TimePoint now) {
   for (Member& member : members_) {
-    if (member.read && !member.is_slow && member.start_time < slow_start_time &&
-        std::ranges::count(members_, false, &Member::is_started) > 0 &&
-        context_.resources.hedge_policy.take_budget(size_bytes_)) {
-      member.is_slow = true;
-      if (start_next_member(false)) ++context_.stats.hedged_read_count;
-      break;
+    const HedgeCandidate candidate{now - member.start_time, size_bytes_, 1.0 * size_bytes_};
+    if (!member.read || member.is_hedged || !context_.is_straggler(candidate)) continue;
+    Member* const spare = find_next_member(false);
+    if (spare == nullptr) {
+      // The check is not worth a straggler, because the records have checksums of their own.
+      if (sources_.size() == get_data_slot_count(record_->stripe)) member.read.reset();
+    } else if (context_.admit_hedge(candidate)) {
+      member.is_hedged = true;
+      start_member(*spare);
     }
   }
   advance_read();
@@ -66,8 +69,7 @@ void ParityRead::advance_read() {
     reserved_bytes_ = static_cast<int64_t>(size_bytes_ * (required_count + 1)) + 1;
     context_.free_parity_bytes -= reserved_bytes_;
   }
-  while (count_expected_sources() <= required_count && start_next_member(false)) {
-  }
+  start_members(required_count + 1, false);
   const size_t expected_count = count_expected_sources();
   if (sources_.size() >= std::clamp(expected_count, required_count, required_count + 1)) {
     return start_decode();
@@ -76,8 +78,7 @@ void ParityRead::advance_read() {
   if (!is_stalled_) return;
 
   // A suspicion may be wrong, and these nodes are the only chance.
-  while (start_next_member(true)) {
-  }
+  start_members(required_count, true);
   const size_t pending_count =
       std::ranges::count_if(members_, [](const Member& member) { return member.read != nullptr; });
   if (sources_.size() + pending_count >= required_count) return;
@@ -104,22 +105,32 @@ size_t ParityRead::count_expected_sources() const {
   return std::popcount(slot_mask);
 }
 
-bool ParityRead::start_next_member(bool accepts_suspect_node) {
+ParityRead::Member* ParityRead::find_next_member(bool accepts_suspect_node) {
   const auto member = std::ranges::find_if(members_, [&](const Member& candidate) {
     return !candidate.is_started && !is_slot_covered(candidate.location.chunk.slot_index) &&
            (accepts_suspect_node || context_.fetcher.is_node_healthy(candidate.location.node_id));
   });
-  if (member == members_.end()) return false;
-  const proto::Chunk& chunk = get_chunk(record_->stripe, member->location.chunk.slot_index, false);
-  member->is_started = true;
-  member->start_time = Clock::now();
-  member->read = context_.fetcher.start_read(
-      member->location, clip_ranges(ranges_, chunk.size_bytes()),
-      bind_weakly(*this, [member_index = member - members_.begin()](
+  return member == members_.end() ? nullptr : &*member;
+}
+
+void ParityRead::start_members(size_t source_count, bool accepts_suspect_node) {
+  while (count_expected_sources() < source_count) {
+    Member* const member = find_next_member(accepts_suspect_node);
+    if (member == nullptr) return;
+    start_member(*member);
+  }
+}
+
+void ParityRead::start_member(Member& member) {
+  const proto::Chunk& chunk = get_chunk(record_->stripe, member.location.chunk.slot_index, false);
+  member.is_started = true;
+  member.start_time = Clock::now();
+  member.read = context_.fetcher.start_read(
+      member.location, clip_ranges(ranges_, chunk.size_bytes()),
+      bind_weakly(*this, [member_index = &member - members_.data()](
                              ParityRead& read, Result<ChunkFragments> fragments) {
         read.finish_member(member_index, std::move(fragments));
       }));
-  return true;
 }
 
 void ParityRead::finish_member(size_t member_index, Result<ChunkFragments> fragments) {

@@ -27,7 +27,7 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   /// Whether the read depends on a node that has failed or gone silent.
   bool is_stalled() const { return is_stalled_; }
 
-  bool check_progress(TimePoint now, TimePoint slow_start_time) override;
+  bool check_progress(TimePoint now) override;
 
  private:
   /// One stored copy of a slot's primary: the chunk itself, or a site chunk's replica.
@@ -37,13 +37,15 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
     TimePoint start_time;
     /// Null unless pending.
     std::shared_ptr<RangeRead> read;
-    bool is_slow = false;
+    bool is_hedged = false;
   };
 
   void advance_read();
   size_t count_expected_sources() const;
   bool is_slot_covered(uint32_t slot_index) const;
-  bool start_next_member(bool accepts_suspect_node);
+  Member* find_next_member(bool accepts_suspect_node);
+  void start_members(size_t source_count, bool accepts_suspect_node);
+  void start_member(Member& member);
   void finish_member(size_t member_index, Result<ChunkFragments> fragments);
   void start_decode();
   void finish_read(Result<ChunkFragments> fragments);

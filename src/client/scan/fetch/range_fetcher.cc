@@ -8,7 +8,6 @@ namespace {
 
 /// A saturated disk may queue a request for long; a dead peer is detected by its silence.
 constexpr Duration kRequestTimeout = 120s;
-constexpr Duration kSuspectSilence = 150ms;
 
 uint64_t& get_kind_bytes(ChunkKindBytes& bytes, ChunkKind kind) {
   switch (kind) {
@@ -100,15 +99,15 @@ void RangeFetcher::flush_requests() {
 
 void RangeFetcher::send_request(Node& node) {
   const auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
-  const auto call =
-      calls_.insert(calls_.end(), {&node, std::exchange(node.queued_reads, {}), request});
+  const auto call = calls_.insert(
+      calls_.end(), {&node, std::exchange(node.queued_reads, {}), request, Clock::now()});
   ++node.pending_call_count;
   proto::ReadChunksRequest message = make_read_message(*request);
   message.set_traffic_class(traffic_class_);
   call->cancel = rpc_client_.start_call<proto::ReadChunksResponse>(
       node.endpoint.address(), message, {.timeout = kRequestTimeout},
       [this, call, request, loop = loop_,
-       start_time = Clock::now()](const Result<Reply<proto::ReadChunksResponse>>& reply) {
+       start_time = call->start_time](const Result<Reply<proto::ReadChunksResponse>>& reply) {
         const Duration latency = Clock::now() - start_time;
         // Verified here, while the decrypted bytes are still in this core's cache.
         auto results = reply ? extract_parts(*request, *reply) : reply.get_error();
@@ -175,8 +174,8 @@ void RangeFetcher::finish_part(RangeRead& read, const Result<std::vector<Fragmen
     std::exchange(read.callback_, {})(std::move(read.fragments_));
 }
 
-void RangeFetcher::check_requests() {
-  detect_silent_nodes();
+void RangeFetcher::check_requests(Duration silence_limit) {
+  detect_silent_nodes(silence_limit);
   for (Call& call : calls_) {
     if (!call.reads.empty() &&
         std::ranges::all_of(call.reads, &std::weak_ptr<RangeRead>::expired)) {
@@ -186,12 +185,22 @@ void RangeFetcher::check_requests() {
   }
 }
 
-void RangeFetcher::detect_silent_nodes() {
+bool RangeFetcher::has_many_late_machines(TimePoint start_time) const {
+  std::set<std::string_view> machines;
+  for (const Call& call : calls_) {
+    if (call.start_time >= start_time) break;
+    machines.insert(call.node->endpoint.machine());
+    if (machines.size() > kParitySlotCount) return true;
+  }
+  return false;
+}
+
+void RangeFetcher::detect_silent_nodes(Duration silence_limit) {
   std::vector<NodeHealth*> silent_nodes;
   std::set<std::string_view> silent_machines;
   for (const auto& [node_id, node] : nodes_) {
     if (node.pending_call_count == 0 ||
-        rpc_client_.get_silence_duration(node.endpoint.address()) < kSuspectSilence) {
+        rpc_client_.get_silence_duration(node.endpoint.address()) < silence_limit) {
       continue;
     }
     silent_nodes.push_back(node.health.get());

@@ -61,7 +61,11 @@ class RangeFetcher {
   void flush_requests();
 
   /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
-  void check_requests();
+  void check_requests(Duration silence_limit);
+
+  /// Whether more machines than a stripe tolerates losing still owe a response to a request from
+  /// before `start_time`.
+  bool has_many_late_machines(TimePoint start_time) const;
 
  private:
   struct Node {
@@ -76,6 +80,7 @@ class RangeFetcher {
     Node* node;
     std::vector<std::weak_ptr<RangeRead>> reads;
     std::shared_ptr<const PageRequest> request;
+    TimePoint start_time;
     CancelFunction cancel;
   };
 
@@ -83,7 +88,7 @@ class RangeFetcher {
   void finish_call(std::list<Call>::iterator call, Duration latency, Result<PartResults> results);
   void record_stats(const Call& call, Duration latency, const Result<PartResults>& results);
   static void finish_part(RangeRead& read, const Result<std::vector<Fragment>>& fragments);
-  void detect_silent_nodes();
+  void detect_silent_nodes(Duration silence_limit);
 
   ScanResources& resources_;
   RpcClient& rpc_client_;
@@ -92,6 +97,7 @@ class RangeFetcher {
   ScanStats& stats_;
   std::map<uint32_t, Node> nodes_;
   std::vector<Node*> queued_nodes_;
+  /// Oldest first.
   std::list<Call> calls_;
 };
 

@@ -74,7 +74,7 @@ void SlotRead::advance_read() {
   if (attempts_.empty()) finish_round();
 }
 
-bool SlotRead::check_progress(TimePoint now, TimePoint slow_start_time) {
+bool SlotRead::check_progress(TimePoint now) {
   if (has_ended_) return false;
   if (next_round_time_ && now >= *next_round_time_) {
     next_round_time_.reset();
@@ -83,25 +83,29 @@ bool SlotRead::check_progress(TimePoint now, TimePoint slow_start_time) {
   const size_t attempt_count = attempts_.size();
   advance_read();
   if (attempt_count > 0 && attempts_.size() > attempt_count) ++context_.stats.hedged_read_count;
-
-  if (!is_urgent_ || is_waiting_for_record_ || attempts_.size() != 1) return true;
-  const SourceRead& attempt = *attempts_.front();
-  if (attempt.get_start_time() >= slow_start_time || !is_direct(attempt.get_source())) return true;
-  const RankedSource* next = find_next_source(false);
-  if (next == nullptr) return true;
-  // The record is cheap, and waiting for it after taking the budget would lose the hedge.
-  if (!is_direct(next->source) && !state_.record) {
-    request_record(TimePoint::min());
-    return true;
-  }
-  const double cost_ratio =
-      next->cost_bytes /
-      std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source)->cost_bytes;
-  if (context_.resources.hedge_policy.take_budget(attempt.get_pending_bytes() * cost_ratio)) {
-    ++context_.stats.hedged_read_count;
-    start_source(next->source);
-  }
+  if (is_urgent_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
   return true;
+}
+
+void SlotRead::hedge_straggler(TimePoint now) {
+  const SourceRead& attempt = *attempts_.front();
+  // A parity read replaces its own stragglers.
+  if (!is_direct(attempt.get_source())) return;
+  const RankedSource* next = find_next_source(false);
+  if (next == nullptr) return;
+  const RankedSource& current =
+      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
+  const proto::Chunk& chunk = get_chunk(state_.slot, next->source == Source::kSecondary);
+  const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
+  const double index_bytes = has_index ? 0 : chunk.index_size_bytes();
+  const HedgeCandidate candidate{
+      now - attempt.get_start_time(), attempt.get_pending_bytes(),
+      attempt.get_pending_bytes() * std::max(1.0, next->cost_bytes / current.cost_bytes) +
+          index_bytes * (is_direct(next->source) ? 1 : kParityCostFactor)};
+  if (!context_.is_straggler(candidate)) return;
+  // Before the budget is taken, which would be lost while the record is on its way.
+  if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());
+  if (context_.admit_hedge(candidate)) start_source(next->source);
 }
 
 void SlotRead::start_source(Source source) {

@@ -39,12 +39,13 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   /// Allows a hedged read on slowness. A prefetch that nothing waits for yet is not worth one.
   void mark_urgent() { is_urgent_ = true; }
 
-  bool check_progress(TimePoint now, TimePoint slow_start_time) override;
+  bool check_progress(TimePoint now) override;
 
  private:
   /// Returns the cheapest source that this round has not tried, or null.
   const RankedSource* find_next_source(bool accepts_last_resort);
   void advance_read();
+  void hedge_straggler(TimePoint now);
   void start_source(Source source);
   void finish_source(Source source, Result<SlotData> data);
   void record_error(Source source, const Error& error);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "erasure/reed_solomon.h"
-
 namespace fidelis {
 namespace {
 
@@ -12,8 +10,6 @@ constexpr double kRangeCostBytes = 16 << 10;
 /// Nominal units of the codec; the real ones are in the indexes, which are read after the choice.
 constexpr double kPositionMajorUnitCellCount = 16 << 10;
 constexpr double kSampleMajorUnitSiteCount = 4096;
-/// The plan does not give a stripe's width.
-constexpr double kParityCostFactor = kMaxDataSlotCount + 1;
 
 /// Returns the share of the tile's sites that the units around the selected ones hold.
 double estimate_site_fraction(const TileReadShape& shape, double unit_site_count) {
@@ -21,10 +17,14 @@ double estimate_site_fraction(const TileReadShape& shape, double unit_site_count
                            std::max(shape.tile_site_count, 1U));
 }
 
-double add_range_costs(double size_bytes, double range_count, double chunk_size_bytes) {
+/// Returns the cost of reading `chunk`'s index and `fraction` of the rest in `range_count` ranges.
+double estimate_cost(const proto::Chunk& chunk, double chunk_size_bytes, double fraction,
+                     double range_count) {
+  const double skipped_bytes =
+      std::max(0.0, chunk_size_bytes - chunk.index_size_bytes()) * (1 - fraction);
   // Ranges that lie closer than their cost are read as one.
-  return size_bytes + std::min(range_count * kRangeCostBytes,
-                               kRangeCostBytes + (chunk_size_bytes - size_bytes) / 2);
+  return chunk_size_bytes - skipped_bytes +
+         std::min(range_count * kRangeCostBytes, kRangeCostBytes + skipped_bytes / 2);
 }
 
 }  // namespace
@@ -37,16 +37,17 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
   if (forced_layout != Layout::kSampleMajor && shape.has_position_major_fields) {
     const double unit_site_count =
         std::min(kSampleMajorUnitSiteCount, kPositionMajorUnitCellCount / shape.tile_sample_count);
-    const double size_bytes = chunk_size_bytes * estimate_site_fraction(shape, unit_site_count);
     sources.push_back(
-        {Source::kSecondary, add_range_costs(size_bytes, shape.site_run_count, chunk_size_bytes)});
+        {Source::kSecondary,
+         estimate_cost(slot.secondary(), chunk_size_bytes,
+                       estimate_site_fraction(shape, unit_site_count), shape.site_run_count)});
   }
   if (forced_layout != Layout::kPositionMajor) {
-    const double size_bytes = chunk_size_bytes *
-                              estimate_site_fraction(shape, kSampleMajorUnitSiteCount) *
-                              (1.0 * shape.selected_sample_count / shape.tile_sample_count);
-    const double cost_bytes = add_range_costs(
-        size_bytes, 1.0 * shape.site_run_count * shape.selected_sample_count, chunk_size_bytes);
+    const double fraction = estimate_site_fraction(shape, kSampleMajorUnitSiteCount) *
+                            (1.0 * shape.selected_sample_count / shape.tile_sample_count);
+    const double cost_bytes =
+        estimate_cost(slot.primary(), chunk_size_bytes, fraction,
+                      1.0 * shape.site_run_count * shape.selected_sample_count);
     sources.push_back({Source::kPrimary, cost_bytes});
     sources.push_back({Source::kParity, kParityCostFactor * cost_bytes});
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/tile_reader.h"
+#include "erasure/reed_solomon.h"
 #include "proto/stripe.pb.h"
 
 /// Ranks the ways to read a slot. Pure functions of the plan; node health is applied later.
@@ -20,9 +21,12 @@ enum class Source : uint8_t {
   kRecovery,
 };
 
+/// The chunks that a parity decode reads at most. A plan does not give a stripe's width.
+inline constexpr double kParityCostFactor = kMaxDataSlotCount + 1;
+
 struct RankedSource {
   Source source = Source::kPrimary;
-  /// Estimated bytes to read, with a charge per range.
+  /// Estimated bytes to read, with the index and a charge per range.
   double cost_bytes = 0;
 };
 
