@@ -45,7 +45,8 @@ class EtcdSupervisor {
   void set_drained_machines(std::set<std::string> machines);
 
   /// Returns true when every voter is healthy and not drained, or no standby can replace one.
-  /// Otherwise shortens the replacement timeout for the next few seconds. Does not block.
+  /// Otherwise shortens the replacement timeout for the next few seconds. Blocks for up to a
+  /// second.
   bool expedite_replacements();
 
   /// The voters that follow a leader, as far as this supervisor has heard.

@@ -1,6 +1,7 @@
 #include "coordinator/membership/local_member.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/log.h"
 #include "base/random.h"
@@ -11,9 +12,15 @@ namespace {
 using Report = proto::SupervisorReport;
 
 /// After a power cut machines boot at different speeds, and each absent one is a risk.
-constexpr Duration kAbsenceGracePeriod = 2s;
+constexpr Duration kAbsenceGracePeriod = 3s;
 /// After this many, the data directory is taken to be damaged.
 constexpr int kMaxFailedStartCount = 3;
+
+/// Joining costs 10 s for each paused peer, twice.
+constexpr Duration kJoinTimeout = 90s;
+constexpr Duration kConcurrentJoinTimeout = 3s;
+
+Duration get_random_delay() { return 1ms * (generate_random_id() % 200); }
 
 Duration get_restart_delay(int failed_start_count) {
   return failed_start_count == 0 ? 0ms : 250ms * (1 << std::min(failed_start_count - 1, 7));
@@ -50,7 +57,8 @@ LocalMember::~LocalMember() {
 void LocalMember::refresh_report() {
   const proto::Membership membership = directory_.get_membership();
   const proto::EtcdMember* member = find_member(membership, config_.supervisor_address);
-  if (membership.epoch() != epoch_ || (process_ && (!member || process_->has_exited()))) {
+  if (membership.epoch() != epoch_ ||
+      (process_ && (!member || process_->has_exited() || has_join_timed_out()))) {
     epoch_ = membership.epoch();
     stop_process();
   }
@@ -78,6 +86,7 @@ void LocalMember::refresh_report() {
     report.set_has_leader(status.leader_id != 0);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
     report.set_has_data(has_data);
+    if (has_data || !process_) report.set_is_joining_without_log(false);
     report.set_last_term(has_data ? wal_.last_term : 0);
     report.set_last_index(has_data ? wal_.last_index : 0);
   });
@@ -93,7 +102,7 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   const auto leader = std::ranges::find_if(reports, &Report::is_leader);
   const bool has_leader = std::ranges::any_of(reports, &Report::has_leader);
   const bool is_member = find_member(membership, config_.supervisor_address) != nullptr;
-  const Duration stop_duration = Clock::now() - stop_time_;
+  const Duration stop_duration = Clock::now() - change_time_;
   const StartDecision decision =
       has_leader ? StartDecision::kWait
                  : decide_start(own_report, reports, stop_duration > kAbsenceGracePeriod);
@@ -124,12 +133,42 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
   }
   if (wal_.member_id != own_member->member_id || wal_.cluster_id != barrier.cluster_id) {
     delete_data("it belongs to another member or has no readable log");
+  } else if (std::ranges::count(leader.consistent_members(), config_.supervisor_address) == 0) {
+    // The quorum may have reused a term that this log holds, and Raft would not see the conflict.
+    delete_data("the others restarted without it");
   } else if (failed_start_count_ >= kMaxFailedStartCount) {
     delete_data("etcd keeps exiting");
   }
+  if (wal_.member_id == 0) FIDELIS_TRY(claim_join_turn());
   log_info("starting the etcd member beside a running quorum: term={} last_index={}", barrier.term,
            wal_.last_index);
   return start_process(membership, false);
+}
+
+/// A member without a log asks every peer for its version, with no timeout, before it answers such
+/// requests itself; two at once deadlock. Each announces itself first and looks second, so at
+/// least one of two sees the other.
+Status LocalMember::claim_join_turn() {
+  const auto announce_join = [this](bool is_joining) {
+    directory_.update_own_report(
+        [&](Report& report) { report.set_is_joining_without_log(is_joining); });
+  };
+  announce_join(true);
+  if (std::ranges::none_of(directory_.probe_peers(false), &Report::is_joining_without_log))
+    return {};
+  announce_join(false);
+  std::this_thread::sleep_for(get_random_delay());
+  return make_error(ErrorCode::kUnavailable, "another member is joining without a log");
+}
+
+/// Two members still join at once when the probes between them are lost.
+bool LocalMember::has_join_timed_out() const {
+  if (!directory_.get_own_report().is_joining_without_log()) return false;
+  const bool has_rival = std::ranges::any_of(directory_.list_peers(), [&](const auto& peer) {
+    return peer.first < config_.supervisor_address && peer.second.report.is_joining_without_log() &&
+           peer.second.report.is_running();
+  });
+  return Clock::now() - change_time_ > (has_rival ? kConcurrentJoinTimeout : kJoinTimeout);
 }
 
 /// A barrier that commits without this member puts every acknowledged entry on a quorum of the
@@ -141,26 +180,33 @@ Result<Barrier> LocalMember::fence_former_state(const Report& leader,
   Barrier barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
   if (!barrier_term_) barrier_term_ = barrier.term;
   if (barrier.term > *barrier_term_) return barrier;
+  std::vector<uint64_t> successor_ids;
   for (const Report& report : reports) {
     const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
-    if (!report.has_leader() || report.is_leader() || !member || member->is_learner() ||
-        member->member_id() == 0) {
-      continue;
+    if (report.has_leader() && !report.is_leader() && member != nullptr && !member->is_learner() &&
+        member->member_id() != 0) {
+      successor_ids.push_back(member->member_id());
     }
-    // Members that return together choose the same successor, and share one transfer.
-    const Status status = admin_.move_leader(leader_address, member->member_id());
-    barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
-    if (barrier.term > *barrier_term_) return barrier;
-    if (!status) log_info("cannot move the etcd leader: {}", status.get_error().message);
   }
+  if (!successor_ids.empty()) {
+    // Members that return together begin with the same successor, and share one transfer.
+    FIDELIS_TRY(admin_.move_leader(leader_address,
+                                   successor_ids[transfer_count_++ % successor_ids.size()]));
+    barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
+  }
+  if (barrier.term > *barrier_term_) return barrier;
   return make_error(ErrorCode::kUnavailable, "the leader has not changed since term={}",
                     *barrier_term_);
 }
 
 Status LocalMember::start_without_quorum(const std::vector<Report>& reports, bool is_new_cluster) {
   if (!directory_.get_own_report().has_data()) delete_data("it belongs to another member");
-  directory_.update_own_report([](Report& report) {
-    report.set_cold_start_id(report.cold_start_id() + 1 + (generate_random_id() >> 24));
+  directory_.update_own_report([&](Report& own_report) {
+    own_report.set_cold_start_id(own_report.cold_start_id() + 1 + (generate_random_id() >> 24));
+    own_report.clear_consistent_members();
+    for (const Report& report : reports) {
+      own_report.add_consistent_members(report.candidate().supervisor_address());
+    }
   });
   // Coordinators that kept running must know before their catalog can reach the new quorum.
   directory_.probe_peers(false);
@@ -176,7 +222,7 @@ Status LocalMember::start_without_quorum(const std::vector<Report>& reports, boo
 
 Status LocalMember::start_process(const proto::Membership& membership, bool is_new_cluster) {
   ++failed_start_count_;
-  stop_time_ = Clock::now();
+  change_time_ = Clock::now();
   barrier_term_.reset();
   process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, membership, is_new_cluster));
   directory_.update_own_report([](Report& report) { report.set_is_running(true); });
@@ -191,7 +237,7 @@ void LocalMember::stop_process() {
     process_.reset();
   }
   wal_ = read_wal_summary(get_etcd_directory(config_, epoch_));
-  stop_time_ = Clock::now();
+  change_time_ = Clock::now();
   barrier_term_.reset();
   leader_time_.reset();
 }

@@ -29,6 +29,8 @@ class LocalMember {
  private:
   Status rejoin_cluster(const proto::SupervisorReport& leader,
                         const std::vector<proto::SupervisorReport>& reports);
+  Status claim_join_turn();
+  bool has_join_timed_out() const;
   Result<Barrier> fence_former_state(const proto::SupervisorReport& leader,
                                      const std::vector<proto::SupervisorReport>& reports);
   Status start_without_quorum(const std::vector<proto::SupervisorReport>& reports,
@@ -45,9 +47,11 @@ class LocalMember {
   uint64_t epoch_ = 0;
   WalSummary wal_;
   std::unique_ptr<EtcdProcess> process_;
-  TimePoint stop_time_ = Clock::now();
+  /// Of the latest start or stop.
+  TimePoint change_time_ = Clock::now();
   /// The term of the first barrier since the member stopped.
   std::optional<uint64_t> barrier_term_;
+  size_t transfer_count_ = 0;
   /// Starts since the member last saw a leader for a whole second.
   int failed_start_count_ = 0;
   std::optional<TimePoint> leader_time_;

@@ -1,6 +1,7 @@
 #include "coordinator/membership/membership_policy.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 #include "coordinator/membership/etcd_config.h"
@@ -71,6 +72,18 @@ std::optional<MembershipChange> plan_membership_change(
   MembershipChange change{Kind::kAddLearner};
   *change.member.mutable_candidate() = standbys.front();
   return change;
+}
+
+void merge_cold_start(const Report& source, Report& target) {
+  if (source.cold_start_id() < target.cold_start_id()) return;
+  std::set<std::string> members(source.consistent_members().begin(),
+                                source.consistent_members().end());
+  if (source.has_leader()) members.insert(source.candidate().supervisor_address());
+  if (source.cold_start_id() == target.cold_start_id()) {
+    members.insert(target.consistent_members().begin(), target.consistent_members().end());
+  }
+  target.set_cold_start_id(source.cold_start_id());
+  target.mutable_consistent_members()->Assign(members.begin(), members.end());
 }
 
 const proto::EtcdMember* find_member(const proto::Membership& membership,

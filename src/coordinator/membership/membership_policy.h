@@ -51,6 +51,10 @@ struct MembershipChange {
 std::optional<MembershipChange> plan_membership_change(
     const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys);
 
+/// Keeps the later cold start in `target`, or the union of the consistent members of the same one.
+/// The sender of `source` counts as consistent while it follows a leader.
+void merge_cold_start(const proto::SupervisorReport& source, proto::SupervisorReport& target);
+
 const proto::EtcdMember* find_member(const proto::Membership& membership,
                                      const std::string& supervisor_address);
 

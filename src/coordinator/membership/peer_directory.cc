@@ -74,17 +74,18 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
     for (const auto& [address, peer] : list_peers()) addresses.insert(address);
   }
   addresses.erase(config_.supervisor_address);
-  std::vector<std::future<Result<Reply<Report>>>> calls;
-  calls.reserve(addresses.size());
+  std::map<std::string, std::future<Result<Reply<Report>>>> calls;
   for (const std::string& address : addresses) {
-    calls.push_back(client_->submit_call<Report>(address, own_report, {.timeout = kProbeTimeout}));
+    calls[address] = client_->submit_call<Report>(address, own_report, {.timeout = kProbeTimeout});
   }
   std::vector<Report> reports;
-  for (auto& call : calls) {
-    auto reply = call.get();
-    if (!reply) continue;
-    record_report(reply->message);
-    reports.push_back(std::move(reply->message));
+  for (auto& [address, call] : calls) {
+    if (auto reply = call.get()) {
+      record_report(reply->message);
+      reports.push_back(std::move(reply->message));
+    } else {
+      record_silence(address);
+    }
   }
   save_membership();
   return reports;
@@ -129,7 +130,7 @@ std::map<std::string, PeerState> PeerDirectory::list_peers() const {
 void PeerDirectory::record_report(const Report& report) {
   offer_membership(report.membership());
   const std::lock_guard lock(mutex_);
-  own_report_.set_cold_start_id(std::max(own_report_.cold_start_id(), report.cold_start_id()));
+  merge_cold_start(report, own_report_);
   PeerState& peer = peers_[report.candidate().supervisor_address()];
   peer.report = report;
   peer.report_time = Clock::now();
@@ -137,6 +138,15 @@ void PeerDirectory::record_report(const Report& report) {
   if (!find_member(own_report_.membership(), report.candidate().supervisor_address())) {
     peer.standby_time = peer.report_time;
   }
+}
+
+void PeerDirectory::record_silence(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(address);
+  if (peer == peers_.end()) return;
+  peer->second.report.set_has_leader(false);
+  peer->second.report.set_is_leader(false);
+  peer->second.report.set_is_joining_without_log(false);
 }
 
 void PeerDirectory::save_membership() {

@@ -22,7 +22,10 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
     const std::lock_guard lock(mutex_);
     observation_start_ = Clock::now();
   }
-  if (!own_report.is_leader()) return false;
+  if (!own_report.is_leader()) {
+    FIDELIS_TRY(adopt_unsupervised_leadership(admin));
+    return false;
+  }
   FIDELIS_TRY(publish_members(admin));
   const Assessment assessment = assess_candidates();
   const auto change = plan_membership_change(assessment.members, assessment.standbys);
@@ -37,10 +40,34 @@ void VoterReplacer::set_drained_machines(std::set<std::string> machines) {
   drained_machines_ = std::move(machines);
 }
 
+/// Members rejoin and are replaced only through the leader's supervisor, which may be paused or
+/// cut off while its member leads. The first healthy voter then takes the leadership.
+Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
+  const std::vector<MemberHealth> members = assess_candidates().members;
+  const auto successor = std::ranges::find_if(members, [](const MemberHealth& health) {
+    return health.is_healthy && !health.member.is_learner();
+  });
+  if (successor == members.end() || std::ranges::any_of(members, &MemberHealth::is_leader) ||
+      successor->member.candidate().supervisor_address() != config_.supervisor_address) {
+    supervised_time_ = Clock::now();
+  }
+  if (is_recent(supervised_time_)) return {};
+  const MemberStatus status = FIDELIS_TRY(admin.get_status(config_.client_address));
+  for (const MemberHealth& health : members) {
+    if (status.leader_id == 0 || health.member.member_id() != status.leader_id) continue;
+    log_info("taking the etcd leadership from machine={}", health.member.candidate().machine());
+    return admin.move_leader(health.member.candidate().client_address(), status.member_id);
+  }
+  return {};
+}
+
 bool VoterReplacer::has_pending_replacement() const {
+  // A voter that died a moment ago still looks healthy in its last report.
+  if (!assess_candidates().standbys.empty()) directory_.probe_peers(false);
   Assessment assessment = assess_candidates();
   for (MemberHealth& health : assessment.members) health.needs_replacement |= !health.is_healthy;
-  return plan_membership_change(assessment.members, assessment.standbys).has_value();
+  return std::ssize(assessment.members) > kVoterCount ||
+         plan_membership_change(assessment.members, assessment.standbys).has_value();
 }
 
 int VoterReplacer::count_healthy_voters() const {

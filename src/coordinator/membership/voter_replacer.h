@@ -20,7 +20,7 @@ class VoterReplacer {
 
   // The remaining methods are thread-safe.
   void set_drained_machines(std::set<std::string> machines);
-  /// Whether a step is due, or will be once an unhealthy voter times out.
+  /// Whether a step is due, or will be once an unhealthy voter times out. Probes the members.
   bool has_pending_replacement() const;
   int count_healthy_voters() const;
 
@@ -31,12 +31,15 @@ class VoterReplacer {
   };
 
   Assessment assess_candidates() const;
+  Status adopt_unsupervised_leadership(EtcdAdmin& admin);
   Status publish_members(EtcdAdmin& admin);
   Result<proto::Membership> read_membership(EtcdAdmin& admin) const;
   Status apply_change(EtcdAdmin& admin, const MembershipChange& change) const;
 
   const EtcdConfig& config_;
   PeerDirectory& directory_;
+  /// When this supervisor last had no reason to take the leadership.
+  TimePoint supervised_time_ = Clock::now();
   mutable std::mutex mutex_;
   std::set<std::string> drained_machines_;
   /// No member counts as unhealthy from before this: an outage of the quorum is not its fault.

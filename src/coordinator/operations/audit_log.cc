@@ -72,6 +72,11 @@ Status append_line(const std::filesystem::path& path, std::string_view line) {
 
 }  // namespace
 
+AuditLog::AuditLog(std::filesystem::path directory)
+    : directory_(std::move(directory)),
+      failure_count_(get_counter("fidelis_audit_failures_total",
+                                 "Requests that the audit log could not record.")) {}
+
 void AuditLog::record_request(const PeerIdentity& peer, const Message& request) {
   const std::tm time = fmt::gmtime(std::time(nullptr));
   const Json entry = {
@@ -79,12 +84,10 @@ void AuditLog::record_request(const PeerIdentity& peer, const Message& request) 
       {"role", get_role_name(peer.role)},          {"serial_number", peer.serial_number},
       {"method", request.GetDescriptor()->name()}, {"request", convert_message(request)}};
   const std::string line = entry.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-  Metric& failure_count =
-      get_counter("fidelis_audit_failures_total", "Requests that the audit log could not record.");
   const std::lock_guard lock(mutex_);
   if (const Status status = append_line(directory_ / fmt::format("{:%F}.jsonl", time), line);
       !status) {
-    failure_count.add_value();
+    failure_count_.add_value();
     log_error("cannot write the audit log: {}", status.get_error().message);
   }
 }

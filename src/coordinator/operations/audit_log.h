@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/metrics.h"
 #include "rpc/identity.h"
 
 namespace fidelis {
@@ -13,7 +14,7 @@ namespace fidelis {
 /// the request's fields. Thread-safe.
 class AuditLog {
  public:
-  explicit AuditLog(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  explicit AuditLog(std::filesystem::path directory);
 
   /// The line is written but not synced on return. A failure is logged and counted in
   /// fidelis_audit_failures_total; it does not refuse the request.
@@ -21,6 +22,7 @@ class AuditLog {
 
  private:
   const std::filesystem::path directory_;
+  Metric& failure_count_;
   std::mutex mutex_;
 };
 

@@ -1,0 +1,227 @@
+"""Roles, revocation, renewal and the audit log, on a cluster that the tests start."""
+
+import contextlib
+import json
+import re
+import shutil
+import socket
+import ssl
+import stat
+import struct
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, Cohort, get_program_path, run_program, wait_until
+from harness.deployment import fetch_metrics, read_server_config, run_etcdctl
+
+COHORT = Cohort(samples_per_batch=10, site_count=100)
+SERVERS = ["node-0", "coordinator"]
+# docs/format/wire.md and src/base/result.h.
+FRAME_HEADER = struct.Struct("<2sBBBBxxIIQ")
+REQUEST_KIND, KEEPALIVE_KIND = 1, 5
+PERMISSION_DENIED, UNSUPPORTED = 6, 13
+# Answered with success for an admin.
+HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembershipRequest"}
+
+READER_METHODS = {
+    *("ReadChunks", "ReportCorruption", "CountTile", "PlanScan", "GetSlots", "GetStripes"),
+    *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
+    "RenewUser",
+}
+INGESTER_METHODS = READER_METHODS | {
+    *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),
+    *("CommitBatch", "AbortIngest", "CreateFreeze", "ImportGenes"),
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, tmp_path_factory):
+    cluster = start_module_cluster()
+    cluster.ingest_batch("first", COHORT.write_batch(tmp_path_factory.mktemp("input")))
+    return cluster
+
+
+def add_user(cluster, name, role):
+    directory = cluster.directory / "users" / name
+    cluster.run_command("user", "add", name, "--role", role, "--output-directory", directory)
+    return directory
+
+
+def run_as(cluster, user_directory, *arguments):
+    return cluster.run_command(*arguments, "--config", user_directory / "client.toml", check=False)
+
+
+@contextlib.contextmanager
+def open_connection(cluster, server, credentials, machine="machine-00"):
+    """`credentials` is a path without its .crt or .key suffix, or None."""
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
+    context.check_hostname = False
+    if credentials:
+        context.load_cert_chain(f"{credentials}.crt", f"{credentials}.key")
+    host, _, port = read_server_config(cluster, machine, server)["listen_address"].partition(":")
+    with context.wrap_socket(socket.create_connection((host, port), timeout=60)) as connection:
+        yield connection
+
+
+def call_method(connection, method):
+    """Sends an empty request. Returns the error code, 0 for success, or None for a closed peer."""
+    name = f"fidelis.proto.{method}".encode()
+    with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
+        connection.sendall(FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(name), 0, 0, 1) + name)
+        while header := stream.read(FRAME_HEADER.size):
+            _, _, kind, error_code, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
+                header
+            )
+            remaining_size = message_size + attachment_size
+            while remaining_size > 0:
+                remaining_size -= len(stream.read(remaining_size)) or remaining_size
+            if kind != KEEPALIVE_KIND:
+                return error_code
+    return None
+
+
+def call_servers(cluster, credentials, machine="machine-00"):
+    codes = []
+    for server in SERVERS:
+        with open_connection(cluster, server, credentials, machine) as connection:
+            codes.append(call_method(connection, HARMLESS_METHODS[server]))
+    return codes
+
+
+def test_servers_refuse_no_certificate_and_another_clusters(cluster, tmp_path):
+    inventory = tmp_path / "hosts"
+    inventory.write_text("".join(f"h{index} h{index}.invalid /disk\n" for index in range(7)))
+    other_directory = tmp_path / "other"
+    run_program(
+        get_program_path(), "cluster", "configure", inventory, "--output-directory", other_directory
+    )
+    assert call_servers(cluster, cluster.directory / "admin") == [0, 0]
+    assert call_servers(cluster, None) == [None, None]
+    assert call_servers(cluster, other_directory / "admin") == [None, None]
+
+
+@pytest.mark.parametrize(
+    ("role", "permitted_methods"), [("reader", READER_METHODS), ("ingester", INGESTER_METHODS)]
+)
+def test_each_method_outside_a_role_is_refused(cluster, role, permitted_methods):
+    credentials = add_user(cluster, f"any-{role}", role) / "user"
+    sources = "".join(path.read_text() for path in REPOSITORY_DIRECTORY.glob("proto/*.proto"))
+    methods = set(re.findall(r"^message (\w+)Request\b", sources, re.MULTILINE)) - permitted_methods
+    refused_methods = set()
+    for server in SERVERS:
+        with open_connection(cluster, server, credentials) as connection:
+            codes = {method: call_method(connection, f"{method}Request") for method in methods}
+        assert {
+            method for method, code in codes.items() if code not in (PERMISSION_DENIED, UNSUPPORTED)
+        } == set()
+        refused_methods |= {method for method, code in codes.items() if code == PERMISSION_DENIED}
+    assert {"DeleteChunks", "PutRecord", "AddUser", "Heartbeat"} <= refused_methods
+    assert ("WriteChunk" in refused_methods) == (role == "reader")
+
+
+def test_commands_follow_the_roles(cluster, tmp_path):
+    reader, ingester = add_user(cluster, "ada", "reader"), add_user(cluster, "ingo", "ingester")
+    assert stat.S_IMODE((reader / "user.key").stat().st_mode) == 0o600
+    batch = COHORT.write_batch(tmp_path, 1)
+    moved_reader = shutil.move(reader, tmp_path / "moved")
+    assert run_as(cluster, moved_reader, "view").returncode == 0
+    assert "reader" in run_as(cluster, moved_reader, "ingest", "--batch=second", batch).stderr
+    assert run_as(cluster, ingester, "ingest", "--batch=second", batch).returncode == 0
+    for command in (["withdraw", "--yes", "--batch=first"], ["admin", "scrub"], ["user", "list"]):
+        assert "ingester" in run_as(cluster, ingester, *command).stderr
+
+
+def test_only_the_etcd_certificate_reaches_etcd(cluster):
+    assert wait_until(lambda: run_etcdctl(cluster, "machine-00", "get", "head").returncode == 0)
+    for credentials in (
+        add_user(cluster, "root", "admin") / "user",
+        cluster.directory / "config/machine-00/server",
+    ):
+        result = run_etcdctl(cluster, "machine-00", "get", "head", credentials=credentials)
+        assert result.returncode != 0 and result.stdout == ""
+
+
+def test_revocation_ends_connections_and_survives_restarts_and_disk_loss(cluster):
+    user = add_user(cluster, "leaver", "admin")
+    assert "cannot revoke" in run_as(cluster, user, "user", "revoke", "leaver").stderr
+    shutil.copy(user / "user.crt", user / "former.crt")
+    shutil.copy(user / "user.key", user / "former.key")
+    assert run_as(cluster, user, "user", "renew").returncode == 0
+    assert (user / "user.crt").read_text() != (user / "former.crt").read_text()
+    with contextlib.ExitStack() as stack:
+        connections = {
+            server: stack.enter_context(open_connection(cluster, server, user / "former"))
+            for server in SERVERS
+        }
+        for server, connection in connections.items():
+            assert call_method(connection, HARMLESS_METHODS[server]) == 0
+        cluster.kill_machines(["machine-01"])
+        cluster.run_command("user", "revoke", "leaver")
+        for connection in connections.values():
+            with contextlib.suppress(ssl.SSLError, ConnectionError):
+                assert connection.recv(1) == b""
+    assert "revoked" in run_as(cluster, user, "view").stderr
+    assert "leaver\tadmin\trevoked" in cluster.run_command("user", "list").stdout
+
+    cluster.stop_cluster()
+    shutil.rmtree(cluster.get_machine_directory("machine-02"))
+    cluster.start_cluster()
+    refusals = [PERMISSION_DENIED] * 2
+    assert call_servers(cluster, user / "user") == refusals
+    for machine in ("machine-01", "machine-02"):
+        wait_until(lambda name=machine: call_servers(cluster, user / "user", name) == refusals)
+
+    shutil.rmtree(user)
+    assert run_as(cluster, add_user(cluster, "leaver", "reader"), "view").returncode == 0
+
+
+def test_bad_user_arguments_are_named_and_leave_no_key(cluster, tmp_path):
+    directory = add_user(cluster, "grace", "reader")
+    for arguments, expected_message in [
+        (["add", "grace", "--role=admin", "--output-directory", tmp_path], "exists with role"),
+        (["add", "other", "--role=reader", "--output-directory", directory], "client.toml exists"),
+        (["add", "other", "--role=server", "--output-directory", tmp_path], 'role="server"'),
+        (["add", "a/b", "--role=reader", "--output-directory", tmp_path], 'name="a/b"'),
+        (["revoke", "grase"], 'did you mean "grace"'),
+        (["revoke", "--serial-number=xyz"], 'serial_number="xyz"'),
+    ]:
+        result = cluster.run_command("user", *arguments, check=False)
+        assert result.returncode != 0 and expected_message in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
+def test_servers_use_renewed_certificates_without_a_restart(cluster):
+    def read_certificates():
+        for server in SERVERS:
+            with open_connection(cluster, server, cluster.directory / "admin") as connection:
+                yield connection.getpeercert()["serialNumber"]
+
+    former_serial_numbers = set(read_certificates())
+    process_ids = cluster.get_process_ids("machine-00")
+    cluster.run_command("cluster", "renew", cluster.directory)
+    wait_until(lambda: former_serial_numbers.isdisjoint(read_certificates()))
+    assert len(cluster.view_records("--batch=first")) > 1
+    assert cluster.get_process_ids("machine-00") == process_ids
+    assert (
+        fetch_metrics(cluster, "machine-00", "node-0")[
+            "fidelis_certificate_expiry_timestamp_seconds"
+        ]
+        > 0
+    )
+
+
+def test_audit_log_names_user_samples_regions_and_administration(cluster):
+    user = add_user(cluster, "audited", "reader")
+    sample = COHORT.get_sample_names()[3]
+    assert run_as(cluster, user, "view", "-s", sample, "-r", "chr17:101-200").returncode == 0
+    cluster.run_command("admin", "resume-maintenance")
+    entries = [
+        json.loads(line)
+        for path in cluster.directory.glob("machines/*/audit/*.jsonl")
+        for line in path.read_text().splitlines()
+    ]
+    scan = next(entry for entry in entries if entry["user"] == "audited")
+    assert scan["request"]["sample_names"] == [sample]
+    assert scan["request"]["regions"] == [{"contig": "chr17", "start": 100, "end": 200}]
+    methods = {entry["method"] for entry in entries if entry["user"] == "admin"}
+    assert {"AddUserRequest", "SetMaintenancePausedRequest"} <= methods

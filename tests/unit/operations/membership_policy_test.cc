@@ -1,0 +1,172 @@
+#include "coordinator/membership/membership_policy.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "coordinator/membership/etcd_config.h"
+
+namespace fidelis {
+namespace {
+
+using Kind = MembershipChange::Kind;
+using Report = proto::SupervisorReport;
+
+constexpr uint64_t kCommittedIndex = 20;
+constexpr uint64_t kFormerIndex = 10;
+
+/// `last_index` 0 gives an empty disk.
+Report make_report(int member_index, uint64_t last_index) {
+  Report report;
+  report.mutable_candidate()->set_peer_address(std::to_string(member_index));
+  report.mutable_candidate()->set_supervisor_address(std::to_string(member_index));
+  for (int index = 0; index < kVoterCount; ++index) report.mutable_membership()->add_members();
+  report.set_has_data(last_index != 0);
+  report.set_last_term(last_index != 0 ? 2 : 0);
+  report.set_last_index(last_index);
+  return report;
+}
+
+std::vector<Report> make_reports(const std::vector<uint64_t>& last_indexes) {
+  std::vector<Report> reports;
+  reports.reserve(last_indexes.size());
+  for (const uint64_t last_index : last_indexes) {
+    reports.push_back(make_report(static_cast<int>(reports.size()), last_index));
+  }
+  return reports;
+}
+
+/// Lets each stopped member decide in turn, twice, and returns the last indexes of those that run.
+std::vector<uint64_t> run_cold_start(std::vector<Report> reports) {
+  std::vector<uint64_t> last_indexes;
+  for (size_t turn = 0; turn < 2 * reports.size(); ++turn) {
+    Report& report = reports[turn % reports.size()];
+    if (!report.is_running() && decide_start(report, reports, true) == StartDecision::kColdStart) {
+      report.set_is_running(true);
+    }
+  }
+  for (const Report& report : reports) {
+    if (report.is_running()) last_indexes.push_back(report.last_index());
+  }
+  return last_indexes;
+}
+
+TEST(ColdStart, EveryQuorumHoldsTheCommitAfterAnyThreeFaults) {
+  enum State : uint8_t { kStopped, kAbsent, kOldDisk, kEmptyDisk };
+  int case_count = 0;
+  for (unsigned holder_mask = 0; holder_mask < 1U << kVoterCount; ++holder_mask) {
+    if (std::popcount(holder_mask) != kQuorumCount) continue;
+    for (unsigned states = 0; states < 1U << (2 * kVoterCount); ++states) {
+      if (std::popcount((states | states >> 1) & 0x1555U) > 3) continue;
+      std::vector<Report> reports;
+      for (int index = 0; index < kVoterCount; ++index) {
+        const unsigned state = states >> (2 * index) & 3;
+        const bool holds_commit = (holder_mask >> index & 1) != 0 && state == kStopped;
+        const uint64_t last_index = holds_commit ? kCommittedIndex : kFormerIndex;
+        if (state != kAbsent)
+          reports.push_back(make_report(index, state == kEmptyDisk ? 0 : last_index));
+      }
+      const auto running = run_cold_start(reports);
+      ASSERT_EQ(running.size(), kQuorumCount) << holder_mask << ' ' << states;
+      ASSERT_THAT(running, testing::Contains(kCommittedIndex)) << holder_mask << ' ' << states;
+      ++case_count;
+    }
+  }
+  EXPECT_EQ(case_count, 35 * 1156);
+}
+
+TEST(ColdStart, OnlyTheLongestLogJoinsThreeRunningMembers) {
+  auto reports = make_reports({10, 10, 10, 5, 15, 20, 0});
+  for (int index = 0; index < 3; ++index) reports[index].set_is_running(true);
+  EXPECT_THAT(run_cold_start(reports), testing::ElementsAre(10, 10, 10, 20));
+}
+
+TEST(ColdStart, HigherTermOutranksLongerLog) {
+  auto reports = make_reports({30, 30, 30, 30, 10});
+  reports[4].set_last_term(3);
+  EXPECT_THAT(run_cold_start(reports), testing::ElementsAre(30, 30, 30, 10));
+}
+
+TEST(ColdStart, EmptyDiskDoesNotCompleteAQuorum) {
+  const auto reports = make_reports({10, 10, 10, 0});
+  EXPECT_EQ(decide_start(reports[0], reports, true), StartDecision::kTooFewLogs);
+}
+
+TEST(ColdStart, AbsentMembersGetAGracePeriod) {
+  const auto reports = make_reports({20, 10, 10, 10, 10, 10});
+  EXPECT_EQ(decide_start(reports[0], reports, false), StartDecision::kWait);
+  EXPECT_EQ(decide_start(reports[0], reports, true), StartDecision::kColdStart);
+}
+
+TEST(Bootstrap, NeedsAllMembersEmptyAndStartsTheFirstAlone) {
+  auto reports = make_reports({0, 0, 0, 0, 0, 0, 0});
+  EXPECT_EQ(decide_start(reports[0], reports, true), StartDecision::kBootstrap);
+  EXPECT_EQ(decide_start(reports[1], reports, true), StartDecision::kWait);
+  reports[0].set_has_data(true);
+  EXPECT_EQ(decide_start(reports[1], reports, true), StartDecision::kBootstrap);
+  reports[6] = make_report(6, 10);
+  EXPECT_EQ(decide_start(reports[1], reports, true), StartDecision::kTooFewLogs);
+  reports.pop_back();
+  EXPECT_EQ(decide_start(reports[1], reports, true), StartDecision::kTooFewLogs);
+}
+
+TEST(ColdStart, LaterOneForgetsEarlierConsistentMembers) {
+  Report target;
+  target.set_cold_start_id(1);
+  target.add_consistent_members("earlier");
+  Report source = make_report(3, 10);
+  source.set_cold_start_id(2);
+  source.add_consistent_members("compared");
+  merge_cold_start(source, target);
+  EXPECT_THAT(target.consistent_members(), testing::ElementsAre("compared"));
+  source.set_has_leader(true);
+  source.clear_consistent_members();
+  merge_cold_start(source, target);
+  EXPECT_THAT(target.consistent_members(), testing::ElementsAre("3", "compared"));
+}
+
+/// Member IDs equal the indexes, and member 0 leads.
+std::vector<MemberHealth> make_healthy_members(size_t member_count) {
+  std::vector<MemberHealth> members(member_count, {.is_healthy = true});
+  for (size_t index = 0; index < member_count; ++index) members[index].member.set_member_id(index);
+  members[0].is_leader = true;
+  return members;
+}
+
+TEST(Replacement, AddsAndPromotesBeforeItRemoves) {
+  const std::vector<proto::Candidate> standbys(1);
+  auto members = make_healthy_members(7);
+  members[3].is_healthy = false;
+  EXPECT_FALSE(plan_membership_change(members, standbys));
+  members[3].needs_replacement = true;
+  EXPECT_FALSE(plan_membership_change(members, {}));
+  EXPECT_EQ(plan_membership_change(members, standbys).value().kind, Kind::kAddLearner);
+  members.emplace_back().member.set_is_learner(true);
+  EXPECT_FALSE(plan_membership_change(members, standbys));
+  members[7].is_healthy = true;
+  EXPECT_EQ(plan_membership_change(members, standbys).value().kind, Kind::kPromoteLearner);
+  members[7].member.set_is_learner(false);
+  const MembershipChange removal = plan_membership_change(members, standbys).value();
+  EXPECT_EQ(removal.kind, Kind::kRemoveMember);
+  EXPECT_EQ(removal.member.member_id(), 3);
+}
+
+TEST(Replacement, DrainedLeaderHandsOverFirst) {
+  auto members = make_healthy_members(8);
+  members[0].needs_replacement = true;
+  const MembershipChange change = plan_membership_change(members, {}).value();
+  EXPECT_EQ(change.kind, Kind::kMoveLeader);
+  EXPECT_NE(change.member.member_id(), 0);
+}
+
+TEST(Replacement, DeadVoterIsRemovedBeforeADrainedOne) {
+  auto members = make_healthy_members(8);
+  members[1].needs_replacement = true;
+  members[5].is_healthy = false;
+  EXPECT_EQ(plan_membership_change(members, {}).value().member.member_id(), 5);
+}
+
+}  // namespace
+}  // namespace fidelis
