@@ -121,7 +121,7 @@ def compare_array_reads(
             raise RuntimeError(f"{field} differs from VCF Zarr: region={region} sample={sample}")
     selection = f"--regions={region}" if region else f"--samples={sample}"
     with start_library(setup, [selection, f"--fields={','.join(fields)}"]) as run_query:
-        timers = {
+        timers: dict[str, Timer] = {
             "C++ decoded blocks": partial(run_query, "blocks"),
             "C++ scan": partial(run_query, "scan"),
             "Python scan": make_timer(

@@ -19,6 +19,10 @@ std::string_view take_prefix(std::string_view& text, std::string_view characters
   return prefix;
 }
 
+bool starts_with_digit(std::string_view text) {
+  return !text.empty() && text[0] >= '0' && text[0] <= '9';
+}
+
 /// Whether `text` begins with a comma and exactly three digits.
 bool starts_with_digit_group(std::string_view text) {
   return text.starts_with(',') && std::min(text.find_first_not_of(kDigits, 1), text.size()) == 4;
@@ -94,18 +98,17 @@ Result<proto::Interval> parse_table_row(std::span<const std::string_view> column
   const uint64_t first_position = FIDELIS_TRY(parse_position(columns[1]));
   // A third column that does not begin with a digit is an annotation, such as REF or an ID.
   has_end_column = has_end_column && columns.size() > 2 &&
-                   kDigits.find(columns[2][0]) != kNotFound &&
+                   (columns[2].empty() || starts_with_digit(columns[2])) &&
                    columns[2].find_first_of(":_") == kNotFound;
   return make_inclusive_interval(
       columns[0], first_position,
       has_end_column ? FIDELIS_TRY(parse_position(columns[2])) : first_position);
 }
 
-Result<proto::Interval> parse_file_line(std::string_view line,
-                                        std::span<const std::string_view> columns,
+Result<proto::Interval> parse_file_line(std::span<const std::string_view> columns,
                                         std::string_view suffix) {
   if (suffix == ".bed") return parse_bed_interval(columns);
-  if (columns.size() == 1) return parse_region(line, {});
+  if (columns.size() == 1) return parse_region(columns[0], {});
   return parse_table_row(columns, suffix != ".vcf");
 }
 
@@ -153,7 +156,7 @@ Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::pa
   FIDELIS_TRY(visit_text_lines(path, [&](std::string_view line) -> Status {
     const std::vector<std::string_view> columns = split_columns(line);
     if (is_table_header(columns)) return {};
-    proto::Interval interval = FIDELIS_TRY(parse_file_line(line, columns, suffix));
+    proto::Interval interval = FIDELIS_TRY(parse_file_line(columns, suffix));
     if (interval.start() < interval.end()) intervals.push_back(std::move(interval));
     return {};
   }));
@@ -165,13 +168,16 @@ Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::pa
 }
 
 std::vector<std::string_view> split_columns(std::string_view line) {
-  std::vector<std::string_view> columns;
-  columns.reserve(4);
-  size_t start = 0;
-  for (size_t end = 0; end <= line.size(); ++end) {
-    if (end < line.size() && line[end] != '\t' && line[end] != ' ') continue;
-    if (end > start) columns.push_back(line.substr(start, end - start));
-    start = end + 1;
+  // Between tabs an empty column counts, so that a missing START does not shift END into its place.
+  const bool has_tab = line.find('\t') != kNotFound;
+  std::vector<std::string_view> columns = split_text(line, has_tab ? '\t' : ' ');
+  if (!has_tab) std::erase(columns, "");
+  for (std::string_view& column : columns) {
+    column = trim_whitespace(column);
+    // R quotes the text of a table by default.
+    if (column.size() >= 2 && column.starts_with('"') && column.ends_with('"')) {
+      column = column.substr(1, column.size() - 2);
+    }
   }
   return columns;
 }
@@ -180,7 +186,7 @@ bool is_table_header(std::span<const std::string_view> columns) {
   static constexpr std::array<std::string_view, 8> kStartColumnNames = {
       "start", "chromstart", "beg", "begin", "from", "pos", "position", "bp"};
   if (columns[0].starts_with('#') || columns[0] == "track" || columns[0] == "browser") return true;
-  return columns.size() > 1 && kDigits.find(columns[1][0]) == kNotFound &&
+  return columns.size() > 1 && !starts_with_digit(columns[1]) &&
          std::ranges::find(kStartColumnNames, convert_to_lower_case(columns[1])) !=
              kStartColumnNames.end();
 }

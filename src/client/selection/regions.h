@@ -30,7 +30,8 @@ Result<std::vector<proto::Interval>> parse_regions(std::string_view text,
 /// CONTIG START END or one region as in parse_regions(). A file without a region is an error.
 Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path);
 
-/// Splits a line of a BED or similar file at runs of tabs and spaces.
+/// Splits a line of a BED or similar file at tabs, or at runs of spaces if it has no tab, and
+/// removes the quotes around a column.
 std::vector<std::string_view> split_columns(std::string_view line);
 
 /// Whether `columns` are a comment, a track or browser line, or the names of the columns.

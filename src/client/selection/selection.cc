@@ -4,9 +4,9 @@
 #include <unordered_set>
 
 #include "base/text.h"
+#include "client/catalog_queries.h"
 #include "client/selection/regions.h"
 #include "client/selection/text_lines.h"
-#include "proto/coordinator.pb.h"
 #include "proto/genes.pb.h"
 
 namespace fidelis {
@@ -29,7 +29,7 @@ Result<Intervals> resolve_regions(Session& session, std::string_view text) {
   if (intervals && std::ranges::none_of(*intervals, may_be_contig_prefix)) return intervals;
   proto::PlanScanRequest request;
   request.set_omits_tiles(true);
-  const auto response = FIDELIS_TRY(session.call_coordinator<proto::PlanScanResponse>(request));
+  const auto response = FIDELIS_TRY(request_scan_plan(session, request));
   std::vector<std::string> contig_names;
   for (const proto::Contig& contig : response.contigs()) contig_names.push_back(contig.name());
   return parse_regions(text, contig_names);

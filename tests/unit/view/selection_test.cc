@@ -97,6 +97,7 @@ TEST_F(SelectionFile, SuffixSelectsTheCoordinates) {
   EXPECT_EQ(read_regions("a.BED.gz", compress_text("1 10 20 name")), "1[10,20)");
   EXPECT_EQ(read_regions("a.tsv", "1\t10\t20\n2\t5\n3\t7\trs1\n4:8-9\n"),
             "1[9,20)2[4,5)3[6,7)4[7,9)");
+  EXPECT_EQ(read_regions("a.txt", "\"chr\" \"pos\"\n\"X\"  5\n"), "X[4,5)");
   EXPECT_EQ(read_regions("a.vcf", "#CHROM\tPOS\tID\n1\t10\t999\n"), "1[9,10)");
 }
 
@@ -109,6 +110,7 @@ TEST_F(SelectionFile, HeadersAndLineEndsAreSkipped) {
 TEST_F(SelectionFile, InvalidContentIsRefusedWithItsLine) {
   EXPECT_THAT(read_regions("a.bed", "1\t1\t2\r\n\r\n1\tx\t2\r\n"),
               HasSubstr("a.bed:3: position \"x\""));
+  EXPECT_THAT(read_regions("a.tsv", "1\t\t300\n"), HasSubstr("position \"\""));
   EXPECT_THAT(read_regions("a.bed", "# nothing\n"), HasSubstr("no non-empty region"));
   EXPECT_THAT(read_regions("a.bed", std::string("\xff\xfe\x31\0\n\0", 6)), HasSubstr("UTF-16"));
   const std::string compressed = compress_text("1\t1\t2\n");
