@@ -35,6 +35,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--seconds", type=float, default=30, help="duration of each run")
     parser.add_argument("--disk-rate", type=float, default=32, help="emulated MiB/s; 0 for no cap")
     parser.add_argument("--directory", type=Path, help="parent of the temporary directory")
+    parser.add_argument("--store", type=Path, help="keep the store here for further benchmarks")
     return parser
 
 
@@ -67,9 +68,9 @@ class LoadedStore:
     def add_users(self, user_count: int) -> None:
         for index in range(user_count):
             directory = self.cluster.directory.parent / "users" / str(index)
-            self.cluster.run_command(
-                "user", "add", f"user-{index}", "--role=reader", f"--output-directory={directory}"
-            )
+            if not directory.exists():
+                options = ["--role=reader", f"--output-directory={directory}"]
+                self.cluster.run_command("user", "add", f"user-{index}", *options)
             self.user_config_paths.append(directory / "client.toml")
 
     def restart_nodes(self, node_options: Mapping[str, object] | None = None) -> None:
@@ -79,6 +80,8 @@ class LoadedStore:
         self.cluster.node_options |= {
             "cache_size_bytes": stored_bytes // self.cluster.machine_count // 10,
             "disk_bytes_per_second": self.disk_bytes_per_second,
+            "disk_requests_per_second": 0,
+            "share_reads": True,
             **(node_options or {}),
         }
         self.cluster.start_cluster()
@@ -125,12 +128,13 @@ def finish_load(process: subprocess.Popen[str]) -> LoadResult:
 @contextlib.contextmanager
 def open_loaded_store(arguments: argparse.Namespace) -> Iterator[LoadedStore]:
     cohort = Cohort(arguments.samples, arguments.sites, "all", arguments.genes, arguments.seed)
-    with (
-        tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory) as directory,
-        Cluster(Path(directory) / "cluster", arguments.machines) as cluster,
-    ):
+    with contextlib.ExitStack() as stack:
+        directory = arguments.store or stack.enter_context(
+            tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory)
+        )
+        cluster = stack.enter_context(Cluster(Path(directory) / "cluster", arguments.machines))
         store = LoadedStore(cluster, cohort, arguments)
-        for batch_index in range(arguments.batches):
+        for batch_index in range(int(cluster.get_status()["batch_count"]), arguments.batches):
             store.ingest_batch(batch_index)
         cluster.wait_for_chunks(timeout=3600)
         store.add_users(arguments.users)

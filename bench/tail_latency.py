@@ -12,10 +12,10 @@ MIX_OPTIONS = (f"--classes={QUERY_MIX}", f"--warmup-seconds={WARMUP_SECONDS}")
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
-def run_with_fault(store: LoadedStore, fault: str, batch_index: int, rate: float) -> LoadResult:
+def run_with_fault(store: LoadedStore, fault: str, rate: float) -> LoadResult:
     """Fails 3 machines a third into the trace, while a batch is ingested."""
     cluster = store.cluster
-    path = store.write_batch(batch_index)
+    path = store.write_batch(store.batch_count)
     store.read_node_counters(drops_caches=True)
     load = store.start_load(*MIX_OPTIONS, f"--rate={rate}")
     time.sleep(WARMUP_SECONDS)
@@ -37,6 +37,7 @@ def run_with_fault(store: LoadedStore, fault: str, batch_index: int, rate: float
     path.unlink()
     cluster.kill_machines(machines)
     cluster.start_cluster()
+    cluster.run_command("withdraw", "--yes", "--batch", path.stem)
     cluster.wait_for_chunks(timeout=3600)
     return result
 
@@ -52,8 +53,8 @@ def main() -> None:
         store.read_node_counters(drops_caches=True)
         healthy = store.run_load(*MIX_OPTIONS, f"--rate={rate}")
         print(f"healthy at {rate:.1f} queries/s:\n{healthy.format_latencies()}")
-        for index, fault in enumerate(arguments.faults):
-            result = run_with_fault(store, fault, arguments.batches + index, rate)
+        for fault in arguments.faults:
+            result = run_with_fault(store, fault, rate)
             print(result.format_latencies(healthy))
 
 
