@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "client/catalog_queries.h"
+#include "coordinator/maintenance/cluster_placer.h"
 #include "coordinator/planning/query_service.h"
 #include "coordinator/planning/scan_planner.h"
 #include "tests/support/local_etcd.h"
@@ -220,6 +221,35 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
   return {};
 }
 
+/// The first placement on a coordinator also accounts for all stored stripes.
+Status measure_placement(Catalog& catalog, const Options& options) {
+  NodeRegistry registry(catalog, "", 1h);
+  const SnapshotPointer snapshot = catalog.get_snapshot();
+  for (const auto& [node_id, node] : snapshot->get_nodes()) {
+    proto::HeartbeatRequest heartbeat;
+    heartbeat.set_node_id(node_id);
+    heartbeat.set_machine(node.record.machine());
+    heartbeat.set_address(node.record.address());
+    heartbeat.set_available_bytes(uint64_t{10} << 40);
+    heartbeat.set_is_writable(true);
+    FIDELIS_TRY(registry.record_heartbeat(heartbeat));
+  }
+  ClusterPlacer placer(catalog, registry);
+  std::vector<double> seconds;
+  for (proto::Stripe& stripe : make_batch(options, options.batch_count).make_stripes()) {
+    for (proto::Slot& slot : *stripe.mutable_slots()) {
+      slot.mutable_primary()->clear_node_id();
+      if (slot.has_secondary()) slot.mutable_secondary()->clear_node_id();
+    }
+    const TimePoint start = Clock::now();
+    FIDELIS_TRY(placer.place_primaries(stripe, {}));
+    seconds.push_back(get_elapsed_seconds(start));
+  }
+  fmt::print("placement of the next batch, resident {:.0f} MB\n", get_resident_megabytes(getpid()));
+  print_percentiles("one stripe", seconds);
+  return {};
+}
+
 Status load_catalog(Catalog& catalog, const LocalEtcd& member) {
   const double initial_megabytes = get_resident_megabytes(getpid());
   const TimePoint start = Clock::now();
@@ -268,7 +298,8 @@ Status run_benchmark(const Options& options) {
   const Status status = measure_query_classes(*session, catalog, options);
   server->stop_serving();
   pool.reset();
-  return status;
+  FIDELIS_TRY(status);
+  return measure_placement(catalog, options);
 }
 
 }  // namespace

@@ -183,11 +183,12 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
   const KeyValue* entry = snapshot.find_value(make_event_key(snapshot.get_last_sequence()));
   const std::string_view last_event = entry != nullptr ? std::string_view(entry->value) : "";
   const std::lock_guard lock(mutex_);
-  if (!index_ || last_event != last_event_) {
-    index_ = FIDELIS_TRY(MatrixIndex::build_index(snapshot, index_.get()));
-    last_event_ = last_event;
+  for (const Entry* cached : {&latest_, &previous_}) {
+    if (cached->index && cached->last_event == last_event) return cached->index;
   }
-  return index_;
+  auto index = FIDELIS_TRY(MatrixIndex::build_index(snapshot, latest_.index.get()));
+  previous_ = std::exchange(latest_, {std::string(last_event), index});
+  return index;
 }
 
 }  // namespace fidelis

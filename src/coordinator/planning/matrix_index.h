@@ -78,16 +78,22 @@ class MatrixIndex {
   mutable std::map<std::string, BatchSet> batch_sets_;
 };
 
-/// Keeps the index of the latest event. Thread-safe.
+/// Keeps the indexes of the last two events, since requests with the older snapshot may still be
+/// running when the newer one arrives. Thread-safe.
 class MatrixIndexCache {
  public:
   /// Returns the index of `snapshot`, and builds it if needed.
   Result<std::shared_ptr<const MatrixIndex>> get_index(const CatalogSnapshot& snapshot);
 
  private:
+  struct Entry {
+    std::string last_event;
+    std::shared_ptr<const MatrixIndex> index;
+  };
+
   std::mutex mutex_;
-  std::string last_event_;
-  std::shared_ptr<const MatrixIndex> index_;
+  Entry latest_;
+  Entry previous_;
 };
 
 }  // namespace fidelis
