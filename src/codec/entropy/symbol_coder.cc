@@ -46,20 +46,27 @@ HWY_INLINE unsigned find_levels(const SymbolModel& model, const uint8_t* context
 }
 
 /// Calls `visit(level, lanes)` for the sparse levels among `level_bits`, with the lanes of that
-/// level in one group. May omit levels without lanes.
+/// level in one group.
 template <typename Visitor>
-HWY_INLINE void visit_sparse_levels(const SymbolModel& model, const GroupLookup& levels,
-                                    uint8_t first_context, unsigned level_bits, Visitor visit) {
-  unsigned sparse_bits = level_bits & ~unsigned{kDenseLevelBit};
-  if (std::popcount(sparse_bits) > 2) {
-    // When the context depends only on the site, most groups have one level.
-    const uint8_t first_bit = model.level_bits[first_context % kContextCount];
-    if ((levels.find_equal(first_bit) | levels.find_equal(0)) == ~uint64_t{0})
-      sparse_bits &= first_bit;
-  }
-  for (; sparse_bits != 0; sparse_bits &= sparse_bits - 1) {
+HWY_INLINE void visit_sparse_levels(const GroupLookup& levels, unsigned level_bits, Visitor visit) {
+  for (unsigned sparse_bits = level_bits & ~unsigned{kDenseLevelBit}; sparse_bits != 0;
+       sparse_bits &= sparse_bits - 1) {
     visit(std::countr_zero(sparse_bits), levels.find_equal(sparse_bits & (0 - sparse_bits)));
   }
+}
+
+/// Whether a full group has one context, as most do when it depends only on the site. With few
+/// sparse levels, the general code costs less than the branch.
+HWY_INLINE bool is_uniform_group(const uint8_t* contexts, size_t remaining_count,
+                                 unsigned level_bits) {
+  if (std::popcount(level_bits / 2) <= 2 || remaining_count < kGroupSize) return false;
+  const ByteTag tag;
+  auto differences = hn::Zero(tag);
+  for (size_t lane = 0; lane < kGroupSize; lane += kByteLaneCount) {
+    differences =
+        differences | (hn::LoadU(tag, contexts + lane) ^ hn::Set(tag, contexts[0] % kContextCount));
+  }
+  return hn::AllTrue(tag, hn::Eq(differences, hn::Zero(tag)));
 }
 
 /// For one group.
@@ -129,7 +136,7 @@ void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16
   const Plane<int16_t> coded_symbols(count);
   const LevelBitmaps bitmaps(count);
   BitCursor cursors[kLevelCount];
-  for (unsigned level = 1; level < kLevelCount; ++level) {
+  for (unsigned level = 0; level < kLevelCount; ++level) {
     cursors[level] = BitCursor(bitmaps.get_bitmap(level));
   }
   size_t coded_count = 0;
@@ -141,16 +148,21 @@ void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16
       group = masked_symbols;
     }
     const uint64_t nonzero_lanes = find_nonzero_lanes(group);
-    const uint64_t valid_lanes = get_valid_lanes(lane, count);
-    const GroupLookup levels(hn::LoadDup128(ByteTag(), model.level_bits.data()), contexts + lane);
-    uint64_t coded_lanes = levels.find_equal(kDenseLevelBit);
-    visit_sparse_levels(
-        model, levels, contexts[lane], level_bits, [&](unsigned level, uint64_t lanes) HWY_ATTR {
-          cursors[level].write_bits(extract_bits(nonzero_lanes, lanes & valid_lanes),
-                                    std::popcount(lanes & valid_lanes));
-          coded_lanes |= nonzero_lanes & lanes;
-        });
-    coded_lanes &= valid_lanes;
+    uint64_t coded_lanes = 0;
+    if (is_uniform_group(contexts + lane, count - lane, level_bits)) {
+      const unsigned level = model.code.contexts[contexts[lane]].level;
+      cursors[level].write_bits(nonzero_lanes, kGroupSize);
+      coded_lanes = level == 0 ? ~uint64_t{0} : nonzero_lanes;
+    } else {
+      const uint64_t valid_lanes = get_valid_lanes(lane, count);
+      const GroupLookup levels(hn::LoadDup128(ByteTag(), model.level_bits.data()), contexts + lane);
+      coded_lanes = levels.find_equal(kDenseLevelBit) & valid_lanes;
+      visit_sparse_levels(levels, level_bits, [&](unsigned level, uint64_t lanes) HWY_ATTR {
+        lanes &= valid_lanes;
+        cursors[level].write_bits(extract_bits(nonzero_lanes, lanes), std::popcount(lanes));
+        coded_lanes |= nonzero_lanes & lanes;
+      });
+    }
     compress_lanes(contexts + lane, coded_lanes, &coded_contexts[coded_count]);
     compress_lanes(group, coded_lanes, &coded_symbols[coded_count]);
     coded_count += std::popcount(coded_lanes);
@@ -182,6 +194,18 @@ HWY_INLINE size_t find_coded_lanes(const SymbolModel& model, const uint8_t* cont
   size_t positions[kLevelCount] = {};
   size_t coded_count = 0;
   for (size_t lane = 0; lane < count; lane += kGroupSize) {
+    if (kSparseCount > 1 && is_uniform_group(contexts + lane, count - lane, level_bits)) {
+      const unsigned level = model.code.contexts[contexts[lane]].level;
+      const uint64_t bits = load_bits(bitmaps.get_bitmap(level), positions[level]);
+      // Only the levels of `level_bits` have a bitmap.
+      const uint64_t coded_lanes =
+          (bits | (0 - uint64_t{level == 0})) & (0 - uint64_t{level_bits >> level & 1});
+      positions[level] += kGroupSize;
+      *group_masks++ = coded_lanes;
+      std::memcpy(coded_contexts + coded_count, contexts + lane, kGroupSize);
+      coded_count += std::popcount(coded_lanes);
+      continue;
+    }
     const GroupLookup levels(table, contexts + lane);
     uint64_t coded_lanes = levels.find_equal(kDenseLevelBit);
     const auto add_lanes = [&](const uint8_t* bitmap, uint64_t lanes, size_t& position) HWY_ATTR {
@@ -191,10 +215,9 @@ HWY_INLINE size_t find_coded_lanes(const SymbolModel& model, const uint8_t* cont
     if constexpr (kSparseCount == 1) {
       add_lanes(first_bitmap, levels.find_equal(1U << first_level), first_position);
     } else if constexpr (kSparseCount > 1) {
-      visit_sparse_levels(model, levels, contexts[lane], level_bits,
-                          [&](unsigned level, uint64_t lanes) HWY_ATTR {
-                            add_lanes(bitmaps.get_bitmap(level), lanes, positions[level]);
-                          });
+      visit_sparse_levels(levels, level_bits, [&](unsigned level, uint64_t lanes) HWY_ATTR {
+        add_lanes(bitmaps.get_bitmap(level), lanes, positions[level]);
+      });
     }
     if (count - lane < kGroupSize) coded_lanes &= get_valid_lanes(lane, count);
     *group_masks++ = coded_lanes;

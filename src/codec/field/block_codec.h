@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "codec/field/field_planes.h"
+#include "codec/field/call_planes.h"
 #include "codec/field/plane_coder.h"
 
 namespace fidelis::codec {

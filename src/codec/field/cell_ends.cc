@@ -17,15 +17,16 @@ enum EndRule : int32_t { kAllComplete, kDotIfCallMissing, kAllMissingIfCallMissi
 void find_ends(const Grid& grid, const FieldPlanes& field) {
   uint8_t* ends = field.ends.data();
   const int32_t* counts = field.numeric_counts.data();
-  for_each_cell<kByteLoop>(grid, field.row_counts[0],
-                           [=](size_t row, size_t lane) { ends[lane] = counts[row] * 2; });
+  for_each_cell<kByteLoop>(
+      grid, field.row_counts[0], [=](size_t lane, int16_t count) { ends[lane] = count * 2; },
+      counts);
   for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
     for_each_cell(
         grid, field.row_counts[index],
-        [=, values = field.values[index].data()](size_t row, size_t lane) {
+        [=, values = field.values[index].data()](size_t lane, int16_t count) {
           const uint8_t end = ends[lane];
           const uint8_t next_end = index * 2 + 2;
-          const bool is_last = counts[row] == index + 1;
+          const bool is_last = count == index + 1;
           const bool is_missing = values[lane] == kMissingValue;
           const bool extends_missing =
               is_missing & (end == static_cast<uint8_t>(next_end + !is_last));
@@ -33,7 +34,8 @@ void find_ends(const Grid& grid, const FieldPlanes& field) {
               (values[lane] == static_cast<int16_t>(kEndOfVector - (index == 0))) &
               (end == next_end);
           ends[lane] = extends_vector_end ? next_end - 2 : extends_missing ? next_end - 1 : end;
-        });
+        },
+        counts);
   }
 }
 
@@ -41,17 +43,26 @@ int32_t find_rule(const Grid& grid, const CallPlanes& calls, const FieldPlanes& 
   return run_vectorized([grid, row_count = field.row_counts[0],
                          counts = field.numeric_counts.data(), states = calls.states.data(),
                          ends = field.ends.data()] {
-    uint8_t broken_rules = 0;
-    for (size_t row = 0; row < row_count && broken_rules != get_low_mask(kNoRule); ++row) {
+    uint8_t called_differences = 0;
+    // For missing calls, by rule.
+    std::array<uint8_t, kNoRule> differences{};
+    for (size_t row = 0; row < row_count; ++row) {
       const auto count = static_cast<uint8_t>(counts[row]);
+      const uint8_t complete_end = count * 2;
+      const uint8_t all_missing_end = apply_rule(kAllMissingIfCallMissing, count, kMissingCall);
       for (size_t lane = row * grid.pitch; lane < row * grid.pitch + grid.sample_count; ++lane) {
-#pragma unroll
-        for (int32_t rule = 0; rule < kNoRule; ++rule) {
-          broken_rules |= ends[lane] != apply_rule(rule, count, states[lane]) ? 1U << rule : 0;
-        }
+        const uint8_t missing_mask = states[lane] == kMissingCall ? 0xff : 0;
+        called_differences |= (ends[lane] ^ complete_end) & ~missing_mask;
+        differences[kAllComplete] |= (ends[lane] ^ complete_end) & missing_mask;
+        differences[kDotIfCallMissing] |= ends[lane] & missing_mask;
+        differences[kAllMissingIfCallMissing] |= (ends[lane] ^ all_missing_end) & missing_mask;
       }
     }
-    return std::countr_one(broken_rules);
+    if (called_differences != 0) return kNoRule;
+    return differences[0] == 0   ? kAllComplete
+           : differences[1] == 0 ? kDotIfCallMissing
+           : differences[2] == 0 ? kAllMissingIfCallMissing
+                                 : kNoRule;
   });
 }
 
@@ -66,28 +77,36 @@ void code_end_plane(PlaneCoder& coder, const CallPlanes& calls, const FieldPlane
   const uint8_t* states = calls.states.data();
   uint8_t* ends = field.ends.data();
   int16_t* symbols = symbol_plane.data();
-  for_each_cell<kByteLoop>(grid, row_count,
-                           [=, source_ends = source != nullptr ? source->ends.data() : states,
-                            max_class = static_cast<uint8_t>(source != nullptr ? 3 : 0),
-                            contexts = contexts.data()](size_t row, size_t lane) {
-                             const auto context = static_cast<uint8_t>(
-                                 states[lane] + std::min(source_ends[lane], max_class) * 4);
-                             contexts[lane] = counts[row] != 0 ? context : kSkippedContext;
-                           });
+  for_each_cell<kByteLoop>(
+      grid, row_count,
+      [=, source_ends = source != nullptr ? source->ends.data() : states,
+       max_class = static_cast<uint8_t>(source != nullptr ? 3 : 0),
+       contexts = contexts.data()](size_t lane, int16_t count) {
+        const auto context =
+            static_cast<uint8_t>(states[lane] + std::min(source_ends[lane], max_class) * 4);
+        contexts[lane] = count != 0 ? context : kSkippedContext;
+      },
+      counts);
   if (coder.is_encoding()) {
-    for_each_cell(grid, row_count, [=](size_t row, size_t lane) {
-      const uint8_t end = ends[lane];
-      symbols[lane] = static_cast<uint8_t>(end == 0 ? 1 : counts[row] * 2 - (end & ~1) + (end & 1));
-    });
+    for_each_cell(
+        grid, row_count,
+        [=](size_t lane, int16_t count) {
+          const uint8_t end = ends[lane];
+          symbols[lane] = static_cast<uint8_t>(end == 0 ? 1 : count * 2 - (end & ~1) + (end & 1));
+        },
+        counts);
   }
   coder.code_symbols(kEndStream, row_count, contexts.data(), symbols);
   if (coder.is_encoding()) return;
-  for_each_cell<kByteLoop>(grid, row_count, [=](size_t row, size_t lane) {
-    const auto complete_end = static_cast<uint8_t>(counts[row] * 2);
-    const auto symbol = static_cast<uint8_t>(symbols[lane]);
-    const auto end = static_cast<uint8_t>(complete_end - (symbol & ~1) + (symbol & 1));
-    ends[lane] = symbol == 1 ? 0 : std::min(end, complete_end);
-  });
+  for_each_cell<kByteLoop>(
+      grid, row_count,
+      [=](size_t lane, int16_t count) {
+        const auto complete_end = static_cast<uint8_t>(count * 2);
+        const auto symbol = static_cast<uint8_t>(symbols[lane]);
+        const auto end = static_cast<uint8_t>(complete_end - (symbol & ~1) + (symbol & 1));
+        ends[lane] = symbol == 1 ? 0 : std::min(end, complete_end);
+      },
+      counts);
 }
 
 }  // namespace
@@ -106,10 +125,10 @@ void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlane
   if (coder.is_encoding()) return;
   for_each_cell<kByteLoop>(
       grid, field.row_counts[0],
-      [rule, counts = field.numeric_counts.data(), states = calls.states.data(),
-       ends = field.ends.data()](size_t row, size_t lane) {
-        ends[lane] = apply_rule(rule, counts[row], states[lane]);
-      });
+      [rule, states = calls.states.data(), ends = field.ends.data()](size_t lane, int16_t count) {
+        ends[lane] = apply_rule(rule, count, states[lane]);
+      },
+      field.numeric_counts.data());
 }
 
 }  // namespace fidelis::codec

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "codec/field/field_planes.h"
+#include "codec/field/call_planes.h"
 #include "codec/field/plane_coder.h"
 
 /// A cell's trailing sentinels need no values. Its end is twice the number of values before them,

@@ -26,7 +26,7 @@ void code_alternate_depths(const FieldContext& context, size_t index) {
       context, index, kFirstValueStream + std::min<size_t>(index, 2),
       [allele = static_cast<uint8_t>(index), totals = context.field.total_depths.data(),
        states = context.calls.states.data(), lows = context.calls.low_alleles.data(),
-       highs = context.calls.high_alleles.data()](size_t /*row*/, size_t lane) {
+       highs = context.calls.high_alleles.data()](size_t lane) {
         const int16_t total = clamp_value(totals[lane]);
         const bool is_low = lows[lane] == allele;
         const bool is_high = highs[lane] == allele;
@@ -69,7 +69,7 @@ void code_depths(const FieldContext& context) {
     return code_generic_values(context);
   code_predicted_values(context, 0, kFirstValueStream + kValueStreamCount,
                         [totals = context.source->total_depths.data(),
-                         states = context.calls.states.data()](size_t /*row*/, size_t lane) {
+                         states = context.calls.states.data()](size_t lane) {
                           const int16_t total = totals[lane];
                           const int16_t size = total < 0 ? 0 : total < 12 ? 4 : total < 40 ? 8 : 12;
                           return Prediction{clamp_value(total),
@@ -82,7 +82,7 @@ void code_local_alleles(const FieldContext& context) {
     code_predicted_values(context, index, kFirstValueStream + std::min<size_t>(index, 2),
                           [is_first = index == 0, states = context.calls.states.data(),
                            lows = context.calls.low_alleles.data(),
-                           highs = context.calls.high_alleles.data()](size_t /*row*/, size_t lane) {
+                           highs = context.calls.high_alleles.data()](size_t lane) {
                             const uint8_t low = lows[lane];
                             const uint8_t high = highs[lane];
                             return Prediction{is_first && low != 0 ? low : high, states[lane]};

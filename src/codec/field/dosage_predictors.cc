@@ -11,10 +11,10 @@ Plane<int32_t> get_row_scales(const FieldPlanes& field) {
 }
 
 /// Codes plane `index` with a context per site, which follows how well that site is imputed.
-/// `predict(row, lane)` returns a context of 0 or 1, which selects one of two sets of 8.
+/// `predict(lane, scale)` returns a context of 0 or 1, which selects one of two sets of 8.
 template <typename Predictor>
 void code_with_site_contexts(const FieldContext& context, size_t index, unsigned stream,
-                             Predictor predict) {
+                             const int32_t* scales, Predictor predict) {
   const uint32_t row_count = context.field.row_counts[index];
   const Plane<int32_t> row_contexts(row_count, 0);
   if (context.coder.is_encoding() && !context.coder.has_minimal_site_columns()) {
@@ -25,52 +25,66 @@ void code_with_site_contexts(const FieldContext& context, size_t index, unsigned
                                                           5, 5, 6, 6, 6, 7, 7, 7};
       int32_t row_context = kContextCount / 2;
       for (size_t row = 0; row < row_count; ++row) {
-        RowResiduals residuals;
-        for (size_t lane = row * pitch; lane < (row + 1) * pitch; ++lane) {
+        uint16_t value_count = 0;
+        uint16_t nonzero_count = 0;
+        uint32_t magnitude_sum = 0;
+        visit_lanes(pitch, [&, predict, values, slot, first_lane = row * pitch,
+                            scale = static_cast<int16_t>(scales[row])](size_t sample) {
+          const size_t lane = first_lane + sample;
           Prediction prediction;
-          [[clang::always_inline]] prediction = predict(row, lane);
-          const auto error = static_cast<int16_t>(values[lane] - prediction.value);
-          const bool is_present = slot.is_present(lane);
-          residuals.value_count += is_present;
-          residuals.nonzero_count += is_present & (error != 0);
-          residuals.magnitude_sum += is_present ? std::abs(error) : 0;
-        }
-        row_context = classify_residuals(residuals, row_context);
+          [[clang::always_inline]] prediction = predict(lane, scale);
+          const auto error =
+              static_cast<int16_t>(slot.is_present(lane) ? values[lane] - prediction.value : 0);
+          value_count += slot.is_present(lane);
+          nonzero_count += error != 0;
+          magnitude_sum += static_cast<uint16_t>(std::abs(error));
+        });
+        row_context = classify_residuals({value_count, nonzero_count, magnitude_sum}, row_context);
         row_contexts[row] = kMergedContexts[row_context];
       }
     });
   }
   context.coder.code_site_column(row_contexts.data(), row_count);
   code_predicted_values(
-      context, index, stream, [=, row_contexts = row_contexts.data()](size_t row, size_t lane) {
+      context, index, stream,
+      [=](size_t lane, int16_t scale, int16_t row_context) {
         Prediction prediction;
-        [[clang::always_inline]] prediction = predict(row, lane);
+        [[clang::always_inline]] prediction = predict(lane, scale);
         return Prediction{prediction.value,
-                          static_cast<int16_t>(prediction.context * 8 + (row_contexts[row] & 7))};
-      });
+                          static_cast<int16_t>(prediction.context * 8 + (row_context & 7))};
+      },
+      scales, row_contexts.data());
 }
 
 /// Returns the first DS of each cell in the scale of `context.field`; without one, GT's dosage.
 Plane<int16_t> get_rescaled_dosages(const FieldContext& context, const int32_t* scales) {
   const uint32_t row_count = context.field.row_counts[0];
   const bool has_source = context.source != nullptr;
-  const Plane<int32_t> factors(row_count);
+  // A factor has 16 fractional bits, and is passed in halves.
+  const Plane<int32_t> whole_factors(row_count);
+  const Plane<int32_t> fraction_factors(row_count);
   for (size_t row = 0; row < row_count; ++row) {
-    factors[row] = has_source ? (scales[row] << 16) / kScales[context.source->forms[row]] : 0;
+    fraction_factors[row] =
+        has_source ? (scales[row] << 16) / kScales[context.source->forms[row]] : 0;
+    whole_factors[row] = fraction_factors[row] >> 16;
   }
   const FieldPlanes no_field;
   const SourcePlane source(context.grid, has_source ? *context.source : no_field, 0, row_count);
   Plane<int16_t> dosages = context.grid.allocate_plane<int16_t>(row_count);
-  for_each_cell(context.grid, row_count,
-                [=, dosages = dosages.data(), source = source.data(), factors = factors.data(),
-                 lows = context.calls.low_alleles.data(),
-                 highs = context.calls.high_alleles.data()](size_t row, size_t lane) {
-                  const int16_t dosage = source[lane];
-                  const uint32_t rescaled =
-                      (static_cast<uint32_t>(dosage) * factors[row] + 0x8000) >> 16;
-                  const int32_t called = ((lows[lane] == 1) + (highs[lane] == 1)) * scales[row];
-                  dosages[lane] = static_cast<int16_t>(dosage >= 0 ? rescaled : called);
-                });
+  for_each_cell(
+      context.grid, row_count,
+      [=, dosages = dosages.data(), source = source.data(), lows = context.calls.low_alleles.data(),
+       highs = context.calls.high_alleles.data()](size_t lane, int16_t scale, int16_t whole_factor,
+                                                  uint16_t fraction_factor) {
+        const int16_t dosage = source[lane];
+        const uint32_t fraction =
+            (uint32_t{static_cast<uint16_t>(dosage)} * fraction_factor + 0x8000) >> 16;
+        const auto rescaled = static_cast<int16_t>(dosage * whole_factor + fraction);
+        const auto called =
+            static_cast<int16_t>((lows[lane] == 1 ? scale : 0) + (highs[lane] == 1 ? scale : 0));
+        dosages[lane] = dosage >= 0 ? rescaled : called;
+      },
+      scales, whole_factors.data(), fraction_factors.data());
   return dosages;
 }
 
@@ -80,11 +94,10 @@ void code_dosages(const FieldContext& context) {
   const Plane<int32_t> scales = get_row_scales(context.field);
   for (size_t index = 0; index < context.field.values.size(); ++index) {
     code_with_site_contexts(
-        context, index, kFirstValueStream + std::min<size_t>(index, 1),
-        [allele = static_cast<uint8_t>(index + 1), scales = scales.data(),
-         states = context.calls.states.data(), lows = context.calls.low_alleles.data(),
-         highs = context.calls.high_alleles.data()](size_t row, size_t lane) {
-          const auto scale = static_cast<int16_t>(scales[row]);
+        context, index, kFirstValueStream + std::min<size_t>(index, 1), scales.data(),
+        [allele = static_cast<uint8_t>(index + 1), states = context.calls.states.data(),
+         lows = context.calls.low_alleles.data(),
+         highs = context.calls.high_alleles.data()](size_t lane, int16_t scale) {
           const bool is_low = (lows[lane] == allele) & (states[lane] != kHaploidCall);
           const auto dosage =
               static_cast<int16_t>((is_low ? scale : 0) + (highs[lane] == allele ? scale : 0));
@@ -105,8 +118,7 @@ void code_probabilities(const FieldContext& context) {
   for (size_t index = 3; index < field.values.size(); ++index) {
     code_along_genome(context, index, first_stream + 3, field.values[index].data());
   }
-  code_with_site_contexts(context, 2, first_stream + 2, [=](size_t row, size_t lane) {
-    const auto scale = static_cast<int16_t>(scales[row]);
+  code_with_site_contexts(context, 2, first_stream + 2, scales, [=](size_t lane, int16_t scale) {
     const int16_t dosage = dosages[lane];
     const bool is_certain =
         (dosage == 0) | (dosage == scale) | (dosage == static_cast<int16_t>(2 * scale));
@@ -114,8 +126,8 @@ void code_probabilities(const FieldContext& context) {
   });
   const SourcePlane homozygous(context.grid, field, 2, field.row_counts[0]);
   code_with_site_contexts(
-      context, 1, first_stream + 1,
-      [=, homozygous = homozygous.data()](size_t /*row*/, size_t lane) {
+      context, 1, first_stream + 1, scales,
+      [=, homozygous = homozygous.data()](size_t lane, int16_t /*scale*/) {
         const int16_t dosage = dosages[lane];
         return Prediction{
             clamp_value(static_cast<int16_t>(dosage - 2 * clamp_value(homozygous[lane]))),
@@ -123,12 +135,12 @@ void code_probabilities(const FieldContext& context) {
       });
   const SourcePlane heterozygous(context.grid, field, 1, field.row_counts[0]);
   code_with_site_contexts(
-      context, 0, first_stream,
-      [=, homozygous = homozygous.data(), heterozygous = heterozygous.data()](size_t row,
-                                                                              size_t lane) {
+      context, 0, first_stream, scales,
+      [=, homozygous = homozygous.data(), heterozygous = heterozygous.data()](size_t lane,
+                                                                              int16_t scale) {
         const auto others =
             static_cast<int16_t>(clamp_value(homozygous[lane]) + clamp_value(heterozygous[lane]));
-        return Prediction{clamp_value(static_cast<int16_t>(scales[row] - others)), others != 0};
+        return Prediction{clamp_value(static_cast<int16_t>(scale - others)), others != 0};
       });
 }
 

@@ -51,16 +51,6 @@ struct FieldPlanes {
   }
 };
 
-/// What predictors know of a cell's GT.
-enum CallState : uint8_t { kReferenceCall, kAlternateCall, kMissingCall, kHaploidCall };
-
-struct CallPlanes {
-  Plane<uint8_t> states;
-  /// The lower and the higher allele. Equal in a haploid call, and 0 in a missing one.
-  Plane<uint8_t> low_alleles;
-  Plane<uint8_t> high_alleles;
-};
-
 /// Turns sentinels and negative numbers into 0, for use in a prediction.
 inline int16_t clamp_value(int16_t value) { return std::max<int16_t>(value, 0); }
 

@@ -287,12 +287,14 @@ void code_along_genome(const FieldContext& context, size_t index, unsigned strea
   coder.code_site_column(columns.contexts.data(), row_count);
 
   const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count);
-  for_each_cell<kByteLoop>(context.grid, row_count,
-                           [contexts = contexts.data(), row_contexts = columns.contexts.data(),
-                            slot = ValueSlot(context.field, index)](size_t row, size_t lane) {
-                             const uint8_t row_context = row_contexts[row] & (kContextCount - 1);
-                             contexts[lane] = slot.is_present(lane) ? row_context : kSkippedContext;
-                           });
+  for_each_cell<kByteLoop>(
+      context.grid, row_count,
+      [contexts = contexts.data(), slot = ValueSlot(context.field, index)](size_t lane,
+                                                                           int16_t row_context) {
+        contexts[lane] =
+            slot.is_present(lane) ? row_context & (kContextCount - 1) : kSkippedContext;
+      },
+      columns.contexts.data());
   coder.code_symbols(stream, row_count, contexts.data(),
                      coder.is_encoding() ? symbols.data() : values);
   if (coder.is_decoding()) decode_rows(context, index, columns, values);

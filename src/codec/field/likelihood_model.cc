@@ -33,8 +33,7 @@ template <bool kHasMismatches>
                                                                quality](size_t sample) {
     const size_t lane = first_lane + sample;
     const ReadCounts counts = reads.count_reads(lane);
-    const auto error =
-        static_cast<int16_t>(values[lane] - LikelihoodSites::predict_value(counts, quality));
+    const auto error = static_cast<int16_t>(values[lane] - predict_likelihood(counts, quality));
     const bool has_reads = kHasMismatches
                                ? (counts.mismatch_count > 0) & (counts.mismatch_count < 512)
                                : counts.mismatch_count == 0;

@@ -61,34 +61,29 @@ struct GenotypeReads {
   }
 };
 
-/// The parameters of the sites.
-struct LikelihoodSites {
-  /// The mean cost of a mismatching read, in quarters of a phred.
-  const int32_t* qualities;
-  /// How large the errors are for genotypes without and with mismatching reads.
-  const int32_t* match_noises;
-  const int32_t* mismatch_noises;
+/// `quality` is the mean cost of a mismatching read, in quarters of a phred.
+[[gnu::always_inline]] inline int16_t predict_likelihood(const ReadCounts& reads, int16_t quality) {
+  const auto fraction_cost = static_cast<int16_t>(reads.mismatch_count * (quality & 3) + 2);
+  const auto mismatch_cost =
+      static_cast<int16_t>(reads.mismatch_count * (quality >> 2) + (fraction_cost >> 2));
+  return clamp_value(static_cast<int16_t>(reads.get_match_cost() + mismatch_cost));
+}
 
-  [[gnu::always_inline]] static int16_t predict_value(const ReadCounts& reads, int16_t quality) {
-    const auto fraction_cost = static_cast<int16_t>(reads.mismatch_count * (quality & 3) + 2);
-    const auto mismatch_cost =
-        static_cast<int16_t>(reads.mismatch_count * (quality >> 2) + (fraction_cost >> 2));
-    return clamp_value(static_cast<int16_t>(reads.get_match_cost() + mismatch_cost));
-  }
+/// The noises say how large a site's errors are for genotypes without and with mismatching reads.
+[[gnu::always_inline]] inline int16_t get_likelihood_context(const ReadCounts& reads,
+                                                             int16_t match_noise,
+                                                             int16_t mismatch_noise) {
+  const auto small_context = static_cast<int16_t>(1 + (match_noise & 3));
+  const int16_t match_context =
+      reads.match_count >= 12 ? static_cast<int16_t>(small_context + 1) : small_context;
+  const auto size = static_cast<int16_t>((mismatch_noise & 7) + 3 +
+                                         get_octave(clamp_value(reads.mismatch_count)));
+  const int16_t context =
+      reads.mismatch_count == 0 ? match_context : std::min<int16_t>(std::max<int16_t>(size, 6), 14);
+  return reads.is_called ? int16_t{0} : context;
+}
 
-  [[gnu::always_inline]] Prediction predict_likelihood(size_t row, const ReadCounts& reads) const {
-    const auto match_context =
-        static_cast<int16_t>(1 + (match_noises[row] & 3) + (reads.match_count >= 12));
-    const auto noise = static_cast<int16_t>((mismatch_noises[row] & 7) + 3);
-    const auto size = static_cast<int16_t>(noise + get_octave(clamp_value(reads.mismatch_count)));
-    const int16_t context = reads.mismatch_count == 0
-                                ? match_context
-                                : std::min<int16_t>(std::max<int16_t>(size, 6), 14);
-    return {predict_value(reads, static_cast<int16_t>(qualities[row])),
-            reads.is_called ? int16_t{0} : context};
-  }
-};
-
+/// The parameters of each site.
 class LikelihoodColumns {
  public:
   explicit LikelihoodColumns(uint32_t row_count)
@@ -96,8 +91,17 @@ class LikelihoodColumns {
 
   /// When encoding, fits the columns to the biallelic genotypes, whose `reads` are given.
   void code_columns(const FieldContext& context, const std::array<GenotypeReads, 3>& reads);
-  LikelihoodSites get_view() const {
-    return {qualities_.data(), match_noises_.data(), mismatch_noises_.data()};
+
+  /// Fills `plane` from `count_reads(lane)`, which returns ReadCounts.
+  template <typename ReadCounter>
+  void predict_plane(const PredictedPlane& plane, ReadCounter count_reads) const {
+    plane.predict_values(
+        [=](size_t lane, int16_t quality, int16_t match_noise, int16_t mismatch_noise) {
+          const ReadCounts reads = count_reads(lane);
+          return Prediction{predict_likelihood(reads, quality),
+                            get_likelihood_context(reads, match_noise, mismatch_noise)};
+        },
+        qualities_.data(), match_noises_.data(), mismatch_noises_.data());
   }
 
  private:

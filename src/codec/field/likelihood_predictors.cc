@@ -88,12 +88,12 @@ class LikelihoodCoder {
   void code_biallelic_genotype(const GenotypeReads& reads, const LikelihoodShortcuts& shortcuts) {
     if (kIndex >= field_.values.size()) return;
     PredictedPlane plane(context_, kIndex);
-    plane.predict_values([reads, sites = columns_.get_view()](size_t row, size_t lane) {
+    columns_.predict_plane(plane, [reads](size_t lane) {
       // Constants let the compiler drop the terms of other genotypes.
       GenotypeReads fixed_reads = reads;
       fixed_reads.index = kIndex;
       fixed_reads.genotype = {kIndex / 2, (kIndex + 1) / 2};
-      return sites.predict_likelihood(row, fixed_reads.count_reads(lane));
+      return fixed_reads.count_reads(lane);
     });
     shortcuts.skip_lanes(kIndex, plane.get_contexts());
     plane.code_values(kFirstGenotypeStream + kIndex);
@@ -118,9 +118,7 @@ class LikelihoodCoder {
                   });
     if (index >= 3) {
       PredictedPlane plane(context_, index);
-      plane.predict_values([reads, sites = columns_.get_view()](size_t row, size_t lane) {
-        return sites.predict_likelihood(row, reads.count_reads(lane));
-      });
+      columns_.predict_plane(plane, [reads](size_t lane) { return reads.count_reads(lane); });
       reuse_costs(row_count, costs, plane);
       plane.code_values(kFirstGenotypeStream + 3 + (genotype.low == genotype.high));
     }
@@ -223,7 +221,7 @@ void code_genotype_qualities(const FieldContext& context) {
       context, 0, kFirstValueStream + kValueStreamCount,
       [cap = static_cast<int16_t>(cap), factor = static_cast<int16_t>(is_from_depth ? 3 : 1),
        sources = is_from_depth ? context.source->values[0].data() : seconds.data(),
-       states = context.calls.states.data()](size_t /*row*/, size_t lane) {
+       states = context.calls.states.data()](size_t lane) {
         const int16_t source = sources[lane];
         const int16_t quality = std::min(clamp_value(static_cast<int16_t>(source * factor)), cap);
         const int16_t size = source < 0 ? 0 : quality == cap ? 4 : 8;

@@ -54,11 +54,13 @@ class RowSignatures {
     std::array<uint16_t, kLaneCount> bits{};
     std::array<uint16_t, kLaneCount> mask_bits{};
     for (size_t step = 0; step < std::min<size_t>(lane_count / kLaneCount, 8); ++step) {
-      visit_lanes(kLaneCount, [&, step_symbols = symbols + step * kLaneCount](size_t lane) {
-        const bool is_known = step_symbols[lane] != kIgnoredSymbol;
-        bits[lane] = bits[lane] * 4 + (is_known ? step_symbols[lane] & 3 : 0);
+#pragma clang loop unroll(disable)
+      for (size_t lane = 0; lane < kLaneCount; ++lane) {
+        const int16_t symbol = symbols[step * kLaneCount + lane];
+        const bool is_known = symbol != kIgnoredSymbol;
+        bits[lane] = bits[lane] * 4 + (is_known ? symbol & 3 : 0);
         mask_bits[lane] = mask_bits[lane] * 4 + is_known;
-      });
+      }
     }
     mask = std::bit_cast<Signature>(mask_bits);
     return std::bit_cast<Signature>(bits);
@@ -220,10 +222,8 @@ void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOpti
     row_contexts[index] =
         (links.classes[row] & 7) + (options.row_kinds != nullptr ? options.row_kinds[row] * 8 : 0);
   }
-  const Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(coded_count);
-  for_each_cell<kByteLoop>(grid, coded_count,
-                           [contexts = contexts.data(), row_contexts = row_contexts.data()](
-                               size_t row, size_t lane) { contexts[lane] = row_contexts[row]; });
+  const Plane<uint8_t> contexts =
+      broadcast_column(grid, coded_count, row_contexts.data(), kContextCount - 1);
   coder.code_symbols(options.stream, coded_count, contexts.data(), residuals.data());
   if (coder.is_decoding()) {
     restore_rows(coder, row_count, links, {coded_rows.data(), coded_count}, residuals.data(),

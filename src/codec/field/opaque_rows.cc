@@ -132,12 +132,8 @@ class OpaqueCoder {
     const Plane<int32_t> row_contexts(row_count_);
     for (size_t row = 0; row < row_count_; ++row) row_contexts[row] = dictionaries_[row].context;
     coder_.code_site_column(row_contexts.data(), row_count_);
-    const Plane<uint8_t> contexts = grid_.allocate_plane<uint8_t>(row_count_);
-    for_each_cell(
-        grid_, row_count_,
-        [contexts = contexts.data(), row_contexts = row_contexts.data()](size_t row, size_t lane) {
-          contexts[lane] = row_contexts[row] & (kContextCount - 1);
-        });
+    const Plane<uint8_t> contexts =
+        broadcast_column(grid_, row_count_, row_contexts.data(), kContextCount - 1);
     coder_.code_symbols(kSymbolStream, row_count_, contexts.data(), symbols_.data());
   }
 

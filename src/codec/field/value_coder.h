@@ -38,21 +38,22 @@ class PredictedPlane {
  public:
   PredictedPlane(const FieldContext& context, size_t index);
 
-  /// Calls `predict(row, lane)`, which returns a Prediction. A lane without a value is predicted
-  /// as its sentinel, and skipped.
-  template <typename Predictor>
-  void predict_values(Predictor predict) const {
-    for_each_cell(context_.grid, context_.field.row_counts[index_],
-                  [=, contexts = get_contexts(), predictions = get_predictions(),
-                   slot = ValueSlot(context_.field, index_)](size_t row, size_t lane) {
-                    Prediction prediction;
-                    [[clang::always_inline]] prediction = predict(row, lane);
-                    const int16_t sentinel = slot.get_sentinel(lane);
-                    predictions[lane] = slot.is_present(lane) ? prediction.value : sentinel;
-                    contexts[lane] = slot.is_present(lane)
-                                         ? static_cast<uint8_t>(prediction.context)
-                                         : kSkippedContext;
-                  });
+  /// `predict` is called as for_each_cell() calls its visitor, and returns a Prediction. A lane
+  /// without a value is predicted as its sentinel, and skipped.
+  template <typename Predictor, typename... Columns>
+  void predict_values(Predictor predict, Columns... columns) const {
+    for_each_cell(
+        context_.grid, context_.field.row_counts[index_],
+        [=, contexts = get_contexts(), predictions = get_predictions(),
+         slot = ValueSlot(context_.field, index_)](size_t lane, auto... values) {
+          Prediction prediction;
+          [[clang::always_inline]] prediction = predict(lane, values...);
+          const int16_t sentinel = slot.get_sentinel(lane);
+          predictions[lane] = slot.is_present(lane) ? prediction.value : sentinel;
+          contexts[lane] =
+              slot.is_present(lane) ? static_cast<uint8_t>(prediction.context) : kSkippedContext;
+        },
+        columns...);
   }
 
   uint8_t* get_contexts() const { return contexts_.data(); }
@@ -71,11 +72,11 @@ class PredictedPlane {
   Plane<int16_t> predictions_;
 };
 
-template <typename Predictor>
+template <typename Predictor, typename... Columns>
 void code_predicted_values(const FieldContext& context, size_t index, unsigned stream,
-                           Predictor predict) {
+                           Predictor predict, Columns... columns) {
   const PredictedPlane plane(context, index);
-  plane.predict_values(predict);
+  plane.predict_values(predict, columns...);
   plane.code_values(stream);
 }
 

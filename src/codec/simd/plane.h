@@ -86,21 +86,39 @@ void for_each_lane(const Grid& grid, size_t row_count, Visitor visit) {
       [=, count = grid.get_lane_count(row_count)] { visit_lanes<kWidth>(count, visit); });
 }
 
-/// As for_each_lane(), calling `visit(row, lane)`. Vectorizes across samples, or across rows when
-/// there is one sample.
-template <size_t kWidth = kWordLoop, typename Visitor>
-void for_each_cell(const Grid& grid, size_t row_count, Visitor visit) {
-  if (grid.pitch == 1) {
-    return for_each_lane(grid, row_count,
-                         [=](size_t lane) { [[clang::always_inline]] visit(lane, lane); });
+/// As for_each_lane(), calling `visit(lane, values...)` with the row's element of each site column,
+/// truncated to 16 bits. Vectorizes across samples, or across rows when there is one sample.
+template <size_t kWidth = kWordLoop, typename Visitor, typename... Elements>
+void for_each_cell(const Grid& grid, size_t row_count, Visitor visit, const Elements*... columns) {
+  if (sizeof...(columns) == 0 || grid.pitch == 1) {
+    return for_each_lane(grid, row_count, [=](size_t lane) {
+      [[clang::always_inline]] visit(lane, static_cast<int16_t>(columns[lane])...);
+    });
   }
-  run_vectorized([=, vector_count = grid.pitch / Grid::kVectorLaneCount] {
-    const size_t pitch = size_t{vector_count} * Grid::kVectorLaneCount;
-    for (size_t row = 0; row < row_count; ++row) {
-      visit_lanes<kWidth>(
-          pitch, [=](size_t sample) { [[clang::always_inline]] visit(row, row * pitch + sample); });
-    }
-  });
+  if constexpr (sizeof...(columns) != 0) {
+    run_vectorized([=, vector_count = grid.pitch / Grid::kVectorLaneCount] {
+      const size_t pitch = size_t{vector_count} * Grid::kVectorLaneCount;
+      for (size_t row = 0; row < row_count; ++row) {
+        // Loaded here, because in the loop the compiler would turn each load into a gather.
+        visit_lanes<kWidth>(pitch,
+                            [=, ... values = static_cast<int16_t>(columns[row])](size_t sample) {
+                              [[clang::always_inline]] visit(row * pitch + sample, values...);
+                            });
+      }
+    });
+  }
+}
+
+/// Returns a plane with each row's element of `column`, masked by `mask`.
+template <typename Element>
+Plane<uint8_t> broadcast_column(const Grid& grid, size_t row_count, const Element* column,
+                                uint8_t mask) {
+  Plane<uint8_t> plane = grid.allocate_plane<uint8_t>(row_count);
+  for_each_cell<kByteLoop>(
+      grid, row_count,
+      [mask, lanes = plane.data()](size_t lane, int16_t value) { lanes[lane] = value & mask; },
+      column);
+  return plane;
 }
 
 }  // namespace fidelis::codec
