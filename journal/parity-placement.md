@@ -32,8 +32,9 @@ implementation. None of those options was built in this repository.
 ## Decoding
 
 `SlotDecoder` accumulates one source at a time (`ec_encode_data_update`) and does not take all k at
-once. At full size, k chunks are 4.5 GB; this way a rebuild holds 3 chunks and reads from one
-machine at a time. Short chunks need no padding, because zeros add nothing. The price is a restart
+once. At full size, k chunks are 4.5 GB; this way a rebuild holds 3 chunks when it reads from one
+machine at a time. Reading strictly one at a time proved to be the tail of a rebuild, so the leader
+now grants each parity decode a number of concurrent sources. Short chunks need no padding, because zeros add nothing. The price is a restart
 when a source fails midway, since the coefficients depend on the set of sources.
 
 If every source matches its digest and the result does not, a parity chunk was miscomputed before

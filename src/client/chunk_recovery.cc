@@ -9,6 +9,7 @@
 
 #include "base/digest.h"
 #include "base/failpoint.h"
+#include "base/thread_pool.h"
 #include "codec/tile_encoder.h"
 
 namespace fidelis {
@@ -51,6 +52,7 @@ class ChunkRecovery {
   }
 
   bool is_readable(uint32_t slot_index, bool is_secondary) const {
+    const std::lock_guard lock(mutex_);
     return get_chunk(stripe_, slot_index, is_secondary).node_id() != 0 &&
            !failures_.contains({slot_index, is_secondary});
   }
@@ -68,6 +70,7 @@ class ChunkRecovery {
   std::optional<Buffer> read_stored_chunk(uint32_t slot_index, bool is_secondary) {
     if (!is_readable(slot_index, is_secondary)) return std::nullopt;
     auto payload = read_chunk(rpc_client_, nodes_, stripe_, slot_index, is_secondary, options_);
+    const std::lock_guard lock(mutex_);
     if (!payload) {
       failures_.emplace(std::pair(slot_index, is_secondary), payload.get_error());
       return std::nullopt;
@@ -90,6 +93,7 @@ class ChunkRecovery {
       hit_failpoint("build_after_transposition");
     }
     if (payload && has_recorded_digest(slot_index, is_secondary, *payload)) return *payload;
+    const std::lock_guard lock(mutex_);
     failures_.emplace(std::pair(slot_index, !is_secondary),
                       payload ? make_error(ErrorCode::kCorruption, "digest mismatch of counterpart")
                               : payload.get_error());
@@ -135,10 +139,15 @@ class ChunkRecovery {
         SlotDecoder::create_decoder(get_data_slot_count(stripe_), sources, {&target_slot, 1},
                                     get_slot(target_slot).primary().size_bytes())
             .take_value();
-    for (const uint32_t slot : sources) {
-      const auto primary = load_from_slot(slot, false);
-      if (!primary) return std::nullopt;
-      decoder.add_source(slot, primary->get_span());
+    const auto add_source = [&](size_t index) -> Status {
+      const auto primary = load_from_slot(sources[index], false);
+      if (!primary) return Error{ErrorCode::kUnavailable, "a source has failed"};
+      const std::lock_guard lock(mutex_);
+      decoder.add_source(sources[index], primary->get_span());
+      return {};
+    };
+    if (!ThreadPool(options_.source_concurrency).run_parallel(sources.size(), add_source)) {
+      return std::nullopt;
     }
     hit_failpoint("build_after_parity_decode");
     return decoder.get_targets().front();
@@ -178,6 +187,8 @@ class ChunkRecovery {
   const NodeEndpoints& nodes_;
   const proto::Stripe& stripe_;
   const TransferOptions& options_;
+  /// Guards the members below while a decode reads its sources.
+  mutable std::mutex mutex_;
   /// Keyed by slot index and is_secondary.
   std::map<std::pair<uint32_t, bool>, Error> failures_;
   std::set<uint32_t> source_node_ids_;

@@ -15,8 +15,8 @@ struct RecoveredChunk {
 
 /// Returns one whole chunk of `stripe`, verified against its digest, from the cheapest source that
 /// works: its own location, the slot's other chunk, or k other slots, in which a secondary stands
-/// in for a lost primary. A chunk whose node_id is 0 is not read. Sources are read one at a time,
-/// so memory is at most 3 chunks. Blocks, and transposes on the calling thread. Thread-safe.
+/// in for a lost primary. A chunk whose node_id is 0 is not read. Memory is one chunk, plus 2 for
+/// each concurrent source. Blocks; outside the scan class it transposes at low priority.
 /// Errors: kUnavailable when a source that would suffice may return; otherwise kCorruption.
 Result<RecoveredChunk> recover_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
                                      const proto::Stripe& stripe, uint32_t slot_index,

@@ -17,6 +17,8 @@ struct TransferOptions {
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
   /// Polled between parts; true ends the transfer with kCancelled. May be empty.
   std::function<bool()> is_cancelled;
+  /// How many sources a parity decode reads at once; at least 1.
+  unsigned source_concurrency = 1;
 };
 
 /// Errors: kUnavailable when `nodes` lacks `node_id`.

@@ -13,7 +13,8 @@ Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const proto::BuildChunkRequest& request,
                                               const ServerCall& call) {
   const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE,
-                                [&] { return call.is_cancelled(); }};
+                                [&] { return call.is_cancelled(); },
+                                std::max(1U, request.source_concurrency())};
   const RecoveredChunk chunk =
       FIDELIS_TRY(recover_chunk(context.rpc_client, request.nodes(), request.stripe(),
                                 request.slot_index(), request.is_secondary(), options));
@@ -59,7 +60,7 @@ Result<std::vector<bool>> read_primaries(const NodeContext& context,
     if (is_data_slot) encoder.add_source(slot, payload->get_span());
     return {};
   };
-  FIDELIS_TRY(ThreadPool(kVerifySourceCount - 1).run_parallel(is_corrupt.size(), read_primary));
+  FIDELIS_TRY(ThreadPool(kVerifySourceCount).run_parallel(is_corrupt.size(), read_primary));
   return is_corrupt;
 }
 
