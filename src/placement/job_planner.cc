@@ -63,7 +63,9 @@ void JobPlanner::add_erasure() {
       assessment_.substitute_node_ids, [](const auto& entry) { return !entry.first.is_secondary; });
   if (lacks_primary || !job_.transfers.empty()) return;
   for (const proto::Slot& slot : job_.stripe.slots()) {
-    if (limiter_.is_cluster_busy() || limiter_.is_target_busy(slot.primary().node_id())) continue;
+    if (limiter_.is_cluster_busy() || limiter_.is_source_busy(0) ||
+        limiter_.is_target_busy(slot.primary().node_id()))
+      continue;
     job_.transfers.push_back(
         {.reason = TransferReason::kErasure, .target_node_id = slot.primary().node_id()});
     limiter_.add_transfer(job_.transfers.back());

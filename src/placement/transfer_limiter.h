@@ -6,12 +6,16 @@
 
 namespace fidelis {
 
+/// How many nodes a transfer without a single source reads at once. Reading 17 chunks one by one
+/// made the parity decodes the tail of every rebuild (journal/repair-scheduling.md).
+inline constexpr uint32_t kDecodeSourceConcurrency = 4;
+
 /// Builds one chunk on `target_node_id`; for kErasure, that node rewrites the stripe.
 struct Transfer {
   ChunkPosition position;
   TransferReason reason = TransferReason::kRepair;
   uint32_t target_node_id = 0;
-  /// Zero when the target reads several nodes, which it does one at a time.
+  /// Zero when the target reads several nodes.
   uint32_t source_node_id = 0;
   /// The target's machine holds the slot's secondary, which then loses its location.
   bool displaces_secondary = false;
@@ -20,8 +24,8 @@ struct Transfer {
 /// Zero removes a limit. That shortens an idle rebuild, but lets it occupy every disk at once;
 /// use it only for measurements (journal/repair-scheduling.md).
 struct TransferLimits {
-  /// Each transfer writes to one machine and reads from one at a time. With an ingest's 40, at
-  /// most 80 machines are being written.
+  /// Each transfer writes to one machine, so with an ingest's 40 at most 80 are being written.
+  /// Twice this number bounds the machines being read.
   uint32_t max_transfer_count = 40;
   /// Applies to a node's reads and to its writes separately.
   uint32_t max_node_transfer_count = 2;
@@ -39,6 +43,7 @@ class TransferLimiter {
   explicit TransferLimiter(TransferLimits limits) : limits_(limits) {}
 
   bool is_cluster_busy() const;
+  /// `node_id` is as Transfer::source_node_id.
   bool is_source_busy(uint32_t node_id) const;
   bool is_target_busy(uint32_t node_id) const;
 
@@ -55,6 +60,7 @@ class TransferLimiter {
 
   const TransferLimits limits_;
   size_t transfer_count_ = 0;
+  size_t read_count_ = 0;
   NodeCounts source_counts_;
   NodeCounts target_counts_;
   TransferPeaks peaks_;

@@ -75,6 +75,7 @@ class JobExecution {
     proto::BuildChunkRequest request;
     *request.mutable_stripe() = make_readable_stripe();
     request.set_generation(stripe_.generation());
+    request.set_source_concurrency(kDecodeSourceConcurrency);
     add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
     std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
     for (const Transfer& transfer : job_.transfers) {

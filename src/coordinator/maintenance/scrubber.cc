@@ -8,8 +8,8 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kNodeScrubTimeout = 7 * 24h;
 constexpr Duration kVerifyTimeout = 1h;
-/// Each step reads one node at a time, so this bounds the disks that a pass keeps busy.
-constexpr unsigned kMaxConcurrentStepCount = 40;
+/// A step reads at most 4 nodes at a time, so a pass keeps at most 80 disks busy.
+constexpr unsigned kMaxConcurrentStepCount = 20;
 /// The clock is stored this many times per period.
 constexpr int kClockStepCount = 16;
 
@@ -106,7 +106,7 @@ Status Scrubber::run_pass(bool is_requested) {
       }
     }
   }
-  ThreadPool pool(kMaxConcurrentStepCount - 1);
+  ThreadPool pool(kMaxConcurrentStepCount);
   const auto run_steps = [&](const auto& items, auto run_step) {
     return pool.run_parallel(items.size(), [&](size_t index) -> Status {
       const bool is_paused =

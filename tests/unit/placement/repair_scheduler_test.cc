@@ -175,6 +175,20 @@ TEST(RepairScheduler, BoundsTheMachinesThatTransfersOccupy) {
   }
 }
 
+TEST(RepairScheduler, CountsEachSourceOfAParityDecode) {
+  SimulatedCluster cluster(400, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 78, .site_group_count = 100});
+  for (uint32_t machine = 0; machine < 3; ++machine) cluster.set_machine_state(machine, false);
+  size_t read_count = 0;
+  for (const StripeJob& job : cluster.plan_jobs()) {
+    for (const Transfer& transfer : job.transfers) {
+      read_count += transfer.source_node_id == 0 ? kDecodeSourceConcurrency : 1;
+    }
+  }
+  EXPECT_GT(read_count, 40);
+  EXPECT_LE(read_count, 80);
+}
+
 TEST(Placement, SpreadsEachRegionAcrossBatches) {
   const auto compute_imbalance = [](bool spreads_across_batches) {
     SimulatedCluster cluster(400, 1, {.spreads_across_batches = spreads_across_batches}, 1);

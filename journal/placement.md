@@ -1,0 +1,71 @@
+# Placement
+
+## Problem
+
+A region scan reads one position-major chunk per sample group and batch, and ends when its busiest
+server does. A sample scan does the same with one sample group's sample-major chunks. Placement has
+to spread both, keep disks even, and keep each stripe's margin, at 12 M chunks.
+
+All figures come from `fidelis-simulate-maintenance`, which drives the real scheduler without I/O.
+"Region" and "sample" are the busiest node's bytes ÷ the mean, computed from the stripe records and
+not from the placer's own model. "Disk" is the largest deviation from the mean. Times are CPU time on
+a machine with a load of 10 to 70 from other work.
+
+## Chosen: one greedy cost
+
+`cost(node) = bytes of the same scan on the node ÷ chunk size + stored bytes ÷ max(3% of the mean, 2 chunks)`,
+among the machines that keep the margin. For a position-major chunk, "the same scan" is the overlap
+with every interval of every batch.
+
+| Machines, batches, chunks | Region | Sample | Disk | Time per chunk |
+|---|---|---|---|---|
+| 400, 25, 2.4 M, each batch by itself (`--spread-across-batches 0`) | 2.33 | 1.46 | 0.0% | 8.3 µs |
+| 400, 25, 2.4 M | **1.34** | 1.46 | 0.1% | 7.6 µs |
+| 1,000, 125, 12.1 M | 1.24 | 2.07 | 0.0% | 22.5 µs |
+
+The sample figure is granularity: 570 chunks on 400 nodes cannot do better than 1.40, and on 1,000
+nodes 1.75.
+
+Loads are kept per exact interval. Fixed genomic bins would be faster, but no width suits both 5 Mb
+tiles and the 10 kb tiles of a small store, so they were not built.
+
+## Each term by itself
+
+24 machines: `--batches 5 --sample-groups 16 --site-groups 60`. 400 machines: `--site-groups 20`.
+Both with `--schedule-transposition`, one constant changed per row.
+
+| Variant | 24: region, disk, margin | 24 after losing 3: region | 400: region, disk |
+|---|---|---|---|
+| As chosen | 1.25, 0.3%, 4 | 1.26 | 1.39, 0.9% |
+| Disk term only breaks ties | 1.25, 1.6%, 4 | 1.28 | 1.33, 2.8% |
+| Disk term 20 to 30 times stronger | 1.45, 0.2%, 4 | 1.42 | 1.60, 0.3% |
+| Secondaries always outside the stripe | **2.27**, 4.9%, 4 | 3.04 | 1.39, 0.9% |
+| Secondaries anywhere but on their primary's machine | 1.23, 0.3%, **3** | 1.21 | 1.39, 0.9% |
+| Always wait for the best node when it is busy | 1.25, 0.7%, 4 | 1.25 | 1.39, 0.9% |
+| Always take an idle node | 1.27, 0.6%, 4 | 1.31 | 1.39, 0.9% |
+
+- **"Outside the stripe" is wrong on a small cluster.** With 24 machines only 4 are outside, and they
+  take a stripe's 17 secondaries. It is also unnecessary. Four machines take four slots only if those
+  slots hold each other's secondaries, so it is enough to avoid the parity machines and cycles of up to
+  4 slots. That gives a margin of 4 from 7 machines up, where the design expected it from 37.
+- The disk term costs 0.06 of region balance at 400 machines. It stays, because it keeps disks far from
+  the point at which rebalancing rewrites data.
+- **Wrong guess:** I expected that taking any idle node, to keep transfers running, would ruin the
+  spread. It costs 0.05 at most.
+- **A wrong first simulation** gave 1.52 against 2.45. Its intervals varied from nearly 0 to twice the
+  mean length at equal bytes, so single dense chunks set the maximum. Real batches have about equal
+  bytes per base at one position.
+
+## Rebalancing
+
+Chunks move only from above the mean to below it, so none moves back. The first version took any such
+move that did not worsen a scan. It spent its budget on the first stripes that it visited. Now
+successive passes require that the source holds 4, 3, 2 and 1 more chunks of the same scan than the
+target, and a last pass takes anything.
+
+| Growth | Version | Chunks moved | Region | Sample | Disk |
+|---|---|---|---|---|---|
+| 21 to 36 machines | First | 4,355 | 1.92 | 1.83 | 2.5% |
+| | Passes | 4,367 | 1.48 | 1.34 | 2.7% |
+| 397 to 497 machines | First | 24,960 | 1.71 | | 2.8% |
+| | Passes | 25,102 | 1.46 | | 3.0% |
