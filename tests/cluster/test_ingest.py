@@ -7,7 +7,8 @@ import subprocess
 
 import pytest
 
-from harness import Cohort, read_bcftools_records, run_program
+from harness import Cohort, read_bcftools_records, run_program, wait_until
+from harness.cluster import is_process_running
 from harness.ingest_checks import (
     assert_both_layouts_return,
     assert_refused,
@@ -225,19 +226,37 @@ def test_interrupt_frees_the_names_while_stdin_is_open(store, cohort_path):
     assert list_batch_names(store) == ["next"]
 
 
+def kill_nodes(cluster, machines):
+    """Leaves the coordinators running."""
+    process_ids = [pid for machine in machines for pid in cluster.get_process_ids(machine, "node*")]
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_process_running, process_ids)))
+
+
 def test_node_that_fails_after_placement_is_replaced(start_cluster, cohort_path, tmp_path):
     cluster = start_cluster(machine_count=10)
     arguments = ("--batch=week", *MANY_TILE_OPTIONS, cohort_path)
     process = start_stopped_ingest(cluster, tmp_path, "ingest.stripe_placed", *arguments)
     # Every stripe uses 7 of the 10 nodes, and several are placed before the failure is known.
-    for machine in cluster.get_machine_names()[:3]:
-        for process_id in cluster.get_process_ids(machine, "node*"):
-            os.kill(process_id, signal.SIGKILL)
+    kill_nodes(cluster, cluster.get_machine_names()[:3])
     process.send_signal(signal.SIGCONT)
     messages = process.communicate()[1]
     assert process.returncode == 0, messages
     assert "again" in messages
     assert cluster.view_records() == read_bcftools_records(cohort_path)
+
+
+def test_ingest_continues_after_an_outage_of_every_node(store, cohort_path, tmp_path):
+    arguments = ("--batch=week", cohort_path)
+    process = start_stopped_ingest(store, tmp_path, "ingest.stripe_placed", *arguments)
+    kill_nodes(store, store.get_machine_names())
+    process.send_signal(signal.SIGCONT)
+    assert any("again" in line for line in process.stderr)
+    store.start_cluster()
+    messages = process.communicate()[1]
+    assert process.returncode == 0, messages
+    assert store.view_records() == read_bcftools_records(cohort_path)
 
 
 def test_position_fields_store_less_and_return_the_same(store, cohort_path):

@@ -1,5 +1,7 @@
 #include "client/ingest/ingest_attempt.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "base/random.h"
 
@@ -9,11 +11,17 @@ namespace {
 constexpr Duration kRenewalInterval = 2s;
 constexpr Duration kRenewalTimeout = 5s;
 constexpr Duration kAbortTimeout = 10s;
+constexpr Duration kMinRetryTimeout = 30s;
+constexpr Duration kMaxRetryTimeout = 15min;
 
 }  // namespace
 
 IngestAttempt::IngestAttempt(Session& session)
     : session_(session), attempt_id_(generate_random_id()) {}
+
+Duration IngestAttempt::get_retry_timeout() const {
+  return std::clamp(Clock::now() - start_time_, kMinRetryTimeout, kMaxRetryTimeout);
+}
 
 Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(const proto::Manifest& manifest) {
   proto::BeginIngestRequest request;

@@ -18,6 +18,10 @@ class IngestAttempt {
   uint64_t get_attempt_id() const { return attempt_id_; }
   Session& get_session() const { return session_; }
 
+  /// Returns how long a step retries while the cluster is unavailable. It grows with the work that
+  /// a failure would discard.
+  Duration get_retry_timeout() const;
+
   /// Reserves the names and keeps renewing them, unless a batch of this name is committed.
   Result<proto::BeginIngestResponse> begin_attempt(const proto::Manifest& manifest);
 
@@ -35,6 +39,7 @@ class IngestAttempt {
 
   Session& session_;
   const uint64_t attempt_id_;
+  const TimePoint start_time_ = Clock::now();
   mutable std::mutex mutex_;
   std::optional<Error> failure_;
   std::atomic<bool> may_hold_reservation_ = false;

@@ -15,7 +15,8 @@ constexpr size_t kMaxQueuedStripeCount = 8;
 constexpr unsigned kExtraStripeThreadCount = 4;
 /// Three parity chunks, three decoded for the verification, and one source.
 constexpr size_t kParityChunkCount = 7;
-constexpr int kMaxPlacementCount = 12;
+/// How long a placement may look for other nodes before the failed ones are tried again.
+constexpr Duration kExclusionTimeout = 2s;
 
 }  // namespace
 
@@ -82,33 +83,48 @@ Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
   hit_failpoint("ingest.stripe_written");
   proto::RecordStripeRequest request;
   *request.mutable_stripe() = stripe.placement.stripe();
-  FIDELIS_TRY(attempt_.get_session().call_coordinator<proto::Empty>(request));
+  FIDELIS_TRY(
+      attempt_.get_session().call_coordinator<proto::Empty>(request, attempt_.get_retry_timeout()));
   hit_failpoint("ingest.stripe_recorded");
   return request.stripe();
 }
 
-Status StripeWriter::write_stripe(PreparedStripe& stripe) {
-  std::optional<Error> write_error;
-  for (int placement_count = 0; placement_count < kMaxPlacementCount; ++placement_count) {
-    proto::PlaceStripeRequest request;
-    *request.mutable_stripe() = stripe.placement.stripe();
-    request.mutable_failed_node_ids()->Add(stripe.failed_node_ids.begin(),
-                                           stripe.failed_node_ids.end());
-    auto placement = attempt_.get_session().call_coordinator<proto::PlaceStripeResponse>(request);
-    if (!placement && !write_error) return placement.get_error();
-    if (!placement) return write_error->add_context(placement.get_error().message + "; last write");
-    stripe.placement = placement.take_value();
-    hit_failpoint("ingest.stripe_placed");
-    write_error = FIDELIS_TRY(write_missing_chunks(stripe));
-    if (!write_error) return {};
-    log_warning("placing stripe_index={} again: {}", request.stripe().stripe_index(),
-                write_error->message);
+Status StripeWriter::place_stripe(PreparedStripe& stripe) {
+  proto::PlaceStripeRequest request;
+  *request.mutable_stripe() = stripe.placement.stripe();
+  request.mutable_failed_node_ids()->Add(stripe.failed_node_ids.begin(),
+                                         stripe.failed_node_ids.end());
+  const bool excludes_nodes = !stripe.failed_node_ids.empty();
+  auto placement = attempt_.get_session().call_coordinator<proto::PlaceStripeResponse>(
+      request, excludes_nodes ? kExclusionTimeout : attempt_.get_retry_timeout());
+  if (!placement && excludes_nodes) {
+    // A short outage of the client's network fails every node.
+    stripe.failed_node_ids.clear();
+    return place_stripe(stripe);
   }
-  return write_error->add_context(fmt::format("{} placements failed", kMaxPlacementCount));
+  stripe.placement = FIDELIS_TRY(placement);
+  hit_failpoint("ingest.stripe_placed");
+  return {};
+}
+
+Status StripeWriter::write_stripe(PreparedStripe& stripe) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    FIDELIS_TRY(place_stripe(stripe));
+    const std::optional<Error> write_error = FIDELIS_TRY(write_missing_chunks(stripe));
+    if (!write_error) return {};
+    const uint32_t stripe_index = stripe.placement.stripe().stripe_index();
+    if (!deadline) deadline = Clock::now() + attempt_.get_retry_timeout();
+    if (Clock::now() > *deadline) {
+      return write_error->add_context(
+          fmt::format("too few nodes accept stripe_index={}", stripe_index));
+    }
+    log_warning("placing stripe_index={} again: {}", stripe_index, write_error->message);
+  }
 }
 
 Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& stripe) {
-  const proto::Stripe& record = stripe.placement.stripe();
+  proto::Stripe& record = *stripe.placement.mutable_stripe();
   const MemoryBudget::Reservation window_slot(write_window_, 1);
   std::vector<Status> outcomes(get_slot_count(record));
   FIDELIS_TRY(transfer_pool_.run_parallel(outcomes.size(), [&](size_t slot_index) -> Status {
@@ -123,6 +139,7 @@ Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& 
     stripe.durable_node_ids[slot_index] = outcomes[slot_index] ? node_id : 0;
     if (outcomes[slot_index]) continue;
     stripe.failed_node_ids.push_back(node_id);
+    get_mutable_chunk(record, slot_index, false).set_node_id(0);
     write_error = outcomes[slot_index].get_error().add_context(fmt::format("node_id={}", node_id));
   }
   return write_error;

@@ -41,6 +41,7 @@ class StripeWriter {
 
   Status submit_stripe(PendingStripe chunks);
   Result<proto::Stripe> store_stripe(uint32_t stripe_index, const PendingStripe& chunks);
+  Status place_stripe(PreparedStripe& stripe);
   Status write_stripe(PreparedStripe& stripe);
   /// In these two, the outer error ends the ingest; the inner one is that of a node.
   Result<std::optional<Error>> write_missing_chunks(PreparedStripe& stripe);
