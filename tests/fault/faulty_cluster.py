@@ -1,21 +1,16 @@
 """A local cluster whose machines can fail in each way that the suite covers."""
 
-import contextlib
-import json
 import random
 import re
 import shutil
-import ssl
-import tomllib
-import urllib.request
 from collections.abc import Iterable
 from pathlib import Path
-from typing import Any
 
 from network import PacketFilter
 from shim_control import MachineShim
 
-from harness import Cluster, wait_until
+from harness import Cluster
+from harness.etcd_gateway import call_etcd, find_etcd_leader, list_voters
 
 FIRST_GROUP_ID = 61000
 
@@ -57,43 +52,15 @@ class FaultyCluster:
     def get_other_machines(self, machines: list[str]) -> list[str]:
         return [name for name in self.machines if name not in machines]
 
-    def get_voters(self) -> list[str]:
-        return [name for name in self.machines if self.cluster.get_process_ids(name, "etcd")]
-
-    def call_etcd(self, machine: str, method: str) -> dict[str, Any]:
-        """Returns the answer of the machine's member, or {} when there is none."""
-        directory = self.get_config_directory(machine)
-        config = tomllib.loads((directory / "coordinator.toml").read_text())["etcd"]
-        context = ssl.create_default_context(cafile=directory / config["ca_file"])
-        context.load_cert_chain(
-            directory / config["certificate_file"], directory / config["key_file"]
-        )
-        opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-        )
-        url = f"https://{config['client_address']}/v3/{method}"
-        with contextlib.suppress(OSError), opener.open(url, b"{}", timeout=5) as response:
-            return dict(json.load(response))
-        return {}
-
-    def is_etcd_leader(self, machine: str) -> bool:
-        status = self.call_etcd(machine, "maintenance/status")
-        return "leader" in status and status["leader"] == status["header"]["member_id"]
-
     def has_seven_running_voters(self) -> bool:
-        members = self.call_etcd(self.find_etcd_leader(), "cluster/member/list").get("members", [])
+        leader = find_etcd_leader(self.cluster)
+        members = call_etcd(self.cluster, leader, "cluster/member/list").get("members", [])
         voter_ports = {
             int(member["peerURLs"][0].rpartition(":")[2])
             for member in members
             if not member.get("isLearner")
         }
-        return len(voter_ports) == 7 and voter_ports <= self.get_ports(self.get_voters())
-
-    def find_etcd_leader(self) -> str:
-        return wait_until(
-            lambda: next(filter(self.is_etcd_leader, self.get_voters()), ""),
-            description="an etcd leader",
-        )
+        return len(voter_ports) == 7 and voter_ports <= self.get_ports(list_voters(self.cluster))
 
     def find_maintenance_leader(self) -> str:
         port = int(self.cluster.get_status()["leader_address"].rpartition(":")[2])
@@ -101,8 +68,8 @@ class FaultyCluster:
 
     def choose_victims(self) -> list[str]:
         """Returns 3 voters, with the etcd leader and the maintenance leader among them."""
-        victims = {self.find_etcd_leader(), self.find_maintenance_leader()}
-        others = [machine for machine in self.get_voters() if machine not in victims]
+        victims = {find_etcd_leader(self.cluster), self.find_maintenance_leader()}
+        others = [machine for machine in list_voters(self.cluster) if machine not in victims]
         return sorted([*victims, *self.generator.sample(others, 3 - len(victims))])
 
     def get_chunk_files(self, machines: Iterable[str], pattern: str = "*") -> list[Path]:

@@ -32,11 +32,11 @@ class Guard:
 
 GUARDS = {
     "fsync": Guard(
-        "test_machine_faults.py::test_power_cut_of_the_whole_cluster",
+        "test_machine_faults.py::test_power_cut_of_the_whole_cluster[ingest_only]",
         [Substitution("src/storage/chunk_file.cc", "return file_.sync_to_disk();", "return {};")],
     ),
     "directory-fsync": Guard(
-        "test_machine_faults.py::test_power_cut_of_the_whole_cluster",
+        "test_machine_faults.py::test_power_cut_of_the_whole_cluster[ingest_only]",
         [
             Substitution(
                 "src/storage/chunk_store.cc",

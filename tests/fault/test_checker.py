@@ -31,7 +31,8 @@ def find_broken_promises(*operations):
 ACKNOWLEDGED = make_change("ingest", SECOND, 2)
 UNACKNOWLEDGED = make_change("ingest", SECOND, 2, succeeded=False)
 WITHDRAWAL = make_change("withdraw", FIRST[:1], 2)
-FAILED_SCAN = Operation("scan", 2, 3)
+INTERRUPTED_SCAN = Operation("scan", 2.5, 3.5, error="withdrawn during the scan")
+FAILED_SCAN = Operation("scan", 2, 3, error="exit_code=1")
 
 
 @pytest.mark.parametrize(
@@ -40,6 +41,7 @@ FAILED_SCAN = Operation("scan", 2, 3)
         [ACKNOWLEDGED, make_scan(FIRST, 2.5), make_scan(FIRST + SECOND, 4)],
         [UNACKNOWLEDGED, make_scan(FIRST, 4), make_scan(FIRST + SECOND, 6)],
         [WITHDRAWAL, make_scan(FIRST, 2.5), make_scan(FIRST[1:], 4)],
+        [WITHDRAWAL, INTERRUPTED_SCAN, make_scan(FIRST[1:], 4)],
         [Operation("outage", 2.5, 4), FAILED_SCAN, make_scan(FIRST, 5)],
     ],
 )
@@ -66,6 +68,25 @@ def test_allowed_history_passes(operations):
             ],
         ),
         ("P5", [FAILED_SCAN, make_scan(FIRST, 5)]),
+        ("P5", [Operation("ingest", 2, 3, error="exit_code=1"), make_scan(FIRST, 5)]),
+        ("P5", [INTERRUPTED_SCAN, make_scan(FIRST, 5)]),
+        ("P5", [WITHDRAWAL, FAILED_SCAN, make_scan(FIRST[1:], 5)]),
+        (
+            "P5",
+            [
+                WITHDRAWAL,
+                dataclasses.replace(INTERRUPTED_SCAN, start_time=3.2),
+                make_scan(FIRST[1:], 5),
+            ],
+        ),
+        (
+            "P5",
+            [
+                WITHDRAWAL,
+                dataclasses.replace(INTERRUPTED_SCAN, sample_names=FIRST[1:]),
+                make_scan(FIRST[1:], 5),
+            ],
+        ),
         ("withdrawal", [WITHDRAWAL, make_scan(FIRST, 4)]),
     ],
 )

@@ -110,8 +110,10 @@ def test_old_disk_of_a_member_of_the_only_quorum(start_scenario):
     scenario.finish_run()
 
 
-def test_power_cut_of_the_whole_cluster(start_scenario):
-    scenario = start_scenario(withdraws_samples=True)
+@pytest.mark.parametrize("withdraws_samples", [False, True], ids=["ingest_only", "with_erasure"])
+def test_power_cut_of_the_whole_cluster(start_scenario, withdraws_samples):
+    """Deletions sync the directories too, so only `ingest_only` shows that each write does."""
+    scenario = start_scenario(withdraws_samples=withdraws_samples)
     for _ in range(2):
         scenario.wait_for_batches()
         # One write is certain to be unsynced when the power fails.

@@ -8,6 +8,8 @@ import corruption
 import pytest
 from partitions import PARTITIONS
 
+from harness import wait_until
+
 ROUND_COUNT = int(os.environ.get("FIDELIS_FAULT_ROUND_COUNT", "4"))
 DISK_FAULT_VALUES = {"failed_fsync": 1, "full_disk": 1, "disk_delay_milliseconds": 200}
 
@@ -69,6 +71,11 @@ TRANSIENT_FAULTS = [cut_power, kill_one_process, pause_machine, pause_one_proces
 DESTRUCTIVE_FAULTS = [wipe_machine, roll_back_disk, corrupt_chunks]
 
 
+def are_all_nodes_writable(cluster):
+    machines = cluster.get_status()["machines"]
+    return all(node["is_writable"] for machine in machines for node in machine["nodes"])
+
+
 def run_round(scenario):
     faults, generator = scenario.faults, scenario.faults.generator
     candidates = TRANSIENT_FAULTS + DESTRUCTIVE_FAULTS
@@ -85,6 +92,8 @@ def run_round(scenario):
         scenario.wait_for_batches(generator.randrange(3))
         scenario.wait_for_scans(generator.randrange(10))
     scenario.cluster.start_cluster()
+    if fail_disk in chosen_faults:
+        wait_until(lambda: are_all_nodes_writable(scenario.cluster))
     if corrupt_chunks in chosen_faults:
         scenario.cluster.run_command("admin", "scrub")
     if set(chosen_faults) & set(DESTRUCTIVE_FAULTS):

@@ -59,6 +59,7 @@ def record_history(arguments: argparse.Namespace) -> str:
     try:
         with Workload(client, options) as workload:
             track_outages(client, arguments.outage_file, arguments.seconds)
+            workload.stop_clients()
         return workload.scan_whole_matrix(arguments.wait_timeout)
     finally:
         history.write_file(arguments.history)

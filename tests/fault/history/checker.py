@@ -25,6 +25,7 @@ class Checker:
     def __init__(self, history: History) -> None:
         self.history = history
         self.matrix = history.matrix
+        self.outages = history.select_operations("outage")
         self.submitted: dict[str, float] = {}
         self.acknowledged: dict[str, float] = {}
         self.observed: dict[str, float] = {}
@@ -41,10 +42,21 @@ class Checker:
         for scan in history.select_operations("scan"):
             record_earliest(self.observed, scan.returned_samples, scan.end_time)
 
-    def check_availability(self, scan: Operation) -> Iterator[Violation]:
-        outages = self.history.select_operations("outage")
-        if not scan.succeeded and scan.must_succeed and not any(map(scan.overlaps, outages)):
-            yield Violation("P5", f"failed: {scan.error}")
+    def has_lost_sample_to_withdrawal(self, scan: Operation) -> bool:
+        """A scan cannot finish once cells that it selected are erased, and must then say so."""
+        return "withdrawn during the scan" in scan.error and any(
+            submitted_time <= scan.end_time
+            and self.withdrawal_acknowledged.get(name, math.inf) >= scan.start_time
+            and (not scan.sample_names or name in scan.sample_names)
+            for name, submitted_time in self.withdrawal_submitted.items()
+        )
+
+    def check_availability(self, operation: Operation) -> Iterator[Violation]:
+        has_failed = operation.error and operation.must_succeed
+        if not has_failed or any(map(operation.overlaps, self.outages)):
+            return
+        if not self.has_lost_sample_to_withdrawal(operation):
+            yield Violation("P5", f"{operation.format_summary()}: failed: {operation.error}")
 
     def check_cells(self, scan: Operation) -> Iterator[Violation]:
         """A scan that fails may stop early, but what it wrote must be right."""
@@ -81,7 +93,6 @@ class Checker:
         return any(scan.end_time >= time and name in scan.returned_samples for scan in scans)
 
     def check_scan(self, scan: Operation) -> Iterator[Violation]:
-        yield from self.check_availability(scan)
         if not scan.succeeded and scan.row_count == 0:
             return
         for name in scan.returned_samples:
@@ -123,6 +134,8 @@ def find_violations(history: History, *, is_finished: bool = True) -> list[Viola
             Violation(violation.promise, f"{scan.format_summary()}: {violation.message}")
             for violation in dict.fromkeys(checker.check_scan(scan))
         ]
+    for operation in history.operations:
+        violations += checker.check_availability(operation)
     return violations
 
 

@@ -1,11 +1,13 @@
 """Runs client commands and records them in a history."""
 
 import contextlib
+import signal
 import subprocess
 import time
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 from history.model import CONTIG, Region, compute_rows_digest, normalize_record
 from history.operations import History, Operation
@@ -23,25 +25,28 @@ class RecordingClient:
     config_path: Path
     ingest_options: Sequence[str] = ()
     environment: Mapping[str, str] | None = None
+    running_processes: set[subprocess.Popen[str]] = field(default_factory=set)
 
     def run_command(
         self, *arguments: str, timeout: float, input_text: str = ""
     ) -> tuple[int | None, str, str]:
         """Returns the exit code (None after `timeout`), stdout and stderr."""
         command = [str(self.program), "--config", str(self.config_path), *arguments]
-        try:
-            result = subprocess.run(
-                command,
-                input=input_text.encode(),
-                capture_output=True,
-                timeout=timeout,
-                env=self.environment,
-                check=False,
-            )
-        except subprocess.TimeoutExpired:
-            return None, "", f"no answer after timeout={timeout} s"
-        output, errors = (text.decode(errors="replace") for text in (result.stdout, result.stderr))
-        return result.returncode, output, errors
+        pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        with subprocess.Popen(command, env=self.environment, errors="replace", **pipes) as process:
+            self.running_processes.add(process)
+            try:
+                output, errors = process.communicate(input_text, timeout)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                return None, "", f"no answer after timeout={timeout} s"
+            finally:
+                self.running_processes.remove(process)
+        return process.returncode, output, errors
+
+    def kill_commands(self) -> None:
+        for process in self.running_processes.copy():
+            process.kill()
 
     def run_operation(
         self, operation: Operation, *arguments: str, timeout: float, input_text: str = ""
@@ -52,7 +57,8 @@ class RecordingClient:
         )
         operation.end_time = time.monotonic()
         operation.succeeded = exit_code == 0
-        operation.error = "" if operation.succeeded else f"exit_code={exit_code} {errors[-2000:]}"
+        operation.must_succeed &= exit_code != -signal.SIGKILL
+        operation.error = "" if operation.succeeded else f"exit_code={exit_code} {errors[:2000]}"
         return output
 
     def ingest_batch(self, batch_index: int) -> Operation:

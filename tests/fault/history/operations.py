@@ -18,13 +18,15 @@ class Operation:
     start_time: float
     end_time: float = math.inf
     succeeded: bool = False
+    # Empty unless the command has failed.
     error: str = ""
     # Ingest: the batch. Withdraw: the sample. Scan: the selection, empty for all samples.
     batch_index: int | None = None
     sample_names: list[str] = field(default_factory=list)
     region: Region | None = None
     layout: str = "auto"
-    # Whether a failure breaks P5. A forced layout may be absent until repair has ended.
+    # Whether a failure breaks P5. A forced layout may be absent until repair has ended, and a
+    # test may kill a client.
     must_succeed: bool = True
     # What a scan wrote, even if it then failed.
     returned_samples: list[str] = field(default_factory=list)
@@ -37,7 +39,7 @@ class Operation:
     def format_summary(self) -> str:
         return (
             f"{self.kind} start_time={self.start_time:.3f} end_time={self.end_time:.3f} "
-            f"samples={self.sample_names or 'all'} region={self.region} layout={self.layout}"
+            f"samples={self.sample_names[:2] or 'all'} region={self.region} layout={self.layout}"
         )
 
 

@@ -49,6 +49,9 @@ class Workload:
         return self
 
     def __exit__(self, *_: object) -> None:
+        """Kills what still runs, so that a failed run ends at once."""
+        self.stop_event.set()
+        self.client.kill_commands()
         self.stop_clients()
 
     def stop_clients(self) -> None:
