@@ -1,4 +1,6 @@
-"""--merge-alleles on the halves of one multi-allelic file, with their unused alleles trimmed."""
+"""--merge-alleles against `bcftools merge`."""
+
+import itertools
 
 import pytest
 
@@ -8,6 +10,9 @@ REAL_FILE_NAMES = [
     "hail_joint_100s_chr22",
     "vcflib_1kg_phase3_2504s_chr22",
 ]
+# REF and ALT of each class that bcftools tells apart, and None for no record.
+ALLELES = [None, "A .", "A C", "A G,C", "A G,<NON_REF>", "A AT", "AC A", "ACC A", "AC TT", "ACC TG"]
+ALLELES += ["AC A,TC", "AC *,ACC"]
 
 
 def write_half(path, sample_names, output_path):
@@ -41,3 +46,23 @@ def test_halves_merge_as_with_bcftools(cluster, tmp_path, name):
     records = cluster.view_records("--merge-alleles", "--no-info")
     assert records == split_records(expected)
     assert len(records) < len(cluster.view_records("-G"))
+
+
+def test_every_combination_of_classes_groups_as_with_bcftools(cluster, tmp_path):
+    paths = [tmp_path / f"{index}.bcf" for index in range(3)]
+    for index, path in enumerate(paths):
+        lines = [
+            "##fileformat=VCFv4.2",
+            "##contig=<ID=1>",
+            '##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">',
+            f"#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT s{index}".replace(" ", "\t"),
+        ]
+        for number, combination in enumerate(itertools.product(ALLELES, repeat=3), start=1):
+            if alleles := combination[index]:
+                genotype = "0/0" if alleles.endswith(".") else "0/1"
+                lines.append(f"1 {10 * number} . {alleles} . . . GT {genotype}".replace(" ", "\t"))
+        run_program("bcftools", "view", "-o", path, input="\n".join(lines) + "\n")
+        run_program("bcftools", "index", path)
+        cluster.ingest_batch(f"batch{index}", path)
+    expected = split_records(run_program("bcftools", "merge", *paths).stdout)
+    assert cluster.view_records("--merge-alleles", "--no-info") == expected

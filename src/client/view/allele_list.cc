@@ -15,7 +15,7 @@ bool is_sequence(std::string_view allele) {
 
 uint8_t classify_allele(std::string_view reference, std::string_view allele) {
   if (allele == "<*>" || allele == "<NON_REF>" || allele == "<X>" || allele == ".") return 0;
-  if (!is_sequence(allele)) return kOtherVariant;
+  if (!is_sequence(allele)) return allele.starts_with('<') ? kOtherVariant : kBreakendOrOverlap;
   while (!reference.empty() && !allele.empty() && is_same_base(reference.front(), allele.front())) {
     reference.remove_prefix(1);
     allele.remove_prefix(1);

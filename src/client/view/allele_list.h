@@ -12,7 +12,13 @@ using AlleleList = std::vector<std::string>;
 
 /// Classes of ALT alleles. A record's class is the union of its alleles', and 0 when it has none
 /// but <*> or <NON_REF>.
-enum VariantClass : uint8_t { kSnp = 1, kMnp = 2, kIndel = 4, kOtherVariant = 8 };
+enum VariantClass : uint8_t {
+  kSnp = 1,
+  kMnp = 2,
+  kIndel = 4,
+  kOtherVariant = 8,
+  kBreakendOrOverlap = 16
+};
 
 uint8_t classify_alleles(const AlleleList& alleles);
 

@@ -28,6 +28,8 @@ struct Candidates {
   AlleleList alleles;
   /// Of all pending records.
   uint8_t classes = 0;
+  /// A record of one of these classes joins a row whose leading allele it lacks.
+  uint8_t joining_classes = kSnp | kIndel;
 };
 
 PendingSite read_site(const RowBlock& block, const SiteSource& source) {
@@ -48,6 +50,7 @@ Candidates find_candidates(std::vector<PendingSite>& pending) {
   Candidates candidates;
   for (const PendingSite& site : pending) {
     candidates.classes |= site.classes;
+    if (site.classes == 0) candidates.joining_classes |= kOtherVariant;
   }
   constexpr uint8_t kSubstitution = kSnp | kMnp;
   for (PendingSite& site : pending) {
@@ -61,13 +64,19 @@ Candidates find_candidates(std::vector<PendingSite>& pending) {
   return candidates;
 }
 
-/// Returns the ALT allele that the most candidates list, or 0 when they list none.
-uint32_t find_leading_allele(const Candidates& candidates) {
-  std::vector<uint32_t> counts(candidates.alleles.size());
+/// Returns the ALT allele that the most candidates list, or 0 when they list none. As in bcftools
+/// 1.16, `counts` carries over from the previous row of the position, which affects only the order
+/// and grouping of three or more records.
+uint32_t find_leading_allele(const Candidates& candidates, std::vector<uint32_t>& counts) {
+  if (candidates.alleles.size() == 1) return 0;
+  counts.resize(std::max(counts.size(), candidates.alleles.size()));
   for (const PendingSite* site : candidates.sites) {
-    for (const uint32_t index : site->source.allele_map) counts[index] += index > 0;
+    for (const uint32_t index : site->source.allele_map) {
+      counts[index] = site == candidates.sites[0] ? 1 : counts[index] + 1;
+    }
   }
-  return std::ranges::max_element(counts) - counts.begin();
+  return std::max_element(counts.data() + 1, counts.data() + candidates.alleles.size()) -
+         counts.data();
 }
 
 bool has_same_extent(const PendingSite& left, const PendingSite& right) {
@@ -77,8 +86,8 @@ bool has_same_extent(const PendingSite& left, const PendingSite& right) {
 }
 
 /// Chooses per batch its first record with the leading allele, or else of a class that may join.
-std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates) {
-  const uint32_t leading_allele = find_leading_allele(candidates);
+std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates,
+                                                    uint32_t leading_allele) {
   const auto has_leading_allele = [&](const PendingSite* site) {
     return std::ranges::count(site->source.allele_map, leading_allele) > 0;
   };
@@ -86,7 +95,7 @@ std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates
   std::map<uint32_t, const PendingSite*> chosen;
   for (const bool requires_leading_allele : {true, false}) {
     for (const PendingSite* site : candidates.sites) {
-      const bool may_join = site->classes == 0 || (site->classes & (kSnp | kIndel)) != 0;
+      const bool may_join = site->classes == 0 || (site->classes & candidates.joining_classes) != 0;
       if ((requires_leading_allele ? has_leading_allele(site) : may_join) &&
           has_same_extent(*site, leader)) {
         chosen.try_emplace(site->source.batch_index, site);
@@ -135,10 +144,11 @@ std::vector<MergedRow> merge_position_alleles(const RowBlock& block,
     return std::pair(site.source.batch_index, site.source.site_index);
   });
   std::vector<MergedRow> merged_rows;
+  std::vector<uint32_t> allele_counts;
   while (!pending.empty()) {
     const Candidates candidates = find_candidates(pending);
-    const MergedRow& row =
-        merged_rows.emplace_back(build_row(candidates, choose_sites(candidates)));
+    const auto chosen = choose_sites(candidates, find_leading_allele(candidates, allele_counts));
+    const MergedRow& row = merged_rows.emplace_back(build_row(candidates, chosen));
     std::erase_if(pending, [&](const PendingSite& site) {
       return std::ranges::any_of(row.sources, [&](const SiteSource& source) {
         return source.batch_index == site.source.batch_index &&

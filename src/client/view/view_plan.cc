@@ -35,8 +35,12 @@ SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& optio
   if (snapshot.batches.size() > 1) return SiteMode::kMerged;
   if (snapshot.batches.empty() || !options.includes_info) return SiteMode::kUnchanged;
   const ScanBatch& batch = snapshot.batches[0];
-  return batch.selects_all_samples() && !batch.has_unerased_samples ? SiteMode::kUnchanged
-                                                                    : SiteMode::kSubset;
+  const bool is_whole = batch.selects_all_samples() && !batch.has_unerased_samples;
+  const bool has_counts =
+      std::ranges::any_of(batch.manifest->info_keys(), [](const proto::KeyDefinition& key) {
+        return key.name() == "AC" || key.name() == "AN" || key.name() == "AF";
+      });
+  return is_whole || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
 }
 
 InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan,

@@ -61,7 +61,8 @@ TEST_F(AlleleRemap, LocalAllelesFollowTheirAllele) {
 
 TEST_F(AlleleRemap, StringVectorsGetMissingValues) {
   const auto cells = remap_cell(ValueType::kChar, "x,yy", AlleleDependence::kPerAllele);
-  EXPECT_STREQ(view_as_text(cells->get_cell(0).data).data(), "x,.,yy");
+  const std::string_view text = view_as_text(cells->get_cell(0).data);
+  EXPECT_EQ(text.substr(0, text.find('\0')), "x,.,yy");
 }
 
 TEST_F(AlleleRemap, WrongVectorLengthIsRefused) {
