@@ -43,8 +43,9 @@ Status put_values(EtcdClient& etcd, std::vector<Transaction::Put> writes) {
   constexpr size_t kPutsPerTransaction = 100;
   Transaction transaction;
   for (Transaction::Put& write : writes) {
+    const bool is_last = &write == &writes.back();
     transaction.puts.push_back(std::move(write));
-    if (transaction.puts.size() < kPutsPerTransaction && &write != &writes.back()) continue;
+    if (transaction.puts.size() < kPutsPerTransaction && !is_last) continue;
     FIDELIS_TRY(etcd.commit_transaction(std::exchange(transaction, {}), 60s));
   }
   return {};

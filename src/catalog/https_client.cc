@@ -25,13 +25,13 @@ constexpr Duration kStopCheckInterval = 250ms;
 Result<asio::ssl::context> load_tls_context(const TlsFiles& tls) {
   asio::ssl::context context(asio::ssl::context::tls_client);
   context.set_verify_mode(asio::ssl::verify_peer);
-  error_code error;
-  context.load_verify_file(tls.ca_file, error);
-  if (!error) context.use_certificate_chain_file(tls.certificate_file, error);
-  if (!error) context.use_private_key_file(tls.key_file, asio::ssl::context::pem, error);
-  if (error) {
+  try {
+    context.load_verify_file(tls.ca_file);
+    context.use_certificate_chain_file(tls.certificate_file);
+    context.use_private_key_file(tls.key_file, asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kUnavailable, "cannot load ca_file={} certificate_file={}: {}",
-                      tls.ca_file.string(), tls.certificate_file.string(), error.message());
+                      tls.ca_file.string(), tls.certificate_file.string(), error.what());
   }
   return context;
 }
@@ -62,7 +62,8 @@ class HttpsClient::Connection {
     FIDELIS_TRY(run_operation(deadline, [&](auto handler) {
       asio::async_connect(stream_.next_layer(), endpoints, handler);
     }));
-    stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), error);
+    if (stream_.next_layer().set_option(asio::ip::tcp::no_delay(true), error))
+      return describe_error(error);
     return run_operation(deadline, [&](auto handler) {
       stream_.async_handshake(asio::ssl::stream_base::client, handler);
     });
@@ -106,8 +107,9 @@ class HttpsClient::Connection {
       io_context_.run_until(std::min(deadline, Clock::now() + kStopCheckInterval));
       if (outcome) return *outcome ? Status(describe_error(*outcome)) : Status();
     } while (Clock::now() < deadline && !(should_stop && should_stop()));
-    error_code ignored;
-    stream_.next_layer().close(ignored);
+    // Closing cancels the operation, whose handler must run before `outcome` is destroyed.
+    error_code close_error;
+    close_error = stream_.next_layer().close(close_error);
     io_context_.run();
     return make_error(ErrorCode::kTimeout, "address={} did not answer in time", address_);
   }

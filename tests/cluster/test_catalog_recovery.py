@@ -4,6 +4,7 @@ import shutil
 import subprocess
 
 import pytest
+
 from harness import run_program, wait_until
 from harness.small_vcf import write_small_vcf
 

@@ -5,6 +5,7 @@ import json
 import subprocess
 
 import pytest
+
 from harness import read_bcftools_records
 from harness.small_vcf import write_small_vcf
 

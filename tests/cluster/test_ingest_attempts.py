@@ -4,6 +4,7 @@ import signal
 import subprocess
 
 import pytest
+
 from harness import read_bcftools_records, wait_until
 from harness.small_vcf import write_small_vcf
 

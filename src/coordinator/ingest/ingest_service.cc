@@ -82,9 +82,11 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(const CatalogSna
   }
   FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
   if (Status capacity = placer_.check_ingest_capacity(); !capacity) {
-    // A coordinator that has just started leaves the refusal to one that knows the nodes.
-    FIDELIS_TRY(context_.registry.check_first_contact());
-    return capacity.get_error();
+    // This coordinator may be the only one that misses heartbeats, after a start, a pause or a
+    // partition. A retryable error makes the client ask the others.
+    if (std::ranges::all_of(context_.registry.list_nodes(), &NodeStatus::is_live))
+      return capacity.get_error();
+    return Error{ErrorCode::kUnavailable, capacity.get_error().message};
   }
   FIDELIS_TRY(reserve_names(snapshot, manifest));
   return response;
