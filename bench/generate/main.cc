@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <bit>
+#include <deque>
 #include <future>
 #include <numeric>
 

@@ -1,6 +1,7 @@
 // Runs a trace of scans against a store of a synthetic cohort, checks every answer against the
 // generator afterwards, and prints one JSON line per query.
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"

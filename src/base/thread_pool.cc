@@ -58,9 +58,9 @@ ThreadPool::~ThreadPool() {
   }
 }
 
-void ThreadPool::submit_task(std::function<void()> task) {
+void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   const std::lock_guard lock(mutex_);
-  tasks_.push_back(std::move(task));
+  tasks_.emplace_hint(tasks_.end(), Clock::now() + deferral, std::move(task));
   if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
     threads_.emplace_back([this] { run_worker(); });
   } else {
@@ -88,8 +88,7 @@ void ThreadPool::run_worker() {
     condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
     --idle_thread_count_;
     if (tasks_.empty()) return;
-    std::function<void()> task = std::move(tasks_.front());
-    tasks_.pop_front();
+    std::function<void()> task = std::move(tasks_.extract(tasks_.begin()).mapped());
     lock.unlock();
     task();
     task = nullptr;

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace fidelis {
 
@@ -21,7 +22,8 @@ class ThreadPool {
   explicit ThreadPool(unsigned max_thread_count);
   ~ThreadPool();
 
-  void submit_task(std::function<void()> task);
+  /// Queues `task` as if it were submitted `deferral` later. No thread stays idle because of it.
+  void submit_task(std::function<void()> task, Duration deferral = {});
 
   /// Calls `function` for each index below `count` on the pool and on the calling thread, so
   /// calls may nest. Starts no further index after an error, and returns the first one.
@@ -35,7 +37,7 @@ class ThreadPool {
   const unsigned max_thread_count_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::deque<std::function<void()>> tasks_;
+  std::multimap<TimePoint, std::function<void()>> tasks_;
   std::vector<std::thread> threads_;
   size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;

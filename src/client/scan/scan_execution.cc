@@ -126,15 +126,15 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   size_bytes = std::max(size_bytes, max_merged_bytes);
   output_size_bytes_ += size_bytes;
   ++running_block_count_;
-  resources_.options.thread_pool->submit_task([this, &process, size_bytes,
-                                               sequence_number = results_.begin_block(),
-                                               slices = std::move(slices)]() mutable {
-    auto result = run_block(sequence_number, std::move(slices), process);
-    if (result) result->size_bytes = size_bytes;
-    --running_block_count_;
-    loop_->wake_thread();
-    results_.finish_block(sequence_number, std::move(result));
-  });
+  loop_->submit_task(*resources_.options.thread_pool,
+                     [this, &process, size_bytes, sequence_number = results_.begin_block(),
+                      slices = std::move(slices)]() mutable {
+                       auto result = run_block(sequence_number, std::move(slices), process);
+                       if (result) result->size_bytes = size_bytes;
+                       --running_block_count_;
+                       loop_->wake_thread();
+                       results_.finish_block(sequence_number, std::move(result));
+                     });
 }
 
 Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlices slices,

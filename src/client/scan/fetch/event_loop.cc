@@ -26,6 +26,18 @@ void EventLoop::run_events(std::optional<TimePoint> deadline) {
   for (const auto& event : events) event();
 }
 
+void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task) {
+  // Bounded, so that a stream of short scans cannot starve a long one.
+  constexpr Duration kMaxDeferral = 500ms;
+  thread_pool.submit_task(
+      [loop = shared_from_this(), task = std::move(task)] {
+        const TimePoint start_time = Clock::now();
+        task();
+        loop->task_ticks_ += (Clock::now() - start_time).count();
+      },
+      std::min(kMaxDeferral, Duration(task_ticks_)));
+}
+
 void EventLoop::close_queue() {
   std::vector<std::function<void()>> dropped_events;
   const std::lock_guard lock(mutex_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <memory>
@@ -31,18 +32,20 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// Drops the queued events and all later ones.
   void close_queue();
 
-  /// Runs `task` on `thread_pool`, then `callback` with its result as an event. `task` may
+  /// Queues `task` behind those of scans that have used less of the pool's time, so that a lookup
+  /// does not wait for an export. The loop lives until the task has run.
+  void submit_task(ThreadPool& thread_pool, std::function<void()> task);
+
+  /// Runs `task` as submit_task() does, then `callback` with its result as an event. `task` may
   /// outlive the scan, so it must own what it uses.
   template <typename Task, typename Callback>
   void offload_task(ThreadPool& thread_pool, Task task, Callback callback) {
-    thread_pool.submit_task([loop = weak_from_this(), task = std::move(task),
-                             callback = std::move(callback)]() mutable {
-      const auto owner = loop.lock();
-      if (!owner) return;
-      owner->post_event([callback = std::move(callback), result = task()]() mutable {
-        callback(std::move(result));
-      });
-    });
+    submit_task(thread_pool,
+                [this, task = std::move(task), callback = std::move(callback)]() mutable {
+                  post_event([callback = std::move(callback), result = task()]() mutable {
+                    callback(std::move(result));
+                  });
+                });
   }
 
  private:
@@ -50,6 +53,7 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   std::condition_variable condition_;
   std::vector<std::function<void()>> events_;
   bool is_closed_ = false;
+  std::atomic<Duration::rep> task_ticks_ = 0;
 };
 
 /// Returns a callback that calls `function(*owner, arguments...)` unless `owner` has been
