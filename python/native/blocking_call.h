@@ -31,11 +31,12 @@ template <typename Function>
 auto call_blocking(Function function, const std::function<void()>& cancel = {}) {
   std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
   auto future = task.get_future();
-  std::thread(std::move(task)).detach();
+  std::thread thread(std::move(task));
   try {
     wait_interruptibly(
         [&](Duration timeout) { return future.wait_for(timeout) == std::future_status::ready; });
   } catch (const nanobind::python_error&) {
+    thread.detach();
     if (cancel) {
       const nanobind::gil_scoped_release release;
       std::thread(cancel).detach();
@@ -44,6 +45,7 @@ auto call_blocking(Function function, const std::function<void()>& cancel = {}) 
     }
     throw;
   }
+  thread.join();
   return take_value(future.get());
 }
 

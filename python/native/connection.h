@@ -1,12 +1,23 @@
 #pragma once
 
 #include <nanobind/nanobind.h>
+#include <unistd.h>
 
 #include <memory>
 
 #include "client/scan/scan_client.h"
 
 namespace fidelis::python {
+
+/// Returns a pointer to the same object that leaks it in a forked child, where its destructor would
+/// wait for threads that do not exist.
+template <typename T>
+std::shared_ptr<T> bind_to_process(std::shared_ptr<T> object) {
+  auto* const owner = new std::shared_ptr<T>(std::move(object));
+  return {owner->get(), [owner, process_id = getpid()](T*) {
+            if (getpid() == process_id) delete owner;
+          }};
+}
 
 /// What the calls of one fidelis.Client share. Each running call holds a reference.
 struct Connection {

@@ -8,13 +8,12 @@ namespace {
 
 Connection open_connection(const std::string& config_path, unsigned thread_count) {
   if (thread_count == 0) thread_count = get_cpu_count();
-  Connection connection{
-      .session = take_value(Session::create_session(
-          take_value(SessionConfig::load_file(config_path)), choose_io_thread_count(thread_count))),
-      .pool = std::make_shared<ThreadPool>(thread_count)};
-  connection.scan_client = std::make_shared<ScanClient>(
-      connection.session, ScanClientOptions{.thread_pool = connection.pool});
-  return connection;
+  const auto session = take_value(Session::create_session(
+      take_value(SessionConfig::load_file(config_path)), choose_io_thread_count(thread_count)));
+  const auto pool = std::make_shared<ThreadPool>(thread_count);
+  const auto scan_client =
+      std::make_shared<ScanClient>(session, ScanClientOptions{.thread_pool = pool});
+  return {bind_to_process(session), bind_to_process(pool), bind_to_process(scan_client)};
 }
 
 }  // namespace

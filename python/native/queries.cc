@@ -1,4 +1,5 @@
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/shared_ptr.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
@@ -41,7 +42,7 @@ Cursor open_cursor(const Connection& connection, const Query& query) {
     request.memory_limit_bytes = query.memory_limit_bytes.value_or(request.memory_limit_bytes);
     View view = FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
     const auto owner = std::make_shared<std::pair<Connection, View>>(connection, std::move(view));
-    return Cursor{{owner, &owner->second}, connection.pool};
+    return Cursor{{bind_to_process(owner), &owner->second}, connection.pool};
   });
 }
 
@@ -94,7 +95,10 @@ void bind_queries(nb::module_& module) {
              return convert_arrays(make_header_arrays(ArraySchema(cursor.view->plan)));
            })
       .def("read_all_rows", read_all_rows)
-      .def("start_stream", [](const Cursor& cursor) { return new BlockStream(cursor.view); })
+      .def("start_stream",
+           [](const Cursor& cursor) {
+             return bind_to_process(std::make_shared<BlockStream>(cursor.view));
+           })
       .def("write_file", write_file)
       .def("format_stats",
            [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });

@@ -3,6 +3,7 @@
 import _thread
 import os
 import signal
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +11,7 @@ import numpy as np
 import pytest
 
 import fidelis
-from harness import Cohort
+from harness import Cohort, run_program
 from harness.small_vcf import write_small_vcf
 
 
@@ -62,6 +63,24 @@ def test_iterator_outlives_its_client_and_can_be_abandoned(client):
     assert np.array_equal(np.concatenate([block["variant_position"] for block in blocks]), expected)
     with pytest.raises(fidelis.FidelisError, match="closed"):
         client.read()
+
+
+def test_process_forks_and_exits_with_a_running_scan(store):
+    script = """
+import os, fidelis
+client = fidelis.connect()
+blocks = client.scan(memory_limit_bytes=1 << 20)
+next(blocks)
+if os.fork() == 0:
+    try:
+        client.read()
+    except fidelis.FidelisError as error:
+        print(error)
+else:
+    print("exit code", os.wait()[1])
+"""
+    result = run_program(sys.executable, "-c", script, env=store.environment, timeout=60)
+    assert "does not survive fork()" in result.stdout and "exit code 0" in result.stdout
 
 
 def test_threads_share_a_client(client):
