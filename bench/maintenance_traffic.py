@@ -1,5 +1,6 @@
 """T5 and T7: the traffic of an ingest and of a repair, with the transfer limits off and on."""
 
+import argparse
 import itertools
 import json
 import time
@@ -138,18 +139,36 @@ def restore_cluster(store: LoadedStore) -> None:
     store.restart_nodes()
 
 
+def ingest_batches(store: LoadedStore, batch_count: int, ingest_options: list[str]) -> None:
+    store.restart_nodes({"disk_bytes_per_second": 0})
+    for batch_index in range(batch_count):
+        path = store.write_batch(batch_index)
+        store.cluster.run_command(
+            "ingest", "--batch", path.stem, *ingest_options, path, timeout=None
+        )
+        path.unlink()
+    store.batch_count = batch_count
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--limits", nargs="+", choices=SETTINGS, default=list(SETTINGS))
+    parser.add_argument(
+        "--ingest-option",
+        action="append",
+        default=[],
+        help="such as --ingest-option=--samples-per-tile=16, for many chunks from a small store",
+    )
     arguments = parser.parse_args()
     if arguments.disk_rate <= 0:
         parser.error("--disk-rate must be positive: the figures are relative to it")
-    with open_loaded_store(arguments) as store:
+    with open_loaded_store(argparse.Namespace(**vars(arguments) | {"batches": 0})) as store:
+        ingest_batches(store, arguments.batches, arguments.ingest_option)
         for name in arguments.limits:
             print(f"transfer limits {name}", flush=True)
             store.cluster.coordinator_options, ingest_options = SETTINGS[name]
             restore_cluster(store)
-            measure_ingest(store, ingest_options)
+            measure_ingest(store, ingest_options + arguments.ingest_option)
             restore_cluster(store)
             measure_idle_repair(store)
             restore_cluster(store)

@@ -30,6 +30,9 @@ transfer left on a machine that is down. `status` instead requires from every no
 is newer than the last rewrite and has no old version. The cost: after an election, any machine that
 is down makes a finished erasure look pending until it returns or is drained.
 
+**Erasure waits 10 seconds.** At first it began at once. The fault suite showed that the old chunks were
+gone within milliseconds, so each withdrawal failed every running scan across all samples.
+
 ## Test
 
 "Cannot be decoded" is hard to test by decoding. `tests/cluster/test_erasure.py` ingests two batches

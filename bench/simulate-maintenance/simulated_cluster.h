@@ -95,7 +95,7 @@ class SimulatedCluster {
 
   std::vector<StripeJob> plan_jobs() {
     poll_nodes();
-    return scheduler.plan_jobs(now, skips_grace_period);
+    return scheduler.plan_jobs(now, {.skips_grace_period = skips_grace_period});
   }
 
   /// Each transfer stores its chunk, but with `failure_rate` is not published.

@@ -17,13 +17,12 @@ constexpr Duration kFailingNodeTimeout = 10s;
 
 }  // namespace
 
-std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, bool skips_grace_period) {
+std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolicy policy) {
   table_.assess_changes();
   const uint64_t topology_version = table_.get_topology_version();
   const bool has_new_topology =
       std::exchange(topology_version_, topology_version) != topology_version;
-  const bool has_new_policy =
-      std::exchange(skips_grace_period_, skips_grace_period) != skips_grace_period;
+  const bool has_new_policy = std::exchange(policy_, policy) != policy;
   if (has_new_topology) rebalancer_.allow_next_run();
   if (now >= failing_nodes_expiry_time_) failing_node_ids_.clear();
   requeue_deferred_stripes(now, has_new_topology || has_new_policy);
@@ -101,14 +100,14 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
                      limiter_, failing_node_ids_);
   TimePoint retry_time = now + kBlockedRetryInterval;
   for (const ChunkNeed& need : assessment.needs) {
-    if (need.unreachable_since && !skips_grace_period_ &&
+    if (need.unreachable_since && !policy_.skips_grace_period &&
         *need.unreachable_since + options_.grace_period > now) {
       retry_time = std::min(retry_time, *need.unreachable_since + options_.grace_period);
     } else {
       planner.add_transfer(need);
     }
   }
-  if (assessment.needs_erasure()) planner.add_erasure();
+  if (assessment.needs_erasure() && policy_.starts_erasures) planner.add_erasure();
   if (start_job(planner, jobs)) {
     table_.dequeue_stripe(priority);
     return true;

@@ -19,6 +19,13 @@ struct SchedulerOptions {
   }
 };
 
+struct SchedulingPolicy {
+  bool skips_grace_period = false;
+  bool starts_erasures = true;
+
+  bool operator==(const SchedulingPolicy&) const = default;
+};
+
 struct JobOutcome {
   bool has_failed = false;
   std::vector<uint32_t> failed_target_node_ids;
@@ -37,7 +44,7 @@ class RepairScheduler {
 
   /// Returns the jobs to start. Each must be passed to finish_job(), once the table has the last
   /// record that it wrote.
-  std::vector<StripeJob> plan_jobs(TimePoint now, bool skips_grace_period);
+  std::vector<StripeJob> plan_jobs(TimePoint now, SchedulingPolicy policy);
   void finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
 
   /// Whether every chunk is intact on a reachable node, and nothing is running or due.
@@ -71,7 +78,7 @@ class RepairScheduler {
   std::set<uint32_t> failing_node_ids_;
   TimePoint failing_nodes_expiry_time_;
   uint64_t topology_version_ = 0;
-  bool skips_grace_period_ = false;
+  SchedulingPolicy policy_;
 };
 
 }  // namespace fidelis

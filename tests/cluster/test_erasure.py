@@ -65,7 +65,8 @@ def read_data_payloads(cluster):
 
 @pytest.fixture
 def store(start_cluster):
-    return start_cluster(machine_count=11)
+    options = {"maintenance.erasure_delay_seconds": 0}
+    return start_cluster(machine_count=11, coordinator_options=options)
 
 
 def test_remaining_bytes_do_not_depend_on_the_erased_cells(store, tmp_path):
@@ -128,3 +129,17 @@ def test_scans_of_other_samples_succeed_during_erasures(store, tmp_path):
             assert store.view_records("--no-info", *selection) == expected_records
             assert store.run_command("count", *selection).stdout == expected_counts
             is_complete = store.get_status()["erasure"]["is_complete"]
+
+
+def test_erasure_waits_for_the_delay_unless_awaited(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_options={"maintenance.erasure_delay_seconds": 3600})
+    cluster.ingest_batch("a", write_batch(tmp_path, "a"), wait=True)
+    old_files = set(list_chunk_files(cluster))
+    cluster.run_command("withdraw", "--yes", "a0")
+    # The leader has transposed a later batch, so it has had its chance to erase.
+    cluster.ingest_batch("b", write_batch(tmp_path, "b"))
+    wait_until(lambda: cluster.get_status()["lagging_chunk_count"] == 0)
+    assert cluster.get_status()["erasure"]["pending_stripe_count"] > 0
+    assert old_files < set(list_chunk_files(cluster))
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]

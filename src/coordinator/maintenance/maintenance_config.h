@@ -8,6 +8,9 @@ namespace fidelis {
 /// The [maintenance] table of coordinator.toml (docs/maintenance.md).
 struct MaintenanceConfig {
   SchedulerOptions scheduler;
+  /// Erasure starts this long after a withdrawal, so that the scans that were running and have
+  /// selected the sample can finish.
+  Duration erasure_delay = 10s;
   /// Zero disables the periodic scrub.
   Duration scrub_interval = 14 * 24h;
 

@@ -23,7 +23,7 @@ struct MaintenanceService::Leader {
       : catalog(context.catalog),
         supervisor(etcd_supervisor),
         term(leader_term),
-        reconciler(context, term, config.scheduler),
+        reconciler(context, term, config),
         scrubber(context, term, reconciler, config.scrub_interval) {}
 
   Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request) {

@@ -18,15 +18,16 @@ constexpr Duration kGraceSuspensionTime = kRefreshTimeout + 2 * kSettleTimeout;
 }  // namespace
 
 Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
-                       const SchedulerOptions& options)
+                       const MaintenanceConfig& config)
     : context_(context),
       term_(term),
-      scheduler_(options),
+      erasure_delay_(config.erasure_delay),
+      scheduler_(config.scheduler),
       poller_(context.session.get_rpc_client(), events_, scheduler_.get_table()),
       collector_(context.session.get_rpc_client(), events_,
                  scheduler_.get_table().get_inventories(), poller_),
       job_calls_(context.session.get_rpc_client()),
-      job_pool_(options.get_max_job_count()),
+      job_pool_(config.scheduler.get_max_job_count()),
       catalog_subscription_(
           context.catalog.add_listener([this](const SnapshotPointer&) { events_.post_event(); })),
       thread_([this](const std::stop_token& stop_token) {
@@ -107,11 +108,7 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
   const bool is_leader = snapshot_->get_mod_revision(kMaintenanceLeaderKey) == term_.revision;
   // Before every node has been asked once, most would look unavailable as targets.
   if (is_leader && !settings.is_paused() && poller_.get_completed_refresh() != 0) {
-    const TimePoint now = Clock::now();
-    for (StripeJob& job : scheduler_.plan_jobs(now, now < grace_suspension_end_time_)) {
-      start_job(std::move(job));
-    }
-    collector_.start_deletions(*snapshot_);
+    start_due_work();
   }
   request_missing_inventories();
   const uint64_t completed_refresh = poller_.get_completed_refresh();
@@ -123,6 +120,11 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
 void Reconciler::apply_catalog_changes() {
   const SnapshotPointer previous = std::exchange(snapshot_, context_.catalog.get_snapshot());
   if (previous == snapshot_) return;
+  if (const int64_t revision = find_withdrawal_revision(*snapshot_);
+      revision != withdrawal_revision_) {
+    withdrawal_revision_ = revision;
+    erasure_start_time_ = Clock::now() + erasure_delay_;
+  }
   StripeTable& table = scheduler_.get_table();
   for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
     if (batch->is_removed()) collector_.add_removed_attempt(attempt_id);
@@ -159,6 +161,15 @@ void Reconciler::request_missing_inventories() {
   for (const auto& [node_id, inventory] : table.get_inventories().get_nodes()) {
     poller_.request_revision(node_id, erasure_revision);
   }
+}
+
+void Reconciler::start_due_work() {
+  const TimePoint now = Clock::now();
+  const bool is_awaited = now < grace_suspension_end_time_;
+  const SchedulingPolicy policy{.skips_grace_period = is_awaited,
+                                .starts_erasures = is_awaited || now >= erasure_start_time_};
+  for (StripeJob& job : scheduler_.plan_jobs(now, policy)) start_job(std::move(job));
+  if (policy.starts_erasures) collector_.start_deletions(*snapshot_);
 }
 
 void Reconciler::start_job(StripeJob job) {

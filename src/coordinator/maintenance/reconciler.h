@@ -5,6 +5,7 @@
 
 #include "coordinator/maintenance/attempt_collector.h"
 #include "coordinator/maintenance/job_executor.h"
+#include "coordinator/maintenance/maintenance_config.h"
 
 namespace fidelis {
 
@@ -13,7 +14,7 @@ namespace fidelis {
 /// running jobs and waits for them.
 class Reconciler {
  public:
-  Reconciler(const CoordinatorContext& context, LeaderTerm term, const SchedulerOptions& options);
+  Reconciler(const CoordinatorContext& context, LeaderTerm term, const MaintenanceConfig& config);
   ~Reconciler();
 
   /// Leaves `scrub` empty. Errors: kUnavailable without etcd, or before the first round.
@@ -31,12 +32,14 @@ class Reconciler {
   void apply_catalog_changes();
   void apply_node_changes(const proto::MaintenanceSettings& settings);
   void request_missing_inventories();
+  void start_due_work();
   void start_job(StripeJob job);
   void finish_job(const StripeJob& job, const JobReport& report);
   bool is_settled() const { return scheduler_.is_settled() && !collector_.has_due_deletion(); }
 
   const CoordinatorContext& context_;
   const LeaderTerm term_;
+  const Duration erasure_delay_;
   EventQueue events_;
 
   /// Held for a whole round.
@@ -48,8 +51,10 @@ class Reconciler {
   InventoryPoller poller_;
   AttemptCollector collector_;
   proto::RepairStatus repair_totals_;
-  /// While a `wait` command is running, repairs do not wait for nodes to return.
+  /// While a `wait` command is running, neither the grace period nor the erasure delay applies.
   TimePoint grace_suspension_end_time_;
+  int64_t withdrawal_revision_ = 0;
+  TimePoint erasure_start_time_;
 
   CallGroup job_calls_;
   ThreadPool job_pool_;

@@ -129,15 +129,20 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
   repair.set_peak_target_machine_count(limiter.get_peaks().target_count);
 }
 
-int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table) {
+int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot) {
   int64_t revision = 0;
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (batch->record.state() == proto::BATCH_STATE_WITHDRAWN ||
         !batch->record.withdrawn_sample_indexes().empty()) {
-      revision = std::max({revision, batch->mod_revision, table.get_last_rewrite_revision()});
+      revision = std::max(revision, batch->mod_revision);
     }
   }
   return revision;
+}
+
+int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table) {
+  const int64_t revision = find_withdrawal_revision(snapshot);
+  return revision == 0 ? 0 : std::max(revision, table.get_last_rewrite_revision());
 }
 
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,

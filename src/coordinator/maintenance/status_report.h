@@ -13,6 +13,9 @@ void add_job_report(const StripeJob& job, const JobReport& report, proto::Repair
 void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatus> nodes,
                       const RepairScheduler& scheduler, proto::ClusterStatus& status);
 
+/// Returns the revision of the latest withdrawal of a sample or batch, or 0.
+int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot);
+
 /// Returns the revision after which a node's inventory shows everything that erasure must delete
 /// from it, or 0 when nothing has been withdrawn.
 int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table);

@@ -118,7 +118,7 @@ TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
 TEST(RepairScheduler, IgnoresAnInventoryThatIsOlderThanTheRecord) {
   SimulatedCluster cluster = make_settled_cluster(24);
   cluster.ingest_batch({}, true);
-  EXPECT_TRUE(cluster.scheduler.plan_jobs(cluster.now, true).empty());
+  EXPECT_TRUE(cluster.scheduler.plan_jobs(cluster.now, {}).empty());
   EXPECT_FALSE(cluster.scheduler.is_settled());
   EXPECT_FALSE(cluster.get_table().list_unconfirmed_nodes().empty());
 }
