@@ -97,9 +97,13 @@ Result<ChunkIndex> ChunkIndex::parse_index(Buffer bytes) {
 }
 
 Result<ChunkIndex> ChunkIndex::parse_chunk(const Buffer& chunk) {
-  const size_t index_size =
-      chunk.size() < kPreambleSize ? 0 : load_unaligned<uint32_t>(chunk.data() + kIndexSizeOffset);
-  return parse_index(chunk.get_slice(0, std::min(index_size, chunk.size())));
+  return parse_index(chunk.get_slice(0, get_index_size(chunk.get_span())));
+}
+
+size_t ChunkIndex::get_index_size(ByteSpan chunk) {
+  const size_t size =
+      chunk.size() < kPreambleSize ? 0 : load_unaligned<uint32_t>(&chunk[kIndexSizeOffset]);
+  return size >= kPreambleSize && size <= chunk.size() ? size : 0;
 }
 
 Bytes ChunkIndex::build_prefix(const ChunkHeader& header, std::span<const uint64_t> record_sizes) {

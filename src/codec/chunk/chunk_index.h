@@ -16,6 +16,9 @@ class ChunkIndex {
   /// As parse_index(), given the whole chunk.
   static Result<ChunkIndex> parse_chunk(const Buffer& chunk);
 
+  /// Returns the size that the start of `chunk` states, or 0 if that is impossible.
+  static size_t get_index_size(ByteSpan chunk);
+
   /// Appends record number `record` of a chunk with `header`.
   static void append_record(const ChunkHeader& header, uint64_t record,
                             std::span<const ByteSpan> streams, Bytes& output);

@@ -139,6 +139,10 @@ HWY_INLINE void compress_lanes(const T* lanes, uint64_t mask, T* packed) {
     *packed = lanes[std::countr_zero(mask)];
     return;
   }
+  if (mask == ~uint64_t{0}) {
+    std::memcpy(packed, lanes, kGroupSize * sizeof(T));
+    return;
+  }
 #pragma unroll
   for (size_t lane = 0; lane < kGroupSize; lane += 8) {
     const auto part_mask = static_cast<uint8_t>(mask >> lane);
@@ -162,6 +166,10 @@ HWY_INLINE void expand_lanes(const int16_t* packed, uint64_t mask, int16_t* lane
     lanes[std::countr_zero(mask) % kGroupSize] = mask != 0 ? *packed : int16_t{0};
     return;
   }
+  if (mask == ~uint64_t{0}) {
+    std::memcpy(lanes, packed, kGroupSize * sizeof(int16_t));
+    return;
+  }
 #pragma unroll
   for (size_t lane = 0; lane < kGroupSize; lane += 8) {
     const auto part_mask = static_cast<uint8_t>(mask >> lane);
@@ -179,11 +187,13 @@ HWY_INLINE void list_bit_positions(uint64_t bits, uint8_t first_position, uint8_
   _mm512_storeu_si512(positions, _mm512_maskz_compress_epi8(bits, indexes.raw));
 #else
   constexpr uint64_t kEachByte = 0x0101010101010101;
+  uint64_t offsets = first_position * kEachByte;
 #pragma unroll
   for (unsigned shift = 0; shift < 64; shift += 8) {
     const auto byte = static_cast<uint8_t>(bits >> shift);
     const auto indexes = load_unaligned<uint64_t>(kLaneShuffles<uint8_t, false>[byte].data());
-    store_unaligned(positions, indexes | (first_position + shift) * kEachByte);
+    store_unaligned(positions, indexes | offsets);
+    offsets += 8 * kEachByte;
     positions += std::popcount(byte);
   }
 #endif
@@ -222,9 +232,17 @@ HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t
                                             input, entries));
   }
 #else
-  for (size_t lane = 0; lane < count; ++lane) {
-    const int16_t entry = table[symbols[lane] & 0xff];
-    symbols[lane] = __builtin_unpredictable((symbols[lane] & 0xff00) == 0) ? entry : symbols[lane];
+  // Two loops, because in one the compiler chooses by a branch, which is unpredictable.
+  for (int16_t* part = symbols; part < symbols + count; part += 32) {
+    std::array<int16_t, 32> entries;
+    for (size_t lane = 0; lane < entries.size(); ++lane) entries[lane] = table[part[lane] & 0xff];
+    const hn::CappedTag<int16_t, 32> tag;
+    for (size_t lane = 0; lane < entries.size(); lane += hn::MaxLanes(tag)) {
+      const auto input = hn::LoadU(tag, part + lane);
+      hn::StoreU(hn::IfThenElse(hn::Eq(hn::ShiftRight<8>(input), hn::Zero(tag)),
+                                hn::LoadU(tag, &entries[lane]), input),
+                 tag, part + lane);
+    }
   }
 #endif
 }

@@ -22,13 +22,14 @@ constexpr size_t kClassCount = 64 * 4;
 
 /// Precedes the memory that it describes.
 struct Header {
+  /// Null for a part of a slab.
   uint8_t* allocation;
   Header* next_free;
   size_t size_class;
 };
 
 struct ThreadCache {
-  size_t scope_count = 0;
+  ScratchScope* outermost_scope = nullptr;
   size_t free_count = 0;
   std::array<Header*, kClassCount> free_lists{};
 };
@@ -43,18 +44,35 @@ size_t get_size_class(size_t size_bytes) {
 size_t get_class_size(size_t size_class) { return (5 + size_class % 4) << size_class / 4; }
 
 Header* allocate_block(size_t size_class) {
-  auto* allocation = new uint8_t[get_class_size(size_class) + sizeof(Header) + kAlignment];
+  constexpr size_t kMinSlabPartSize = size_t{256} << 10;
+  const size_t size_bytes = get_class_size(size_class) + sizeof(Header) + kAlignment;
+  const bool is_slab_part = cache.outermost_scope != nullptr && size_bytes >= kMinSlabPartSize;
+  uint8_t* allocation = is_slab_part ? cache.outermost_scope->allocate_from_slab(size_bytes)
+                                     : new uint8_t[size_bytes];
   const size_t padding =
       (0 - reinterpret_cast<uintptr_t>(allocation + sizeof(Header))) % kAlignment;
-  return new (allocation + padding) Header{allocation, nullptr, size_class};
+  return new (allocation + padding)
+      Header{is_slab_part ? nullptr : allocation, nullptr, size_class};
 }
 
 }  // namespace
 
-ScratchScope::ScratchScope() { ++cache.scope_count; }
+ScratchScope::ScratchScope() {
+  if (cache.outermost_scope == nullptr) cache.outermost_scope = this;
+}
+
+uint8_t* ScratchScope::allocate_from_slab(size_t size_bytes) {
+  constexpr size_t kSlabSize = (size_t{8} << 20) - Buffer::kPaddingBytes;
+  if (size_bytes > unused_bytes_.size()) {
+    unused_bytes_ =
+        slabs_.emplace_back(Buffer::allocate(std::max(size_bytes, kSlabSize))).get_span();
+  }
+  return std::exchange(unused_bytes_, unused_bytes_.subspan(size_bytes)).data();
+}
 
 ScratchScope::~ScratchScope() {
-  if (--cache.scope_count != 0) return;
+  if (cache.outermost_scope != this) return;
+  cache.outermost_scope = nullptr;
   for (size_t size_class = 0; cache.free_count != 0; ++size_class) {
     for (Header*& header = cache.free_lists[size_class]; header != nullptr; --cache.free_count) {
       delete[] std::exchange(header, header->next_free)->allocation;
@@ -78,7 +96,7 @@ ScratchMemory::ScratchMemory(size_t size_bytes) {
 
 void ScratchMemory::release_memory(void* address) {
   Header* header = static_cast<Header*>(address) - 1;
-  if (cache.scope_count == 0) {
+  if (cache.outermost_scope == nullptr) {
     delete[] header->allocation;
     return;
   }

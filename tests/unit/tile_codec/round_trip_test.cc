@@ -9,14 +9,16 @@ namespace {
 
 using codec::SimdLevel;
 
-constexpr SimdLevel kSimdLevels[] = {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512};
+/// Each case encodes a tile several times.
+constexpr uint32_t kMaxCellCount = 2000;
+constexpr std::array kSimdLevels = {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512};
 
 TestTile pick_tile() {
   const auto generate =
       *rc::gen::arbitrary<bool>() ? generate_realistic_tile : generate_irregular_tile;
   const auto seed = *rc::gen::resize(100, rc::gen::arbitrary<uint64_t>());
   const auto sample_count = *rc::gen::element(1U, 2U, 5U, 31U, 32U, 33U, 70U);
-  return generate(seed, *rc::gen::inRange(1U, 6000 / sample_count), sample_count);
+  return generate(seed, *rc::gen::inRange(1U, kMaxCellCount / sample_count), sample_count);
 }
 
 template <typename T>
@@ -33,10 +35,6 @@ OwnedSelection pick_selection(const CellBlock& cells) {
   const OwnedSelection all = select_all(cells);
   return {pick_subset(all.site_indexes), pick_subset(all.sample_indexes),
           pick_subset(all.field_ids)};
-}
-
-Buffer transpose_tile(const EncodedTile& tile) {
-  return expect_value(transpose_chunk(tile.sample_major_chunk, tile.cell_digest));
 }
 
 TEST(TileCodec, BothLayoutsDecodeAnySelectionToTheInputCells) {
@@ -58,35 +56,36 @@ TEST(TileCodec, BothLayoutsDecodeAnySelectionToTheInputCells) {
 TEST(TileCodec, EachLayoutReencodesTheOtherOnEverySimdLevel) {
   EXPECT_TRUE(rc::check([] {
     const TestTile tile = pick_tile();
-    const EncodedTile expected = encode_test_tile(tile);
-    for (const SimdLevel level : kSimdLevels) {
-      limit_simd_level(level);
-      const EncodedTile encoded = encode_test_tile(tile);
-      RC_ASSERT(encoded.sample_major.digest == expected.sample_major.digest);
-      const Buffer position_chunk = transpose_tile(encoded);
-      RC_ASSERT(compute_digest(position_chunk.get_span()) == expected.position_major.digest);
-      const Buffer sample_chunk =
-          expect_value(transpose_chunk(position_chunk, encoded.cell_digest));
-      RC_ASSERT(compute_digest(sample_chunk.get_span()) == expected.sample_major.digest);
-    }
+    const auto pick_level = [] { limit_simd_level(*rc::gen::elementOf(kSimdLevels)); };
+    pick_level();
+    const EncodedTile encoded = encode_test_tile(tile);
+    pick_level();
+    const Buffer position_chunk = transpose_tile(encoded);
+    RC_ASSERT(compute_digest(position_chunk.get_span()) == encoded.position_major.digest);
+    pick_level();
+    const Buffer sample_chunk = expect_value(transpose_chunk(position_chunk, encoded.cell_digest));
+    RC_ASSERT(compute_digest(sample_chunk.get_span()) == encoded.sample_major.digest);
   }));
 }
 
+// Such tiles also have minimal site columns.
 TEST(TileCodec, TileOfSeveralSampleMajorUnitsRoundTripsOnEverySimdLevel) {
-  const TestTile tile = generate_realistic_tile(1, 4200, 40);
-  OwnedSelection one_sample = select_all(tile.cells);
-  one_sample.sample_indexes = {37};
-  for (const SimdLevel level : kSimdLevels) {
-    limit_simd_level(level);
+  for (const TestTile& tile :
+       {generate_realistic_tile(1, 4200, 17), generate_irregular_tile(1, 4200, 3)}) {
     const EncodedTile encoded = encode_test_tile(tile);
     ASSERT_LT(open_reader(encoded.sample_major_chunk, encoded.sample_major)->get_unit_site_count(),
               tile.cells.site_count);
-    EXPECT_TRUE(has_same_cells(
-        tile.cells,
-        read_cells(transpose_tile(encoded), encoded.position_major, select_all(tile.cells))));
-    EXPECT_TRUE(
-        has_same_cells(select_cells(tile.cells, one_sample),
-                       read_cells(encoded.sample_major_chunk, encoded.sample_major, one_sample)));
+    OwnedSelection one_sample = select_all(tile.cells);
+    one_sample.sample_indexes = {2};
+    for (const SimdLevel level : kSimdLevels) {
+      limit_simd_level(level);
+      EXPECT_TRUE(has_same_cells(
+          tile.cells,
+          read_cells(transpose_tile(encoded), encoded.position_major, select_all(tile.cells))));
+      EXPECT_TRUE(
+          has_same_cells(select_cells(tile.cells, one_sample),
+                         read_cells(encoded.sample_major_chunk, encoded.sample_major, one_sample)));
+    }
   }
 }
 

@@ -55,6 +55,10 @@ EncodedTile encode_test_tile(const TestTile& tile) {
   return expect_value(build_tile(tile.schema, blocks));
 }
 
+Buffer transpose_tile(const EncodedTile& tile) {
+  return expect_value(transpose_chunk(tile.sample_major_chunk, tile.cell_digest));
+}
+
 std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary) {
   return expect_value(
       TileReader::open_index(Buffer::copy_from(chunk.get_span().first(summary.index_size_bytes))));

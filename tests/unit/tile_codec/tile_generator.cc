@@ -147,6 +147,12 @@ Call generate_call(Random& random, uint32_t allele_count, uint32_t first, uint32
   return call;
 }
 
+void shorten_likelihoods(Random& random, const Cell& previous, Cell& likelihoods) {
+  if (likelihoods.size() < 3 || likelihoods[0] != 0) return;
+  if (random.draw_one_in(3)) likelihoods[2] = likelihoods[1] * 15;
+  if (random.draw_one_in(3) && previous.size() == likelihoods.size()) likelihoods = previous;
+}
+
 int64_t generate_value(Random& random, ValueType type, uint32_t style) {
   if (type != ValueType::kChar && random.draw_one_in(12))
     return random.draw_one_in(2) ? kMissing : kEnd;
@@ -189,6 +195,7 @@ TestTile generate_realistic_tile(uint64_t seed, uint32_t site_count, uint32_t sa
   TileBuilder builder(sample_count);
   std::vector<uint32_t> haplotypes(size_t{sample_count} * 2);
   std::vector<uint32_t> depths(sample_count, 30);
+  std::vector<Cell> previous_likelihoods(sample_count);
   for (uint32_t site = 0; site < site_count; ++site) {
     const uint32_t allele_count = random.draw_one_in(8) ? 3 + random.draw_below(3) : 2;
     const uint32_t inverse_frequency = 1U << random.draw_below(11);
@@ -200,8 +207,12 @@ TestTile generate_realistic_tile(uint64_t seed, uint32_t site_count, uint32_t sa
     std::array<std::vector<Cell>, kFieldCount> rows;
     for (size_t sample = 0; sample < sample_count; ++sample) {
       depths[sample] = std::clamp(depths[sample] + random.draw_below(5), 3U, 62U) - 2;
-      const Call call = generate_call(random, allele_count, haplotypes[2 * sample],
-                                      haplotypes[2 * sample + 1], depths[sample]);
+      Call call = generate_call(random, allele_count, haplotypes[2 * sample],
+                                haplotypes[2 * sample + 1], depths[sample]);
+      // The first sites come from gVCF reference blocks.
+      if (site * 3 < site_count)
+        shorten_likelihoods(random, previous_likelihoods[sample], call[kPl]);
+      previous_likelihoods[sample] = call[kPl];
       for (FieldId field = 0; field < kFieldCount; ++field) rows[field].push_back(call[field]);
       // Later sites are phased, and the last ones haploid in every other sample.
       Cell& genotype = rows[kGt].back();
