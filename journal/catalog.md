@@ -54,6 +54,12 @@ Wrong guess: that serialization would dominate. The profile of the first version
 binary search over 2.5 M sample indexes that only found "all groups", and 32% in the cache misses
 of four dependent loads per slot. The last row's gain is within the noise.
 
+With 4 concurrent clients at load 50 to 75 the same code had a p99 of 78 ms at a planner CPU time of
+3.1 ms (p50) and 5.3 ms (p99), so on this machine the tail is mostly waiting for a core. One genome
+takes 0.5 ms of planner CPU and 1,000 scattered samples 1.7 ms. The first plan after a load takes
+0.3 to 0.5 s to build the indexes; a later event rebuilds only the sample table. Placing a stripe
+takes 0.5 ms, but a coordinator's first placement took 4.8 s, to account for the stored stripes.
+
 A whole genome for all samples would be 5.7 M slots, ten times the message limit, so plans past
 100,000 slots are paged.
 
@@ -86,6 +92,9 @@ before it), and shows a missing record as a gap, because records are written in 
 
 A barrier for every plan would be simpler, but it puts an fsync on 4 voters' disks, which they may
 share with a busy node, into every scan.
+
+A barrier that met a leadership transfer was dropped and stalled its caller for the whole 3 s timeout,
+in 1 of 4 rejoins of a member. It is now sent again after 0.3 s, with a doubling timeout.
 
 Beast's eager parser waited for more bytes after a complete watch line, so the first watch delivered
 nothing.

@@ -5,10 +5,19 @@ namespace {
 
 /// A member that is cut off answers nothing for 7 s; the client is better off elsewhere.
 constexpr Duration kReadTimeout = 1s;
-constexpr Duration kBarrierTimeout = 3s;
+constexpr Duration kFirstBarrierTimeout = 300ms;
+constexpr Duration kLastBarrierTimeout = 2s;
 /// Below etcd's 500 ms between copies of a ReadIndex.
 constexpr Duration kMaxConfirmationAge = 450ms;
 constexpr Duration kIdleTimeout = 60s;
+
+/// A leader drops proposals silently while it hands over, so the barrier is sent again early.
+Result<int64_t> commit_barrier(EtcdClient& etcd) {
+  for (Duration timeout = kFirstBarrierTimeout;; timeout *= 2) {
+    Result<int64_t> revision = etcd.commit_barrier(timeout);
+    if (!revision.has_code(ErrorCode::kTimeout) || timeout >= kLastBarrierTimeout) return revision;
+  }
+}
 
 }  // namespace
 
@@ -62,7 +71,7 @@ Result<int64_t> RevisionReader::send_request() {
     confirmation_time_ = start;
     return revision;
   }
-  const int64_t barrier_revision = FIDELIS_TRY(etcd_.commit_barrier(kBarrierTimeout));
+  const int64_t barrier_revision = FIDELIS_TRY(commit_barrier(etcd_));
   // Not its start, or one slow fsync would call for the next barrier.
   confirmation_time_ = Clock::now();
   return barrier_revision;

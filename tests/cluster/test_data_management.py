@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import random
 import subprocess
 
 import pytest
@@ -140,8 +141,8 @@ def test_concurrent_ingests_of_one_sample_commit_once(store, tmp_path):
 
 
 def test_sample_names_beyond_one_etcd_request_are_reserved(store, tmp_path):
-    # Hexadecimal hashes compress to half, so the manifest takes several pages.
-    samples = [f"{index * 0x9E3779B97F4A7C15F39CC0605CEDC835 % 2**160:x}" for index in range(99999)]
+    # 2 MB that no compression shrinks.
+    samples = [random.Random(index).randbytes(500).hex() for index in range(4000)]
     store.ingest_batch("wide", write_small_vcf(tmp_path / "wide.vcf", samples, site_count=1))
     assert list_lines(store, "samples", "--batch", "wide") == samples
     path = write_small_vcf(tmp_path / "repeat.vcf", [samples[-1]])
