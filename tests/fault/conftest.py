@@ -20,7 +20,11 @@ SEED = int(os.environ.get("FIDELIS_FAULT_SEED", "1"))
 INGEST_OPTIONS = ["--threads=2", "--samples-per-tile=8", "--extent-size=1"]
 # A small cache makes scans meet what is on the disks.
 NODE_OPTIONS = {"cache_size_bytes": 65536, "io_thread_count": 1, "file_check_interval_seconds": 1}
-COORDINATOR_OPTIONS = {"maintenance.grace_period_seconds": 2}
+# Repair and erasure run during the faults, not after them.
+COORDINATOR_OPTIONS = {
+    "maintenance.grace_period_seconds": 2,
+    "maintenance.erasure_delay_seconds": 0,
+}
 
 
 @pytest.fixture

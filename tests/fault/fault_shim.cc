@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -173,7 +174,8 @@ int unlink(const char* path) noexcept {
 }
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  const int result = CALL_NEXT(clock_gettime, clock, time);
+  // A sanitizer's allocator calls this, so it must not allocate, which dlsym() may do.
+  const auto result = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   if (clock == CLOCK_REALTIME) time->tv_sec += trigger_fault(&Control::clock_offset_seconds);
   return result;
 }

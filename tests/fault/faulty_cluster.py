@@ -3,6 +3,7 @@
 import random
 import re
 import shutil
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -71,6 +72,15 @@ class FaultyCluster:
         victims = {find_etcd_leader(self.cluster), self.find_maintenance_leader()}
         others = [machine for machine in list_voters(self.cluster) if machine not in victims]
         return sorted([*victims, *self.generator.sample(others, 3 - len(victims))])
+
+    def choose_worst_victims(self) -> list[str]:
+        """Returns the 3 machines that hold the most primaries of any one stripe."""
+        stripes: dict[str, Counter[str]] = defaultdict(Counter)
+        for machine in self.machines:
+            for path in self.get_chunk_files([machine], "*-primary-*"):
+                stripes[path.name.rsplit("-", 4)[0]][machine] += 1
+        candidates = (dict(counts.most_common(3)) for counts in stripes.values())
+        return sorted(max(candidates, key=lambda counts: sum(counts.values())))
 
     def get_chunk_files(self, machines: Iterable[str], pattern: str = "*") -> list[Path]:
         directories = map(self.cluster.get_machine_directory, machines)

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 from history.checker import find_violations
-from history.model import Matrix, compute_rows_digest
+from history.model import Matrix, compute_rows_digest, erase_cells, find_erased_rows
 from history.operations import History, Operation
 from remove_guards import GUARDS, REPOSITORY_DIRECTORY
 
@@ -16,10 +16,13 @@ def make_change(kind, names, start_time, succeeded=True):
     return Operation(kind, start_time, start_time + 1, succeeded, sample_names=names)
 
 
-def make_scan(names, start_time, **changes):
+def make_scan(names, start_time, erased_index=None, **changes):
     rows = MATRIX.get_expected_rows(names, None)
+    if erased_index is not None:
+        erase_cells(rows, erased_index, [2, 3])
     scan = Operation("scan", start_time, start_time + 1, True, returned_samples=names)
     scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
+    scan.erased_rows = find_erased_rows(names, rows)
     return dataclasses.replace(scan, **changes)
 
 
@@ -31,7 +34,9 @@ def find_broken_promises(*operations):
 ACKNOWLEDGED = make_change("ingest", SECOND, 2)
 UNACKNOWLEDGED = make_change("ingest", SECOND, 2, succeeded=False)
 WITHDRAWAL = make_change("withdraw", FIRST[:1], 2)
-INTERRUPTED_SCAN = Operation("scan", 2.5, 3.5, error="withdrawn during the scan")
+INTERRUPTED_SCAN = Operation(
+    "scan", 2.5, 3.5, error="withdrawn during the scan", sample_names=FIRST[:1]
+)
 FAILED_SCAN = Operation("scan", 2, 3, error="exit_code=1")
 
 
@@ -42,6 +47,7 @@ FAILED_SCAN = Operation("scan", 2, 3, error="exit_code=1")
         [UNACKNOWLEDGED, make_scan(FIRST, 4), make_scan(FIRST + SECOND, 6)],
         [WITHDRAWAL, make_scan(FIRST, 2.5), make_scan(FIRST[1:], 4)],
         [WITHDRAWAL, INTERRUPTED_SCAN, make_scan(FIRST[1:], 4)],
+        [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=0)],
         [Operation("outage", 2.5, 4), FAILED_SCAN, make_scan(FIRST, 5)],
     ],
 )
@@ -67,6 +73,8 @@ def test_allowed_history_passes(operations):
                 make_scan(FIRST, 4),
             ],
         ),
+        ("P4", [make_scan(FIRST, 2.5, erased_index=0)]),
+        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=1)]),
         ("P5", [FAILED_SCAN, make_scan(FIRST, 5)]),
         ("P5", [Operation("ingest", 2, 3, error="exit_code=1"), make_scan(FIRST, 5)]),
         ("P5", [INTERRUPTED_SCAN, make_scan(FIRST, 5)]),
@@ -83,7 +91,7 @@ def test_allowed_history_passes(operations):
             "P5",
             [
                 WITHDRAWAL,
-                dataclasses.replace(INTERRUPTED_SCAN, sample_names=FIRST[1:]),
+                dataclasses.replace(INTERRUPTED_SCAN, sample_names=[]),
                 make_scan(FIRST[1:], 5),
             ],
         ),

@@ -14,12 +14,13 @@ def test_killed_machines_with_several_nodes(start_scenario):
     # Without the second layout and repair, only the placement of each stripe keeps it readable.
     scenario.cluster.run_command("admin", "pause-maintenance")
     scenario.wait_for_batches(4)
-    scenario.faults.kill_machines(scenario.faults.choose_victims())
-    scenario.client.scan_cells()
-    scenario.assert_promises()
-    scenario.wait_for_progress()
+    for choose_victims in (scenario.faults.choose_worst_victims, scenario.faults.choose_victims):
+        scenario.faults.kill_machines(choose_victims())
+        scenario.client.scan_cells()
+        scenario.assert_promises()
+        scenario.wait_for_progress()
+        scenario.cluster.start_cluster()
     scenario.cluster.run_command("admin", "resume-maintenance")
-    scenario.cluster.start_cluster()
     scenario.finish_run()
 
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from history.model import compute_rows_digest
+from history.model import compute_rows_digest, erase_cells
 from history.operations import History, Operation
 
 
@@ -42,13 +42,16 @@ class Checker:
         for scan in history.select_operations("scan"):
             record_earliest(self.observed, scan.returned_samples, scan.end_time)
 
-    def has_lost_sample_to_withdrawal(self, scan: Operation) -> bool:
-        """A scan cannot finish once cells that it selected are erased, and must then say so."""
-        return "withdrawn during the scan" in scan.error and any(
-            submitted_time <= scan.end_time
+    def overlaps_withdrawal(self, scan: Operation, name: str) -> bool:
+        return (
+            self.withdrawal_submitted.get(name, math.inf) <= scan.end_time
             and self.withdrawal_acknowledged.get(name, math.inf) >= scan.start_time
-            and (not scan.sample_names or name in scan.sample_names)
-            for name, submitted_time in self.withdrawal_submitted.items()
+        )
+
+    def has_lost_sample_to_withdrawal(self, scan: Operation) -> bool:
+        """A scan that names a sample fails once that sample's cells are erased, and says so."""
+        return "withdrawn during the scan" in scan.error and any(
+            self.overlaps_withdrawal(scan, name) for name in scan.sample_names
         )
 
     def check_availability(self, operation: Operation) -> Iterator[Violation]:
@@ -61,6 +64,9 @@ class Checker:
     def check_cells(self, scan: Operation) -> Iterator[Violation]:
         """A scan that fails may stop early, but what it wrote must be right."""
         expected_rows = self.matrix.get_expected_rows(scan.returned_samples, scan.region)
+        for name, row_indexes in scan.erased_rows.items():
+            if not scan.sample_names and self.overlaps_withdrawal(scan, name):
+                erase_cells(expected_rows, scan.returned_samples.index(name), row_indexes)
         if scan.succeeded and scan.row_count != len(expected_rows):
             yield Violation("P2", f"row_count={scan.row_count} expected={len(expected_rows)}")
         elif scan.rows_digest != compute_rows_digest(expected_rows[: scan.row_count]):

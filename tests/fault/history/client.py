@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from history.model import CONTIG, Region, compute_rows_digest, normalize_record
+from history.model import CONTIG, Region, compute_rows_digest, find_erased_rows, normalize_record
 from history.operations import History, Operation
 
 SCAN_TIMEOUT_SECONDS = 120
@@ -99,8 +99,9 @@ class RecordingClient:
         # The last element is empty, or a line that a failure cut short.
         lines = [line for line in output.split("\n")[:-1] if not line.startswith("##")]
         scan.returned_samples = lines[0].split("\t")[9:] if lines else []
-        scan.row_count = len(lines[1:])
-        scan.rows_digest = compute_rows_digest(map(normalize_record, lines[1:]))
+        rows = [normalize_record(line) for line in lines[1:]]
+        scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
+        scan.erased_rows = find_erased_rows(scan.returned_samples, rows)
         self.history.operations.append(scan)
         return scan
 

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 
 CONTIG = "chr17"
 POSITION_STEP = 100
+# Of a normalized row.
+SITE_COLUMN_COUNT = 4
 VCF_HEADER = f"""##fileformat=VCFv4.2
 ##contig=<ID={CONTIG},length=83257441>
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">
@@ -91,3 +93,25 @@ def normalize_record(line: str) -> str:
 
 def compute_rows_digest(rows: Iterable[str]) -> str:
     return hashlib.sha256("\n".join(rows).encode()).hexdigest()
+
+
+def find_erased_rows(sample_names: Sequence[str], rows: Sequence[str]) -> dict[str, list[int]]:
+    """Returns, for each batch's first sample, the rows in which only it lacks its cell.
+
+    The workload withdraws no other samples.
+    """
+    indexes = [index for index, name in enumerate(sample_names[:-1]) if name.endswith("-0")]
+    erased_rows: dict[str, list[int]] = {}
+    for row_index, row in enumerate(rows):
+        cells = row.split("\t")[SITE_COLUMN_COUNT:]
+        for index in indexes:
+            if cells[index : index + 1] == ["."] != cells[index + 1 : index + 2]:
+                erased_rows.setdefault(sample_names[index], []).append(row_index)
+    return erased_rows
+
+
+def erase_cells(rows: list[str], sample_index: int, row_indexes: Iterable[int]) -> None:
+    for row_index in set(row_indexes).intersection(range(len(rows))):
+        columns = rows[row_index].split("\t")
+        columns[SITE_COLUMN_COUNT + sample_index] = "."
+        rows[row_index] = "\t".join(columns)

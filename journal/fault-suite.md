@@ -1,0 +1,61 @@
+# The fault suite
+
+## Problem
+
+The promises are about what clients see while machines fail, so the evidence has to come from real
+processes: etcd, TLS and the file system are where the assumptions are. It also has to run in CI on
+one machine, and the same recorder has to work against real machines.
+
+## Choices
+
+| Need | Chosen | Rejected |
+|---|---|---|
+| Disk faults | An `LD_PRELOAD` library with a memory-mapped control file per machine | An injected file system interface would not test the shipped binary. FUSE or device-mapper would reach etcd too, but needs a mount per machine and more privileges |
+| Lost unsynced writes | The library journals writes, renames, removals and syncs, and the test undoes what no sync covered | SIGKILL alone loses nothing that reached the kernel, so it cannot show a missing `fsync` |
+| Partitions | nftables in a private namespace. The sender is known by a group id, which etcd inherits, and the receiver by its port | A TCP proxy per link needs other addresses in the configuration, and 3 ports per pair of voters |
+| Crash points | Every `hit_failpoint` found in the source | Random kills rarely land between a rename and its directory sync |
+| Expected values | Recomputed from the seed; the history holds only a digest of each scan | Storing outputs makes a history of minutes gigabytes long |
+
+The library does not reach etcd, which makes its system calls directly. So etcd's own handling of a
+power cut is not tested here.
+
+## What it found
+
+| Finding | Test | Fix |
+|---|---|---|
+| Two etcd members that start at once without a log each wait for the other's answer for ever. `cluster up` hung in 2 runs | Empty disks | Such starts are serialized |
+| A paused coordinator whose etcd member was the leader could not be replaced, and `wait` hung | Former leader wakes | Another supervisor moves the leadership |
+| An ingest was refused with 1 of 12 machines counted writable while at least 9 were. One coordinator's outdated heartbeats decided | Random faults, seed 2 | The client asks other coordinators |
+| A scan of all samples failed when one sample was erased under it, within 0.5 s of the withdrawal | Random faults, seed 4 | The scan finishes, with that sample's cells missing |
+
+The last two needed 12 rounds of random faults; the fixed scenarios had passed. The third was not a
+violation at first: the checker then allowed any ingest to fail, and I found it by reading the
+history. Now a failed ingest or withdrawal with at most 3 machines down is a violation.
+
+No run returned a wrong cell, a partial batch or a stale snapshot, or lost a batch.
+
+## Removing the guards
+
+The first run of `remove_guards.py` showed two tests to be weaker than I thought.
+
+- **Directory `fsync`: not detected.** The test also withdrew samples, and each deletion syncs the
+  directory, which covered the earlier renames. The power cut now also runs without deletions.
+- **Distinct machines: detected once in two runs.** Even without the rule, load balancing spreads a
+  stripe, and 3 given machines seldom hold 4 of its chunks. The test now first kills the 3 machines
+  that hold the most of any one stripe.
+
+Without the page checksum, one run returned a wrong cell and another failed on the codec's own
+index checksum. Without the revision check, a cut-off coordinator returned a withdrawn sample.
+
+## Stalls
+
+From one run of the suite on a 32-core machine with a load average near 50. A healthy scan took
+0.07 s, process start included, and an ingest 0.2 s.
+
+| 3 voters, both leaders among them | Slowest scan | Slowest ingest |
+|---|---|---|
+| Killed | 0.5 s | 0.4 s |
+| Paused | 1.4 s | 4.7 s |
+| Cut off from everything | 1.2 s | 4.3 s |
+| Cut off from the servers but not from clients | 2.1 s | 11.6 s |
+| Incoming connections dropped | 0.6 s | 10.0 s |
