@@ -69,6 +69,10 @@ void BlockCodec::encode_field(size_t field_index, const FieldColumn* column, uin
     if (coder.has_minimal_site_columns())
       preferred_form = std::max(preferred_form, field.forms[row]);
   }
+  if (field.role == FieldRole::kGeneric &&
+      has_categorical_cells(field, order_.row_count, grid_.sample_count)) {
+    std::fill_n(field.forms.data(), order_.row_count, kOpaqueForm);
+  }
   code_shapes(field, coder);
   code_cells(field_index, coder);
   release_field(field_index);

@@ -44,7 +44,7 @@ struct FieldPlanes {
 
   /// BCF bytes by row: every row when encoding, and the opaque rows when decoding.
   Plane<const uint8_t*> cells;
-  Buffer opaque_storage;
+  Plane<uint8_t> opaque_storage;
 
   FieldShape get_shape(size_t row) const {
     return {static_cast<ValueType>(types[row]), static_cast<uint32_t>(value_counts[row])};

@@ -169,8 +169,14 @@ RowValues get_row_values(const FieldContext& context, size_t index, const int16_
   const SampleHistory history(context.grid);
   const Plane<int16_t> symbols(context.grid.pitch);
   RowResiduals residuals;
-  RowParameters parameters{
-      find_center(get_row_values(context, index, values, first_row), residuals.value_count)};
+  std::vector<int16_t> centers;
+  for (size_t row = first_row; row < row_count; ++row) {
+    const int16_t center =
+        find_center(get_row_values(context, index, values, row), residuals.value_count);
+    if (residuals.value_count != 0) centers.push_back(center);
+  }
+  std::ranges::sort(centers);
+  RowParameters parameters{centers.empty() ? int16_t{0} : centers[centers.size() / 2]};
   std::array<uint32_t, kBlendCount> sums{};
   for (size_t row = first_row; row < row_count; ++row) {
     const RowValues row_values = get_row_values(context, index, values, row);

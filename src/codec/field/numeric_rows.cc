@@ -1,5 +1,8 @@
 #include "codec/field/numeric_rows.h"
 
+#include <cstring>
+#include <map>
+
 #include "codec/field/value_converter.h"
 
 namespace fidelis::codec {
@@ -44,6 +47,34 @@ int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
     }
   }
   return kOpaqueForm;
+}
+
+bool has_categorical_cells(const FieldPlanes& field, uint32_t row_count, uint32_t sample_count) {
+  constexpr size_t kProbeCount = 256;
+  constexpr size_t kMaxCategoryCount = 24;
+  std::map<int32_t, size_t> counts;
+  size_t probe_count = 0;
+  for (size_t probe = 0; probe < kProbeCount && size_t{row_count} * sample_count >= kProbeCount;
+       ++probe) {
+    const size_t row = probe * row_count / kProbeCount;
+    const FieldShape shape = field.get_shape(row);
+    if (field.forms[row] == kOpaqueForm || shape.value_count != 1) continue;
+    // Without its sign, a sentinel is nearly 0 and does not widen the range.
+    uint32_t bits = 0;
+    std::memcpy(&bits, field.cells[row] + probe * 37 % sample_count * shape.get_cell_size(),
+                shape.get_cell_size());
+    ++counts[static_cast<int32_t>(bits & ~(1U << (shape.get_cell_size() * 8 - 1)))];
+    ++probe_count;
+    if (counts.size() > kMaxCategoryCount) return false;
+  }
+  if (probe_count < kProbeCount / 2) return false;
+  const size_t top_count =
+      std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->second;
+  const size_t range = counts.rbegin()->first - counts.begin()->first;
+  const size_t rare_count =
+      std::ranges::count_if(counts, [](const auto& entry) { return entry.second == 1; });
+  return top_count * 10 < probe_count * 9 && range > counts.size() * 4 &&
+         rare_count * 4 <= counts.size();
 }
 
 void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_count,

@@ -22,6 +22,10 @@ int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
   return (type - 1 < max_type) & (value_count - 1 < max_count);
 }
 
+/// Whether a few scattered values make up the rows of `field.cells`. Such a field is smaller as
+/// dictionary entries than as differences.
+bool has_categorical_cells(const FieldPlanes& field, uint32_t row_count, uint32_t sample_count);
+
 /// Allocates `field.values` for its `numeric_counts`, of which `plane_count` is the largest.
 void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_count,
                            FieldPlanes& field);

@@ -1,118 +1,219 @@
 #include "codec/field/row_dictionary.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
-#include <numeric>
+#include <cstring>
 
 namespace fidelis::codec {
 namespace {
 
-bool is_same_cell(ByteSpan left, ByteSpan right) {
-  // Most cells are a few bytes, for which a call of memcmp costs more than the loop.
-  if (left.size() != right.size()) return false;
-  for (size_t index = 0; index < left.size(); ++index) {
-    if (left[index] != right[index]) return false;
-  }
-  return true;
-}
-
-struct DistinctCell {
-  ByteSpan bytes;
-  uint32_t count = 0;
-  /// Those of `count` that repeat the preceding row.
-  uint32_t repeat_count = 0;
-  int16_t symbol = kLiteralSymbol;
-};
-
-/// Numbers the distinct cells of a row in order of appearance.
+/// Numbers distinct byte strings in order of appearance.
 class CellSet {
  public:
-  explicit CellSet(size_t max_count) : slots_(std::bit_ceil(max_count * 2)) {}
-
   uint32_t add_cell(ByteSpan bytes) {
+    uint32_t& number = find_slot(bytes);
+    if (number != 0) return number - 1;
+    cells_.push_back(bytes);
+    number = cells_.size();
+    if (cells_.size() * 2 > slots_.size()) {
+      slots_.assign(slots_.size() * 4, 0);
+      for (uint32_t id = 0; id < cells_.size(); ++id) find_slot(cells_[id]) = id + 1;
+    }
+    return cells_.size() - 1;
+  }
+
+  const std::vector<ByteSpan>& get_cells() const { return cells_; }
+
+ private:
+  uint32_t& find_slot(ByteSpan bytes) {
     uint32_t hash = 0;
     for (const uint8_t byte : bytes) hash = (hash ^ byte) * 0x01000193;
-    for (size_t slot = hash ^ hash >> 16;; ++slot) {
+    for (size_t slot = hash ^ hash >> 15;; ++slot) {
       uint32_t& number = slots_[slot & (slots_.size() - 1)];
-      if (number == 0) {
-        cells_.push_back({bytes});
-        number = cells_.size();
-      }
-      if (is_same_cell(cells_[number - 1].bytes, bytes)) return number - 1;
+      if (number == 0 || std::ranges::equal(cells_[number - 1], bytes)) return number;
     }
   }
 
-  std::vector<DistinctCell>& get_cells() { return cells_; }
-
- private:
-  std::vector<uint32_t> slots_;
-  std::vector<DistinctCell> cells_;
+  std::vector<uint32_t> slots_ = std::vector<uint32_t>(256);
+  std::vector<ByteSpan> cells_;
 };
 
-/// Gives the cells that are worth an entry their symbols. `exempt_cell` is never a repeat.
-std::vector<ByteSpan> choose_entries(std::vector<DistinctCell>& cells, size_t exempt_cell) {
-  std::vector<std::pair<int64_t, size_t>> candidates;
-  for (size_t index = 0; index < cells.size(); ++index) {
-    const int64_t use_count =
-        cells[index].count - (index == exempt_cell ? 0 : cells[index].repeat_count);
-    if (use_count >= 2) candidates.emplace_back(-use_count, index);
-  }
-  std::ranges::sort(candidates);
-  candidates.resize(std::min(candidates.size(), kMaxEntryCount));
-  std::vector<ByteSpan> entries;
-  for (const auto& candidate : candidates) {
-    DistinctCell& cell = cells[candidate.second];
-    cell.symbol =
-        static_cast<int16_t>(entries.empty() ? kFirstEntrySymbol : kLiteralSymbol + entries.size());
-    entries.push_back(cell.bytes);
-  }
-  return entries;
-}
+/// How often each distinct cell occurs in some lanes.
+class CellCounts {
+ public:
+  explicit CellCounts(size_t id_count) : counts_(id_count) {}
 
-int32_t classify_symbols(std::span<const int16_t> symbols) {
-  std::array<size_t, 4> counts{};
-  for (const int16_t symbol : symbols) ++counts[std::min<int16_t>(symbol, 3)];
-  const auto dominant = std::ranges::max_element(counts);
-  const size_t other_count = symbols.size() - *dominant;
-  const int32_t share = int32_t{other_count * 64 > symbols.size()} +
-                        int32_t{other_count * 12 > symbols.size()} +
-                        int32_t{other_count * 3 > symbols.size()};
-  return static_cast<int32_t>(dominant - counts.begin()) * 4 + share;
-}
+  void add_id(uint32_t id) {
+    if (counts_[id]++ == 0) ids_.push_back(id);
+    ++total_count_;
+  }
+  void clear_counts() {
+    for (const uint32_t id : ids_) counts_[id] = 0;
+    ids_.clear();
+    total_count_ = 0;
+  }
+
+  const std::vector<uint32_t>& get_ids() const { return ids_; }
+  uint64_t get_count(uint32_t id) const { return counts_[id]; }
+  uint64_t get_total_count() const { return total_count_; }
+
+ private:
+  std::vector<uint32_t> counts_;
+  std::vector<uint32_t> ids_;
+  uint64_t total_count_ = 0;
+};
+
+class DictionaryBuilder {
+ public:
+  DictionaryBuilder(const Grid& grid, std::span<const OpaqueRow> rows, int16_t* symbols)
+      : grid_(grid),
+        row_count_(rows.size()),
+        symbols_(symbols),
+        ids_(grid.get_lane_count(rows.size())) {
+    for (size_t row = 0; row < row_count_; ++row)
+      identify_cells(rows[row], &ids_[grid.get_lane_count(row)]);
+  }
+
+  std::vector<Dictionary> build_dictionaries() {
+    CellCounts counts(set_.get_cells().size());
+    // An entry that the preceding row also has costs only its index.
+    std::vector<size_t> next_rows(set_.get_cells().size(), SIZE_MAX);
+    uint64_t separate_size = 0;
+    for (size_t row = 0; row < row_count_; ++row) {
+      mark_repeats(row, counts);
+      count_cells(row, row + 1, counts);
+      separate_size += estimate_size(
+          counts, [&](uint32_t id) { return std::exchange(next_rows[id], row + 1) == row; });
+    }
+    count_cells(0, row_count_, counts);
+    entry_symbols_.assign(set_.get_cells().size(), kLiteralSymbol);
+    if (estimate_size(counts, [](uint32_t /*id*/) { return false; }) <= separate_size ||
+        row_count_ == 1) {
+      return {build_dictionary(0, row_count_, counts, kMaxSharedEntryCount)};
+    }
+    std::vector<Dictionary> dictionaries;
+    for (size_t row = 0; row < row_count_; ++row) {
+      count_cells(row, row + 1, counts);
+      dictionaries.push_back(build_dictionary(row, row + 1, counts, kMaxRowEntryCount));
+    }
+    return dictionaries;
+  }
+
+ private:
+  void identify_cells(const OpaqueRow& row, uint32_t* ids) {
+    for (size_t sample = 0; sample < grid_.sample_count; ++sample) {
+      const ByteSpan cell = row.get_cell(sample);
+      const bool is_same =
+          sample != 0 && std::memcmp(cell.data(), cell.data() - cell.size(), cell.size()) == 0;
+      ids[sample] = is_same ? ids[sample - 1] : set_.add_cell(trim_cell(cell));
+    }
+  }
+
+  /// Calls `visit(lane)` for the cells of some rows that are not repeats.
+  template <typename Visitor>
+  void visit_cells(size_t first_row, size_t end_row, Visitor visit) const {
+    for (size_t row = first_row; row < end_row; ++row) {
+      const size_t first_lane = grid_.get_lane_count(row);
+      for (size_t lane = first_lane; lane < first_lane + grid_.sample_count; ++lane) {
+        if (symbols_[lane] != kRepeatSymbol) visit(lane);
+      }
+    }
+  }
+
+  void count_cells(size_t first_row, size_t end_row, CellCounts& counts) const {
+    counts.clear_counts();
+    visit_cells(first_row, end_row, [&](size_t lane) { counts.add_id(ids_[lane]); });
+  }
+
+  /// Marks the cells that equal the preceding row's, unless chance explains them. The most frequent
+  /// cell is left to its entry, unless repeats are more frequent still.
+  void mark_repeats(size_t row, CellCounts& counts) {
+    int16_t* symbols = symbols_ + grid_.get_lane_count(row);
+    std::fill_n(symbols, grid_.pitch, kFirstEntrySymbol);
+    if (row == 0) return;
+    count_cells(row, row + 1, counts);
+    const uint32_t frequent_id =
+        std::ranges::max(counts.get_ids(), {}, [&](uint32_t id) { return counts.get_count(id); });
+    const uint32_t* ids = &ids_[grid_.get_lane_count(row)];
+    const uint32_t* previous_ids = ids - grid_.pitch;
+    uint64_t repeat_count = 0;
+    uint64_t frequent_repeat_count = 0;
+    for (size_t sample = 0; sample < grid_.sample_count; ++sample) {
+      repeat_count += ids[sample] == previous_ids[sample];
+      frequent_repeat_count += (ids[sample] == previous_ids[sample]) & (ids[sample] == frequent_id);
+    }
+    const bool is_exempt = counts.get_count(frequent_id) >= std::max<uint64_t>(repeat_count, 2);
+    uint64_t pair_count = 0;
+    for (const uint32_t id : counts.get_ids()) {
+      if (!is_exempt || id != frequent_id)
+        pair_count += counts.get_count(id) * (counts.get_count(id) - 1);
+    }
+    if ((repeat_count - (is_exempt ? frequent_repeat_count : 0)) * grid_.sample_count <=
+        pair_count * 2)
+      return;
+    for (size_t sample = 0; sample < grid_.sample_count; ++sample) {
+      if (ids[sample] == previous_ids[sample] && (!is_exempt || ids[sample] != frequent_id))
+        symbols[sample] = kRepeatSymbol;
+    }
+  }
+
+  /// A rough size in bits of the counted cells with their own dictionary.
+  template <typename Predicate>
+  uint64_t estimate_size(const CellCounts& counts, Predicate is_known_entry) const {
+    uint64_t size = 0;
+    for (const uint32_t id : counts.get_ids()) {
+      const uint64_t count = counts.get_count(id);
+      const uint64_t byte_count = set_.get_cells()[id].size();
+      if (count == 1) {
+        size += byte_count * 6;
+      } else {
+        size += count * (std::bit_width(counts.get_total_count() / count) - 1) + 8 +
+                (is_known_entry(id) ? 0 : byte_count * 8);
+      }
+    }
+    return size;
+  }
+
+  /// Also sets the symbols of the counted rows.
+  Dictionary build_dictionary(size_t first_row, size_t end_row, const CellCounts& counts,
+                              size_t max_entry_count) {
+    std::vector<std::pair<int64_t, uint32_t>> candidates;
+    for (const uint32_t id : counts.get_ids()) {
+      entry_symbols_[id] = kLiteralSymbol;
+      if (counts.get_count(id) >= 2)
+        candidates.emplace_back(-static_cast<int64_t>(counts.get_count(id)), id);
+    }
+    std::ranges::sort(candidates);
+    Dictionary entries;
+    for (const auto& [negated_count, id] : candidates) {
+      const ByteSpan cell = set_.get_cells()[id];
+      if (entries.size() == max_entry_count || entry_byte_count_ + cell.size() > kMaxEntryByteCount)
+        break;
+      entry_symbols_[id] = static_cast<int16_t>(entries.empty() ? kFirstEntrySymbol
+                                                                : kLiteralSymbol + entries.size());
+      entries.push_back(cell);
+      entry_byte_count_ += cell.size();
+    }
+    visit_cells(first_row, end_row,
+                [&](size_t lane) { symbols_[lane] = entry_symbols_[ids_[lane]]; });
+    return entries;
+  }
+
+  const Grid& grid_;
+  size_t row_count_;
+  int16_t* symbols_;
+  CellSet set_;
+  Plane<uint32_t> ids_;
+  /// By id, for the dictionary that is being built.
+  std::vector<int16_t> entry_symbols_;
+  size_t entry_byte_count_ = 0;
+};
 
 }  // namespace
 
-RowDictionary build_row_dictionary(const OpaqueRow& row, const OpaqueRow& previous_row,
-                                   uint32_t sample_count, int16_t* symbols) {
-  CellSet set(sample_count);
-  std::vector<DistinctCell>& cells = set.get_cells();
-  std::vector<uint32_t> cell_indexes(sample_count);
-  uint32_t repeat_count = 0;
-  for (uint32_t sample = 0; sample < sample_count; ++sample) {
-    const ByteSpan bytes = trim_cell(row.get_cell(sample));
-    const uint32_t last_index = sample == 0 ? 0 : cell_indexes[sample - 1];
-    cell_indexes[sample] = sample != 0 && is_same_cell(cells[last_index].bytes, bytes)
-                               ? last_index
-                               : set.add_cell(bytes);
-    const bool is_repeat = previous_row.cells != nullptr &&
-                           is_same_cell(trim_cell(previous_row.get_cell(sample)), bytes);
-    symbols[sample] = is_repeat ? kRepeatSymbol : kLiteralSymbol;
-    ++cells[cell_indexes[sample]].count;
-    cells[cell_indexes[sample]].repeat_count += is_repeat;
-    repeat_count += is_repeat;
-  }
-  const auto frequent = std::ranges::max_element(cells, {}, &DistinctCell::count);
-  const bool prefers_entry = frequent->count >= std::max(repeat_count, 2U);
-  const size_t exempt_cell = prefers_entry ? frequent - cells.begin() : cells.size();
-  RowDictionary dictionary{choose_entries(cells, exempt_cell)};
-  for (uint32_t sample = 0; sample < sample_count; ++sample) {
-    if (symbols[sample] != kRepeatSymbol || cell_indexes[sample] == exempt_cell) {
-      symbols[sample] = cells[cell_indexes[sample]].symbol;
-    }
-  }
-  dictionary.context = classify_symbols({symbols, sample_count});
-  return dictionary;
+std::vector<Dictionary> build_dictionaries(const Grid& grid, std::span<const OpaqueRow> rows,
+                                           int16_t* symbols) {
+  return DictionaryBuilder(grid, rows, symbols).build_dictionaries();
 }
 
 }  // namespace fidelis::codec

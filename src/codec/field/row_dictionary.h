@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "codec/simd/plane.h"
 
 namespace fidelis::codec {
 
@@ -10,7 +11,10 @@ namespace fidelis::codec {
 constexpr int16_t kFirstEntrySymbol = 0;
 constexpr int16_t kRepeatSymbol = 1;
 constexpr int16_t kLiteralSymbol = 2;
-constexpr size_t kMaxEntryCount = 255;
+constexpr size_t kMaxRowEntryCount = 255;
+constexpr size_t kMaxSharedEntryCount = 16383;
+/// Of all entries of a block.
+constexpr size_t kMaxEntryByteCount = size_t{1} << 22;
 
 struct OpaqueRow {
   const uint8_t* cells = nullptr;
@@ -25,15 +29,12 @@ inline ByteSpan trim_cell(ByteSpan cell) {
   return cell;
 }
 
-struct RowDictionary {
-  /// Trimmed cells that occur more than once, the most frequent first.
-  std::vector<ByteSpan> entries;
-  /// Describes the most frequent kind of symbol and its share.
-  int32_t context = 0;
-};
+/// Trimmed cells that occur more than once, the most frequent first.
+using Dictionary = std::vector<ByteSpan>;
 
-/// Chooses the dictionary of `row` and writes each cell's symbol. `previous_row` may be empty.
-RowDictionary build_row_dictionary(const OpaqueRow& row, const OpaqueRow& previous_row,
-                                   uint32_t sample_count, int16_t* symbols);
+/// Writes each cell's symbol, and returns one dictionary per row or, if that is smaller, a single
+/// one for all rows. `symbols` is a plane of `grid`.
+std::vector<Dictionary> build_dictionaries(const Grid& grid, std::span<const OpaqueRow> rows,
+                                           int16_t* symbols);
 
 }  // namespace fidelis::codec

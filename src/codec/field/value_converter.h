@@ -34,6 +34,7 @@ struct Int32Converter {
   }
 };
 
+/// A negative number is one less than its scaled value, which leaves -1 for negative zero.
 /// IEEE 754 defines multiplication, addition and division exactly, so every CPU agrees.
 struct FloatConverter {
   using Value = uint32_t;
@@ -42,10 +43,12 @@ struct FloatConverter {
   int16_t load(uint32_t bits) const {
     // Adding 1.5 * 2^23 rounds to an integer and leaves it in the low bits.
     const auto rounded = std::bit_cast<uint32_t>(std::bit_cast<float>(bits) * scale + 12582912.0F);
-    return static_cast<int16_t>(bits - kMissingBits < 2 ? bits - kMissingBits + 0x8000 : rounded);
+    return static_cast<int16_t>(bits - kMissingBits < 2 ? bits - kMissingBits + 0x8000
+                                                        : rounded - (bits >> 31));
   }
   uint32_t store(int16_t value) const {
-    const auto bits = std::bit_cast<uint32_t>(static_cast<float>(value) / scale);
+    const auto magnitude = static_cast<float>(value ^ value >> 15);
+    const uint32_t bits = std::bit_cast<uint32_t>(magnitude / scale) | (value < 0 ? 1U << 31 : 0);
     return value <= kEndOfVector ? kMissingBits + (value & 1) : bits;
   }
 

@@ -1,0 +1,73 @@
+// Stored chunks must decode, and be rebuilt byte for byte, by every later version. So these files
+// never change; a new format version adds its own.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/files.h"
+#include "codec/chunk/chunk_index.h"
+#include "codec/simd/dispatch.h"
+#include "tests/unit/tile_codec/test_tile.h"
+
+namespace fidelis {
+namespace {
+
+using codec::SimdLevel;
+
+struct GoldenTile {
+  std::string name;
+  TestTile (*generate)(uint64_t, uint32_t, uint32_t);
+  uint32_t site_count;
+  uint32_t sample_count;
+  size_t field_count;
+};
+
+class GoldenChunk : public testing::TestWithParam<GoldenTile> {
+ protected:
+  GoldenChunk() : tile_(GetParam().generate(1, GetParam().site_count, GetParam().sample_count)) {
+    tile_.cells.columns.resize(GetParam().field_count);
+  }
+
+  static std::filesystem::path get_path(std::string_view layout) {
+    return fmt::format("{}/tests/unit/tile_codec/format-1/{}.{}", FIDELIS_SOURCE_DIRECTORY,
+                       GetParam().name, layout);
+  }
+  static Buffer read_chunk(std::string_view layout) {
+    return Buffer::copy_from(view_as_bytes(expect_value(read_file(get_path(layout)))));
+  }
+
+  TestTile tile_;
+};
+
+TEST_P(GoldenChunk, DecodesAndIsRebuiltOnEverySimdLevel) {
+  const Buffer sample_chunk = read_chunk("sample-major");
+  const Buffer position_chunk = read_chunk("position-major");
+  const Digest cell_digest =
+      Digest::parse_bytes(view_as_text(read_chunk("cell-digest").get_span()));
+  for (const SimdLevel level : {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512}) {
+    limit_simd_level(level);
+    for (const Buffer& chunk : {sample_chunk, position_chunk}) {
+      const ChunkSummary summary{
+          chunk.size(), static_cast<uint32_t>(codec::ChunkIndex::get_index_size(chunk.get_span()))};
+      EXPECT_TRUE(has_same_cells(tile_.cells, read_cells(chunk, summary, select_all(tile_.cells))));
+    }
+    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_chunk(sample_chunk, cell_digest)),
+                                   position_chunk));
+    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_chunk(position_chunk, cell_digest)),
+                                   sample_chunk));
+  }
+  EXPECT_TRUE(std::ranges::equal(encode_test_tile(tile_).sample_major_chunk, sample_chunk));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Format1, GoldenChunk,
+    testing::Values(GoldenTile{"tiny", generate_realistic_tile, 2, 3, 1},
+                    GoldenTile{"short", generate_realistic_tile, 140, 70, 13},
+                    GoldenTile{"long", generate_realistic_tile, 4200, 3, 13},
+                    GoldenTile{"genotypes", generate_realistic_tile, 2400, 130, 1},
+                    GoldenTile{"irregular", generate_irregular_tile, 40, 20, 13}),
+    [](const auto& case_info) { return case_info.param.name; });
+
+}  // namespace
+}  // namespace fidelis
