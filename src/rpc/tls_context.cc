@@ -1,7 +1,7 @@
 #include "rpc/tls_context.h"
 
 #include <openssl/err.h>
-#include <openssl/x509.h>
+#include <openssl/x509v3.h>
 
 namespace fidelis {
 namespace {
@@ -20,6 +20,17 @@ void configure_protocol(SSL_CTX* context) {
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadBufferBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+}
+
+/// OpenSSL parses a certificate's extensions on first use, which would be inside concurrent
+/// handshakes.
+void parse_extensions(SSL_CTX* context) {
+  X509_check_purpose(SSL_CTX_get0_certificate(context), -1, 0);
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context));
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    X509_check_purpose(sk_X509_value(authorities, index), -1, 0);
+  }
+  sk_X509_pop_free(authorities, X509_free);
 }
 
 Status check_loaded(int result, const std::filesystem::path& path) {
@@ -82,6 +93,7 @@ Status TlsContext::reload_if_changed() {
   FIDELIS_TRY(check_loaded(
       SSL_CTX_use_PrivateKey_file(context.get(), files_.key_file.c_str(), SSL_FILETYPE_PEM),
       files_.key_file));
+  parse_extensions(context.get());
   context_ = std::move(context);
   file_times_ = times;
   return {};
