@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kPollInterval = 25ms;
 /// A coordinator that has sent nothing for this long is probably paused or cut off.
 constexpr Duration kHedgeSilence = 150ms;
+/// With 3 machines down, one of the silent coordinator and these is live.
+constexpr size_t kHedgeCallCount = 3;
 constexpr Duration kMinRetryDelay = 50ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
@@ -134,6 +136,12 @@ Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& req
   const auto is_silent = [&](const auto& call) {
     return rpc_client_->get_silence_duration(call.first) > kHedgeSilence;
   };
+  const auto start_call = [&](const std::string& address) {
+    if (attempts->pending_calls.contains(address)) return;
+    attempts->pending_calls[address] = rpc_client_->start_raw_call(
+        address, request, {.timeout = deadline - Clock::now()},
+        [attempts, address](auto reply) { attempts->record_reply(address, std::move(reply)); });
+  };
 
   std::unique_lock lock(attempts->mutex);
   while (!attempts->final_reply && Clock::now() < deadline) {
@@ -145,11 +153,10 @@ Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& req
       retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
       addresses = get_call_order();
       next_index = 0;
-    } else if (const std::string& address = addresses[next_index++];
-               !attempts->pending_calls.contains(address)) {
-      attempts->pending_calls[address] = rpc_client_->start_raw_call(
-          address, request, {.timeout = deadline - Clock::now()},
-          [attempts, address](auto reply) { attempts->record_reply(address, std::move(reply)); });
+    } else {
+      const size_t call_count = attempts->pending_calls.empty() ? 1 : kHedgeCallCount;
+      const size_t end_index = std::min(next_index + call_count, addresses.size());
+      for (; next_index < end_index; ++next_index) start_call(addresses[next_index]);
     }
   }
   for (const auto& [address, cancel_call] : attempts->pending_calls) cancel_call();

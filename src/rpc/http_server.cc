@@ -33,7 +33,7 @@ std::string format_response(std::string_view status, std::string_view body,
 
 bool has_loopback_host(const std::vector<std::string_view>& lines) {
   for (const std::string_view line : lines) {
-    if (line.size() < 5 || strncasecmp(line.data(), "host:", 5) != 0) continue;
+    if (strcasecmp(std::string(line.substr(0, 5)).c_str(), "host:") != 0) continue;
     const std::string_view value = trim_whitespace(line.substr(5));
     const auto address = parse_host_port(value);
     const std::string host = address ? address->host : std::string(value);

@@ -77,7 +77,7 @@ def test_key_on_exactly_four_members_survives_a_restart_with_three_faults(cluste
         assert list_etcd_machines(cluster) == []
     start_machines(cluster, HOLDERS[:1], "--no-wait")
     wait_until(lambda: fetch_metrics(cluster, HOLDERS[0], "coordinator"))
-    start_machines(cluster, [RETURNING, *LAGGARDS])
+    assert "recover-catalog" not in start_machines(cluster, [RETURNING, *LAGGARDS]).stderr
     assert_key_on(cluster, [RETURNING, *LAGGARDS], "test/key")
     cluster.start_cluster()
     assert_key_on(cluster, HOLDERS, "test/key")

@@ -58,7 +58,16 @@ def test_cluster_grows_but_does_not_shrink(cluster):
     assert 'did you mean "machine-0' in run_refused_command(
         "up", cluster.directory, "--only=machine-0"
     )
-    cluster.signal_machines(["machine-03"], signal.SIGSTOP)
+
+
+def test_up_and_down_do_not_wait_for_a_paused_machine(cluster):
+    paused_ids = cluster.signal_machines(["machine-03"], signal.SIGSTOP)
+    cluster.kill_machines(["machine-04"])
+    cluster.start_cluster()
+    assert cluster.get_process_ids("machine-03") == paused_ids
+    assert len(cluster.get_process_ids("machine-04")) == 3
+    cluster.stop_cluster()
+    assert not any(map(is_process_running, paused_ids))
 
 
 def test_clusters_that_start_at_once_or_are_down_share_no_port(tmp_path):

@@ -16,6 +16,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRespawnInterval = 500ms;
 /// A start can fail because a process that was just killed still holds its port or its lock.
 constexpr int kMaxSpawnCount = 4;
+/// A coordinator that kept running needs a moment to notice the members that were just started.
+constexpr Duration kRecoveryWarningDelay = 2500ms;
 
 Result<std::vector<ServerProcess>> list_servers(const DeploymentDirectory& directory,
                                                 const std::vector<std::string>& selected_machines) {
@@ -104,10 +106,12 @@ class ServerLauncher {
         Session::create_session(FIDELIS_TRY(SessionConfig::load_file(root_ / "client.toml"))));
     const TimePoint start_time = Clock::now();
     TimePoint spawn_time = start_time;
+    const std::vector<ServerProcess> awaited_servers = list_unpaused_servers();
     while (true) {
-      const Status status = check_cluster_readiness(*session, servers_);
+      const Status status = check_cluster_readiness(*session, awaited_servers);
       if (status) return {};
-      if (status.has_code(ErrorCode::kFailedPrecondition)) {
+      if (status.has_code(ErrorCode::kFailedPrecondition) &&
+          Clock::now() > start_time + kRecoveryWarningDelay) {
         fmt::print(stderr, "warning: the processes run, but the catalog does not serve: {}\n",
                    status.get_error().message);
         return {};
@@ -125,6 +129,16 @@ class ServerLauncher {
   }
 
  private:
+  std::vector<ServerProcess> list_unpaused_servers() const {
+    const auto processes = find_cluster_processes(root_);
+    std::vector<ServerProcess> servers = servers_;
+    std::erase_if(servers, [&](const ServerProcess& server) {
+      const auto process = processes.find(server.config_file);
+      return process != processes.end() && is_process_paused(process->second);
+    });
+    return servers;
+  }
+
   const std::filesystem::path root_;
   const std::vector<ServerProcess>& servers_;
   std::map<std::filesystem::path, int> spawn_counts_;

@@ -67,6 +67,11 @@ std::multimap<std::filesystem::path, pid_t> find_cluster_processes(
   return processes;
 }
 
+bool is_process_paused(pid_t pid) {
+  const auto status = read_file(fmt::format("/proc/{}/status", pid));
+  return status && status->find("\nState:\tT") != std::string::npos;
+}
+
 Result<pid_t> spawn_server(const ServerProcess& server) {
   FIDELIS_TRY(fidelis::create_directories(server.log_file.parent_path()));
   std::error_code error;

@@ -28,6 +28,9 @@ struct ServerProcess {
 std::multimap<std::filesystem::path, pid_t> find_cluster_processes(
     const std::filesystem::path& cluster_directory);
 
+/// Whether the process has been stopped by a signal.
+bool is_process_paused(pid_t pid);
+
 /// Starts `server` in a session of its own, with its output appended to its log file.
 Result<pid_t> spawn_server(const ServerProcess& server);
 

@@ -21,29 +21,29 @@ std::string format_listen_url(const EtcdConfig& config, const std::string& addre
   return "https://" + HostPort{config.listen_host, parse_host_port(address)->port}.format_address();
 }
 
-std::string format_initial_cluster(const proto::Membership& membership) {
+std::string format_initial_cluster(const std::vector<proto::Candidate>& members) {
   std::vector<std::string> entries;
-  for (const auto& member : membership.members()) {
-    entries.push_back(fmt::format("{}=https://{}", member.candidate().machine(),
-                                  member.candidate().peer_address()));
+  entries.reserve(members.size());
+  for (const proto::Candidate& member : members) {
+    entries.push_back(fmt::format("{}=https://{}", member.machine(), member.peer_address()));
   }
   return fmt::to_string(fmt::join(entries, ","));
 }
 
-std::vector<std::string> build_arguments(const EtcdConfig& config,
-                                         const proto::Membership& membership, bool is_new_cluster) {
+std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoch,
+                                         const std::vector<proto::Candidate>& initial_members) {
   const auto election_milliseconds = config.election_timeout / 1ms;
   std::vector<std::string> arguments = {
       config.program.string(),
       "--name=" + config.machine,
-      "--data-dir=" + get_etcd_directory(config, membership.epoch()).string(),
+      "--data-dir=" + get_etcd_directory(config, epoch).string(),
       "--listen-client-urls=" + format_listen_url(config, config.client_address),
       "--listen-peer-urls=" + format_listen_url(config, config.peer_address),
       "--advertise-client-urls=https://" + config.client_address,
       "--initial-advertise-peer-urls=https://" + config.peer_address,
-      "--initial-cluster=" + format_initial_cluster(membership),
-      fmt::format("--initial-cluster-state={}", is_new_cluster ? "new" : "existing"),
-      fmt::format("--initial-cluster-token={}-{}", config.cluster_id, membership.epoch()),
+      "--initial-cluster=" + format_initial_cluster(initial_members),
+      fmt::format("--initial-cluster-state={}", initial_members.empty() ? "existing" : "new"),
+      fmt::format("--initial-cluster-token={}-{}", config.cluster_id, epoch),
       fmt::format("--election-timeout={}", election_milliseconds),
       fmt::format("--heartbeat-interval={}", election_milliseconds / 10),
       fmt::format("--quota-backend-bytes={}", config.quota_bytes),
@@ -89,11 +89,11 @@ std::filesystem::path get_etcd_directory(const EtcdConfig& config, uint64_t epoc
   return epoch == 0 ? directory : directory / fmt::format("epoch-{:016x}", epoch);
 }
 
-Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(const EtcdConfig& config,
-                                                                const proto::Membership& membership,
-                                                                bool is_new_cluster) {
+Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(
+    const EtcdConfig& config, uint64_t epoch,
+    const std::vector<proto::Candidate>& initial_members) {
   if (access(config.program.c_str(), X_OK) != 0) return make_errno_error("run", config.program);
-  std::vector<std::string> arguments = build_arguments(config, membership, is_new_cluster);
+  std::vector<std::string> arguments = build_arguments(config, epoch, initial_members);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
   const pid_t parent_pid = getpid();

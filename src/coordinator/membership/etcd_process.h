@@ -17,10 +17,10 @@ std::filesystem::path get_etcd_directory(const EtcdConfig& config, uint64_t epoc
 /// member outlives its supervisor.
 class EtcdProcess {
  public:
-  /// etcd uses `membership` and `is_new_cluster` only when its data directory is empty.
-  static Result<std::unique_ptr<EtcdProcess>> start_process(const EtcdConfig& config,
-                                                            const proto::Membership& membership,
-                                                            bool is_new_cluster);
+  /// With `initial_members` the member may form a new cluster; without, it must have a log.
+  static Result<std::unique_ptr<EtcdProcess>> start_process(
+      const EtcdConfig& config, uint64_t epoch,
+      const std::vector<proto::Candidate>& initial_members);
   /// Gives a leader a moment to hand over, then kills the process.
   ~EtcdProcess();
 

@@ -54,8 +54,10 @@ struct EtcdSupervisor::State {
     });
     member.refresh_report();
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
+    const uint64_t epoch = directory->get_membership().epoch();
     const bool can_form_quorum = member.try_start(reports);
-    if (can_form_quorum) quorum_possible_time = Clock::now();
+    if (can_form_quorum || epoch != assessed_epoch) quorum_possible_time = Clock::now();
+    assessed_epoch = epoch;
     const auto has_more_changes = replacer->reconcile_members(admin);
     if (!has_more_changes) {
       log_info("cannot change the etcd members yet: {}", has_more_changes.get_error().message);
@@ -67,7 +69,11 @@ struct EtcdSupervisor::State {
            (own_report.has_leader() && has_more_changes && !*has_more_changes);
   }
 
-  bool needs_reset() const { return Clock::now() - quorum_possible_time.load() > kResetDelay; }
+  /// False from the moment that another coordinator's reset is heard of.
+  bool needs_reset() const {
+    return directory->get_membership().epoch() == assessed_epoch &&
+           Clock::now() - quorum_possible_time.load() > kResetDelay;
+  }
 
   EtcdConfig config;
   std::unique_ptr<PeerDirectory> directory;
@@ -75,6 +81,7 @@ struct EtcdSupervisor::State {
   /// Without a leader, a standby may hold a newer membership than any member that answers.
   bool has_seen_leader = false;
   std::atomic<TimePoint> quorum_possible_time = Clock::now();
+  std::atomic<uint64_t> assessed_epoch = 0;
   std::atomic<TimePoint> urgency_deadline;
 
   std::mutex mutex;
@@ -124,7 +131,7 @@ Status EtcdSupervisor::reset_etcd_cluster() {
   std::vector<Report> reports = state_->directory->probe_peers(true);
   reports.push_back(state_->directory->get_own_report());
   if (!needs_reset() || std::ranges::any_of(reports, &Report::has_leader)) {
-    return make_error(ErrorCode::kFailedPrecondition, "etcd has a quorum or is forming one");
+    return make_error(ErrorCode::kUnavailable, "etcd has a quorum or is forming one");
   }
   if (std::ssize(reports) < kQuorumCount) {
     return make_error(ErrorCode::kUnavailable, "too few coordinators run: required={} actual={}",
@@ -142,7 +149,6 @@ Status EtcdSupervisor::reset_etcd_cluster() {
     *membership.add_members()->mutable_candidate() = report.candidate();
   }
   log_warning("starting an empty etcd cluster: epoch={:016x}", membership.epoch());
-  state_->quorum_possible_time = Clock::now();
   state_->directory->offer_membership(membership);
   state_->directory->probe_peers(true);
   return {};

@@ -37,8 +37,8 @@ class EtcdSupervisor {
   /// When all of them are empty, an empty cluster forms by itself.
   bool needs_reset() const;
   /// Starts an empty etcd cluster on live machines, and keeps the former data on disk. Returns
-  /// before it is ready. Errors: kFailedPrecondition while a quorum runs; kUnavailable with too
-  /// few live machines.
+  /// before it is ready. Errors: kUnavailable unless needs_reset(), or with too few live
+  /// machines.
   Status reset_etcd_cluster();
 
   /// Voters among `machines` are replaced, and standbys among them are not promoted.

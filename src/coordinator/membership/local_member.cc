@@ -1,7 +1,6 @@
 #include "coordinator/membership/local_member.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "base/log.h"
 #include "base/random.h"
@@ -15,12 +14,6 @@ using Report = proto::SupervisorReport;
 constexpr Duration kAbsenceGracePeriod = 3s;
 /// After this many, the data directory is taken to be damaged.
 constexpr int kMaxFailedStartCount = 3;
-
-/// Joining costs 10 s for each paused peer, twice.
-constexpr Duration kJoinTimeout = 90s;
-constexpr Duration kConcurrentJoinTimeout = 3s;
-
-Duration get_random_delay() { return 1ms * (generate_random_id() % 200); }
 
 Duration get_restart_delay(int failed_start_count) {
   return failed_start_count == 0 ? 0ms : 250ms * (1 << std::min(failed_start_count - 1, 7));
@@ -57,8 +50,7 @@ LocalMember::~LocalMember() {
 void LocalMember::refresh_report() {
   const proto::Membership membership = directory_.get_membership();
   const proto::EtcdMember* member = find_member(membership, config_.supervisor_address);
-  if (membership.epoch() != epoch_ ||
-      (process_ && (!member || process_->has_exited() || has_join_timed_out()))) {
+  if (membership.epoch() != epoch_ || (process_ && (!member || process_->has_exited()))) {
     epoch_ = membership.epoch();
     stop_process();
   }
@@ -74,22 +66,27 @@ void LocalMember::refresh_report() {
     if (!leader_time_) leader_time_ = Clock::now();
     if (Clock::now() - *leader_time_ > 1s) failed_start_count_ = 0;
   }
-  // A machine that was replaced and later promoted again may hold its former member's log.
-  const bool has_own_log = member != nullptr && wal_.member_id != 0 &&
-                           (member->member_id() == 0 || member->member_id() == wal_.member_id);
-  std::error_code error;
-  const bool has_data =
-      process_ ? exists(get_etcd_directory(config_, epoch_) / "member/wal", error) : has_own_log;
+  const bool has_data = member != nullptr && has_log_entries(*member);
   directory_.update_own_report([&](Report& report) {
     if (report.membership().epoch() != epoch_) return;
     report.set_is_running(process_ != nullptr);
     report.set_has_leader(status.leader_id != 0);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
     report.set_has_data(has_data);
-    if (has_data || !process_) report.set_is_joining_without_log(false);
     report.set_last_term(has_data ? wal_.last_term : 0);
     report.set_last_index(has_data ? wal_.last_index : 0);
   });
+}
+
+bool LocalMember::has_log_entries(const proto::EtcdMember& member) const {
+  std::error_code error;
+  if (process_ && wal_.member_id == 0) {
+    // A member of a new cluster creates its log with the initial members in it.
+    return exists(get_etcd_directory(config_, epoch_) / "member/wal", error);
+  }
+  // A machine that was replaced and later promoted again may hold its former member's log.
+  return wal_.last_term != 0 &&
+         (process_ || member.member_id() == 0 || member.member_id() == wal_.member_id);
 }
 
 bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
@@ -126,10 +123,9 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
   const auto listed_members = FIDELIS_TRY(admin_.list_members(leader.candidate().client_address()));
   const auto own_member =
       std::ranges::find(listed_members, config_.peer_address, &ListedMember::peer_address);
-  const proto::Membership membership = directory_.get_membership();
-  if (own_member == listed_members.end() || membership.version() == 0 ||
-      std::ssize(listed_members) != membership.members_size()) {
-    return make_error(ErrorCode::kUnavailable, "the leader has not published its member list");
+  if (own_member == listed_members.end()) {
+    return make_error(ErrorCode::kUnavailable, "etcd does not list peer_address={}",
+                      config_.peer_address);
   }
   if (wal_.member_id != own_member->member_id || wal_.cluster_id != barrier.cluster_id) {
     delete_data("it belongs to another member or has no readable log");
@@ -139,36 +135,14 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
   } else if (failed_start_count_ >= kMaxFailedStartCount) {
     delete_data("etcd keeps exiting");
   }
-  if (wal_.member_id == 0) FIDELIS_TRY(claim_join_turn());
+  if (wal_.member_id == 0) {
+    FIDELIS_TRY(create_empty_wal(get_etcd_directory(config_, epoch_), barrier.cluster_id,
+                                 own_member->member_id));
+    wal_ = {.member_id = own_member->member_id, .cluster_id = barrier.cluster_id};
+  }
   log_info("starting the etcd member beside a running quorum: term={} last_index={}", barrier.term,
            wal_.last_index);
-  return start_process(membership, false);
-}
-
-/// A member without a log asks every peer for its version, with no timeout, before it answers such
-/// requests itself; two at once deadlock. Each announces itself first and looks second, so at
-/// least one of two sees the other.
-Status LocalMember::claim_join_turn() {
-  const auto announce_join = [this](bool is_joining) {
-    directory_.update_own_report(
-        [&](Report& report) { report.set_is_joining_without_log(is_joining); });
-  };
-  announce_join(true);
-  if (std::ranges::none_of(directory_.probe_peers(false), &Report::is_joining_without_log))
-    return {};
-  announce_join(false);
-  std::this_thread::sleep_for(get_random_delay());
-  return make_error(ErrorCode::kUnavailable, "another member is joining without a log");
-}
-
-/// Two members still join at once when the probes between them are lost.
-bool LocalMember::has_join_timed_out() const {
-  if (!directory_.get_own_report().is_joining_without_log()) return false;
-  const bool has_rival = std::ranges::any_of(directory_.list_peers(), [&](const auto& peer) {
-    return peer.first < config_.supervisor_address && peer.second.report.is_joining_without_log() &&
-           peer.second.report.is_running();
-  });
-  return Clock::now() - change_time_ > (has_rival ? kConcurrentJoinTimeout : kJoinTimeout);
+  return start_process({});
 }
 
 /// A barrier that commits without this member puts every acknowledged entry on a quorum of the
@@ -212,19 +186,16 @@ Status LocalMember::start_without_quorum(const std::vector<Report>& reports, boo
   directory_.probe_peers(false);
   log_info("starting the etcd member without a quorum: last_term={} last_index={} answers={}",
            wal_.last_term, wal_.last_index, reports.size());
-  proto::Membership membership;
-  membership.set_epoch(epoch_);
-  for (const Report& report : reports) {
-    *membership.add_members()->mutable_candidate() = report.candidate();
-  }
-  return start_process(membership, is_new_cluster);
+  std::vector<proto::Candidate> initial_members;
+  for (const Report& report : reports) initial_members.push_back(report.candidate());
+  return start_process(is_new_cluster ? initial_members : std::vector<proto::Candidate>());
 }
 
-Status LocalMember::start_process(const proto::Membership& membership, bool is_new_cluster) {
+Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_members) {
   ++failed_start_count_;
   change_time_ = Clock::now();
   barrier_term_.reset();
-  process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, membership, is_new_cluster));
+  process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members));
   directory_.update_own_report([](Report& report) { report.set_is_running(true); });
   report_state_(true);
   return {};

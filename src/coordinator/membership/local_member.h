@@ -6,9 +6,9 @@
 
 #include "coordinator/membership/etcd_admin.h"
 #include "coordinator/membership/etcd_process.h"
+#include "coordinator/membership/etcd_wal.h"
 #include "coordinator/membership/membership_policy.h"
 #include "coordinator/membership/peer_directory.h"
-#include "coordinator/membership/wal_reader.h"
 
 namespace fidelis {
 
@@ -27,15 +27,14 @@ class LocalMember {
   bool try_start(const std::vector<proto::SupervisorReport>& peer_reports);
 
  private:
+  bool has_log_entries(const proto::EtcdMember& member) const;
   Status rejoin_cluster(const proto::SupervisorReport& leader,
                         const std::vector<proto::SupervisorReport>& reports);
-  Status claim_join_turn();
-  bool has_join_timed_out() const;
   Result<Barrier> fence_former_state(const proto::SupervisorReport& leader,
                                      const std::vector<proto::SupervisorReport>& reports);
   Status start_without_quorum(const std::vector<proto::SupervisorReport>& reports,
                               bool is_new_cluster);
-  Status start_process(const proto::Membership& membership, bool is_new_cluster);
+  Status start_process(const std::vector<proto::Candidate>& initial_members);
   void stop_process();
   void delete_data(std::string_view reason);
 

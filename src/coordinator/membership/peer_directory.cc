@@ -146,7 +146,6 @@ void PeerDirectory::record_silence(const std::string& address) {
   if (peer == peers_.end()) return;
   peer->second.report.set_has_leader(false);
   peer->second.report.set_is_leader(false);
-  peer->second.report.set_is_joining_without_log(false);
 }
 
 void PeerDirectory::save_membership() {

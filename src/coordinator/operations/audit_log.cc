@@ -30,6 +30,9 @@ Json convert_value(const Message& message, const Field* field, int index) {
     case Field::CPPTYPE_MESSAGE:
       return convert_message(index < 0 ? reflection.GetMessage(message, field)
                                        : reflection.GetRepeatedMessage(message, field, index));
+    case Field::CPPTYPE_UINT64:
+      return index < 0 ? reflection.GetUInt64(message, field)
+                       : reflection.GetRepeatedUInt64(message, field, index);
     default:
       std::string text;
       google::protobuf::TextFormat::PrintFieldValueToString(message, field, index, &text);
@@ -43,7 +46,7 @@ bool is_audited(const Field* field) {
   if (field->containing_type()->name() == "Manifest") {
     return name == "batch_name" || name == "sample_names";
   }
-  return !name.ends_with("digests") && name != "public_key" && name != "content";
+  return !name.ends_with("digests") && name != "public_key" && name != "genes";
 }
 
 Json convert_message(const Message& message) {

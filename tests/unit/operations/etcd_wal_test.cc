@@ -1,4 +1,4 @@
-#include "coordinator/membership/wal_reader.h"
+#include "coordinator/membership/etcd_wal.h"
 
 #include <gtest/gtest.h>
 
@@ -65,6 +65,13 @@ TEST_F(WalReaderTest, SnapshotCountsOnlyPastTheLastEntry) {
   EXPECT_EQ(read_position("1.wal"), std::pair(2UL, 9UL));
   append_position<proto::WalSnapshot>(4, 50);
   EXPECT_EQ(read_position("1.wal"), std::pair(4UL, 50UL));
+}
+
+TEST_F(WalReaderTest, EmptyLogHasAnIdentityAndNoPosition) {
+  ASSERT_TRUE(create_empty_wal(directory_, 11, 22));
+  const WalSummary summary = read_wal_summary(directory_);
+  EXPECT_EQ(std::pair(summary.cluster_id, summary.member_id), std::pair(11UL, 22UL));
+  EXPECT_EQ(summary.last_term, 0);
 }
 
 TEST_F(WalReaderTest, StopsAtATornOrCorruptRecord) {

@@ -1,10 +1,12 @@
-#include "coordinator/membership/wal_reader.h"
+#include "coordinator/membership/etcd_wal.h"
 
 #include <fstream>
 #include <optional>
 #include <set>
 
+#include "base/byte_io.h"
 #include "base/digest.h"
+#include "base/files.h"
 #include "proto/membership.pb.h"
 
 namespace fidelis {
@@ -28,6 +30,19 @@ std::optional<proto::WalRecord> read_record(std::istream& input) {
     return std::nullopt;
   }
   return record;
+}
+
+void append_record(Bytes& segment, uint32_t& checksum, WalRecordType type,
+                   const std::string& data) {
+  checksum = compute_crc32c(view_as_bytes(data), checksum);
+  proto::WalRecord record;
+  record.set_type(type);
+  record.set_checksum(checksum);
+  record.set_data(data);
+  const std::string bytes = record.SerializeAsString();
+  const uint64_t padding_bytes = (8 - bytes.size() % 8) % 8;
+  append_fixed(segment, bytes.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56));
+  append_bytes(segment, view_as_bytes(bytes + std::string(padding_bytes, '\0')));
 }
 
 void apply_record(const proto::WalRecord& record, WalSummary& summary) {
@@ -70,6 +85,22 @@ WalSummary read_wal_summary(const std::filesystem::path& etcd_directory) {
     }
   }
   return summary;
+}
+
+Status create_empty_wal(const std::filesystem::path& etcd_directory, uint64_t cluster_id,
+                        uint64_t member_id) {
+  proto::WalMetadata metadata;
+  metadata.set_cluster_id(cluster_id);
+  metadata.set_member_id(member_id);
+  Bytes segment;
+  uint32_t checksum = 0;
+  append_record(segment, checksum, kChecksum, "");
+  append_record(segment, checksum, kMetadata, metadata.SerializeAsString());
+  append_record(segment, checksum, kSnapshot, "");
+  const auto directory = etcd_directory / "member/wal";
+  FIDELIS_TRY(fidelis::create_directories(directory));
+  return write_file_atomically(directory / fmt::format("{0:016x}-{0:016x}.wal", 0),
+                               view_as_text(segment));
 }
 
 }  // namespace fidelis
