@@ -84,10 +84,14 @@ def read_zarr(path: Path, fields: list[str], region: str | None, sample: str | N
 def write_zarr_copies(setup: Setup) -> list[Path]:
     columns_path = setup.directory / "columns"
     options = ["--no-progress", f"--worker-processes={setup.thread_count}"]
-    run_program("vcf2zarr", "explode", *options, setup.batch_paths[0], columns_path, timeout=None)
     paths = []
     for variant_count, sample_count in ZARR_CHUNK_SHAPES:
         paths.append(setup.directory / f"{variant_count}x{sample_count}.vcz")
+        if paths[-1].exists():
+            continue
+        if not columns_path.exists():
+            source_path = setup.batch_paths[0]
+            run_program("vcf2zarr", "explode", *options, source_path, columns_path, timeout=None)
         shape = [f"-l{variant_count}", f"-w{sample_count}"]
         run_program("vcf2zarr", "encode", *options, *shape, columns_path, paths[-1], timeout=None)
     return paths
@@ -148,17 +152,16 @@ def compare_feature(
     setup: Setup, arguments: list[str], options: dict[str, Any], peer: list[object] | None
 ) -> None:
     """`arguments` are for the CLI, `options` for Python, and `peer` for bcftools."""
-    threads = f"--threads={setup.thread_count}"
+    is_count = arguments[0] == "count"
+    threads = [] if is_count else [f"--threads={setup.thread_count}"]
     discard = {"stdout": subprocess.DEVNULL}
     function = partial(setup.client.export, "/dev/null")
     timers = {
-        "CLI": make_timer(setup.cluster.run_command, *arguments, threads, **discard),
-        "Python": make_timer(
-            setup.client.count if arguments[0] == "count" else function, **options
-        ),
+        "CLI": make_timer(setup.cluster.run_command, *arguments, *threads, **discard),
+        "Python": make_timer(setup.client.count if is_count else function, **options),
     }
     if peer:
-        timers["bcftools"] = make_timer(run_program, "bcftools", *peer, threads, **discard)
+        timers["bcftools"] = make_timer(run_program, "bcftools", *peer, *threads, **discard)
     compare_timers(" ".join(arguments), timers, setup.repeat_count)
 
 
@@ -214,6 +217,9 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=100_000, help="distinct sites")
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument(
+        "--directory", type=Path, help="keeps the Zarr copies for runs of the same size"
+    )
     arguments = parser.parse_args()
     cohort = Cohort(arguments.samples, arguments.sites, seed=7)
     with (
@@ -221,8 +227,9 @@ def main() -> None:
         Cluster(Path(name) / "cluster", machine_count=12) as cluster,
         fidelis.connect(cluster.config_path, thread_count=arguments.threads) as client,
     ):
-        paths = [cohort.write_batch(Path(name), batch_index) for batch_index in range(2)]
-        setup = Setup(cluster, client, Path(name), paths, arguments.threads, arguments.repeats)
+        directory = arguments.directory or Path(name)
+        paths = [cohort.write_batch(directory, batch_index) for batch_index in range(2)]
+        setup = Setup(cluster, client, directory, paths, arguments.threads, arguments.repeats)
         run_benchmark(setup, cohort.get_sample_names()[arguments.samples // 2])
 
 

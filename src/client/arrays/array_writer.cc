@@ -7,6 +7,13 @@
 namespace fidelis {
 namespace {
 
+/// As ByteColumn::append_value(), without a call for the usual value of one character or none.
+void append_short_value(ByteSpan value, ByteColumn& column) {
+  if (value.size() > 1) return column.append_value(value);
+  if (!value.empty()) column.bytes.push_back(value[0]);
+  column.finish_value();
+}
+
 class ArrayWriter {
  public:
   ArrayWriter(const ArraySchema& schema, ArraySet& arrays, size_t first_row_index,
@@ -54,7 +61,10 @@ class ArrayWriter {
   }
 
   void finish_rows() {
-    for (KeyWriter& writer : key_writers_) writer.advance_to_row(row_index_);
+    for (KeyWriter& writer : key_writers_) {
+      writer.advance_to_row(row_index_);
+      writer.convert_cells();
+    }
   }
 
  private:
@@ -69,11 +79,12 @@ class ArrayWriter {
     store_element(kLengthArray, site.reference_length);
     store_element(kQualityArray, site.quality_bits);
     const std::string_view id = view_as_text(parse_typed_value(site.id).data);
-    ids_.append_value(view_as_bytes(id.empty() ? "." : id));
+    append_short_value(view_as_bytes(id.empty() ? "." : id), ids_);
     store_element(kIdMaskArray, id.empty() || id == ".");
     ByteSpan alleles = site.alleles;
     for (size_t index = 0; index < arrays_[kAlleleArray].shape[1]; ++index) {
-      alleles_.append_value(take_typed_value(alleles).data);
+      append_short_value(index < site.allele_count ? take_typed_value(alleles).data : ByteSpan(),
+                         alleles_);
     }
   }
 

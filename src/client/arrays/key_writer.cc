@@ -27,8 +27,11 @@ void write_phases(const T* __restrict codes, size_t ploidy, std::span<uint8_t> p
   uint8_t* __restrict output = phases.data();
   if (ploidy == 2) {
     for (size_t index = 0; index < phases.size(); ++index) {
-      const T code = codes[(2 * index) + 1];
-      output[index] = code & (code > 0);
+      // One load of both codes vectorizes better than a load with a stride.
+      using Pair = std::conditional_t<sizeof(T) == 1, int16_t,
+                                      std::conditional_t<sizeof(T) == 2, int32_t, int64_t>>;
+      const auto pair = load_unaligned<Pair>(reinterpret_cast<const uint8_t*>(codes + (2 * index)));
+      output[index] = (pair >> (8 * sizeof(T))) & (pair > 0);
     }
     return;
   }
@@ -91,15 +94,25 @@ bool KeyWriter::append_cells(const FieldCells& cells, size_t cell_count) {
     uint8_t* const output = array_.data.data() + (cell_index_ * shape_.get_cell_size());
     widen_cells(cells, shape_, cell_count, output);
     clear_stale_values(cells, shape_, cell_count, output);
-    if (shape_.type == ValueType::kInt8) convert_integers<int8_t>(cell_count);
-    if (shape_.type == ValueType::kInt16) convert_integers<int16_t>(cell_count);
-    if (shape_.type == ValueType::kInt32) convert_integers<int32_t>(cell_count);
+    unconverted_cell_count_ += cell_count;
   }
   cell_index_ += cell_count;
+  // Enough cells for vector loops, and few enough to be in the cache still.
+  constexpr size_t kStepCellCount = 512;
+  if (unconverted_cell_count_ >= kStepCellCount) convert_cells();
   return true;
 }
 
+void KeyWriter::convert_cells() {
+  const size_t cell_count = std::exchange(unconverted_cell_count_, 0);
+  if (cell_count == 0) return;
+  if (shape_.type == ValueType::kInt8) convert_integers<int8_t>(cell_count);
+  if (shape_.type == ValueType::kInt16) convert_integers<int16_t>(cell_count);
+  if (shape_.type == ValueType::kInt32) convert_integers<int32_t>(cell_count);
+}
+
 void KeyWriter::append_missing_cells(size_t cell_count) {
+  convert_cells();
   const size_t first_cell_index = std::exchange(cell_index_, cell_index_ + cell_count);
   const size_t value_count = cell_count * shape_.value_count;
   if (array_.is_constant) return;
@@ -130,11 +143,12 @@ void KeyWriter::append_string_cell(std::string_view text) {
 
 template <typename T>
 void KeyWriter::convert_integers(size_t cell_count) {
-  const size_t first_index = cell_index_ * shape_.value_count;
+  const size_t first_cell_index = cell_index_ - cell_count;
+  const size_t first_index = first_cell_index * shape_.value_count;
   const std::span<T> values(reinterpret_cast<T*>(array_.data.data()) + first_index,
                             cell_count * shape_.value_count);
   if (mask_ == nullptr) return convert_sentinels(values);
-  write_phases(values.data(), shape_.value_count, {phased_ + cell_index_, cell_count});
+  write_phases(values.data(), shape_.value_count, {phased_ + first_cell_index, cell_count});
   convert_genotype_codes(values, mask_ + first_index);
 }
 

@@ -19,6 +19,8 @@ class KeyWriter {
   bool advance_to_row(size_t row_index);
   /// Writes the next cells. Returns false when their type does not fit the array.
   bool append_cells(const FieldCells& cells, size_t cell_count);
+  /// Gives the written cells the conventions of the array. Call it after the last one.
+  void convert_cells();
 
  private:
   void append_missing_cells(size_t cell_count);
@@ -32,6 +34,8 @@ class KeyWriter {
   FieldShape shape_;
   size_t row_cell_count_;
   size_t cell_index_;
+  /// The last cells, which are still encoded as in BCF.
+  size_t unconverted_cell_count_ = 0;
   ByteColumn* strings_ = nullptr;
   /// For GT.
   uint8_t* mask_ = nullptr;

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "vcf/byte_vector.h"
+#include "vcf/output_buffer.h"
 #include "vcf/output_record.h"
 
 namespace fidelis {
@@ -21,10 +22,17 @@ void repeat_pattern(uint8_t* output, size_t pattern_size, size_t size_bytes) {
   }
 }
 
+template <typename T>
+void fill_words(T word, size_t count, uint8_t* output) {
+  for (size_t index = 0; index < count; ++index)
+    store_unaligned(output + (index * sizeof(T)), word);
+}
+
 void fill_values(ValueType type, uint32_t bits, size_t value_count, uint8_t* output) {
-  if (value_count == 0) return;
-  std::memcpy(output, &bits, get_value_size(type));
-  repeat_pattern(output, get_value_size(type), value_count * get_value_size(type));
+  const size_t value_size = get_value_size(type);
+  if (value_size == 1) fill_words<uint8_t>(bits, value_count, output);
+  if (value_size == 2) fill_words<uint16_t>(bits, value_count, output);
+  if (value_size == 4) fill_words<uint32_t>(bits, value_count, output);
 }
 
 template <typename Input, typename Output>
@@ -41,7 +49,7 @@ void widen_values(const uint8_t* __restrict input, size_t value_count, uint8_t* 
 void convert_values(ValueType input_type, const uint8_t* input, size_t value_count,
                     ValueType output_type, uint8_t* output) {
   if (input_type == output_type) {
-    std::memcpy(output, input, value_count * get_value_size(input_type));
+    copy_bytes({input, value_count * get_value_size(input_type)}, output);
   } else if (input_type == ValueType::kInt16) {
     widen_values<int16_t, int32_t>(input, value_count, output);
   } else if (output_type == ValueType::kInt16) {
@@ -138,7 +146,7 @@ void widen_cells(const FieldCells& cells, FieldShape shape, size_t sample_count,
   const size_t output_size = shape.get_cell_size();
   fill_vector_ends(shape.type, sample_count * shape.value_count, output);
   size_t index = 0;
-  if (input_size <= sizeof(ByteVector)) {
+  if (input_size <= sizeof(ByteVector) && sample_count > 2) {
     // The cells near the end are left to the loop below, which writes nothing after a cell.
     constexpr size_t kStepCellCount = 64;
     const size_t excess_count = sizeof(ByteVector) / output_size;
