@@ -12,13 +12,16 @@ Result<std::shared_ptr<void>> ConnectionQuota::reserve_bytes(uint64_t connection
                       reserved_bytes, limit_bytes_);
   }
   reserved_bytes += size_bytes;
-  return std::shared_ptr<void>(nullptr,
-                               [self = shared_from_this(), connection_id, size_bytes](void*) {
-                                 const std::lock_guard release_lock(self->mutex_);
-                                 if ((self->reserved_bytes_[connection_id] -= size_bytes) == 0) {
-                                   self->reserved_bytes_.erase(connection_id);
-                                 }
-                               });
+  const auto release = [self = shared_from_this(), connection_id, size_bytes](void*) {
+    self->release_bytes(connection_id, size_bytes);
+  };
+  return std::shared_ptr<void>(nullptr, release);
+}
+
+void ConnectionQuota::release_bytes(uint64_t connection_id, uint64_t size_bytes) {
+  const std::lock_guard lock(mutex_);
+  reserved_bytes_[connection_id] -= size_bytes;
+  if (reserved_bytes_[connection_id] == 0) reserved_bytes_.erase(connection_id);
 }
 
 }  // namespace fidelis

@@ -17,6 +17,8 @@ class ConnectionQuota : public std::enable_shared_from_this<ConnectionQuota> {
   Result<std::shared_ptr<void>> reserve_bytes(uint64_t connection_id, uint64_t size_bytes);
 
  private:
+  void release_bytes(uint64_t connection_id, uint64_t size_bytes);
+
   const uint64_t limit_bytes_;
   std::mutex mutex_;
   std::map<uint64_t, uint64_t> reserved_bytes_;

@@ -96,7 +96,7 @@ def run_guard_test(tree: Path, guard: Guard) -> list[str]:
     """Returns the violations that the test's checker reports."""
     result = subprocess.run(
         [sys.executable, "-m", "pytest", "--tb=short", f"tests/fault/{guard.test}"],
-        cwd=REPOSITORY_DIRECTORY,
+        cwd=tree,
         env={**os.environ, "FIDELIS_BIN_DIRECTORY": str(tree / "build/release/bin")},
         capture_output=True,
         text=True,
