@@ -1,7 +1,6 @@
 """T5 and T7: the traffic of an ingest and of a repair, with the transfer limits off and on."""
 
 import argparse
-import itertools
 import json
 import time
 from collections.abc import Iterable, Mapping
@@ -81,11 +80,15 @@ def measure_ingest(store: LoadedStore, ingest_options: list[str]) -> None:
 
 
 def lose_machines(cluster: Cluster) -> int:
-    """Wipes machines without an etcd voter while maintenance is paused; returns the lost bytes."""
+    """Pauses maintenance and wipes the fullest machines without a voter; returns the bytes lost."""
     cluster.run_command("admin", "pause-maintenance")
-    voters = cluster.get_status()["voter_machines"]
-    machines = (name for name in reversed(cluster.get_machine_names()) if name not in voters)
-    cluster.wipe_machines(itertools.islice(machines, LOST_MACHINE_COUNT))
+    status = cluster.get_status()
+    machines = sorted(
+        (machine["nodes"][0]["stored_bytes"], machine["name"])
+        for machine in status["machines"]
+        if machine["name"] not in status["voter_machines"]
+    )
+    cluster.wipe_machines(name for _, name in machines[-LOST_MACHINE_COUNT:])
     return int(cluster.get_status()["missing_bytes"])
 
 
