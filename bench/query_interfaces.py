@@ -6,6 +6,7 @@ range, in milliseconds. Caches are warm.
 
 import argparse
 import contextlib
+import os
 import statistics
 import subprocess
 import tempfile
@@ -83,7 +84,7 @@ def read_zarr(path: Path, fields: list[str], region: str | None, sample: str | N
 
 def write_zarr_copies(setup: Setup) -> list[Path]:
     columns_path = setup.directory / "columns"
-    options = ["--no-progress", f"--worker-processes={setup.thread_count}"]
+    options = ["--no-progress", f"--worker-processes={os.cpu_count()}"]
     paths = []
     for variant_count, sample_count in ZARR_CHUNK_SHAPES:
         paths.append(setup.directory / f"{variant_count}x{sample_count}.vcz")
