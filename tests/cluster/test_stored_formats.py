@@ -1,0 +1,79 @@
+"""Every release opens the clusters in tests/fixtures/format-*/, which never change."""
+
+import base64
+import gzip
+import json
+import re
+import shutil
+import tomllib
+
+import pytest
+
+from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
+from harness.etcd_gateway import call_etcd, find_etcd_leader
+
+
+@pytest.fixture(params=["format-1"])
+def fixture_directory(request):
+    return REPOSITORY_DIRECTORY / "tests" / "fixtures" / request.param
+
+
+@pytest.fixture
+def stored_cluster(start_cluster, fixture_directory):
+    """A cluster with the stored node directories, and so far an empty catalog."""
+    cluster = start_cluster(machine_count=8)
+    cluster.stop_cluster()
+    for directory in cluster.directory.glob("machines/*/chunks"):
+        shutil.rmtree(directory)
+    run_program("tar", "-xf", fixture_directory / "machines.tar.xz", "-C", cluster.directory)
+    config_path = next(cluster.directory.glob("config/*/coordinator.toml"))
+    cluster_id = tomllib.loads(config_path.read_text())["cluster_id"]
+    for path in cluster.directory.glob("machines/*/chunks/*/identity.toml"):
+        path.write_text(re.sub("cluster_id = .*", f'cluster_id = "{cluster_id}"', path.read_text()))
+    cluster.start_cluster()
+    return cluster
+
+
+def read_json(path):
+    return json.loads(gzip.decompress(path.read_bytes()))
+
+
+def load_catalog(cluster, catalog):
+    """Writes the stored keys into etcd, except those with the former cluster's addresses."""
+    leader = find_etcd_leader(cluster)
+
+    def commit_operation(operation):
+        request = {"success": [operation]}
+        return int(
+            wait_until(lambda: call_etcd(cluster, leader, "kv/txn", request))["header"]["revision"]
+        )
+
+    for entry in catalog["entries"]:
+        if not base64.b64decode(entry["key"]).startswith((b"nodes/", b"maintenance/leader")):
+            commit_operation({"request_put": entry})
+    # A lower revision than the nodes' watermark would count as an old copy of etcd.
+    recovery_key = {"key": base64.b64encode(b"recovery").decode()}
+    wait_until(lambda: commit_operation({"request_put": recovery_key}) >= catalog["revision"])
+    commit_operation({"request_delete_range": recovery_key})
+
+
+def assert_expected_output(cluster, fixture_directory):
+    for command, lines in read_json(fixture_directory / "expected.json.gz").items():
+        assert split_records(cluster.run_command(*command.split()).stdout) == lines, command
+
+
+def test_stored_catalog_and_chunks_are_read_and_repaired(stored_cluster, fixture_directory):
+    load_catalog(stored_cluster, read_json(fixture_directory / "catalog.json.gz"))
+    stored_cluster.start_cluster()
+    assert_expected_output(stored_cluster, fixture_directory)
+
+    # Rebuilt chunks must have the stored digests, so this also checks the encoder's bytes.
+    stored_cluster.wipe_machines(stored_cluster.get_machine_names()[-3:])
+    stored_cluster.start_cluster()
+    stored_cluster.wait_for_chunks()
+    assert_expected_output(stored_cluster, fixture_directory)
+
+
+def test_catalog_is_recovered_from_the_stored_records(stored_cluster, fixture_directory):
+    assert "Recovered" in stored_cluster.run_command("admin", "recover-catalog").stderr
+    assert_expected_output(stored_cluster, fixture_directory)
