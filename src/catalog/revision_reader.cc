@@ -9,6 +9,7 @@ constexpr Duration kFirstBarrierTimeout = 300ms;
 constexpr Duration kLastBarrierTimeout = 2s;
 /// Below etcd's 500 ms between copies of a ReadIndex.
 constexpr Duration kMaxConfirmationAge = 450ms;
+constexpr Duration kRefreshAge = 250ms;
 constexpr Duration kIdleTimeout = 60s;
 
 /// A leader drops proposals silently while it hands over, so the barrier is sent again early.
@@ -34,7 +35,7 @@ void RevisionReader::refresh_confirmation() {
   std::unique_lock lock(mutex_);
   const TimePoint now = Clock::now();
   const TimePoint confirmation_time = confirmation_time_;
-  if (now < call_time_ + kIdleTimeout && now > confirmation_time + kRefreshInterval &&
+  if (now < call_time_ + kIdleTimeout && now > confirmation_time + kRefreshAge &&
       now < confirmation_time + kMaxConfirmationAge && started_count_ == completed_count_) {
     // After a failure the next caller sends a barrier.
     std::ignore = share_request(lock);
