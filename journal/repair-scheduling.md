@@ -22,6 +22,11 @@ stripe's record 34 times for its transposition.
 found that two coordinators that reach etcd but not each other would replace each other endlessly. A
 replaced leader now waits much longer before it replaces its successor. No test covers that.
 
+**Position-major chunks wait 10 s for a machine, not 5 minutes.** On 24 real machines with 3 down, read
+amplification rose from 1.6 to 3.9: a single-variant lookup in a sample-major chunk read 2.6 MB instead
+of 73 kB. So a few lookups cost more than rebuilding the chunk. The price is that a longer restart
+rebuilds some chunks needlessly. The gain has not been measured yet.
+
 ## Leader CPU time
 
 `fidelis-simulate-maintenance`, one core, on a machine with a load of 10 to 70. The times include the

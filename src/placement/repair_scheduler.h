@@ -9,6 +9,9 @@ struct SchedulerOptions {
   TransferLimits limits;
   /// How long a stripe with a margin of 2 or more waits for an unreachable node.
   Duration grace_period = 300s;
+  /// A secondary waits only this long, if that is less: a few lookups in the other layout read
+  /// more than its rebuild does (journal/repair-scheduling.md).
+  Duration secondary_grace_period = 10s;
   /// False balances each batch's position-major chunks by themselves. That gains nothing, and
   /// exists to measure the default (journal/placement.md).
   bool spreads_across_batches = true;

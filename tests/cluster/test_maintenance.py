@@ -7,6 +7,7 @@ import pytest
 from harness import Cohort, read_bcftools_records, wait_until
 
 SMALL_TILES = ("--samples-per-tile", 16, "--extent-size", 1)
+LONG_GRACE_PERIOD = {"maintenance.secondary_grace_period_seconds": 300}
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +65,7 @@ def test_pause_is_durable_and_resume_builds_the_second_layout(start_cluster, bat
 
 
 def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_path):
-    cluster = start_store(nodes_per_machine=2)
+    cluster = start_store(nodes_per_machine=2, coordinator_options=LONG_GRACE_PERIOD)
     machine = cluster.get_machine_names()[-1]
     lost_count = len(list_chunk_files(cluster, machine))
     cluster.kill_machines([machine])
@@ -88,7 +89,7 @@ def test_lost_machine_is_rebuilt_from_one_source_per_chunk(start_store, batch_pa
 
 
 def test_restart_within_the_grace_period_rebuilds_nothing(start_store):
-    cluster = start_store()
+    cluster = start_store(coordinator_options=LONG_GRACE_PERIOD)
     files = list_chunk_files(cluster)
     cluster.kill_machines(cluster.get_machine_names()[-1:])
     assert cluster.get_status()["missing_chunk_count"] > 0

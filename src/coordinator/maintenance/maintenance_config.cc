@@ -33,6 +33,8 @@ Result<MaintenanceConfig> MaintenanceConfig::parse_config(const ConfigFile& file
   FIDELIS_TRY(parse_limit(file, "maintenance.max_transfers_per_node",
                           scheduler.limits.max_node_transfer_count));
   FIDELIS_TRY(parse_duration(file, "maintenance.grace_period_seconds", scheduler.grace_period));
+  FIDELIS_TRY(parse_duration(file, "maintenance.secondary_grace_period_seconds",
+                             scheduler.secondary_grace_period));
   FIDELIS_TRY(parse_duration(file, "maintenance.erasure_delay_seconds", config.erasure_delay));
   FIDELIS_TRY(parse_duration(file, "maintenance.scrub_interval_seconds", config.scrub_interval));
   scheduler.spreads_across_batches = FIDELIS_TRY(

@@ -86,7 +86,8 @@ TEST(RepairScheduler, PartialSecondariesAddNoMarginAndAreNoSource) {
 }
 
 TEST(RepairScheduler, WaitsForAMachineOnlyDuringTheGracePeriod) {
-  SimulatedCluster cluster = make_settled_cluster(24, {.grace_period = 100s});
+  SimulatedCluster cluster =
+      make_settled_cluster(24, {.grace_period = 100s, .secondary_grace_period = 100s});
   cluster.skips_grace_period = false;
   cluster.set_machine_state(0, false);
   EXPECT_EQ(cluster.run_until_idle(), 0);
@@ -99,6 +100,18 @@ TEST(RepairScheduler, WaitsForAMachineOnlyDuringTheGracePeriod) {
   cluster.now += 100s;
   cluster.run_until_idle();
   expect_complete_placement(cluster);
+}
+
+TEST(RepairScheduler, RebuildsSecondariesAfterAShorterGracePeriod) {
+  SimulatedCluster cluster = make_settled_cluster(24);
+  cluster.skips_grace_period = false;
+  const auto& chunks = cluster.nodes.at(1).chunks;
+  const auto primary_count =
+      std::ranges::count_if(chunks, [](const auto& entry) { return !entry.first.is_secondary; });
+  cluster.set_machine_state(0, false);
+  EXPECT_TRUE(cluster.plan_jobs().empty());
+  EXPECT_GT(cluster.run_until_idle(), 0);
+  EXPECT_EQ(cluster.get_table().get_totals()[Total::kMissingChunkCount], primary_count);
 }
 
 TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
