@@ -150,6 +150,20 @@ def test_three_machines_fail_during_a_scan(store, selection, signal_number):
         assert stats["hedged_read_count"] > 0
 
 
+def test_slow_disk_is_bypassed_by_a_hedged_read(start_cluster, reference):
+    store = start_store(start_cluster, reference, is_lagging=False)
+    machine = store.find_busiest_machines("region")[0]
+    config_path = store.cluster.directory / "config" / machine / "node-0.toml"
+    # The node answers keepalives, and takes minutes for the region.
+    config_path.write_text("disk_bytes_per_second = 500\n" + config_path.read_text())
+    store.cluster.kill_machines([machine])
+    store.cluster.start_cluster()
+    stats = store.check_scan("region")
+    assert stats["hedged_read_count"] > 0
+    assert stats["degraded_read_count"] > 0
+    store.cluster.kill_machines([machine])
+
+
 def test_scans_during_the_lag_survive_three_losses(start_cluster, reference):
     store = start_store(start_cluster, reference, is_lagging=True)
     refusal = store.cluster.run_command("view", "--layout=position", check=False)
@@ -211,7 +225,7 @@ def test_fields_without_a_position_major_copy(start_cluster, reference):
         store.check_scan(selection)
 
 
-def test_sample_erased_during_a_scan_is_never_returned_as_missing(start_cluster, reference):
+def test_withdrawal_during_a_scan_affects_only_that_sample(start_cluster, reference):
     store = start_store(start_cluster, reference, is_lagging=False)
     cluster = store.cluster
     cluster.run_command("admin", "resume-maintenance")
@@ -235,6 +249,18 @@ def test_sample_erased_during_a_scan_is_never_returned_as_missing(start_cluster,
     assert "withdrawn during the scan" in result.stderr
     records = result.stdout.splitlines()
     assert_same_records(records, expected[: len(records)])
+
+    # A scan that does not name the sample finishes, without the rest of its cells.
+    expected = cluster.view_records("-H", "--no-info")
+    first_sample = COHORT.get_sample_names()[0]
+    result = run_interrupted_view(cluster, arguments[:2], lambda: withdraw_sample(first_sample))
+    assert result.returncode == 0, result.stderr
+    for line, expected_line in zip(result.stdout.splitlines(), expected, strict=True):
+        row, expected_row = line.split("\t", 10), expected_line.split("\t", 10)
+        cell, expected_cell = row.pop(9), expected_row.pop(9)
+        assert row == expected_row
+        assert cell == expected_cell or set(cell) <= set(".:,/")
+    assert cell != expected_cell
 
 
 def index_cells(records):

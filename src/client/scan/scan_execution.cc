@@ -68,7 +68,7 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
 }
 
 void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
-  FetchContext fetch(resources_, loop_, request_.traffic_class, limits_.parity_size_bytes, stats_);
+  FetchContext fetch(resources_, loop_, request_, limits_.parity_size_bytes, stats_);
   fetch.fetcher.update_nodes(snapshot_.nodes);
   std::deque<BatchStream> streams;
   std::vector<RowQueue*> queues;

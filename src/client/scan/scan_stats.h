@@ -55,6 +55,10 @@ struct ScanStats {
   uint64_t parity_read_count = 0;
   /// Reads that failed a checksum or found a chunk that its node knows to be corrupt.
   uint64_t corrupt_read_count = 0;
+
+  /// A selected sample was withdrawn while the scan ran, so its later cells may be missing. All
+  /// other cells are intact. A scan that names the sample fails instead.
+  bool has_withdrawn_samples = false;
 };
 
 }  // namespace fidelis

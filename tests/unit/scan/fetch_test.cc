@@ -33,13 +33,13 @@ Reply<proto::ReadChunksResponse> serve_part(const RequestPart& part, const Buffe
   return reply;
 }
 
-TEST(PageRequest, NearRangesAreOneRunAndALongRangeIsReassembled) {
+TEST(PageRequest, AdjacentPagesAreOneRunAndALongRangeIsReassembled) {
   const ChunkKey key{.attempt_id = 7};
   const Buffer chunk = make_random_bytes(10'000'000);
   const Buffer pages = seal_pages(key, 0, chunk.get_span());
-  const ByteRange ranges[] = {{10, 100}, {9000, 100}, {100'000, 9'000'000}};
+  const ByteRange ranges[] = {{10, 100}, {5000, 100}, {100'000, 9'000'000}};
   const std::vector<RequestPart> parts = plan_request_parts(key, ChunkKind::kSampleMajor, ranges);
-  EXPECT_EQ(parts.front().runs.front().pages, (PageRange{0, 3}));
+  EXPECT_EQ(parts.front().runs.front().pages, (PageRange{0, 2}));
 
   ChunkFragments fragments;
   for (const RequestPart& part : parts) {

@@ -8,14 +8,14 @@ constexpr Duration kCheckInterval = 10ms;
 }  // namespace
 
 FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
-                           proto::TrafficClass scan_traffic_class, size_t parity_limit_bytes,
+                           const ScanRequest& request, size_t parity_limit_bytes,
                            ScanStats& scan_stats)
     : resources(client_resources),
       loop(std::move(event_loop)),
-      traffic_class(scan_traffic_class),
+      traffic_class(request.traffic_class),
       stats(scan_stats),
       fetcher(resources, loop, traffic_class, stats),
-      directory(resources, *loop, fetcher),
+      directory(resources, *loop, fetcher, request, stats),
       free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
       next_check_time_(Clock::now() + kCheckInterval) {}
 

@@ -20,8 +20,7 @@ class FetchContext {
  public:
   /// Parity reads wait while those in progress would hold more than `parity_limit_bytes`.
   FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
-               proto::TrafficClass scan_traffic_class, size_t parity_limit_bytes,
-               ScanStats& scan_stats);
+               const ScanRequest& request, size_t parity_limit_bytes, ScanStats& scan_stats);
 
   void watch_read(std::weak_ptr<TimedRead> read) { timed_reads_.push_back(std::move(read)); }
 

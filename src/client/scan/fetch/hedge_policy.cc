@@ -15,6 +15,12 @@ constexpr Duration kMinUnbudgetedDelay = 1s;
 constexpr Duration kMinSilenceLimit = 250ms;
 constexpr Duration kMaxSilenceLimit = 3s;
 
+/// A costlier hedge takes longer itself and delays other reads more, so it waits longer.
+double get_delay_factor(const HedgeCandidate& candidate) {
+  const double cost_ratio = candidate.hedge_bytes / std::max<uint64_t>(candidate.pending_bytes, 1);
+  return std::clamp(cost_ratio / 3, 1.0, 6.0);
+}
+
 }  // namespace
 
 void HedgePolicy::record_response(Duration latency, uint64_t size_bytes) {
@@ -39,14 +45,15 @@ Duration HedgePolicy::get_silence_limit(Duration typical_latency) {
 }
 
 bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration typical_latency) {
-  // A costlier hedge takes longer itself, so it has to wait for a longer delay to be of use.
-  const double cost_ratio = candidate.hedge_bytes / std::max<uint64_t>(candidate.pending_bytes, 1);
-  return candidate.age > kMinHedgeDelay &&
-         candidate.age > std::clamp(cost_ratio, 3.0, 16.0) * typical_latency;
+  return candidate.age >
+         std::max(kMinHedgeDelay, 3 * typical_latency) * get_delay_factor(candidate);
 }
 
 bool HedgePolicy::take_budget(const HedgeCandidate& candidate, Duration typical_latency) {
-  if (candidate.age > std::max(kMinUnbudgetedDelay, 32 * typical_latency)) return true;
+  if (candidate.age >
+      std::max(kMinUnbudgetedDelay, 32 * typical_latency) * get_delay_factor(candidate)) {
+    return true;
+  }
   const std::lock_guard lock(mutex_);
   if (budget_bytes_ <= 0) return false;
   budget_bytes_ -= candidate.hedge_bytes;

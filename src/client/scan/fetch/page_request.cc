@@ -10,7 +10,7 @@ std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges) {
   for (const ByteRange& range : ranges) {
     const PageRange pages = get_page_range(range);
     if (pages.page_count == 0) continue;
-    if (!runs.empty() && pages.first_page <= runs.back().get_end_page() + kMaxGapPageCount) {
+    if (!runs.empty() && pages.first_page <= runs.back().get_end_page()) {
       runs.back().page_count = pages.get_end_page() - runs.back().first_page;
     } else {
       runs.push_back(pages);

@@ -12,8 +12,6 @@ namespace fidelis {
 
 /// Smaller than the protocol's limit, so that a node's disk, its TLS and ours overlap.
 inline constexpr uint64_t kRequestPageCount = 1024;
-/// Reading a gap of this size costs an SSD about as much as another request.
-inline constexpr uint64_t kMaxGapPageCount = 4;
 
 struct PageRun {
   PageRange pages;
@@ -46,7 +44,8 @@ using PartResults = std::vector<Result<std::vector<Fragment>>>;
 
 uint64_t sum_range_sizes(std::span<const ByteRange> ranges);
 
-/// Covers the sorted, disjoint `ranges` with parts of at most kRequestPageCount pages.
+/// Covers the sorted, disjoint `ranges` with parts of at most kRequestPageCount pages. Gaps are
+/// not requested: the node knows its disk, and reads across those that are cheaper than a seek.
 std::vector<RequestPart> plan_request_parts(const ChunkKey& chunk, ChunkKind kind,
                                             std::span<const ByteRange> ranges);
 

@@ -49,8 +49,9 @@ void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
 bool RangeFetcher::is_node_healthy(uint32_t node_id) {
   const auto found = nodes_.find(node_id);
   if (found == nodes_.end()) return false;
-  const Node& node = found->second;
+  Node& node = found->second;
   if (!node.health->is_suspect()) return true;
+  node.was_avoided = true;
   node.health->probe_node(rpc_client_, node.endpoint.address());
   return false;
 }
@@ -197,18 +198,19 @@ bool RangeFetcher::has_many_late_machines(TimePoint start_time) const {
 
 void RangeFetcher::detect_silent_nodes(Duration silence_limit) {
   std::vector<NodeHealth*> silent_nodes;
-  std::set<std::string_view> silent_machines;
+  std::set<std::string_view> failed_machines;
   for (const auto& [node_id, node] : nodes_) {
-    if (node.pending_call_count == 0 ||
-        rpc_client_.get_silence_duration(node.endpoint.address()) < silence_limit) {
-      continue;
+    const bool is_silent =
+        node.pending_call_count > 0 &&
+        rpc_client_.get_silence_duration(node.endpoint.address()) >= silence_limit;
+    if (is_silent) silent_nodes.push_back(node.health.get());
+    if (is_silent || (node.was_avoided && node.health->is_suspect())) {
+      failed_machines.insert(node.endpoint.machine());
     }
-    silent_nodes.push_back(node.health.get());
-    silent_machines.insert(node.endpoint.machine());
   }
-  // More silent machines than a stripe tolerates point to an overloaded client or network, which
+  // More failed machines than a stripe tolerates point to an overloaded client or network, which
   // parity reads would only load further. The RPC's own silence timeout then decides.
-  if (silent_machines.size() > kParitySlotCount) return;
+  if (failed_machines.size() > kParitySlotCount) return;
   for (NodeHealth* health : silent_nodes) health->record_failure();
 }
 

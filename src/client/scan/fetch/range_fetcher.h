@@ -75,6 +75,8 @@ class RangeFetcher {
     /// One per part of `queued_request`.
     std::vector<std::weak_ptr<RangeRead>> queued_reads;
     size_t pending_call_count = 0;
+    /// Whether this scan has chosen another source because the node was suspect.
+    bool was_avoided = false;
   };
   struct Call {
     Node* node;

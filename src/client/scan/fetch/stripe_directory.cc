@@ -8,10 +8,9 @@ namespace {
 /// The reads retry, and a short call lets the client's destructor return promptly.
 constexpr Duration kCallTimeout = 5s;
 
-/// An erased sample decodes as missing, which would be a wrong answer for a scan that selected it
-/// before the withdrawal.
-Status check_samples_present(Session& session, const proto::Manifest& manifest,
-                             std::span<const uint32_t> sample_indexes) {
+/// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
+Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& manifest,
+                                     std::span<const uint32_t> sample_indexes) {
   proto::PlanScanRequest request;
   request.add_batch_names(manifest.batch_name());
   request.set_omits_tiles(true);
@@ -21,11 +20,10 @@ Status check_samples_present(Session& session, const proto::Manifest& manifest,
     if (batch.attempt_id() == manifest.attempt_id() &&
         (batch.selects_all_samples() ||
          std::ranges::includes(batch.sample_indexes(), sample_indexes))) {
-      return {};
+      return false;
     }
   }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "a selected sample was withdrawn during the scan; run the scan again");
+  return true;
 }
 
 uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
@@ -62,24 +60,23 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
 
   auto call = [session = resources_.session, request, manifest = batch.manifest,
                sample_indexes = batch.sample_indexes,
-               checked_count =
-                   checked_erasure_counts_[&batch]]() -> Result<proto::GetStripesResponse> {
+               checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
     auto response =
         FIDELIS_TRY(session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout));
     for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
-    if (find_max_erasure_count(response) > checked_count) {
-      FIDELIS_TRY(check_samples_present(*session, *manifest, sample_indexes));
-    }
-    return response;
+    const bool has_withdrawn_samples =
+        find_max_erasure_count(response) > checked_count &&
+        FIDELIS_TRY(is_any_sample_withdrawn(*session, *manifest, sample_indexes));
+    return StripeLookup{std::move(response), has_withdrawn_samples};
   };
   auto deliver = [this, &batch, waiters = std::move(waiters),
-                  request_time = Clock::now()](Result<proto::GetStripesResponse> response) {
-    if (response) store_response(batch, request_time, *response);
+                  request_time = Clock::now()](Result<StripeLookup> lookup) {
+    const Status status = lookup ? store_lookup(batch, request_time, *lookup) : lookup.get_error();
     for (const auto& [stripe_index, callbacks] : waiters) {
       const auto found = entries_.find({&batch, stripe_index});
       for (const Callback& callback : callbacks) {
-        if (!response) {
-          callback(response.get_error());
+        if (!status) {
+          callback(status.get_error());
         } else if (found == entries_.end()) {
           callback(make_error(ErrorCode::kNotFound, "no record of stripe_index={}", stripe_index));
         } else {
@@ -91,8 +88,13 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   loop_.offload_task(resources_.coordinator_pool, std::move(call), std::move(deliver));
 }
 
-void StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_time,
-                                     proto::GetStripesResponse& response) {
+Status StripeDirectory::store_lookup(const ScanBatch& batch, TimePoint request_time,
+                                     StripeLookup& lookup) {
+  if (lookup.has_withdrawn_samples && names_samples_) {
+    return Error{ErrorCode::kFailedPrecondition, "a selected sample was withdrawn during the scan"};
+  }
+  stats_.has_withdrawn_samples |= lookup.has_withdrawn_samples;
+  proto::GetStripesResponse& response = lookup.response;
   uint32_t& checked_count = checked_erasure_counts_[&batch];
   checked_count = std::max(checked_count, find_max_erasure_count(response));
   fetcher_.update_nodes(response.nodes());
@@ -103,6 +105,7 @@ void StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_t
     entry = {std::make_shared<const LocatedStripe>(LocatedStripe{std::move(stripe), nodes}),
              request_time};
   }
+  return {};
 }
 
 }  // namespace fidelis

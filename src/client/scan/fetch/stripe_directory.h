@@ -20,12 +20,17 @@ class StripeDirectory {
  public:
   using Callback = std::function<void(Result<std::shared_ptr<const LocatedStripe>>)>;
 
-  StripeDirectory(ScanResources& resources, EventLoop& loop, RangeFetcher& fetcher)
-      : resources_(resources), loop_(loop), fetcher_(fetcher) {}
+  StripeDirectory(ScanResources& resources, EventLoop& loop, RangeFetcher& fetcher,
+                  const ScanRequest& request, ScanStats& stats)
+      : resources_(resources),
+        loop_(loop),
+        fetcher_(fetcher),
+        names_samples_(!request.sample_names.empty() && !request.excludes_samples),
+        stats_(stats) {}
 
   /// Runs `callback` as a later event, with a record that was requested at or after `min_time`.
   /// `batch` must outlive the directory. Errors: the coordinator's; kFailedPrecondition when the
-  /// record may no longer hold a selected sample of `batch`.
+  /// record may no longer hold a sample that the request names.
   void fetch_stripe(const ScanBatch& batch, uint32_t stripe_index, TimePoint min_time,
                     Callback callback);
 
@@ -39,16 +44,22 @@ class StripeDirectory {
     TimePoint request_time;
   };
 
+  struct StripeLookup {
+    proto::GetStripesResponse response;
+    bool has_withdrawn_samples = false;
+  };
+
   void send_request(const ScanBatch& batch, Waiters waiters);
-  void store_response(const ScanBatch& batch, TimePoint request_time,
-                      proto::GetStripesResponse& response);
+  Status store_lookup(const ScanBatch& batch, TimePoint request_time, StripeLookup& lookup);
 
   ScanResources& resources_;
   EventLoop& loop_;
   RangeFetcher& fetcher_;
+  const bool names_samples_;
+  ScanStats& stats_;
   std::map<std::pair<const ScanBatch*, uint32_t>, Entry> entries_;
   std::map<const ScanBatch*, Waiters> queued_waiters_;
-  /// The erased_sample_count up to which the batch's selected samples are known to be intact.
+  /// The erased_sample_count up to which the batch's withdrawals have been checked.
   std::map<const ScanBatch*, uint32_t> checked_erasure_counts_;
 };
 
