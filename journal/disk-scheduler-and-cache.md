@@ -58,6 +58,12 @@ Two details that a plain implementation gets wrong, each with a unit test:
   if the export were cancelled. Each reader queues the shared request in its own flow, and the
   first turn serves all.
 
+Reading across gaps of up to 16 KiB is a trade-off. On 24 real machines whose disks were capped in
+bytes only, with 3 of them down, lookups from sample-major tiles had a p99 of 2.5 s with it and 1.2 s
+without (one run each; the p99 over all query classes was equal). On the uncapped disk above, a
+request costs as much as 44 KB (41,000 small reads a second against 1,781 MB/s), so the default
+stays and the manual gives the setting for capped disks.
+
 Not built:
 
 - io_uring. It would halve the CPU of disk reads, but that is 0.23 s per GB here against about 1 s

@@ -42,7 +42,7 @@ The first run of `remove_guards.py` showed two tests to be weaker than I thought
   directory, which covered the earlier renames. The power cut now also runs without deletions.
 - **Distinct machines: detected once in two runs.** Even without the rule, load balancing spreads a
   stripe, and 3 given machines seldom hold 4 of its chunks. The test now first kills the 3 machines
-  that hold the most of any one stripe.
+  that hold the most of any one stripe, and then detected it in 3 runs of 3.
 
 Without the page checksum, one run returned a wrong cell and another failed on the codec's own
 index checksum. Without the revision check, a cut-off coordinator returned a withdrawn sample.
