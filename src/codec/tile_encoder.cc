@@ -11,6 +11,7 @@ namespace {
 
 using namespace codec;
 
+constexpr uint32_t kMinFitSiteCount = 16;
 constexpr size_t kDigestSize = sizeof(Digest::bytes);
 
 /// Returns the header of the chunk of `layout` for the tile that `tile` describes.
@@ -164,7 +165,8 @@ Result<Buffer> encode_tile_block(const TileSchema& schema, const CellBlock& cell
 
   const CellBlock slice = slice_samples(cells, first_sample, sample_count);
   ModelFitter fitter(header);
-  fitter.add_cells(slice, std::min(cells.site_count, header.unit_site_count / 2));
+  fitter.add_cells(slice,
+                   std::min(cells.site_count, std::max(cells.site_count / 8, kMinFitSiteCount)));
   fitter.fit_models(FitEffort::kFast);
   ChunkWriter writer(std::move(header));
   writer.add_cells(slice);

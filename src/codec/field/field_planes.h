@@ -51,6 +51,18 @@ struct FieldPlanes {
   }
 };
 
+/// Requests the input cells of a row shortly after `row`. A tile's rows are short slices of distant
+/// records, which the hardware does not prefetch.
+inline void prefetch_cells(const FieldPlanes& field, size_t row, size_t row_count,
+                           size_t sample_count) {
+  const size_t next_row = row + 4;
+  if (next_row >= row_count || field.numeric_counts[next_row] == 0) return;
+  const size_t size_bytes =
+      std::min<size_t>(field.get_shape(next_row).get_cell_size() * sample_count, 2048);
+  for (size_t offset = 0; offset < size_bytes; offset += 64)
+    __builtin_prefetch(field.cells[next_row] + offset);
+}
+
 /// Turns sentinels and negative numbers into 0, for use in a prediction.
 inline int16_t clamp_value(int16_t value) { return std::max<int16_t>(value, 0); }
 

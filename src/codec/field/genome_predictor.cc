@@ -228,23 +228,28 @@ void decode_rows(const FieldContext& context, size_t index, const SiteColumns& c
   run_vectorized([&, decode_lane, pitch = size_t{context.grid.pitch}] {
     const SampleHistory history(context.grid);
     RowParameters parameters;
+    const size_t row_count = context.field.row_counts[index];
+    const auto advance_row = [&, steps = columns.center_steps.data(),
+                              blends = columns.blends.data()](size_t row) {
+      parameters = {static_cast<int16_t>(parameters.center + static_cast<int16_t>(steps[row])),
+                    static_cast<int16_t>(blends[row])};
+    };
     // With one sample, the history stays in registers.
     int16_t average = 0;
     int16_t last = 0;
-    for (size_t row = 0; row < context.field.row_counts[index]; ++row) {
-      parameters = {
-          static_cast<int16_t>(parameters.center + static_cast<int16_t>(columns.center_steps[row])),
-          static_cast<int16_t>(columns.blends[row])};
-      const int weight_shift = SampleHistory::get_weight_shift(row);
-      if (pitch == 1) {
-        [[clang::always_inline]] decode_lane(row, parameters, weight_shift, average, last);
-        continue;
-      }
-      visit_lanes(pitch, [=, averages = history.get_averages(),
-                          lasts = history.get_lasts()](size_t sample) {
-        [[clang::always_inline]] decode_lane(row * pitch + sample, parameters, weight_shift,
-                                             averages[sample], lasts[sample]);
-      });
+    for (size_t row = 0; pitch == 1 && row < row_count; ++row) {
+      advance_row(row);
+      [[clang::always_inline]] decode_lane(row, parameters, SampleHistory::get_weight_shift(row),
+                                           average, last);
+    }
+    for (size_t row = 0; pitch != 1 && row < row_count; ++row) {
+      advance_row(row);
+      visit_lanes(
+          pitch, [=, weight_shift = SampleHistory::get_weight_shift(row),
+                  averages = history.get_averages(), lasts = history.get_lasts()](size_t sample) {
+            [[clang::always_inline]] decode_lane(row * pitch + sample, parameters, weight_shift,
+                                                 averages[sample], lasts[sample]);
+          });
     }
   });
 }

@@ -25,7 +25,7 @@ struct RowCounts {
   const uint16_t missing_word = build_word(static_cast<int16_t>(usual_kind | 1), 0);
   const bool has_missing_kind = usual_kind != kBothPhased;
   const uint16_t allele_mask = usual_kind == kHaploid ? 0x0002 : 0x0202;
-  const int second_shift = usual_kind == kHaploid ? 1 : 9;
+  const uint16_t second_mask = usual_kind == kHaploid ? 0x0002 : 0x0200;
   int16_t balance = 0;
   uint16_t missing_bits = 0;
   uint16_t other_bits = 0;
@@ -33,7 +33,8 @@ struct RowCounts {
     const bool is_missing = (words[lane] == missing_word) & has_missing_kind;
     // Allele 1 differs from allele 0 in bits 1 and 2.
     const uint16_t difference = is_missing ? 0 : words[lane] ^ reference_word;
-    const auto bits = static_cast<int16_t>((difference & 2) | (difference >> second_shift & 1));
+    const bool is_second_alternate = static_cast<uint16_t>(difference & second_mask) != 0;
+    const auto bits = static_cast<int16_t>((difference & 2) + is_second_alternate);
     other_bits |= difference ^ static_cast<uint16_t>((difference & allele_mask) * 3);
     missing_bits |= is_missing;
     kinds[lane] = is_missing;
@@ -72,6 +73,7 @@ class GenotypeSplitter {
     int16_t style = kUnphased;
     for (size_t row = 0; row < order_.row_count; ++row) {
       const size_t first_lane = grid_.get_lane_count(row);
+      prefetch_cells(field_, row, order_.row_count, grid_.sample_count);
       load_row(row, planes_.words + first_lane);
       const uint16_t allele_count = row < order_.multiallelic_row_count ? 63 : 2;
       const size_t sample_count = field_.numeric_counts[row] != 0 ? grid_.sample_count : 0;

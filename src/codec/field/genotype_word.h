@@ -30,17 +30,18 @@ constexpr uint16_t kIrregularWord = 0x8181;
   const uint16_t second = word >> 8;
   const bool has_first = static_cast<uint16_t>((first >> 1) - 1) < allele_count;
   const bool has_second = static_cast<uint16_t>((second >> 1) - 1) < allele_count;
-  const uint16_t phases = word & 0x0101;
-  const int16_t diploid_kind = phases == 0        ? kUnphased
-                               : phases == 0x0100 ? kPhased
-                               : phases == 0x0101 ? kBothPhased
-                                                  : kIrregular;
-  const int16_t haploid_kind = (word & 0xff01) == kEndOfVectorByte << 8 ? kHaploid : kIrregular;
-  const int16_t missing_kind = word == 0                       ? kUnphasedMissing
-                               : word == 0x0100                ? kPhasedMissing
-                               : word == kEndOfVectorByte << 8 ? kHaploidMissing
-                                                               : kIrregular;
-  return !has_first ? missing_kind : has_second ? diploid_kind : haploid_kind;
+  // Masks instead of nested conditions, which the compiler would turn into a switch.
+  const auto pick_kind = [](bool condition, int16_t kind) {
+    return static_cast<int16_t>(-int16_t{condition} & (kind ^ kIrregular));
+  };
+  const uint16_t phases = (has_first & has_second) ? word & 0x0101 : 1;
+  const uint16_t haploid_word = has_first ? word & 0xff01 : 0;
+  return static_cast<int16_t>(
+      kIrregular ^ pick_kind(phases == 0, kUnphased) ^ pick_kind(phases == 0x0100, kPhased) ^
+      pick_kind(phases == 0x0101, kBothPhased) ^
+      pick_kind(haploid_word == kEndOfVectorByte << 8, kHaploid) ^
+      pick_kind(word == 0, kUnphasedMissing) ^ pick_kind(word == 0x0100, kPhasedMissing) ^
+      pick_kind(word == kEndOfVectorByte << 8, kHaploidMissing));
 }
 
 /// Unphased and haploid rows use a Gray code, in which the symbol is the dosage.

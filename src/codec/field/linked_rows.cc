@@ -161,12 +161,19 @@ class RowLinker {
 
 /// Lists the rows for which `column` is not 0, and returns their number.
 uint32_t list_nonzero_rows(const Plane<int32_t>& column, uint32_t row_count, uint32_t* rows) {
-  uint32_t count = 0;
-  for (uint32_t row = 0; row < row_count; ++row) {
-    rows[count] = row;
-    count += column[row] != 0;
-  }
-  return count;
+  return run_vectorized([=, values = column.data()] {
+    uint32_t count = 0;
+    for (uint32_t row = 0; row < row_count; ++row) {
+      rows[row] = row;
+      count += values[row] != 0;
+    }
+    if (count == 0 || count == row_count) return count;
+    for (uint32_t row = 0, index = 0; row < row_count; ++row) {
+      rows[index] = row;
+      index += values[row] != 0;
+    }
+    return count;
+  });
 }
 
 void restore_rows(PlaneCoder& coder, uint32_t row_count, const RowLinks& links,
@@ -175,8 +182,8 @@ void restore_rows(PlaneCoder& coder, uint32_t row_count, const RowLinks& links,
   const Plane<uint32_t> linked_rows(row_count);
   const uint32_t linked_count = list_nonzero_rows(links.distances, row_count, linked_rows.data());
   run_vectorized([&, pitch = size_t{coder.get_grid().pitch}] {
-    std::fill_n(symbols, row_count * pitch, 0);
-    for (size_t index = 0; index < coded_rows.size(); ++index) {
+    if (residuals != symbols) std::fill_n(symbols, row_count * pitch, 0);
+    for (size_t index = 0; index < coded_rows.size() && residuals != symbols; ++index) {
       if (pitch == 1) {
         symbols[coded_rows[index]] = residuals[index];
       } else {
@@ -216,19 +223,21 @@ void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOpti
 
   const Plane<uint32_t> coded_rows(row_count);
   const uint32_t coded_count = list_nonzero_rows(links.classes, row_count, coded_rows.data());
-  const Plane<uint8_t> row_contexts(coded_count);
-  for (uint32_t index = 0; index < coded_count; ++index) {
-    const uint32_t row = coded_rows[index];
-    row_contexts[index] =
-        (links.classes[row] & 7) + (options.row_kinds != nullptr ? options.row_kinds[row] * 8 : 0);
+  if (options.row_kinds != nullptr) {
+    for_each_lane(Grid(1), row_count,
+                  [classes = links.classes.data(), kinds = options.row_kinds](size_t row) {
+                    classes[row] = (classes[row] & 7) + kinds[row] * 8;
+                  });
   }
+  const bool has_all_rows = coded_count == row_count;
+  for (uint32_t index = 0; index < coded_count && !has_all_rows; ++index)
+    links.classes[index] = links.classes[coded_rows[index]];
   const Plane<uint8_t> contexts =
-      broadcast_column(grid, coded_count, row_contexts.data(), kContextCount - 1);
-  coder.code_symbols(options.stream, coded_count, contexts.data(), residuals.data());
-  if (coder.is_decoding()) {
-    restore_rows(coder, row_count, links, {coded_rows.data(), coded_count}, residuals.data(),
-                 symbols);
-  }
+      broadcast_column(grid, coded_count, links.classes.data(), kContextCount - 1);
+  int16_t* coded_symbols = has_all_rows && coder.is_decoding() ? symbols : residuals.data();
+  coder.code_symbols(options.stream, coded_count, contexts.data(), coded_symbols);
+  if (coder.is_decoding())
+    restore_rows(coder, row_count, links, {coded_rows.data(), coded_count}, coded_symbols, symbols);
 }
 
 }  // namespace fidelis::codec

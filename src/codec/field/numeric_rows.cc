@@ -117,6 +117,7 @@ void load_value_planes(const Grid& grid, FieldPlanes& field) {
           }
           visit_row_converter(field, row, [&](const auto& converter) {
             for (; row < row_count && field.row_keys[row] == key; ++row) {
+              prefetch_cells(field, row, row_count, sample_count);
               converter.load_cells(field.cells[row], sample_count, row * pitch);
             }
           });
