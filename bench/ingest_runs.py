@@ -71,6 +71,7 @@ class BenchmarkStore:
         usage = self.measure_command("ingest", "--batch=a", "--stats", stats_path, *options, path)
         yield usage, json.loads(stats_path.read_text())
         self.cluster.run_command("withdraw", "--yes", "--batch=a")
+        self.cluster.wait_for_chunks()
         wait_until(
             lambda: not any(self.cluster.directory.glob("machines/*/chunks/**/*.chunk")),
             timeout=600,

@@ -7,7 +7,7 @@ The design fixes the tile at full size: 256 samples by 1 MiB per sample. Nothing
 ## Decision
 
 - Sample groups are equal, at most 256 wide. A small batch gets one group per machine (at most 32), as long as a group keeps 64 samples and 768 uncompressed bytes per site.
-- Blocks of sites are compressed before anyone decides which site group they belong to. The cutter sees their real sizes, extrapolates the batch from the share of the input file consumed, and cuts the remainder into equal parts. It aims at one site group per machine, with extents from 32 KiB to 1 MiB, and moves the count by −30% to +50% if that fills the last stripe.
+- Blocks of sites are compressed before anyone decides which site group they belong to. The cutter sees their real sizes, extrapolates the batch from the share of the input file consumed, and cuts the remainder into equal parts. It aims at one site group per machine, with extents from 128 KiB to 1 MiB, and moves the count by −30% to +50% if that fills the last stripe.
 - A pipe has no size. Its guess is the next power of 4 above what has been read, so groups come in a few sizes, each of which fills stripes.
 - Stripes take chunks of similar size from a pool of up to 8 stripes' worth.
 
@@ -19,7 +19,7 @@ All fields, about 95,000 sites:
 
 | Setting | Tiles | du ÷ BCF | du ÷ one layout | Parity padding | Region: MB, nodes | Sample: MB, nodes |
 |---|---|---|---|---|---|---|
-| Default (85 samples, about 25 KiB) | 24 × 7 | 0.755 | 2.191 | 0.24% | 16.3, 24 | 0.50, 10 |
+| First default (85 samples, about 25 KiB) | 24 × 7 | 0.755 | 2.191 | 0.24% | 16.3, 24 | 0.50, 10 |
 | 32 samples | 64 × 6 | 0.772 | 2.197 | 0.24% | 20.0, 24 | 0.47, 10 |
 | 256 samples | 8 × 6 | 0.751 | 2.196 | 0.59% | 15.1, 9 | 0.57, 9 |
 | 1,024 samples | 2 × 8 | 0.753 | 2.182 | 0.53% | 14.9, 3 | 1.28, 12 |
@@ -38,7 +38,9 @@ GT only, about 900,000 sites:
 | 256 (the default now) | 8 × 2 | 0.992 | 2.417 | 4.4% | 0.45, 9 | 0.68 |
 | 1,024 | 2 × 8 | 0.982 | 2.122 | 0.4% | 0.20, 3 | 1.75 |
 
-## Wrong guess
+## Wrong guesses
+
+The least extent was first 32 KiB, to spread one genome over more nodes. Rounding to pages then adds 12% to a sample scan, and concurrent scans use every node anyway, so it is now 128 KiB (3%).
 
 The first default narrowed the sample groups whatever the fields. For GT alone that cost 17% of storage and 3.5 times the region's bytes, to spread a read of half a megabyte. Each tile has its own per-site data and index, and the site chunk became larger than the tiles, so it set the size of its stripe's parity. The rule of 768 bytes per site came from this table.
 

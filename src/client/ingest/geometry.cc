@@ -16,8 +16,8 @@ constexpr uint32_t kMaxSpreadGroupCount = 32;
 constexpr uint64_t kMinSpreadInputBytes = uint64_t{16} << 20;
 
 constexpr double kMaxDefaultExtentBytes = 1 << 20;
-/// Shorter extents lose more than 12% of a sample scan to whole-page reads.
-constexpr double kMinSpreadExtentBytes = 32 << 10;
+/// Shorter extents lose more than 3% of a sample scan to whole-page reads.
+constexpr double kMinSpreadExtentBytes = 128 << 10;
 /// Smaller tiles lose more to indexes and page padding than a full stripe saves in parity.
 constexpr double kMinTileBytes = 64 << 10;
 

@@ -63,7 +63,7 @@ TEST(Geometry, FullBatchHasTilesOf256SamplesByOneMebibyte) {
 }
 
 TEST(Geometry, SmallBatchSpreadsOverTheMachinesInBothDirections) {
-  constexpr uint64_t kInputBytes = 9000 * kMebibyte;
+  constexpr uint64_t kInputBytes = 20000 * kMebibyte;
   const GeometryParameters parameters = make_parameters(2000, 24, kInputBytes);
   EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 24);
   const std::vector<double> extent_sizes = cut_batch(parameters, kInputBytes, 4000);
@@ -90,7 +90,7 @@ TEST(Geometry, TinyBatchIsOneTile) {
 TEST(Geometry, ExtentsOfAPipeGrowToTheFullSize) {
   const std::vector<double> extent_sizes =
       cut_batch(make_parameters(1000, 24, std::nullopt), 600'000 * kMebibyte, 200'000);
-  EXPECT_LE(extent_sizes.front(), 64 << 10);
+  EXPECT_LE(extent_sizes.front(), 256 << 10);
   EXPECT_NEAR(extent_sizes[extent_sizes.size() - 2], kMebibyte, 0.05 * kMebibyte);
 }
 
