@@ -2,6 +2,8 @@
 
 from fidelis.results import NamedArray
 
+WITHDRAWAL_WARNING: str
+
 class Connection: ...
 
 class Selection:

@@ -2,8 +2,9 @@
 
 import json
 import os
+import warnings
 from collections.abc import Generator, Iterable
-from typing import Self, Unpack
+from typing import Any, Self, Unpack
 
 import numpy as np
 
@@ -56,7 +57,7 @@ class Client:
         """
         cursor = self._open_cursor(regions, samples, fields, options)
         arrays = Arrays([*cursor.read_header_arrays(), *cursor.read_all_rows()])
-        arrays.stats = json.loads(cursor.format_stats())
+        arrays.stats = _finish_scan(cursor)
         return arrays
 
     def scan(
@@ -85,6 +86,7 @@ class Client:
         """Writes VCF or BCF, as `fidelis view -o path -O output_type` does."""
         cursor = self._open_cursor(regions, samples, fields, options)
         cursor.write_file(os.fspath(path), output_type)
+        _finish_scan(cursor)
 
     def count(
         self,
@@ -173,12 +175,21 @@ class Client:
         return _native.open_cursor(self._get_connection(), query)
 
 
+def _finish_scan(cursor: _native.Cursor) -> dict[str, Any]:
+    """Returns the statistics of a scan that has ended, and warns the client method's caller."""
+    stats: dict[str, Any] = json.loads(cursor.format_stats())
+    if stats["has_withdrawn_samples"]:
+        warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=3)
+    return stats
+
+
 def _iterate_blocks(cursor: _native.Cursor) -> Generator[Arrays, None, None]:
     stream = cursor.start_stream()
     try:
         header_arrays = cursor.read_header_arrays()
         while (row_arrays := stream.read_next_block()) is not None:
             yield Arrays([*header_arrays, *row_arrays])
+        _finish_scan(cursor)
     finally:
         # A traceback would keep the scan running through this frame.
         del stream

@@ -102,6 +102,7 @@ void bind_queries(nb::module_& module) {
       .def("write_file", write_file)
       .def("format_stats",
            [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });
+  module.attr("WITHDRAWAL_WARNING") = kWithdrawalWarning;
   module.def("open_cursor", open_cursor);
   module.def("split_name_list", split_name_list);
 }

@@ -63,6 +63,9 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   const Status status =
       write_view(view, arguments.output,
                  writes_to_terminal ? ProgressCallback() : make_progress_bar("view", "sites"));
+  if (view.scan->get_stats().has_withdrawn_samples) {
+    fmt::print(stderr, "fidelis: warning: {}\n", kWithdrawalWarning);
+  }
   const Status stats_status = arguments.stats_path.empty()
                                   ? Status()
                                   : write_stats(view.scan->get_stats(), arguments.stats_path);

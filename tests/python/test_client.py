@@ -3,6 +3,7 @@
 import _thread
 import os
 import signal
+import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -134,3 +135,22 @@ def test_ingest_freeze_genes_and_withdraw(cluster, tmp_path):
     client.withdraw(batch="second", confirm=True)
     assert client.list_batches() == [fidelis.Batch("first", 1, 1, 20, ["GT", "DP"])]
     assert list(client.read(freeze="release")["sample_id"]) == ["b"]
+
+
+def test_withdrawal_during_a_scan_warns(cluster, tmp_path):
+    path = Cohort(samples_per_batch=64, site_count=40000).write_batch(tmp_path)
+    cluster.ingest_batch("batch", path, wait=True)
+    client = fidelis.connect(cluster.config_path, thread_count=1)
+    blocks = client.scan(memory_limit_bytes=1 << 20)
+    next(blocks)
+    with cluster.start_command(
+        "view", "--memory-limit=1MiB", stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    ) as view:
+        view.stdout.readline()
+        client.withdraw("S0000003", confirm=True)
+        cluster.wait_for_chunks()
+        assert b"warning: a sample was withdrawn" in view.communicate()[1]
+    assert view.returncode == 0
+    with pytest.warns(UserWarning, match="withdrawn"):
+        *_, last_block = blocks
+    assert np.all(last_block["call_genotype"][:, 3] < 0)

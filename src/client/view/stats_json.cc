@@ -34,6 +34,7 @@ std::string format_stats_json(const ScanStats& stats) {
                      {"degraded_read_count", stats.degraded_read_count},
                      {"parity_read_count", stats.parity_read_count},
                      {"corrupt_read_count", stats.corrupt_read_count},
+                     {"has_withdrawn_samples", stats.has_withdrawn_samples},
                      {"nodes", nodes}};
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
