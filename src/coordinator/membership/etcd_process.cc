@@ -10,12 +10,14 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/thread_pool.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
 namespace {
 
 constexpr Duration kHandoverTimeout = 200ms;
+constexpr unsigned kMaxThreadCount = 4;
 
 std::string format_listen_url(const EtcdConfig& config, const std::string& address) {
   return "https://" + HostPort{config.listen_host, parse_host_port(address)->port}.format_address();
@@ -68,16 +70,17 @@ std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoc
 }
 
 /// Runs between fork and exec, where only async-signal-safe calls are allowed.
-[[noreturn]] void execute_child(pid_t parent_pid, const std::vector<char*>& arguments) {
+[[noreturn]] void execute_child(pid_t parent_pid, const std::vector<char*>& arguments,
+                                const std::string& thread_limit) {
   // etcd refuses to start when an inherited ETCD_* variable contradicts a flag.
-  static constexpr std::array<const char*, 2> kEnvironment = {"GOMAXPROCS=4", nullptr};
+  const std::array<const char*, 2> environment = {thread_limit.c_str(), nullptr};
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() == parent_pid) {
     closefrom(STDERR_FILENO + 1);
-    execve(arguments[0], arguments.data(), const_cast<char* const*>(kEnvironment.data()));
+    execve(arguments[0], arguments.data(), const_cast<char* const*>(environment.data()));
   }
   _exit(127);
 }
@@ -96,10 +99,12 @@ Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(
   std::vector<std::string> arguments = build_arguments(config, epoch, initial_members);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });
+  const std::string thread_limit =
+      fmt::format("GOMAXPROCS={}", std::min(get_cpu_count(), kMaxThreadCount));
   const pid_t parent_pid = getpid();
   const pid_t pid = fork();
   if (pid < 0) return make_errno_error("fork", config.program);
-  if (pid == 0) execute_child(parent_pid, pointers);
+  if (pid == 0) execute_child(parent_pid, pointers, thread_limit);
   std::unique_ptr<EtcdProcess> process(new EtcdProcess(pid, config.data_directory / "etcd.pid"));
   FIDELIS_TRY(write_file_atomically(process->pid_file_, fmt::format("{}\n", pid), 0644));
   return process;
