@@ -1,5 +1,7 @@
 #include "blocking_call.h"
 
+#include <unistd.h>
+
 #include "conversion.h"
 
 namespace fidelis::python {
@@ -12,6 +14,18 @@ void raise_error(const Error& error) {
           .attr("make_error")(static_cast<int>(error.code), convert_text(error.message));
   PyErr_SetObject(exception.type().ptr(), exception.ptr());
   throw nb::python_error();
+}
+
+ThreadPool& get_call_pool() {
+  constexpr unsigned kMaxCallCount = 1024;
+  // Never destroyed: an interrupted call may still run at exit, and a forked child has no threads.
+  static ThreadPool* pool = nullptr;
+  static pid_t process_id = 0;
+  if (process_id != getpid()) {
+    process_id = getpid();
+    pool = new ThreadPool(kMaxCallCount);
+  }
+  return *pool;
 }
 
 void wait_interruptibly(const std::function<bool(Duration timeout)>& wait_for) {

@@ -3,9 +3,10 @@
 #include <nanobind/nanobind.h>
 
 #include <future>
-#include <thread>
+#include <optional>
 
 #include "base/result.h"
+#include "base/thread_pool.h"
 #include "base/time.h"
 
 /// Blocking library calls from Python. The caller holds the GIL.
@@ -24,28 +25,35 @@ T take_value(Result<T> result) {
   return result.take_value();
 }
 
-/// Runs `function` on a thread of its own, and returns its value or raises its error. An interrupt
+/// Returns the threads that make the calls. Starting one per call would add a tenth to a lookup.
+ThreadPool& get_call_pool();
+
+/// Runs `function` on another thread, and returns its value or raises its error. An interrupt
 /// calls `cancel` and is then raised. Both functions may outlive the call, so they own what they
 /// use, and use no Python object.
 template <typename Function>
 auto call_blocking(Function function, const std::function<void()>& cancel = {}) {
-  std::packaged_task<std::invoke_result_t<Function>()> task(std::move(function));
-  auto future = task.get_future();
-  std::thread thread(std::move(task));
+  const auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(
+      // Releases the captures before the result is ready, after which the interpreter may exit.
+      [pending = std::optional(std::move(function))]() mutable {
+        const Function owned = std::move(*pending);
+        pending.reset();
+        return owned();
+      });
+  auto future = task->get_future();
+  get_call_pool().submit_task([task] { (*task)(); });
   try {
     wait_interruptibly(
         [&](Duration timeout) { return future.wait_for(timeout) == std::future_status::ready; });
   } catch (const nanobind::python_error&) {
-    thread.detach();
     if (cancel) {
+      get_call_pool().submit_task(cancel);
       const nanobind::gil_scoped_release release;
-      std::thread(cancel).detach();
       // Lets an ingest free its names before the interpreter exits.
       future.wait_for(2s);
     }
     throw;
   }
-  thread.join();
   return take_value(future.get());
 }
 
