@@ -17,17 +17,17 @@ Storing all classes before all offsets removes the dependency of one code's posi
 
 ## Measurements
 
-`fidelis-entropy`: geometric symbols, planes of 16,384, best of 40 rounds, Zen 5 at 3.3 GHz. The machine had a load of about 80 on 32 hardware threads, so speeds are lower bounds.
+`fidelis-entropy`: geometric symbols, planes of 16,384, best of 40 rounds, Zen 5 at 3.3 GHz. The machine had a load of 35 to 80 on 32 hardware threads, so speeds are lower bounds.
 
 | Bits per symbol, G symbols/s | 98% zeros | 60% zeros | 15% zeros |
 |---|---|---|---|
 | Order-0 bound | 0.145 | 1.621 | 4.068 |
 | zstd -1 | 0.346, 1.73 | 2.360, 0.71 | 4.172, 1.99 |
-| Classes, AVX-512 | 0.170, 10.06 | 1.700, 1.75 | 4.123, 4.16 |
-| Classes, AVX2 | 3.86 | 1.03 | 1.45 |
-| Classes, baseline | 1.12 | 0.45 | 0.31 |
+| Classes, AVX-512 | 0.170, 10.06 | 1.676, 4.38 | 4.123, 4.16 |
+| Classes, AVX2 | 3.86 | 1.63 | 1.45 |
+| Classes, baseline | 1.12 | 1.22 | 0.31 |
 
-Two weaknesses remain. A non-zero symbol in a sparse context costs at least 1 bit for its class, even when it is nearly always 1: that is most of the 17% over the bound at 98% zeros. And the fitter chooses by size alone, so at 60% zeros it takes a gap list at less than half the dense speed. A test first claimed 5% over the bound plus that bit, and failed at 99.9% zeros (6%), where the best Rice parameter, 9, is not among the seven levels. The test now states 7%.
+A non-zero symbol in a sparse context costs at least 1 bit for its class, even when it is nearly always 1: that is most of the 17% over the bound at 98% zeros. The fitter first chose between sparse and dense by estimated size alone, and at 60% zeros took a gap list: 1.700 bits at 1.75 G symbols/s. A gap now has to save a quarter of a bit. A test first claimed 5% over the bound plus that bit, and failed at 99.9% zeros (6%), where the best Rice parameter, 9, is not among the seven levels. The test now states 7%.
 
 Position-major bytes per cell with one part switched off:
 

@@ -24,10 +24,10 @@ Bold is what format 1 does. A tile of up to 2,048 sites keeps per-site parameter
 
 A GT-only tile keeps them too, at 0.4 to 0.9 bytes per site. Per block, the 1000 Genomes file would store 1.00 times its BCF instead of 0.82.
 
-## Not done
+## Lookups from the sample-major layout
 
-When a position-major chunk is missing, a lookup in a 64-sample tile reads 2.6 MB of the sample-major chunk against 73 KB, because each sample has five fields in records of 8 KiB. Interleaving the fields of a block would about halve that, by estimate. It would also make a read of DP fetch PL, and it came after the format was fixed.
+When a position-major chunk was missing, a lookup in a 64-sample tile read 2.6 MB of the sample-major chunk against 73 KB, because each sample had five fields in records of 8 KiB. The fields that predict each other now share an extent, block by block, and sample-major records are 4 KiB. A lookup reads two ranges per sample instead of five, by estimate half the bytes; that was not measured again on a cluster. The price: a genome scan of only AD or DP now also reads PL, about 3 times the bytes. The position-major layout keeps its fields apart.
 
 ## Checksums
 
-A range that is decoded from exactly k chunks has no page checksum, so wrong parity would decode silently. Each sample-major record therefore ends with a CRC32C. One per block would have added 2 bytes to a GT stream of about 50; one per record adds 0.05%.
+A range that is decoded from exactly k chunks has no page checksum, so wrong parity would decode silently. Each sample-major record therefore ends with a CRC32C. One per block would have added 2 bytes to a GT stream of about 50; one per record adds 0.1%.

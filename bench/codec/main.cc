@@ -138,21 +138,27 @@ class CodecBenchmark {
                  FIDELIS_TRY(TileReader::open_index(bytes.get_slice(0, summary.index_size_bytes)))};
   }
 
-  /// Includes the fields' site columns, but not the header and the record sizes.
+  /// Includes the fields' site columns, but not the header, the sizes and the checksums.
   Result<double> measure_field_size(Layout layout, std::span<const FieldId> field_ids) const {
     uint64_t size_bytes = 0;
     for (const Tile& tile : tiles_) {
       const ChunkIndex index =
           FIDELIS_TRY(ChunkIndex::parse_chunk(tile.chunks[static_cast<size_t>(layout)].bytes));
       const ChunkHeader& header = index.get_header();
-      const auto add_extent = [&](size_t extent) {
-        size_bytes += index.locate_blocks(extent, 0, header.get_block_count()).size;
-      };
+      const ChunkFragments fragments(tile.chunks[static_cast<size_t>(layout)].bytes);
       for (size_t field = 0; field < header.fields.size(); ++field) {
         if (std::ranges::count(field_ids, header.fields[field].id) == 0) continue;
-        if (header.is_sample_major()) add_extent(field);
-        for (uint32_t group = 0; group < header.get_group_count(); ++group)
-          add_extent(header.get_cell_extent(group, field));
+        for (uint32_t block = 0; block < header.get_block_count(); ++block) {
+          size_bytes +=
+              FIDELIS_TRY(index.open_stream(field, block, 0, fragments)).get_end_position() / 8;
+          for (uint32_t group = 0; header.is_sample_major() && group < header.get_group_count();
+               ++group) {
+            size_bytes += FIDELIS_TRY(index.open_stream(header.get_cell_extent(group, field), block,
+                                                        header.get_cell_stream(field), fragments))
+                              .get_end_position() /
+                          8;
+          }
+        }
       }
     }
     return static_cast<double>(size_bytes) / cell_count_;

@@ -9,6 +9,10 @@ uint32_t fit_site_count(uint32_t cell_count, uint32_t sample_count, uint32_t min
   return std::clamp(std::bit_floor(cell_count / sample_count), min_site_count, kMaxUnitSiteCount);
 }
 
+bool shares_extent(const ChunkField& field) {
+  return field.role >= FieldRole::kAlleleDepths && field.role <= FieldRole::kLocalAlleles;
+}
+
 /// Clears `is_valid` and returns `minimum` if the number is out of range.
 uint32_t read_count(ByteReader& reader, uint32_t minimum, uint32_t maximum, bool& is_valid) {
   const uint64_t value = reader.read_varint();
@@ -30,6 +34,19 @@ void ChunkHeader::complete_geometry() {
 
   unit_site_count = fit_site_count(is_genotype_only() ? 1U << 16 : 1U << 14, sample_count, 32);
   unit_sample_count = sample_count;
+}
+
+uint32_t ChunkHeader::get_cell_stream(size_t field_index) const {
+  if (!is_sample_major() || !shares_extent(fields[field_index])) return 0;
+  return field_index - (std::ranges::find_if(fields, shares_extent) - fields.begin());
+}
+
+uint32_t ChunkHeader::get_block_stream_count(size_t extent) const {
+  const size_t field_index = extent % fields.size();
+  if (extent < fields.size() || !shares_extent(fields[field_index])) return 1;
+  if (get_cell_stream(field_index) != 0) return 0;
+  return std::find_if_not(fields.begin() + field_index, fields.end(), shares_extent) -
+         fields.begin() - field_index;
 }
 
 bool ChunkHeader::needs_minimal_site_columns() const {

@@ -30,9 +30,10 @@ struct ChunkField {
 /// Describes a chunk, and numbers its extents in the order in which they are stored.
 ///
 /// The tile is cut into blocks of `unit_site_count` sites and groups of `unit_sample_count`
-/// samples. An extent has one bit stream for every block. A position-major chunk has one group, and
+/// samples. An extent has a bit stream for every block. A position-major chunk has one group, and
 /// an extent per field. A sample-major chunk has an extent of site columns per field, and then an
-/// extent of cells per group and field.
+/// extent of cells per group and field. There, the fields from AD to LAA predict each other and are
+/// mostly read together, so the first of them holds the streams of all, block by block.
 struct ChunkHeader {
   Layout layout = Layout::kSampleMajor;
   uint32_t site_count = 0;
@@ -69,9 +70,16 @@ struct ChunkHeader {
 
   /// A field's site columns are in extent `field_index`.
   size_t get_cell_extent(uint32_t group, size_t field_index) const {
-    return (size_t{group} + is_sample_major()) * fields.size() + field_index;
+    return (size_t{group} + is_sample_major()) * fields.size() + field_index -
+           get_cell_stream(field_index);
   }
-  size_t get_extent_count() const { return get_cell_extent(get_group_count(), 0); }
+  size_t get_extent_count() const {
+    return (size_t{get_group_count()} + is_sample_major()) * fields.size();
+  }
+  /// The index of a field's cells among the streams that their extent has for one block.
+  uint32_t get_cell_stream(size_t field_index) const;
+  /// 0 for the extent of a field whose cells are in another's.
+  uint32_t get_block_stream_count(size_t extent) const;
   uint32_t get_record_block_count(size_t extent) const {
     const ChunkField& field = fields[extent % fields.size()];
     return extent < fields.size() ? field.site_record_block_count : field.cell_record_block_count;

@@ -151,8 +151,9 @@ void ChunkIndex::number_records() {
   first_records_ = {0};
   for (size_t extent = 0; extent < header_.fields.size() * 2; ++extent) {
     const uint32_t block_count = header_.get_record_block_count(extent);
+    const uint32_t record_count = (header_.get_block_count() + block_count - 1) / block_count;
     first_records_.push_back(first_records_.back() +
-                             (header_.get_block_count() + block_count - 1) / block_count);
+                             (header_.get_block_stream_count(extent) != 0 ? record_count : 0));
   }
 }
 
@@ -194,7 +195,7 @@ ByteRange ChunkIndex::locate_blocks(size_t extent, uint32_t first_block,
                         (first_block + block_count - 1) / record_block_count - first + 1);
 }
 
-Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block,
+Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block, uint32_t stream_index,
                                           const ChunkFragments& fragments) const {
   const uint32_t record_block_count = header_.get_record_block_count(extent);
   const uint64_t record = get_first_record(extent) + block / record_block_count;
@@ -210,8 +211,11 @@ Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block,
   ByteSpan payload(address, range.size);
   if (header_.is_sample_major()) payload = FIDELIS_TRY(remove_record_checksum(record, payload));
   const uint32_t index = block % record_block_count;
+  const uint32_t block_count =
+      std::min(record_block_count, header_.get_block_count() - (block - index));
+  const uint32_t block_stream_count = header_.get_block_stream_count(extent);
   const std::optional<ByteSpan> stream = find_stream(
-      payload, index, std::min(record_block_count, header_.get_block_count() - (block - index)));
+      payload, index * block_stream_count + stream_index, block_count * block_stream_count);
   if (!stream)
     return make_error(ErrorCode::kCorruption, "invalid stream sizes in tile record={}", record);
   return BitReader(*stream);

@@ -33,8 +33,9 @@ class ChunkIndex {
   /// Returns the records of `extent` that hold `block_count` blocks from `first_block` on.
   ByteRange locate_blocks(size_t extent, uint32_t first_block, uint32_t block_count) const;
 
-  /// Returns a stream from the index or from `fragments`. Errors: kCorruption.
-  Result<BitReader> open_stream(size_t extent, uint32_t block,
+  /// Returns stream `stream_index` of `block` from the index or from `fragments`. Errors:
+  /// kCorruption.
+  Result<BitReader> open_stream(size_t extent, uint32_t block, uint32_t stream_index,
                                 const ChunkFragments& fragments) const;
 
  private:

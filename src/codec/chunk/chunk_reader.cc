@@ -86,8 +86,9 @@ class ChunkReader::UnitDecoder {
     if (header.is_sample_major()) {
       cell_readers.reserve(batch_.groups.size());
       for (const uint32_t group : batch_.groups) {
-        cell_readers.push_back(FIDELIS_TRY(reader_.index_.open_stream(
-            header.get_cell_extent(group, field_index), start_.block, fragments_)));
+        cell_readers.push_back(FIDELIS_TRY(
+            reader_.index_.open_stream(header.get_cell_extent(group, field_index), start_.block,
+                                       header.get_cell_stream(field_index), fragments_)));
       }
       streams = {&site_reader, cell_readers, header.unit_sample_count};
     }
@@ -170,7 +171,7 @@ Result<std::vector<ByteRange>> ChunkReader::plan_ranges(const TileSelection& sel
 
 Result<ChunkReader::BlockStart> ChunkReader::start_block(uint32_t block,
                                                          const ChunkFragments& fragments) const {
-  BitReader reader = FIDELIS_TRY(index_.open_stream(0, block, fragments));
+  BitReader reader = FIDELIS_TRY(index_.open_stream(0, block, 0, fragments));
   const uint32_t site_count = get_header().get_block_site_count(block);
   const Plane<int32_t> counts(site_count);
   read_site_column(reader, {counts.data(), site_count});
@@ -182,7 +183,7 @@ Result<ChunkReader::BlockStart> ChunkReader::start_block(uint32_t block,
 Result<BitReader> ChunkReader::open_site_stream(size_t field_index, const BlockStart& start,
                                                 const ChunkFragments& fragments) const {
   if (field_index == 0) return start.first_field_reader;
-  return index_.open_stream(field_index, start.block, fragments);
+  return index_.open_stream(field_index, start.block, 0, fragments);
 }
 
 Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFragments& fragments,

@@ -57,10 +57,11 @@ void ChunkWriter::add_stream(size_t extent, BitWriter& writer) {
 
 // Reads are in pages, so locating less than one or two would only enlarge the index.
 void ChunkWriter::choose_record_sizes() {
-  constexpr uint64_t kRecordSizeBytes = 8192;
+  // A region scan of a sample-major chunk reads at least a record for each sample.
+  const uint64_t record_size_bytes = header_.is_sample_major() ? 4096 : 8192;
   const auto choose_block_count = [&](uint64_t size_bytes, uint64_t extent_count) {
     const uint64_t block_count =
-        kRecordSizeBytes * extent_count * header_.get_block_count() / (size_bytes + 1);
+        record_size_bytes * extent_count * header_.get_block_count() / (size_bytes + 1);
     return static_cast<uint32_t>(std::clamp<uint64_t>(block_count, 1, kMaxRecordBlockCount));
   };
   for (size_t index = 0; index < header_.fields.size(); ++index) {
@@ -77,14 +78,15 @@ void ChunkWriter::choose_record_sizes() {
 
 void ChunkWriter::frame_records(size_t extent, std::vector<uint64_t>& record_sizes) {
   const Extent input = std::exchange(extents_[extent], {});
-  FIDELIS_CHECK(input.stream_sizes.size() == header_.get_block_count());
+  const size_t block_stream_count = header_.get_block_stream_count(extent);
+  FIDELIS_CHECK(input.stream_sizes.size() == header_.get_block_count() * block_stream_count);
   Bytes& records = extents_[extent].bytes;
   records.reserve(input.bytes.size() + input.stream_sizes.size() * 8);
   ByteReader reader(input.bytes);
   std::vector<ByteSpan> streams;
   for (const size_t& size : input.stream_sizes) {
     streams.push_back(reader.read_bytes(size));
-    if (streams.size() < header_.get_record_block_count(extent) &&
+    if (streams.size() < header_.get_record_block_count(extent) * block_stream_count &&
         &size != &input.stream_sizes.back())
       continue;
     const size_t start = records.size();

@@ -135,7 +135,9 @@ ContextFit fit_context(const Bins& bins, FitEffort effort) {
   if (uint64_t{bins[0]} * 2 <= total_count) return dense;
   const ContextFit sparse =
       fit_classes(bins, fit_gap_level(bins[0], total_count - bins[0]), effort);
-  return sparse.cost < dense.cost ? sparse : dense;
+  // A gap decodes several times slower than a dense symbol, so it has to save a quarter of a bit.
+  const uint64_t margin = (total_count - bins[0]) << (kFractionBitCount - 2);
+  return sparse.cost + margin < dense.cost ? sparse : dense;
 }
 
 /// Applies and returns the mask that turns a symbol with a two-thirds majority into 0.

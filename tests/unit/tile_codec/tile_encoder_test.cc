@@ -121,7 +121,7 @@ TEST(TileEncoder, PositionMajorChunkHoldsOnlyItsFields) {
   // PL predicts from GT and AD where they are present.
   for (const std::vector<FieldId>& field_ids :
        {std::vector{kGenotypeField}, {kLikelihoodField}, {}}) {
-    for (FieldId id = 0; id < tile.schema.fields.size(); ++id) {
+    for (size_t id = 0; id < tile.schema.fields.size(); ++id) {
       tile.schema.fields[id].is_position_major = std::ranges::count(field_ids, id) != 0;
     }
     const EncodedTile encoded = encode_test_tile(tile);

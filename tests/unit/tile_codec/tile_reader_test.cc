@@ -82,6 +82,9 @@ TEST(TileReader, ScansReadLittleBesidesTheirCells) {
     EXPECT_LT(sum_sizes(plan(chunk, genotypes)), chunks[chunk].bytes.size() / 5);
     EXPECT_LT(chunks[chunk].summary.index_size_bytes, 8192);
   }
+  // GT, and the fields that predict each other.
+  one_sample.site_indexes = one_site.site_indexes;
+  EXPECT_LE(plan(0, one_sample).size(), 2);
   EXPECT_LT(sum_sizes(plan(1, one_site)), chunks[1].bytes.size() / 4);
 }
 
