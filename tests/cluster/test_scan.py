@@ -14,7 +14,7 @@ MACHINE_COUNT = 10
 GENE = "chr17:43000000-43200000"
 SAMPLE = COHORT.get_sample_names()[20]
 # Small enough that most of a scan is still to be read when its first rows appear.
-SMALL_BUFFERS = ("--memory-limit=64KiB", "--threads=2")
+SMALL_BUFFERS = ("--memory-limit=128KiB", "--threads=2")
 SELECTIONS = {"region": ("-r", GENE), "sample": ("-s", SAMPLE), "matrix": ()}
 
 
@@ -120,7 +120,7 @@ def test_each_direction_reads_its_own_layout(shared_store):
 
 
 @pytest.mark.parametrize("layout", ["position", "sample"])
-@pytest.mark.parametrize("memory_limit", ["128KiB", "2MiB"])
+@pytest.mark.parametrize("memory_limit", ["256KiB", "4MiB"])
 def test_memory_limit_does_not_change_the_answer(shared_store, layout, memory_limit):
     shared_store.check_scan("region", f"--layout={layout}", f"--memory-limit={memory_limit}")
 
@@ -174,7 +174,7 @@ def test_scans_during_the_lag_survive_three_losses(start_cluster, reference):
     for selection in SELECTIONS:
         assert store.check_scan(selection)["bytes_read"]["position_major"] == 0
     assert store.check_scan("sample")["parity_read_count"] > 0
-    assert store.check_scan("matrix", "--memory-limit=2MiB")["parity_read_count"] > 0
+    assert store.check_scan("matrix", "--memory-limit=4MiB")["parity_read_count"] > 0
 
 
 def test_scan_follows_chunks_that_move(start_cluster, reference):
@@ -286,7 +286,7 @@ def test_batches_with_different_sites_and_geometries_merge(cluster, tmp_path):
     for key, cells in merged.items():
         for index, batch in enumerate(batches):
             assert cells[index * 20 : (index + 1) * 20] == batch.get(key, ["./.:.:.:.:."] * 20)
-    assert_same_records(cluster.view_records("--layout=sample", "--memory-limit=2MiB"), records)
+    assert_same_records(cluster.view_records("--layout=sample", "--memory-limit=4MiB"), records)
 
 
 def test_many_small_contigs_share_their_reads(cluster, tmp_path):

@@ -38,7 +38,7 @@ struct ScanRequest {
   bool is_ordered = true;
   /// Bounds the buffered compressed bytes and decoded blocks. A scan always takes what it needs
   /// for one codec unit of each selected tile and for one position, whatever the limit.
-  size_t memory_limit_bytes = size_t{2} << 30;
+  size_t memory_limit_bytes = size_t{4} << 30;
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
 };
 

@@ -121,8 +121,8 @@ TEST(ScanLimits, StagesOf125FullBatchesStayWithinTheMemoryLimit) {
     total_bytes += batch_limits.prefetch_size_bytes + batch_limits.max_segment_size_bytes +
                    batch_limits.max_stage_size_bytes;
   }
-  EXPECT_LE(total_bytes, kLimitBytes);
-  EXPECT_GT(total_bytes, kLimitBytes / 2);
+  EXPECT_LE(total_bytes, kLimitBytes / 2);
+  EXPECT_GT(total_bytes, kLimitBytes / 4);
 }
 
 }  // namespace

@@ -5,18 +5,22 @@
 namespace fidelis {
 namespace {
 
-FieldColumn make_column(FieldId field_id, size_t column_index, std::span<const SiteSlice> slices,
-                        size_t site_count) {
-  FieldColumn column{field_id, std::vector<FieldShape>(site_count)};
-  FieldShape* next_shape = column.shapes.data();
+/// Sets the shapes of `column` and lays its rows out from `next_row` on. Returns their end. It
+/// takes one pass, where CellBlock::allocate_rows() would add two, which a one-sample scan notices.
+uint8_t* lay_out_column(FieldColumn& column, size_t column_index, std::span<const SiteSlice> slices,
+                        size_t sample_count, uint8_t* next_row) {
+  FieldShape* shape = column.shapes.data();
+  uint8_t** row = column.rows.data();
   for (const auto& [page, range] : slices) {
     const FieldShape* shapes = &page->format_shapes[column_index * page->sites->formats.size()];
     for (const uint32_t format :
          std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
-      *next_shape++ = shapes[format];
+      *shape++ = shapes[format];
+      *row++ = next_row;
+      next_row += shapes[format].get_cell_size() * sample_count;
     }
   }
-  return column;
+  return next_row;
 }
 
 CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_ids) {
@@ -81,11 +85,16 @@ void BatchSegment::allocate_cells() {
     cells_.allele_counts.insert(cells_.allele_counts.end(), allele_counts,
                                 allele_counts + range.count);
   }
+  cells_.storage = Buffer::allocate(get_size_bytes({.sample_count = cells_.sample_count}));
+  uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {
-    cells_.columns.push_back(
-        make_column(field_id, cells_.columns.size(), sites_, cells_.site_count));
+    FieldColumn& column = cells_.columns.emplace_back(
+        FieldColumn{field_id, std::vector<FieldShape>(cells_.site_count),
+                    std::vector<uint8_t*>(cells_.site_count)});
+    next_row =
+        lay_out_column(column, cells_.columns.size() - 1, sites_, cells_.sample_count, next_row);
   }
-  cells_.allocate_rows();
+  FIDELIS_CHECK(next_row == cells_.storage.end());
   for (const SegmentTile& tile : tiles_) {
     const std::span<const FieldId> field_ids = tile.input.field_ids;
     if (field_ids.size() < cells_.columns.size() && !partial_cells_.contains(field_ids.front())) {

@@ -177,7 +177,12 @@ uint32_t GroupReader::choose_segment_end(const Window& window) const {
   if (target_end >= unit_end) return selection_.find_unit_start(target_end, unit_site_count_);
   // A unit over the maximum is cut into equal parts, each of which decodes it again.
   const uint32_t unit_count = unit_end - produced_rank_;
-  const uint32_t max_count = std::max(1U, pages_.count_ready_sites(limits.max_segment_size_bytes));
+  const bool is_sample_major =
+      !tiles_.empty() && std::ranges::all_of(tiles_, &TileStream::is_sample_major);
+  // Nothing is staged when all the units are long, so the segment may take that memory instead.
+  const uint64_t max_size_bytes =
+      std::max(limits.max_segment_size_bytes, is_sample_major ? limits.max_stage_size_bytes : 0);
+  const uint32_t max_count = std::max(1U, pages_.count_ready_sites(max_size_bytes));
   const uint32_t part_count = (unit_count + max_count - 1) / max_count;
   return produced_rank_ + unit_count / part_count;
 }

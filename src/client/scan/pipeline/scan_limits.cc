@@ -22,30 +22,46 @@ uint64_t estimate_site_size(const BatchPlan& plan) {
 /// The tiles and the site chunk of a site group.
 uint64_t count_sources(const BatchPlan& plan) { return plan.tiles.size() + 1; }
 
+/// Weighs the memory for sample-major units. A batch that lacks position-major chunks needs it for
+/// all its tiles, and another only for those of failed machines.
+uint64_t weigh_long_units(const BatchPlan& plan) {
+  constexpr uint64_t kLagWeight = 64;
+  const bool is_lagging = std::ranges::any_of(plan.batch->slots, [](const auto& located) {
+    return located.slot().kind() == proto::SLOT_KIND_TILE &&
+           located.slot().secondary().node_id() == 0;
+  });
+  return count_sources(plan) *
+         (is_lagging || !plan.sample_major_field_ids.empty() ? kLagWeight : 1);
+}
+
 }  // namespace
 
 ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,
                               size_t node_count, size_t thread_count) {
   ScanLimits limits;
   uint64_t source_count = 0;
+  uint64_t long_unit_weight = 0;
   size_t batch_count = 0;
   for (const BatchPlan& plan : plans) {
     limits.row_model.sample_count += plan.batch->sample_indexes.size();
     if (plan.spans.empty()) continue;
     limits.row_model.site_size_bytes += estimate_site_size(plan);
     source_count += count_sources(plan);
+    long_unit_weight += weigh_long_units(plan);
     ++batch_count;
   }
-  const uint64_t quarter_bytes = memory_limit_bytes / 4;
-  const uint64_t prefetch_bytes = std::min(
-      quarter_bytes, kPrefetchBytesPerSource * std::max<uint64_t>(node_count, source_count));
+  // Four stages take half of the limit. The rest covers a segment's successor, which is allocated
+  // before it is freed, and the memory that the allocators retain.
+  const uint64_t stage_bytes = memory_limit_bytes / 8;
+  const uint64_t prefetch_bytes =
+      std::min(stage_bytes, kPrefetchBytesPerSource * std::max<uint64_t>(node_count, source_count));
   limits.target_block_size_bytes =
-      std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), quarter_bytes / 4);
+      std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
   limits.max_running_block_count = thread_count + 1 + thread_count / 2;
-  limits.max_output_size_bytes = quarter_bytes;
+  limits.max_output_size_bytes = stage_bytes;
   limits.min_output_size_bytes =
-      std::min(quarter_bytes, (3 * thread_count + 2) * limits.target_block_size_bytes);
-  limits.parity_size_bytes = quarter_bytes / 2;
+      std::min(stage_bytes, (3 * thread_count + 2) * limits.target_block_size_bytes);
+  limits.parity_size_bytes = stage_bytes / 2;
 
   for (const BatchPlan& plan : plans) {
     const uint64_t sources = count_sources(plan);
@@ -59,8 +75,11 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
         .decoded_page_count = 2 + take_share(4 * thread_count),
         .target_segment_size_bytes = take_share(limits.target_block_size_bytes),
-        .max_segment_size_bytes = take_share(quarter_bytes),
-        .max_stage_size_bytes = take_share(quarter_bytes),
+        .max_segment_size_bytes = take_share(stage_bytes),
+        .max_stage_size_bytes =
+            plan.spans.empty() ? 0
+                               : static_cast<uint64_t>(1.0 * stage_bytes * weigh_long_units(plan) /
+                                                       long_unit_weight),
         .row_model = {plan.batch->sample_indexes.size(), estimate_site_size(plan)},
     });
   }

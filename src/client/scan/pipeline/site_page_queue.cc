@@ -3,7 +3,8 @@
 namespace fidelis {
 namespace {
 
-/// Selecting this many sites of a decoded page takes less than the trip through a busy pool.
+/// Copying this many sites of a cached page, or keeping all of it, takes less than the trip through
+/// a busy pool.
 constexpr uint32_t kMaxInlineSiteCount = 1024;
 
 struct DecodedPage {
@@ -50,7 +51,9 @@ void SitePageQueue::start_decode(Entry& entry) {
   };
   entry.load.sites.reset();
   entry.load.read.reset();
-  if (task.sites && entry.sites.range.count <= kMaxInlineSiteCount) return store(decode());
+  const uint32_t site_count = entry.sites.range.count;
+  if (task.sites && (site_count <= kMaxInlineSiteCount || site_count == task.site_count))
+    return store(decode());
   context_.fetch.loop->offload_task(*context_.fetch.resources.options.thread_pool,
                                     std::move(decode), std::move(store));
 }

@@ -32,8 +32,9 @@ class TileStream {
 
   /// Whether the index has arrived.
   bool is_open(bool is_urgent);
-  /// Of the layout that last served the tile.
+  /// These two describe the layout that last served the tile.
   uint32_t get_unit_site_count() const { return reader_->get_unit_site_count(); }
+  bool is_sample_major() const { return reader_->get_layout() == Layout::kSampleMajor; }
   double get_estimated_cost() const { return sources_->ranking.front().cost_bytes; }
   /// Returns the compressed bytes of the whole selection.
   uint64_t measure_selection() const;

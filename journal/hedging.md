@@ -1,0 +1,71 @@
+# Failure detection and hedged reads
+
+## Problem
+
+A paused or partitioned node sends no reset, so a read from it waits for the connection's 4 s
+timeout. A slow disk delays every scan that touches it. Reading elsewhere fixes both, but here the
+other sources are not replicas: a lookup from the sample-major chunk read 2.6 MB per tile against
+73 KB, and a parity decode reads up to 18 times the range.
+
+All figures are from 24 one-core servers with disks capped at 32 MiB/s and 3 eight-core clients
+(3 batches of 384 samples and 2.04 M sites, tiles of 64 samples), with 120 users and the mixed
+trace of `bench/loaded_store.py`. Every answer was checked, and no scan failed. Each row is one run.
+
+## First version: a feedback loop
+
+A node counted as failed after 150 ms of silence. A slow read was hedged after twice the 90th
+percentile, from a budget of 5% that started with 32 MiB per client and ignored the other chunk's
+index. It passed every test on one machine.
+
+On real machines, a closed loop on a healthy cluster gave 16.5 queries/s, a read amplification of
+18 and a p99 of 22 to 25 s. The first guess was the budget, but turning hedging off changed nothing.
+The cause was the silence limit: on a full client link keepalives arrived after 200 ms, healthy
+nodes counted as failed, and the parity reads filled the link further.
+
+## Second version
+
+- The silence limit is 3 typical latencies (the client's recent 90th percentile), from 250 ms to 3 s.
+- A hedge needs the scan's other machines to have answered, waits longer the more it costs, and is
+  charged its index and all parity sources. The budget is 2% and starts empty.
+
+| Healthy, closed loop | Queries/s | Amplification | Hedges per query |
+|---|---|---|---|
+| First version | 16.5 | 18 | 9 for a lookup, 59 for an exon list |
+| Second version | 111 and 137 | 1.6 | Under 0.4 in every class |
+
+The two rules went in together, with the joining of spans (read-path.md) and smaller tile indexes.
+Since disabling hedges alone gained nothing, the gain is attributed to the silence limit. The
+remaining amplification is the rounding of exon lists and lookups to whole units.
+
+## Three machines down
+
+Open loop at 54 queries/s for 20 s, with the fault starting 4 to 8 s in and no repair. One client's
+host slowed down fourfold during the series and collapsed before any fault (p99 49 to 54 s in the last two
+runs), so the table has the other two clients: 727 queries of all classes.
+
+| Fault | Version | p50 ms | p99 ms | Amplification |
+|---|---|---|---|---|
+| None | Second | 63 | 839 | 1.68 |
+| Paused | Second | 309 | 21,747 | 5.24 |
+| Paused | The client requests no gaps between ranges | 196 | 2,748 | 3.96 |
+| Paused | The nodes read no gaps either (`disk_request_cost_bytes` under a page) | 233 | 1,896 | 4.34 |
+| Killed | As the previous row | 160 | 2,187 | 3.93 |
+| Partitioned | As the previous row | 318 | 2,547 | 4.33 |
+| Partitioned | Final, with the nodes' default gaps | 147 and 154 | 1,869 and 1,709 | 4.07 and 4.17 |
+
+- The client had joined ranges up to 16 KiB apart, as the nodes do. In a sample-major chunk that
+  raised a degraded lookup from 7.4 MB to 11.8 MB, which took the disks past saturation. Only the
+  node knows whether a gap is cheaper than a seek, so the client no longer requests gaps.
+- With 3 machines down, a client with a full link still took a fourth for silent, and exon lists
+  read 150 MB instead of 50. In the final version the machines that a scan is already avoiding
+  count towards the 3 that may be believed, and unbudgeted hedges wait longer for a costly source.
+- Paused, partitioned and killed machines now cost the same within the spread between runs. What
+  remains is bytes, not detection. That led to two changes that these runs do not include: a sample's
+  depth and likelihood fields share one extent, and lost position-major chunks are rebuilt after 10 s.
+
+## Wrong parity
+
+A range decoded from parity has no page checksum. Verifying the chunk's digest would read whole
+chunks, 256 times the bytes of a sample. Instead a decode reads one chunk more than it needs (6% more
+bytes at k = 17) and compares it, so that the scan can move to another source. For a stripe without
+a spare chunk, the tile and site codecs gained checksums inside their records.

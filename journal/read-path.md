@@ -1,0 +1,51 @@
+# The read path
+
+## Problem
+
+One pipeline has to serve rows of 500,000 samples (6 MB each) and rows of one sample (12 bytes),
+from up to 125 batches whose sites and codec units do not line up, in order and in bounded memory.
+
+## Design choices
+
+These were settled by arithmetic, and only the chosen option was built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What a worker decodes | Each row block decodes its own cells. A 1 MiB block is 4 rows of 20,000 samples, so a 64-site unit would be decoded 16 times. Blocks of whole units are 384 MB at 500,000 samples, and cannot be aligned for two batches. | Blocks point into shared **segments** of whole units. The workers that need a segment decode it together. With one batch and a small unit, a segment is a block, and one worker decodes and formats it in its own cache. |
+| How tile reads find their sites | From the decoded site columns. Prefetching one 1 MiB extent per disk would hold about 50 MB of decoded sites per disk. | From the site index. Only pages on a region's edge are read first. |
+| A sample-major chunk standing in | Windows and segments at its 4,096-site unit for every tile. | Only that tile is fetched and decoded in long units, into a stage that segments copy from. |
+| Who drives | The calling thread. A blocked `write` would stop the prefetch and the failure timers. | A control thread per scan owns all fetch state without locks. Destroying an operation cancels it. |
+| Decoding into output records | A hook that places rows inside BCF records. | The writer uses `writev` on the decoded rows, so there was no copy left to save. |
+
+## Changes, each by itself
+
+"Local" is the 32-core development machine at a load average of 20 to 110, so its times are noisy.
+"Real" is 24 one-core servers with disks capped at 32 MiB/s and 3 eight-core clients, holding 3
+batches of 384 samples and 2.04 M sites in tiles of 64 samples. Single runs unless a range is given.
+
+| Change | Before | After |
+|---|---|---|
+| One pending index read per chunk. Each contig of a site group had read the index again. | Local sample scan: 4.87 MB of tile bytes | 3.58 MB |
+| Consecutive spans of a site group are read as one. Each contig had read its part of every column, with the gaps between. | Local site-only scan: 1.46 times its useful bytes. Real sample scans: 1.25 | 1.05. Real: 1.025, together with smaller tile indexes |
+| Pool tasks are deferred by the time that their scan has used, up to 500 ms. | Real, saturated clients, p99: lookup 455 ms, region 1,259 ms, genome 6,655 ms | 115 ms, 571 ms, 7,862 ms. No change at half load |
+| A batch without position-major chunks gets 64 times the weight in the memory for long units. | Local, 8 batches of 5,000 samples, one lagging: 8.6 to 8.9 s of user time | 3.2 to 3.4 s, and 8 to 12% more peak memory |
+| Each stage takes an eighth of the limit instead of a quarter, and the default limit doubles. | A limit of 256 MiB peaked at 525 to 568 MB: a segment's successor is allocated before it is freed, and the allocators retain memory | The same buffers now correspond to a limit of 512 MiB |
+| Row pointers are laid out in the pass that copies the shapes, and a whole cached page skips the pool. | Local sample scan, CPU per scan: GT 25.5, 27.2, 28.4 ms; all fields 54, 68, 75 ms | GT 25.9, 23.5, 26.1 ms; all fields 69, 62, 68 ms, within the noise. In a profile, the layout fell from 1,171 samples to 624 |
+
+Not measured by themselves: reusing control threads (thread start-up showed as allocator time in a
+profile of lookups), and letting a block with many tiles use idle threads.
+
+## Where the bytes go
+
+A real region scan reads 1.12 times its useful bytes at 64 samples per tile. By arithmetic, 6% is
+rounding a 4,000-site gene to 256-site units, 4% is rounding 5 fields to pages, and the rest is site
+pages. Tiles of 256 samples quarter the first two. A lookup reads a whole unit of each tile and a
+whole site page, about 400 times its useful bytes; it is bound by round trips, not by bytes.
+
+## Known costs
+
+- A wide scan of batches that all lack position-major chunks decodes each 4,096-site unit several
+  times. For 100,000 samples with all fields and 512 MiB for segments it took 40 s of user time,
+  against 4.8 s from position-major chunks.
+- Unordered mode only removes the wait for earlier blocks. It still merges the batches, so it
+  buffers as much as an ordered scan.
