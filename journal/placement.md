@@ -13,7 +13,7 @@ a machine with a load of 10 to 70 from other work.
 
 ## Chosen: one greedy cost
 
-`cost(node) = bytes of the same scan on the node ÷ chunk size + stored bytes ÷ max(3% of the mean, 2 chunks)`,
+`cost(node) = bytes of the same scan on the node ÷ chunk size + stored bytes (see the last section) ÷ max(3% of the mean, 2 chunks)`,
 among the machines that keep the margin. For a position-major chunk, "the same scan" is the overlap
 with every interval of every batch.
 
@@ -69,3 +69,16 @@ target, and a last pass takes anything.
 | | Passes | 4,367 | 1.48 | 1.34 | 2.7% |
 | 397 to 497 machines | First | 24,960 | 1.71 | | 2.8% |
 | | Passes | 25,102 | 1.46 | | 3.0% |
+
+## Balancing each layout by itself
+
+On 24 real machines, concurrent region scans reached only 0.87 of the disks' cap with a read
+amplification of 1.056. The busiest node sent 1.11 times the mean, and the least busy 0.83: the disk
+term had evened out the sum of both layouts and parity, and a scan direction reads only one layout.
+For a tile, the term now counts twice the node's bytes of that chunk's layout.
+
+| Machines, batches, sample groups, site groups | Position-major, busiest ÷ mean | Sample-major | Disk | Region |
+|---|---|---|---|---|
+| 24, 3, 8, 17 | 1.107 → 1.043 | 1.131 → 1.031 | 3.2% → 3.2% | 2.04 → 2.06 |
+| 400, 25, 16, 14 | 1.199 → 1.058 | 1.378 → 1.040 | 3.1% → 5.7% | 2.08 → 2.13 |
+| 400, 25, 78, 20 | 1.026 → 1.015 | 1.134 → 1.004 | 0.9% → 1.6% | 1.39 → 1.39 |

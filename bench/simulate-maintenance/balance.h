@@ -11,6 +11,9 @@ struct Balance {
   double sample_imbalance = 0;
   /// The largest deviation of a disk from the mean, as a fraction of the mean.
   double disk_deviation = 0;
+  /// The busiest node's bytes of one layout ÷ the mean, which bounds concurrent scans' throughput.
+  double position_layout_imbalance = 0;
+  double sample_layout_imbalance = 0;
 };
 
 /// Covers the nodes that are live and not drained.
@@ -22,6 +25,7 @@ inline Balance measure_balance(SimulatedCluster& cluster) {
   ScanBytes regions;
   ScanBytes samples;
   std::map<uint32_t, double> disks;
+  std::map<bool, std::map<uint32_t, double>> layouts;
   for (const auto& [node_id, node] : cluster.nodes) {
     if (node.is_live && !node.is_drained) disks[node_id] = 0;
   }
@@ -32,6 +36,7 @@ inline Balance measure_balance(SimulatedCluster& cluster) {
       const proto::Chunk& chunk = get_chunk(stripe, position);
       disks[chunk.node_id()] += chunk.size_bytes();
       if (slot.kind() != proto::SLOT_KIND_TILE) continue;
+      layouts[position.is_secondary][chunk.node_id()] += chunk.size_bytes();
       if (!position.is_secondary) {
         samples[{stripe.attempt_id(), slot.sample_group_index()}][chunk.node_id()] +=
             chunk.size_bytes();
@@ -60,7 +65,8 @@ inline Balance measure_balance(SimulatedCluster& cluster) {
   };
   const auto [emptiest, fullest] = compute_ratios(disks);
   return {compute_imbalance(regions), compute_imbalance(samples),
-          std::max(1 - emptiest, fullest - 1)};
+          std::max(1 - emptiest, fullest - 1), compute_ratios(layouts[true]).max,
+          compute_ratios(layouts[false]).max};
 }
 
 }  // namespace fidelis

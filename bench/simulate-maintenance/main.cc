@@ -29,9 +29,10 @@ double measure_cpu_seconds(Function function) {
 void print_balance(std::string_view stage, SimulatedCluster& cluster) {
   const Balance balance = measure_balance(cluster);
   fmt::print(
-      "{}: region_imbalance={:.2f} sample_imbalance={:.2f} disk_deviation={:.3f} margin={}\n",
+      "{}: region_imbalance={:.2f} sample_imbalance={:.2f} disk_deviation={:.3f} "
+      "position_layout_imbalance={:.3f} sample_layout_imbalance={:.3f} margin={}\n",
       stage, balance.region_imbalance, balance.sample_imbalance, balance.disk_deviation,
-      cluster.get_margin());
+      balance.position_layout_imbalance, balance.sample_layout_imbalance, cluster.get_margin());
   std::fflush(stdout);
 }
 

@@ -132,6 +132,9 @@ void LoadModel::add_chunk(const proto::Stripe& stripe, ChunkPosition position) {
   ++nodes_[node_index].chunk_count;
   squared_size_sum_ += std::pow(chunk.size_bytes(), 2);
   if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
+  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE) {
+    nodes_[node_index].layout_bytes[position.is_secondary] += chunk.size_bytes();
+  }
   get_shares(stripe, position).push_back({node_index, static_cast<float>(chunk.size_bytes())});
 }
 
@@ -143,6 +146,9 @@ void LoadModel::remove_chunk(const proto::Stripe& stripe, ChunkPosition position
   --nodes_[node_index].chunk_count;
   squared_size_sum_ -= std::pow(chunk.size_bytes(), 2);
   if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
+  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE) {
+    nodes_[node_index].layout_bytes[position.is_secondary] -= chunk.size_bytes();
+  }
   Shares& shares = get_shares(stripe, position);
   const auto share = std::ranges::find_if(shares, [&](const Share& candidate) {
     return candidate.node_index == node_index &&

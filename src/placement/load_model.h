@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <span>
 #include <string>
@@ -26,6 +27,8 @@ struct NodeLoad {
   uint64_t available_bytes = 0;
   uint64_t stored_bytes = 0;
   uint64_t chunk_count = 0;
+  /// The bytes of sample-major and of position-major chunks; indexed by `is_secondary`.
+  std::array<uint64_t, 2> layout_bytes{};
 };
 
 /// The bytes on each node: in total, by sample group and by genomic interval. An update costs time

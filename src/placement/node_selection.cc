@@ -134,6 +134,7 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
   const double chunk_bytes = std::max(1.0, static_cast<double>(size_bytes));
   const double disk_unit_bytes = std::max(kDiskCostFraction * load.compute_mean_stored_bytes(),
                                           kDiskCostChunkCount * chunk_bytes);
+  const bool is_tile = get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE;
   // The hash breaks ties differently for each chunk, so that coordinators with equal views of the
   // load do not send concurrent ingests to the same nodes.
   const uint64_t seed = std::hash<ChunkKey>()(make_chunk_key(stripe, position));
@@ -147,8 +148,11 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
       ++full_node_count;
       continue;
     }
+    // Concurrent scans in one direction are as fast as the node with the most of that layout.
+    const uint64_t held_bytes =
+        is_tile ? 2 * node.layout_bytes[position.is_secondary] : node.stored_bytes;
     const double cost = scan_bytes[node_index] / chunk_bytes +
-                        static_cast<double>(node.stored_bytes) / disk_unit_bytes + penalty(node);
+                        static_cast<double>(held_bytes) / disk_unit_bytes + penalty(node);
     if (cost == kExcludedPenalty) continue;
     const std::tuple candidate(ranks.get_rank(node), cost, mix_bits(seed + node.node_id),
                                node.node_id);
