@@ -12,6 +12,7 @@ import statistics
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -55,8 +56,17 @@ class PeerFiles:
             self.write_bcf("annotate", "-x", "^FORMAT/GT", source, path=self.bcf_path)
             plink_options = ("--bcf", self.bcf_path, "--allow-extra-chr", "--make-pgen")
             run_silently("plink2", *plink_options, "--out", self.bcf_path.with_suffix(""))
-        run_silently("sav", "import", "--phasing=none", self.bcf_path, self.get_path(".sav"))
-        run_silently("vcf2zarr", "convert", "-p", 16, self.bcf_path, self.get_path(".vcz"))
+        with ThreadPoolExecutor() as executor:
+            sav_import = executor.submit(
+                run_silently,
+                "sav",
+                "import",
+                "--phasing=none",
+                self.bcf_path,
+                self.get_path(".sav"),
+            )
+            run_silently("vcf2zarr", "convert", "-p", 16, self.bcf_path, self.get_path(".vcz"))
+            sav_import.result()
         self.zarr_group = zarr.open_group(self.get_path(".vcz"), mode="r")
 
     @staticmethod
@@ -179,20 +189,26 @@ def compare_readers(
     load_options += ["--seconds=1e6", "--batches=1", "--threads=1", "--site-cache=0"]
     trace = store.run_load(*load_options)
     queries = [files.make_query(r, store.cohort.get_sample_names()) for r in trace.records]
-    for query in queries:
-        own_hash = hash_records(get_view_command(store, query, files.fields))
-        if own_hash != hash_records(files.get_bcftools_command(query)):
-            raise RuntimeError(f"fidelis view differs from bcftools: {query}")
+    commands = [get_view_command(store, query, files.fields) for query in queries]
+    with ThreadPoolExecutor() as executor:
+        own_hashes = executor.map(hash_records, commands)
+        expected_hashes = executor.map(hash_records, map(files.get_bcftools_command, queries))
+        if list(own_hashes) != list(expected_hashes):
+            raise RuntimeError(f"fidelis view differs from bcftools in one of {queries}")
 
-    def read_with_cli(query: Query) -> None:
-        run_silently(*get_view_command(store, query, files.fields))
+    def read_with_cli(*prefix: str) -> float:
+        return measure_cpu_seconds(
+            lambda query: run_silently(*prefix, *get_view_command(store, query, files.fields)),
+            queries,
+        )
 
     def read_with_library() -> float:
         result = store.run_load(*load_options)
         return result.client_core_count * result.get_seconds()
 
     own_runs: dict[str, Callable[[], float]] = {
-        "fidelis view": lambda: measure_cpu_seconds(read_with_cli, queries),
+        "fidelis view": read_with_cli,
+        "view, AVX2 only": lambda: read_with_cli("env", "FIDELIS_SIMD=avx2"),
         "fidelis library": read_with_library,
     }
     peers = files.make_readers()

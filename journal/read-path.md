@@ -42,6 +42,12 @@ rounding a 4,000-site gene to 256-site units, 4% is rounding 5 fields to pages, 
 pages. Tiles of 256 samples quarter the first two. A lookup reads a whole unit of each tile and a
 whole site page, about 400 times its useful bytes; it is bound by round trips, not by bytes.
 
+## 125 batches
+
+125 batches of 8 samples and 20,000 distinct sites (2.06 M records) scan in 1.3 s of CPU with GT
+only and 4.0 s with all fields, on the local machine. The row merge is 6 to 9% of the first; most
+of the rest is the writer's merge of the site columns. Peak memory was 314 and 476 MB.
+
 ## Known costs
 
 - A wide scan of batches that all lack position-major chunks decodes each 4,096-site unit several

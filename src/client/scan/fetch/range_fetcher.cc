@@ -38,11 +38,20 @@ RangeFetcher::~RangeFetcher() {
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
+  std::set<std::string_view> machines;
+  std::set<std::string_view> failed_machines;
+  for (const proto::NodeEndpoint& endpoint : endpoints) {
+    machines.insert(endpoint.machine());
+    if (!endpoint.is_live()) failed_machines.insert(endpoint.machine());
+  }
+  // A coordinator that has just started or is overloaded misses the heartbeats of many machines.
+  const bool trusts_hints =
+      failed_machines.size() <= std::max<size_t>(kParitySlotCount, machines.size() / 4);
   for (const proto::NodeEndpoint& endpoint : endpoints) {
     Node& node = nodes_[endpoint.node_id()];
     node.endpoint = endpoint;
     if (!node.health) node.health = resources_.node_health.get_health(endpoint.node_id());
-    node.health->record_hint(endpoint.is_live());
+    if (trusts_hints) node.health->record_hint(endpoint.is_live());
   }
 }
 
@@ -124,7 +133,11 @@ void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration
   calls_.erase(call_iterator);
   Node& node = *call.node;
   --node.pending_call_count;
-  if (results.has_code(ErrorCode::kCancelled)) return;
+  if (call.reads.empty()) return;
+  // This scan did not cancel the call, so the node is shutting down.
+  if (results.has_code(ErrorCode::kCancelled)) {
+    results = Error{ErrorCode::kUnavailable, results.get_error().message};
+  }
   record_stats(call, latency, results);
   if (results) {
     node.health->record_response();

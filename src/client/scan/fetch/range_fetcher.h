@@ -80,6 +80,7 @@ class RangeFetcher {
   };
   struct Call {
     Node* node;
+    /// Emptied when the call is cancelled.
     std::vector<std::weak_ptr<RangeRead>> reads;
     std::shared_ptr<const PageRequest> request;
     TimePoint start_time;

@@ -20,9 +20,11 @@ std::string get_source_name(const proto::Slot& slot, Source source) {
   return source == Source::kPrimary ? "sample-major chunk" : "position-major chunk";
 }
 
-/// A node refuses a read with kResourceExhausted while its queue is full.
+/// A node refuses a read with kResourceExhausted while its queue is full, and cancels it when it
+/// stops.
 bool is_transient(const Error& error) {
-  return error.is_retryable() || error.code == ErrorCode::kResourceExhausted;
+  return error.is_retryable() || error.code == ErrorCode::kResourceExhausted ||
+         error.code == ErrorCode::kCancelled;
 }
 
 ChunkPlacements get_placements(const proto::Slot& slot) {
