@@ -1,10 +1,13 @@
 # A cluster test runs about 20 processes, so several cores go to each pytest worker.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 FUZZ_SECONDS ?= 20
+# 0 draws a new seed for each run.
+FUZZ_SEED ?= 0
+CTEST := ctest --output-on-failure --no-tests=error --parallel $$(nproc)
 PYTHON := build/venv/bin/python
 PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
 
-.PHONY: build python demo test lint test-asan test-tsan fuzz bench
+.PHONY: build python demo test test-install lint build-asan build-tsan test-asan test-tsan fuzz bench
 
 build:
 	scripts/install-packages build
@@ -21,29 +24,36 @@ python: build build/venv/test.stamp
 	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
 
 test: python
-	ctest --test-dir build/release --output-on-failure --parallel $$(nproc)
+	$(CTEST) --test-dir build/release
 	$(PYTEST)
 
 lint: build build/venv/test.stamp
 	scripts/install-packages lint
 	scripts/lint
 
-# The sanitizers run the tests of real processes too. Those of Python's module and of the package
-# exercise no sanitized code.
-asan_tests := tests/cluster
-tsan_tests := tests/cluster
-test-asan test-tsan: test-%: build build/venv/test.stamp
-	scripts/install-packages lint
+test-install:
+	scripts/install-packages build test
+	python/test-install
+
+build-asan build-tsan: build-%:
+	scripts/install-packages build lint
 	cmake --preset $*
 	cmake --build build/$*
-	ctest --test-dir build/$* --output-on-failure --parallel $$(nproc)
-	FIDELIS_BIN_DIRECTORY=build/$*/bin $(PYTEST) $($*_tests)
+
+# tests/python and test_package.py exercise release builds only: the wheel and the packages.
+asan_tests := tests/cluster tests/fault --ignore=tests/cluster/test_package.py
+tsan_tests := tests/cluster --ignore=tests/cluster/test_package.py
+# These unit tests start no threads.
+tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
+test-asan test-tsan: test-%: build-% build/venv/test.stamp
+	scripts/run-sanitized $* $(CTEST) --test-dir build/$* $($*_ctest_options)
+	scripts/run-sanitized $* $(PYTEST) $($*_tests)
 
 fuzz:
 	scripts/install-packages build lint
 	cmake --preset fuzz
 	cmake --build build/fuzz --target fuzzers
-	scripts/fuzz $(FUZZ_SECONDS)
+	scripts/fuzz -max_total_time=$(FUZZ_SECONDS) -seed=$(FUZZ_SEED)
 
 # Runs bench/$(NAME).py, as in `make bench NAME=tail_latency ARGS=--machines=48`.
 bench: python build/venv/bench.stamp

@@ -7,5 +7,7 @@ namespace fidelis {
 }  // namespace fidelis
 
 /// Aborts when an invariant does not hold, in release builds too. Not for invalid input.
-#define FIDELIS_CHECK(condition) \
-  (__builtin_expect(!(condition), 0) ? ::fidelis::abort_on_failed_check(#condition, __FILE__, __LINE__) : (void)0)
+#define FIDELIS_CHECK(condition)                                          \
+  (__builtin_expect(!(condition), 0)                                      \
+       ? ::fidelis::abort_on_failed_check(#condition, __FILE__, __LINE__) \
+       : (void)0)

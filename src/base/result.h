@@ -115,10 +115,10 @@ using Status = Result<void>;
 
 /// Evaluates to the value of a Result, moved out of it, or returns its error from the enclosing
 /// function: `auto text = FIDELIS_TRY(read_file(path));`.
-#define FIDELIS_TRY(...)                                          \
-  ({                                                              \
-    auto&& fidelis_result = (__VA_ARGS__);                        \
-    if (!fidelis_result.is_ok()) [[unlikely]]                     \
-      return ::fidelis::Error(fidelis_result.get_error());        \
-    fidelis_result.take_value();                                  \
+#define FIDELIS_TRY(...)                                   \
+  ({                                                       \
+    auto&& fidelis_result = (__VA_ARGS__);                 \
+    if (!fidelis_result.is_ok()) [[unlikely]]              \
+      return ::fidelis::Error(fidelis_result.get_error()); \
+    fidelis_result.take_value();                           \
   })

@@ -11,7 +11,14 @@ namespace fidelis {
 using FieldId = uint16_t;
 
 /// BCF's type codes. Values use BCF's encodings, the missing and end-of-vector sentinels included.
-enum class ValueType : uint8_t { kAbsent = 0, kInt8 = 1, kInt16 = 2, kInt32 = 3, kFloat = 5, kChar = 7 };
+enum class ValueType : uint8_t {
+  kAbsent = 0,
+  kInt8 = 1,
+  kInt16 = 2,
+  kInt32 = 3,
+  kFloat = 5,
+  kChar = 7
+};
 
 constexpr size_t get_value_size(ValueType type) {
   constexpr uint8_t kSizes[8] = {0, 1, 2, 4, 0, 4, 0, 1};

@@ -51,16 +51,17 @@ class RpcServer {
   template <typename Request>
   void add_async_method(Access access,
                         std::function<void(Request, std::shared_ptr<ServerCall>)> handler) {
-    add_raw_method(Request().GetTypeName(), access,
-                   [handler = std::move(handler)](ByteSpan bytes, std::shared_ptr<ServerCall> call) {
-                     Request request;
-                     if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-                       handler(std::move(request), std::move(call));
-                     } else {
-                       call->send_error(make_error(ErrorCode::kInvalidArgument, "invalid {}",
-                                                   request.GetTypeName()));
-                     }
-                   });
+    add_raw_method(
+        Request().GetTypeName(), access,
+        [handler = std::move(handler)](ByteSpan bytes, std::shared_ptr<ServerCall> call) {
+          Request request;
+          if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+            handler(std::move(request), std::move(call));
+          } else {
+            call->send_error(
+                make_error(ErrorCode::kInvalidArgument, "invalid {}", request.GetTypeName()));
+          }
+        });
   }
 
   /// `handler` is `Result<Response>(const Request&, ServerCall&)`. It runs on `pool` and may block.
