@@ -5,10 +5,9 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
-#include <array>
-
 #include "base/files.h"
 #include "base/random.h"
+#include "rpc/tls_context.h"
 
 namespace fidelis {
 namespace {
@@ -125,12 +124,6 @@ Result<Certificate> build_certificate(const CertificateFields& fields, EVP_PKEY*
   return certificate;
 }
 
-std::string get_subject_entry(X509* certificate, int nid) {
-  std::array<char, 257> text{};
-  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), nid, text.data(), text.size());
-  return text.data();
-}
-
 }  // namespace
 
 Result<CertificateAuthority> CertificateAuthority::open_directory(
@@ -202,21 +195,11 @@ Result<std::string> load_or_create_key(const std::filesystem::path& key_file) {
 
 Result<CertificateSummary> parse_certificate(std::string_view certificate) {
   const Certificate x509 = FIDELIS_TRY(parse_pem(certificate, PEM_read_bio_X509, X509_free));
-  const auto role_name = get_subject_entry(x509.get(), NID_organizationalUnitName);
-  const auto role = parse_role(role_name);
-  if (!role) {
-    return make_error(ErrorCode::kInvalidArgument, "certificate has an unknown role: role=\"{}\"",
-                      role_name);
-  }
-  const std::shared_ptr<BIGNUM> serial_number(
-      ASN1_INTEGER_to_BN(X509_get0_serialNumber(x509.get()), nullptr), BN_free);
-  const std::shared_ptr<char> serial_text(BN_bn2hex(serial_number.get()),
-                                          [](char* text) { OPENSSL_free(text); });
+  PeerIdentity identity = FIDELIS_TRY(get_certificate_identity(x509.get()));
   tm expiry{};
   ASN1_TIME_to_tm(X509_get0_notAfter(x509.get()), &expiry);
-  return CertificateSummary{
-      .identity = {get_subject_entry(x509.get(), NID_commonName), *role, serial_text.get()},
-      .expiry_unix_seconds = timegm(&expiry)};
+  return CertificateSummary{.identity = std::move(identity),
+                            .expiry_unix_seconds = timegm(&expiry)};
 }
 
 }  // namespace fidelis

@@ -93,6 +93,8 @@ Status TlsContext::reload_if_changed() {
   FIDELIS_TRY(check_loaded(
       SSL_CTX_use_PrivateKey_file(context.get(), files_.key_file.c_str(), SSL_FILETYPE_PEM),
       files_.key_file));
+  // A key of another algorithm than the certificate's loads without an error.
+  FIDELIS_TRY(check_loaded(SSL_CTX_check_private_key(context.get()), files_.key_file));
   parse_extensions(context.get());
   context_ = std::move(context);
   file_times_ = times;
@@ -102,6 +104,10 @@ Status TlsContext::reload_if_changed() {
 Result<PeerIdentity> get_peer_identity(const SSL& connection) {
   const X509* certificate = SSL_get0_peer_certificate(&connection);
   FIDELIS_CHECK(certificate != nullptr);
+  return get_certificate_identity(certificate);
+}
+
+Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
   const std::string role_name = get_subject_entry(certificate, NID_organizationalUnitName);
   const std::optional<Role> role = parse_role(role_name);
   if (!role) {

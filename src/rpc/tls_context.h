@@ -37,6 +37,7 @@ class TlsContext {
 
 /// Returns the identity in the certificate of a completed handshake.
 Result<PeerIdentity> get_peer_identity(const SSL& connection);
+Result<PeerIdentity> get_certificate_identity(const X509* certificate);
 
 /// Describes and clears this thread's OpenSSL errors.
 std::string take_openssl_error();
