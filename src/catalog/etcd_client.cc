@@ -2,16 +2,17 @@
 
 #include <openssl/evp.h>
 
-#include <charconv>
-#include <nlohmann/json.hpp>
-
 #include "base/bytes.h"
+#include "catalog/gateway_json.h"
 #include "catalog/https_client.h"
 
 namespace fidelis {
 namespace {
 
 using Json = nlohmann::json;
+using gateway::get_field;
+using gateway::get_integer;
+using gateway::get_text;
 
 std::string encode_base64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -29,26 +30,6 @@ Result<std::string> decode_base64(std::string_view text) {
   }
   bytes.resize(bytes.size() - text.ends_with("=") - text.ends_with("=="));
   return bytes;
-}
-
-// The gateway omits fields with default values, so an absent field is not an error.
-
-const Json& get_field(const Json& object, std::string_view name) {
-  static const Json kNull;
-  const auto found = object.find(name);
-  return found == object.end() ? kNull : *found;
-}
-
-std::string_view get_text(const Json& object, std::string_view name) {
-  const auto* text = get_field(object, name).get_ptr<const std::string*>();
-  return text != nullptr ? std::string_view(*text) : "";
-}
-
-int64_t get_integer(const Json& object, std::string_view name) {
-  const std::string_view text = get_text(object, name);
-  int64_t value = 0;
-  std::from_chars(text.begin(), text.end(), value);
-  return value;
 }
 
 int64_t get_header_revision(const Json& response) {

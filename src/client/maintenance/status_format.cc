@@ -5,55 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "rpc/message_json.h"
 
 namespace fidelis {
 namespace {
-
-using Json = nlohmann::ordered_json;
-using google::protobuf::FieldDescriptor;
-using google::protobuf::Message;
-
-Json convert_message(const Message& message);
-
-/// Covers the field types of proto::ClusterStatus, in which only messages and strings repeat.
-Json convert_field(const Message& message, const FieldDescriptor* field) {
-  const google::protobuf::Reflection& reflection = *message.GetReflection();
-  if (field->is_repeated()) {
-    Json elements = Json::array();
-    for (int index = 0; index < reflection.FieldSize(message, field); ++index) {
-      elements.push_back(
-          field->cpp_type() == FieldDescriptor::CPPTYPE_STRING
-              ? Json(reflection.GetRepeatedString(message, field, index))
-              : convert_message(reflection.GetRepeatedMessage(message, field, index)));
-    }
-    return elements;
-  }
-  switch (field->cpp_type()) {
-    case FieldDescriptor::CPPTYPE_INT32:
-      return reflection.GetInt32(message, field);
-    case FieldDescriptor::CPPTYPE_UINT32:
-      return reflection.GetUInt32(message, field);
-    case FieldDescriptor::CPPTYPE_UINT64:
-      return reflection.GetUInt64(message, field);
-    case FieldDescriptor::CPPTYPE_DOUBLE:
-      return reflection.GetDouble(message, field);
-    case FieldDescriptor::CPPTYPE_BOOL:
-      return reflection.GetBool(message, field);
-    case FieldDescriptor::CPPTYPE_STRING:
-      return reflection.GetString(message, field);
-    default:
-      return convert_message(reflection.GetMessage(message, field));
-  }
-}
-
-Json convert_message(const Message& message) {
-  Json object = Json::object();
-  for (int index = 0; index < message.GetDescriptor()->field_count(); ++index) {
-    const FieldDescriptor* field = message.GetDescriptor()->field(index);
-    object[field->name()] = convert_field(message, field);
-  }
-  return object;
-}
 
 std::string format_machines(const proto::ClusterStatus& status) {
   std::string text =
@@ -148,7 +103,8 @@ std::string format_status_text(const proto::ClusterStatus& status) {
 }
 
 std::string format_status_json(const proto::ClusterStatus& status) {
-  return convert_message(status).dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+  const auto json = convert_message_to_json(status, [](const auto&, const auto&) { return true; });
+  return json.dump(2, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + "\n";
 }
 
 std::string format_remaining_work(const proto::ClusterStatus& status) {

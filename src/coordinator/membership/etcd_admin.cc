@@ -1,23 +1,25 @@
 #include "coordinator/membership/etcd_admin.h"
 
-#include <nlohmann/json.hpp>
+#include "catalog/gateway_json.h"
 
 namespace fidelis {
 namespace {
 
 using Json = nlohmann::json;
+using gateway::get_field;
+using gateway::get_integer;
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr std::string_view kUrlScheme = "https://";
 
-std::string get_text(const Json& object, const char* pointer) {
-  const Json::json_pointer path(pointer);
-  return object.contains(path) && object.at(path).is_string() ? object.at(path).get<std::string>()
-                                                              : "";
+uint64_t get_header_integer(const Json& response, std::string_view name) {
+  return get_integer<uint64_t>(get_field(response, "header"), name);
 }
 
-uint64_t get_unsigned(const Json& object, const char* pointer) {
-  return std::strtoull(get_text(object, pointer).c_str(), nullptr, 10);
+std::string get_peer_address(const Json& member) {
+  const Json& urls = get_field(member, "peerURLs");
+  if (!urls.is_array() || urls.empty() || !urls.front().is_string()) return "";
+  return urls.front().get<std::string>().erase(0, kUrlScheme.size());
 }
 
 Status discard_response(const Result<Json>& response) {
@@ -34,23 +36,23 @@ Result<Json> EtcdAdmin::post_request(const std::string& address, std::string_vie
 
 Result<MemberStatus> EtcdAdmin::get_status(const std::string& address) {
   const Json status = FIDELIS_TRY(post_request(address, "/v3/maintenance/status", Json::object()));
-  return MemberStatus{get_unsigned(status, "/header/member_id"), get_unsigned(status, "/leader")};
+  return MemberStatus{get_header_integer(status, "member_id"),
+                      get_integer<uint64_t>(status, "leader")};
 }
 
 Result<Barrier> EtcdAdmin::commit_barrier(const std::string& address) {
   // Deletes the key "barrier", which never exists.
   const Json response =
       FIDELIS_TRY(post_request(address, "/v3/kv/deleterange", {{"key", "YmFycmllcg=="}}));
-  return Barrier{get_unsigned(response, "/header/cluster_id"),
-                 get_unsigned(response, "/header/raft_term")};
+  return Barrier{get_header_integer(response, "cluster_id"),
+                 get_header_integer(response, "raft_term")};
 }
 
 Result<std::vector<ListedMember>> EtcdAdmin::list_members(const std::string& address) {
   const Json list = FIDELIS_TRY(post_request(address, "/v3/cluster/member/list", Json::object()));
   std::vector<ListedMember> members;
   for (const Json& member : list.value("members", Json::array())) {
-    std::string url = get_text(member, "/peerURLs/0");
-    members.push_back({get_unsigned(member, "/ID"), url.erase(0, kUrlScheme.size()),
+    members.push_back({get_integer<uint64_t>(member, "ID"), get_peer_address(member),
                        member.value("isLearner", false)});
   }
   return members;

@@ -6,7 +6,7 @@
 
 #include "proto/membership.pb.h"
 
-// The supervisor's decisions, as pure functions. journal/etcd_membership.md has the safety
+// The supervisor's decisions, as pure functions. journal/etcd-membership.md has the safety
 // argument.
 
 namespace fidelis {
