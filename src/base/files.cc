@@ -121,7 +121,8 @@ Status sync_directory(const std::filesystem::path& path) {
 Status create_directories(const std::filesystem::path& path) {
   std::error_code ignored;
   if (std::filesystem::is_directory(path, ignored)) return {};
-  FIDELIS_TRY(fidelis::create_directories(get_directory(path)));
+  // Without search permission on the working directory, "." is not seen as a directory.
+  if (get_directory(path) != path) FIDELIS_TRY(fidelis::create_directories(get_directory(path)));
   if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) {
     return make_errno_error("create directory", path);
   }
