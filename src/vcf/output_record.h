@@ -9,7 +9,6 @@
 namespace fidelis {
 
 inline constexpr uint32_t kMissingFloatBits = 0x7f800001;
-inline constexpr uint32_t kEndOfVectorFloatBits = 0x7f800002;
 
 /// The first eight columns of a record. The spans are typed values as in BCF, and the indexes are
 /// those of the OutputHeader.

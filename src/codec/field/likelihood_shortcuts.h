@@ -18,8 +18,6 @@ class LikelihoodShortcuts {
   void restore_values() const;
 
  private:
-  bool mark_cells(const uint8_t* contexts) const;
-
   const FieldContext& context_;
   /// The rows with three planes, or 0 if the block has no marks.
   uint32_t row_count_ = 0;
