@@ -18,6 +18,18 @@ constexpr unsigned kIoThreadCount = 4;
 /// Handlers mostly wait for etcd or for nodes. Threads start on demand.
 constexpr unsigned kHandlerThreadCount = 256;
 
+using Configs = std::tuple<CoordinatorConfig, OperationsConfig, MaintenanceConfig>;
+
+Result<Configs> load_configs(const std::filesystem::path& path) {
+  if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "--config is required");
+  const ConfigFile file = FIDELIS_TRY(ConfigFile::load_file(path));
+  auto config = FIDELIS_TRY(CoordinatorConfig::parse_config(file));
+  auto operations_config = FIDELIS_TRY(OperationsConfig::parse_config(file));
+  const auto maintenance_config = FIDELIS_TRY(MaintenanceConfig::parse_config(file));
+  FIDELIS_TRY(file.check_unknown_keys());
+  return Configs{std::move(config), std::move(operations_config), maintenance_config};
+}
+
 void add_heartbeat_method(const CoordinatorContext& context, OperationsService& operations) {
   context.server.add_async_method<proto::HeartbeatRequest>(
       Access::kServerOnly, [&](const proto::HeartbeatRequest& request, const auto& call) {
@@ -50,14 +62,15 @@ void add_recovery_method(const CoordinatorContext& context, EtcdClient& etcd,
 
 }  // namespace
 
+Status check_coordinator_config(const std::filesystem::path& config_path) {
+  FIDELIS_TRY(load_configs(config_path));
+  return {};
+}
+
 Status run_coordinator(const std::filesystem::path& config_path,
                        const std::function<void()>& wait_for_stop) {
-  const ConfigFile file = FIDELIS_TRY(ConfigFile::load_file(config_path));
-  const auto config = FIDELIS_TRY(CoordinatorConfig::parse_config(file));
-  const auto operations_config = FIDELIS_TRY(OperationsConfig::parse_config(file));
-  const auto maintenance_config = FIDELIS_TRY(MaintenanceConfig::parse_config(file));
-  FIDELIS_TRY(file.check_unknown_keys());
-
+  const Configs configs = FIDELIS_TRY(load_configs(config_path));
+  const auto& [config, operations_config, maintenance_config] = configs;
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
   const auto server = FIDELIS_TRY(
       RpcServer::create_server({config.listen_address, config.session.tls, kIoThreadCount}));

@@ -5,7 +5,9 @@
 
 #include "base/thread_pool.h"
 #include "cli/deployment/toml_writer.h"
+#include "coordinator/coordinator.h"
 #include "coordinator/membership/etcd_config.h"
+#include "node/node_config.h"
 #include "rpc/certificate_authority.h"
 #include "rpc/host_port.h"
 
@@ -62,25 +64,60 @@ class ConfigGenerator {
     return write_config(directory_.get_path() / "client.toml", format_client_config(session));
   }
 
-  Status write_machine_files(const proto::MachineLayout& machine) const {
-    SessionConfig session = session_;
-    session.tls = make_tls_files(
-        directory_.get_coordinator_config_path(machine.name()).parent_path(), "server");
-    FIDELIS_TRY(
-        write_certificate(cluster_authority_, {machine.name(), Role::kServer}, session.tls));
-    for (int node_index = 0; node_index < machine.nodes_size(); ++node_index) {
-      const proto::NodeLayout& node = machine.nodes(node_index);
-      TomlWriter writer = build_server_keys(machine, node, session);
-      writer.set_value("node_id", std::to_string(node.node_id()));
-      if (deployment_.is_local()) set_local_node_keys(writer);
-      for (const auto& [key, value] : deployment_.node_options()) writer.set_value(key, value);
-      FIDELIS_TRY(write_config(directory_.get_node_config_path(machine.name(), node_index),
-                               writer.format_document()));
+  /// A running server reads a changed option only at its next start, which is too late to learn
+  /// that the option is misspelled or out of range.
+  Status check_options() const {
+    const proto::MachineLayout& machine = deployment_.machines(0);
+    if (!deployment_.node_options().empty()) {
+      FIDELIS_TRY(check_config("node", format_node_config(machine, machine.nodes(0)),
+                               NodeConfig::load_file));
     }
-    return machine.has_coordinator() ? write_coordinator_files(machine, session) : Status();
+    if (deployment_.coordinator_options().empty()) return {};
+    return check_config("coordinator", format_coordinator_config(machine),
+                        check_coordinator_config);
+  }
+
+  Status write_machine_files(const proto::MachineLayout& machine) const {
+    FIDELIS_TRY(write_certificate(cluster_authority_, {machine.name(), Role::kServer},
+                                  make_machine_tls_files(machine, "server")));
+    for (int node_index = 0; node_index < machine.nodes_size(); ++node_index) {
+      FIDELIS_TRY(write_config(directory_.get_node_config_path(machine.name(), node_index),
+                               format_node_config(machine, machine.nodes(node_index))));
+    }
+    return machine.has_coordinator() ? write_coordinator_files(machine) : Status();
   }
 
  private:
+  template <typename Load>
+  Status check_config(std::string_view server, const std::string& content, Load load_file) const {
+    const auto path = directory_.get_path() / fmt::format("proposed-{}.toml", server);
+    FIDELIS_TRY(write_file_atomically(path, content));
+    const auto result = load_file(path);
+    unlink(path.c_str());
+    return result ? Status() : result.get_error().add_context(fmt::format("--{}-option", server));
+  }
+
+  TlsFiles make_machine_tls_files(const proto::MachineLayout& machine,
+                                  const std::string& name) const {
+    return make_tls_files(directory_.get_coordinator_config_path(machine.name()).parent_path(),
+                          name);
+  }
+
+  TlsFiles make_etcd_tls_files(const proto::MachineLayout& machine) const {
+    TlsFiles files = make_machine_tls_files(machine, "etcd");
+    files.ca_file.replace_filename("etcd-ca.crt");
+    return files;
+  }
+
+  std::string format_node_config(const proto::MachineLayout& machine,
+                                 const proto::NodeLayout& node) const {
+    TomlWriter writer = build_server_keys(machine, node);
+    writer.set_value("node_id", std::to_string(node.node_id()));
+    if (deployment_.is_local()) set_local_node_keys(writer);
+    for (const auto& [key, value] : deployment_.node_options()) writer.set_value(key, value);
+    return writer.format_document();
+  }
+
   /// The nodes of a local cluster share one machine's memory and cores.
   void set_local_node_keys(TomlWriter& writer) const {
     const auto node_count = static_cast<uint64_t>(deployment_.machines_size()) *
@@ -91,22 +128,24 @@ class ConfigGenerator {
     if (node_count > 2 * get_cpu_count()) writer.set_value("io_thread_count", "1");
   }
 
-  Status write_coordinator_files(const proto::MachineLayout& machine,
-                                 const SessionConfig& session) const {
+  Status write_coordinator_files(const proto::MachineLayout& machine) const {
     const auto config_path = directory_.get_coordinator_config_path(machine.name());
-    TlsFiles etcd_files = make_tls_files(config_path.parent_path(), "etcd");
-    etcd_files.ca_file.replace_filename("etcd-ca.crt");
     FIDELIS_TRY(write_certificate(etcd_authority_,
-                                  {machine.name(), Role::kServer, {machine.host()}}, etcd_files));
+                                  {machine.name(), Role::kServer, {machine.host()}},
+                                  make_etcd_tls_files(machine)));
     const auto authority_key_file = config_path.parent_path() / kAuthorityKeyFileName;
     if (!has_file(authority_key_file)) {
       FIDELIS_TRY(
           write_file_atomically(authority_key_file, cluster_authority_.format_private_key()));
     }
+    return write_config(config_path, format_coordinator_config(machine));
+  }
+
+  std::string format_coordinator_config(const proto::MachineLayout& machine) const {
     const proto::CoordinatorLayout& layout = machine.coordinator();
-    TomlWriter writer = build_server_keys(machine, layout, session);
+    TomlWriter writer = build_server_keys(machine, layout);
     writer.set_string("tls.ca_key_file", std::string(kAuthorityKeyFileName));
-    writer.set_tls_files("etcd", etcd_files);
+    writer.set_tls_files("etcd", make_etcd_tls_files(machine));
     writer.set_string("etcd.listen_host", get_listen_host(machine));
     writer.set_string("etcd.client_address",
                       format_machine_address(machine, layout.etcd_client_port()));
@@ -117,13 +156,14 @@ class ConfigGenerator {
     writer.set_strings("etcd.initial_voters", initial_voters_);
     writer.set_strings("etcd.standbys", standbys_);
     for (const auto& [key, value] : deployment_.coordinator_options()) writer.set_value(key, value);
-    return write_config(config_path, writer.format_document());
+    return writer.format_document();
   }
 
   /// `Layout` is that of a node or of a coordinator.
   template <typename Layout>
-  TomlWriter build_server_keys(const proto::MachineLayout& machine, const Layout& layout,
-                               const SessionConfig& session) const {
+  TomlWriter build_server_keys(const proto::MachineLayout& machine, const Layout& layout) const {
+    SessionConfig session = session_;
+    session.tls = make_machine_tls_files(machine, "server");
     const HostPort listen_address{get_listen_host(machine), static_cast<uint16_t>(layout.port())};
     const HostPort metrics_address{deployment_.metrics_host(),
                                    static_cast<uint16_t>(layout.metrics_port())};
@@ -166,15 +206,17 @@ class ConfigGenerator {
 Status generate_files(const DeploymentDirectory& directory, GenerationOptions options) {
   const auto cluster_directory = directory.get_path() / "ca/cluster";
   const auto etcd_directory = directory.get_path() / "ca/etcd";
-  if (has_file(directory.get_path() / "client.toml") && has_file(directory.get_path() / "config") &&
+  if (has_file(directory.get_path() / "client.toml") &&
       !(has_file(cluster_directory / "ca.crt") && has_file(etcd_directory / "ca.crt"))) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} lacks an authority that signed the cluster's certificates; restore it",
-                      cluster_directory.parent_path().string());
+                      "{} has a client.toml but lacks an authority that signed its certificates; "
+                      "restore ca/, or use an empty directory",
+                      directory.get_path().string());
   }
   const ConfigGenerator generator(
       directory, options, FIDELIS_TRY(CertificateAuthority::open_directory(cluster_directory)),
       FIDELIS_TRY(CertificateAuthority::open_directory(etcd_directory)));
+  if (options.rewrites_configs) FIDELIS_TRY(generator.check_options());
   FIDELIS_TRY(generator.write_administrator_files());
   const auto& machines = directory.get_deployment().machines();
   return ThreadPool(kWriterThreadCount).run_parallel(machines.size(), [&](size_t index) {
