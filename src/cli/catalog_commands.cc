@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/standard_streams.h"
 #include "client/catalog_queries.h"
 #include "client/data_management.h"
 
@@ -27,7 +28,7 @@ std::string format_cell(const Json& value) {
 }
 
 /// Prints an array of strings or objects as JSON, or else as tab-separated lines.
-Status print_rows(const Json& rows, bool prints_json) {
+void print_rows(const Json& rows, bool prints_json) {
   if (prints_json) {
     std::cout << rows.dump(2, ' ', false, Json::error_handler_t::replace) << '\n';
   } else {
@@ -37,8 +38,6 @@ Status print_rows(const Json& rows, bool prints_json) {
       std::cout << fmt::format("{}\n", fmt::join(cells, "\t"));
     }
   }
-  if (std::cout.flush()) return {};
-  return make_error(ErrorCode::kIoError, "cannot write to stdout");
 }
 
 struct ListOptions {
@@ -48,8 +47,9 @@ struct ListOptions {
 };
 
 Status print_samples(Session& session, const ListOptions& options) {
-  return print_rows(FIDELIS_TRY(list_samples(session, options.batch_names, options.freeze_name)),
-                    options.prints_json);
+  print_rows(FIDELIS_TRY(list_samples(session, options.batch_names, options.freeze_name)),
+             options.prints_json);
+  return {};
 }
 
 Status print_batches(Session& session, const ListOptions& options) {
@@ -63,7 +63,8 @@ Status print_batches(Session& session, const ListOptions& options) {
                     {"commit_time", format_time(batch.commit_unix_seconds())},
                     {"fields", batch.format_keys()}});
   }
-  return print_rows(rows, options.prints_json);
+  print_rows(rows, options.prints_json);
+  return {};
 }
 
 Status print_freezes(Session& session, const ListOptions& options) {
@@ -74,13 +75,14 @@ Status print_freezes(Session& session, const ListOptions& options) {
                     {"creation_time", format_time(freeze.creation_unix_seconds())},
                     {"batches", freeze.batch_names()}});
   }
-  return print_rows(rows, options.prints_json);
+  print_rows(rows, options.prints_json);
+  return {};
 }
 
 Status run_freeze_create(Session& session, const std::string& name) {
   const proto::FreezeSummary freeze = FIDELIS_TRY(create_freeze(session, name));
-  fmt::print(stderr, "Created freeze {}: batch_count={} sample_count={}\n", name,
-             freeze.batch_names_size(), freeze.sample_count());
+  print_diagnostic("Created freeze {}: batch_count={} sample_count={}\n", name,
+                   freeze.batch_names_size(), freeze.sample_count());
   return {};
 }
 
@@ -99,10 +101,10 @@ Status confirm_withdrawal(Session& session, Withdrawal withdrawal) {
   withdrawal.is_dry_run = true;
   const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, withdrawal));
   if (scope.batch_names().empty()) return {};
-  fmt::print(stderr,
-             "This erases {} from the store and every freeze, and cannot be undone.\n"
-             "Continue? [y/N] ",
-             describe_withdrawal(scope));
+  print_diagnostic(
+      "This erases {} from the store and every freeze, and cannot be undone.\n"
+      "Continue? [y/N] ",
+      describe_withdrawal(scope));
   std::string line;
   std::getline(std::cin, line);
   const std::string_view answer = trim_whitespace(line);
@@ -113,8 +115,8 @@ Status confirm_withdrawal(Session& session, Withdrawal withdrawal) {
 Status run_withdraw(Session& session, const WithdrawOptions& options) {
   if (!options.is_confirmed) FIDELIS_TRY(confirm_withdrawal(session, options.withdrawal));
   const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, options.withdrawal));
-  fmt::print(
-      stderr, "{}. `fidelis status` shows when the erasure is complete.\n",
+  print_diagnostic(
+      "{}. `fidelis status` shows when the erasure is complete.\n",
       scope.batch_names().empty() ? "Already withdrawn" : "Withdrew " + describe_withdrawal(scope));
   return {};
 }
@@ -130,13 +132,13 @@ Status run_recover_catalog(Session& session, const RecoverOptions& options) {
   const auto response = FIDELIS_TRY(session.call_coordinator<proto::RecoverCatalogResponse>(
       request, convert_from_seconds(options.timeout_seconds)));
   for (const std::string& warning : response.warnings()) {
-    fmt::print(stderr, "warning: {}\n", warning);
+    print_diagnostic("warning: {}\n", warning);
   }
   if (response.was_behind()) {
-    fmt::print(stderr, "Recovered the catalog: event_count={} batch_count={} stripe_count={}\n",
-               response.event_count(), response.batch_count(), response.stripe_count());
+    print_diagnostic("Recovered the catalog: event_count={} batch_count={} stripe_count={}\n",
+                     response.event_count(), response.batch_count(), response.stripe_count());
   } else {
-    fmt::print(stderr, "The catalog has every record on the nodes; nothing was changed.\n");
+    print_diagnostic("The catalog has every record on the nodes; nothing was changed.\n");
   }
   return {};
 }
@@ -166,12 +168,14 @@ void add_list_commands(CommandLine& command_line) {
   const auto [samples, sample_options] =
       add_list_command("samples", "List the sample names, one per line", print_samples);
   samples.add_option("--batch", sample_options.batch_names, "Only these batches")->delimiter(',');
-  samples.add_option("--freeze", sample_options.freeze_name, "Only this freeze's samples");
+  samples.add_option("--freeze", sample_options.freeze_name, "Only this freeze's samples")
+      ->check(refuse_empty_value);
   const auto [batches, batch_options] = add_list_command(
       "batches",
       "List the batches: name, samples, sites, withdrawn samples, input bytes, commit time, fields",
       print_batches);
-  batches.add_option("--freeze", batch_options.freeze_name, "Only this freeze's batches");
+  batches.add_option("--freeze", batch_options.freeze_name, "Only this freeze's batches")
+      ->check(refuse_empty_value);
   add_list_command("freeze list", "List the freezes: name, samples, creation time, batches",
                    print_freezes);
 }

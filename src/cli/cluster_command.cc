@@ -1,6 +1,9 @@
+#include <regex>
+
 #include "cli/command.h"
 #include "cli/deployment/inventory.h"
 #include "cli/deployment/local_cluster.h"
+#include "cli/standard_streams.h"
 #include "coordinator/membership/etcd_config.h"
 
 namespace fidelis {
@@ -19,6 +22,11 @@ void add_override_options(CLI::App& command, ConfigOverrides& overrides) {
       ->allow_extra_args(false);
 }
 
+std::string quote_for_shell(const std::string& text) {
+  if (std::regex_match(text, std::regex(R"([\w./-]+)"))) return text;
+  return "'" + std::regex_replace(text, std::regex("'"), R"('\'')") + "'";
+}
+
 void add_up_command(CommandLine& command_line) {
   const auto path = std::make_shared<std::string>();
   const auto options = std::make_shared<LocalClusterOptions>();
@@ -26,8 +34,8 @@ void add_up_command(CommandLine& command_line) {
       "cluster up", "Start a local cluster, or those of its processes that are not running",
       [=]() -> Status {
         FIDELIS_TRY(start_local_cluster(*path, *options));
-        fmt::print(stderr, "export FIDELIS_CONFIG={}\n",
-                   (std::filesystem::absolute(*path) / "client.toml").string());
+        print_diagnostic("export FIDELIS_CONFIG={}\n",
+                         quote_for_shell(std::filesystem::absolute(*path) / "client.toml"));
         return {};
       });
   command.add_option("DIR", *path, "Holds the cluster's configuration, data and logs")->required();
@@ -65,8 +73,8 @@ Status configure_cluster(const ConfigureArguments& arguments) {
   FIDELIS_TRY(directory.apply_overrides(arguments.overrides));
   FIDELIS_TRY(merge_inventory(arguments.inventory_file, arguments.inventory, deployment));
   FIDELIS_TRY(directory.write_files());
-  fmt::print(stderr, "configured {} machines; copy {}/config/NAME/ to /etc/fidelis/ on each\n",
-             deployment.machines_size(), arguments.output_directory);
+  print_diagnostic("configured {} machines; copy {}/config/NAME/ to /etc/fidelis/ on each\n",
+                   deployment.machines_size(), arguments.output_directory);
   return {};
 }
 

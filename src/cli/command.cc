@@ -1,8 +1,13 @@
 #include "cli/command.h"
 
+#include <fmt/format.h>
+
 #include <csignal>
 #include <map>
 #include <vector>
+
+#include "base/text.h"
+#include "cli/standard_streams.h"
 
 namespace fidelis {
 namespace {
@@ -30,7 +35,26 @@ CLI::App& get_or_add_group(CLI::App& application, const std::string& name) {
 }
 
 void add_config_option(CLI::App& command, std::string& config_path) {
-  command.add_option("--config", config_path, "Configuration file; default $FIDELIS_CONFIG");
+  command.add_option("--config", config_path, "Configuration file; default $FIDELIS_CONFIG")
+      ->check(refuse_empty_value);
+}
+
+/// CLI11 says only that a subcommand is required, also when one is misspelled.
+std::string describe_parse_error(const CLI::App* application, const CLI::Error& error) {
+  const CLI::App* group = application;
+  while (!group->get_subcommands().empty()) group = group->get_subcommands().front();
+  std::vector<std::string> names;
+  for (const CLI::App* command : group->get_subcommands({})) names.push_back(command->get_name());
+  if (names.empty() || error.get_name() != "RequiredError") {
+    return CLI::FailureMessage::simple(application, error);
+  }
+  const std::vector<std::string> arguments = group->remaining();
+  const std::string problem = arguments.empty()
+                                  ? "a command is required"
+                                  : fmt::format("unknown command \"{}\"{}", arguments[0],
+                                                suggest_near_match(arguments[0], names));
+  std::ranges::sort(names);
+  return fmt::format("fidelis: {}\nCommands: {}\n", problem, fmt::join(names, ", "));
 }
 
 sigset_t get_termination_signals() {
@@ -46,6 +70,7 @@ sigset_t get_termination_signals() {
 CommandLine::CommandLine(CLI::App& application, std::string default_config_path)
     : application_(application), config_path_(std::move(default_config_path)) {
   add_config_option(application, config_path_);
+  application.failure_message(describe_parse_error);
 }
 
 CLI::App& CommandLine::add_command(const std::string& path, const std::string& description,
@@ -60,9 +85,18 @@ CLI::App& CommandLine::add_command(const std::string& path, const std::string& d
   return command;
 }
 
-Result<std::shared_ptr<Session>> CommandLine::open_session() const {
+Result<std::shared_ptr<Session>> CommandLine::open_session(unsigned worker_thread_count) const {
   return Session::create_session(FIDELIS_TRY(SessionConfig::load_file(config_path_)),
-                                 Session::get_default_io_thread_count());
+                                 choose_io_thread_count(worker_thread_count));
+}
+
+Status CommandLine::run_selected_command() const {
+  FIDELIS_TRY(selected_action_());
+  return flush_standard_output();
+}
+
+std::string refuse_empty_value(const std::string& value) {
+  return value.empty() ? "the value is empty" : "";
 }
 
 CommandRegistration::CommandRegistration(void (*add_commands)(CommandLine&)) noexcept {

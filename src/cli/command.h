@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/thread_pool.h"
 #include "client/session.h"
 
 namespace fidelis {
@@ -23,14 +24,21 @@ class CommandLine {
 
   /// Returns --config, else $FIDELIS_CONFIG, else "".
   const std::string& get_config_path() const { return config_path_; }
-  Result<std::shared_ptr<Session>> open_session() const;
-  Status run_selected_command() const { return selected_action_(); }
+  /// The session has enough I/O threads for `worker_thread_count` decoders or encoders.
+  Result<std::shared_ptr<Session>> open_session(
+      unsigned worker_thread_count = get_cpu_count()) const;
+  /// Also fails when the command's output to std::cout is incomplete.
+  Status run_selected_command() const;
 
  private:
   CLI::App& application_;
   std::string config_path_;
   std::function<Status()> selected_action_;
 };
+
+/// A CLI11 check for an option whose empty value, such as an unset shell variable, would otherwise
+/// select the default.
+std::string refuse_empty_value(const std::string& value);
 
 /// A namespace-scope constant of this type adds a source file's commands to the program.
 struct CommandRegistration {

@@ -1,11 +1,11 @@
 #include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/output_paths.h"
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "client/count/count.h"
 #include "client/count/count_format.h"
-#include "client/view/output_file.h"
 
 namespace fidelis {
 namespace {
@@ -18,13 +18,9 @@ struct CountArguments {
   std::string stats_path;
 };
 
-Status write_text(const OutputFile& file, std::string_view text) {
-  OutputBuffer buffer;
-  buffer.append_reference(view_as_bytes(text));
-  return file.write_buffer(buffer);
-}
-
 Status run_count(const CommandLine& command_line, const CountArguments& arguments) {
+  FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
+  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   ScanClient client(session, {.site_cache_bytes = 0});
@@ -35,7 +31,7 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   const auto write_alleles = [&](std::span<const AlleleCount> alleles) -> Status {
     if (!output) output = FIDELIS_TRY(OutputFile::open_path(arguments.output_path));
     for (const AlleleCount& allele : alleles) append_count_row(allele, lists_carriers, text);
-    FIDELIS_TRY(write_text(*output, text));
+    FIDELIS_TRY(output->write_text(text));
     text.clear();
     return {};
   };
@@ -43,9 +39,8 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   const CountStats stats = FIDELIS_TRY(
       count_alleles(*session, client, std::move(request), arguments.options, write_alleles,
                     writes_to_terminal ? ProgressCallback() : make_progress_bar("count", "sites")));
-  if (arguments.stats_path.empty()) return {};
-  return write_text(FIDELIS_TRY(OutputFile::open_path(arguments.stats_path)),
-                    format_count_stats_json(stats));
+  if (output) FIDELIS_TRY(output->finish_output());
+  return stats_file.write_json(format_count_stats_json(stats));
 }
 
 void add_count_command(CommandLine& command_line) {

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/standard_streams.h"
 #include "client/selection/gene_import.h"
 
 namespace fidelis {
@@ -9,7 +10,7 @@ void add_genes_commands(CommandLine& command_line) {
   CLI::App& command = command_line.add_command(
       "genes import", "Replace the gene annotation", [&command_line, path]() -> Status {
         const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
-        fmt::print(stderr, "imported {} genes\n", FIDELIS_TRY(import_genes(*session, *path)));
+        print_diagnostic("imported {} genes\n", FIDELIS_TRY(import_genes(*session, *path)));
         return {};
       });
   command.add_option("FILE", *path, "GFF3, GTF or BED, plain or gzip; - is stdin")->required();

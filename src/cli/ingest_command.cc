@@ -1,14 +1,14 @@
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/files.h"
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/output_paths.h"
 #include "cli/progress_bar.h"
+#include "cli/standard_streams.h"
 #include "client/ingest/ingester.h"
 
 namespace fidelis {
@@ -31,7 +31,7 @@ class InterruptHandler {
           wait_for_termination_signal();
           if (is_finished_) return;
           ingester.cancel_ingest();
-          fmt::print(stderr, "fidelis: interrupted; the batch was not acknowledged\n");
+          print_diagnostic("fidelis: interrupted; the batch was not acknowledged\n");
           std::_Exit(kInterruptedExitCode);
         }) {}
 
@@ -70,12 +70,12 @@ nlohmann::ordered_json convert_to_json(const IngestStats& stats) {
 
 void print_summary(const std::string& batch_name, const IngestStats& stats) {
   if (stats.was_already_stored) {
-    fmt::print(stderr, "batch {} is already saved with the same content\n", batch_name);
+    print_diagnostic("batch {} is already saved with the same content\n", batch_name);
     return;
   }
-  fmt::print(stderr, "saved batch {}: {} samples, {} sites, {} of input in {:.1f} s\n", batch_name,
-             stats.sample_count, stats.site_count,
-             format_byte_count(static_cast<double>(stats.input_bytes)), stats.total_seconds);
+  print_diagnostic("saved batch {}: {} samples, {} sites, {} of input in {:.1f} s\n", batch_name,
+                   stats.sample_count, stats.site_count,
+                   format_byte_count(static_cast<double>(stats.input_bytes)), stats.total_seconds);
 }
 
 Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
@@ -88,18 +88,16 @@ Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
 }
 
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
-  // Opened first, so that a wrong path cannot fail the command after the acknowledgment.
-  std::ofstream stats_file;
-  if (!arguments.stats_path.empty()) {
-    stats_file.open(arguments.stats_path);
-    if (!stats_file) return make_errno_error("open", arguments.stats_path);
-  }
+  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   if (!arguments.position_fields.empty()) {
     arguments.options.position_fields = std::move(arguments.position_fields);
   }
   const IngestStats stats = FIDELIS_TRY(ingest_until_interrupted(command_line, arguments.options));
   print_summary(arguments.options.batch_name, stats);
-  if (stats_file.is_open()) stats_file << convert_to_json(stats).dump(2) << '\n';
+  // The exit code is the acknowledgment, so nothing may fail the command any more.
+  if (const Status status = stats_file.write_json(convert_to_json(stats).dump(2) + '\n'); !status) {
+    print_diagnostic("warning: {}\n", status.get_error().message);
+  }
   return {};
 }
 

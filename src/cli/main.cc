@@ -1,10 +1,11 @@
-#include <cstdio>
 #include <cstdlib>
 
 #include "base/files.h"
 #include "cli/command.h"
+#include "cli/standard_streams.h"
 
 int main(int argument_count, char** arguments) {
+  fidelis::reserve_standard_descriptors();
   fidelis::raise_descriptor_limit();
   CLI::App application("A distributed store for a genotype matrix", "fidelis");
   application.set_version_flag("--version", "fidelis " FIDELIS_VERSION);
@@ -16,6 +17,6 @@ int main(int argument_count, char** arguments) {
 
   const fidelis::Status status = command_line.run_selected_command();
   if (status) return EXIT_SUCCESS;
-  fmt::print(stderr, "fidelis: {}\n", status.get_error().message);
+  fidelis::print_diagnostic("fidelis: {}\n", status.get_error().message);
   return EXIT_FAILURE;
 }

@@ -4,11 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstdio>
 #include <memory>
 
 #include "base/text.h"
 #include "base/time.h"
+#include "cli/standard_streams.h"
 
 namespace fidelis {
 namespace {
@@ -21,7 +21,7 @@ class ProgressBar {
   ProgressBar(std::string label, std::string unit)
       : label_(std::move(label)), unit_(std::move(unit)) {}
   ~ProgressBar() {
-    if (is_visible_) fmt::print(stderr, "{}", kEraseLine);
+    if (is_visible_) print_diagnostic("{}", kEraseLine);
   }
 
   void draw_progress(double completed, double total) {
@@ -44,7 +44,7 @@ class ProgressBar {
       line += fmt::format("  {}:{:02}:{:02} remaining", seconds / 3600, seconds / 60 % 60,
                           seconds % 60);
     }
-    fmt::print(stderr, "{}{}", kEraseLine, line);
+    print_diagnostic("{}{}", kEraseLine, line);
   }
 
  private:

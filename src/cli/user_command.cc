@@ -1,8 +1,11 @@
 #include <fmt/chrono.h>
 
+#include <iostream>
+
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/deployment/config_generator.h"
+#include "cli/standard_streams.h"
 #include "proto/stripe.pb.h"
 #include "proto/user.pb.h"
 #include "rpc/certificate_authority.h"
@@ -44,8 +47,8 @@ Status add_user(Session& session, const UserArguments& arguments) {
   FIDELIS_TRY(write_file_atomically(config.tls.ca_file, authority_certificate, 0644));
   FIDELIS_TRY(write_file_atomically(config.tls.certificate_file, response->certificate(), 0644));
   FIDELIS_TRY(write_file_atomically(config_file, format_client_config(config), 0644));
-  fmt::print(stderr, "wrote {}; give the whole directory to {}\n", config_file.string(),
-             arguments.name);
+  print_diagnostic("wrote {}; give the whole directory to {}\n", config_file.string(),
+                   arguments.name);
   return {};
 }
 
@@ -70,15 +73,15 @@ Status revoke_user(Session& session, const UserArguments& arguments) {
 Status list_users(Session& session, const UserArguments&) {
   const auto response =
       FIDELIS_TRY(session.call_coordinator<proto::ListUsersResponse>(proto::ListUsersRequest()));
-  fmt::print("#NAME\tROLE\tSTATE\tEXPIRES\tSERIAL_NUMBER\n");
+  std::cout << "#NAME\tROLE\tSTATE\tEXPIRES\tSERIAL_NUMBER\n";
   for (const proto::UserRecord& user : response.users()) {
     if (user.certificates().empty()) continue;
     const proto::UserCertificate& certificate = *user.certificates().rbegin();
     const std::time_t expiry = certificate.expiry_unix_seconds();
     const char* const valid_state = expiry < std::time(nullptr) ? "expired" : "active";
-    fmt::print("{}\t{}\t{}\t{:%F}\t{}\n", user.name(), user.role(),
-               certificate.is_revoked() ? "revoked" : valid_state, fmt::gmtime(expiry),
-               certificate.serial_number());
+    std::cout << fmt::format("{}\t{}\t{}\t{:%F}\t{}\n", user.name(), user.role(),
+                             certificate.is_revoked() ? "revoked" : valid_state,
+                             fmt::gmtime(expiry), certificate.serial_number());
   }
   return {};
 }
@@ -96,6 +99,7 @@ void add_user_commands(CommandLine& command_line) {
   add.add_option("--role", arguments->role, "reader, ingester or admin")->required();
   add.add_option("--output-directory", arguments->output_directory,
                  "Receives client.toml, the certificates and the key")
+      ->check(refuse_empty_value)
       ->required();
   add.add_option("--valid-days", arguments->validity_days, "Of this certificate and its renewals")
       ->capture_default_str();

@@ -3,9 +3,10 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "cli/output_paths.h"
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
-#include "client/view/output_file.h"
+#include "cli/standard_streams.h"
 #include "client/view/stats_json.h"
 #include "client/view/view.h"
 
@@ -33,13 +34,7 @@ Status complete_arguments(ViewArguments& arguments) {
   if (arguments.thread_count == 0) arguments.thread_count = get_cpu_count();
   arguments.output.format =
       FIDELIS_TRY(choose_output_format(arguments.output_type, arguments.output.path));
-  return {};
-}
-
-Status write_stats(const ScanStats& stats, const std::string& path) {
-  OutputBuffer buffer;
-  buffer.append_text(format_stats_json(stats));
-  return FIDELIS_TRY(OutputFile::open_path(path)).write_buffer(buffer);
+  return check_output_path(arguments.output.path, arguments.stats_path, arguments.selection);
 }
 
 /// Ends the process as a shell expects of a writer whose reader has gone: silently, by SIGPIPE.
@@ -50,9 +45,8 @@ void exit_on_closed_pipe() {
 
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   FIDELIS_TRY(complete_arguments(arguments));
-  const std::shared_ptr<Session> session = FIDELIS_TRY(
-      Session::create_session(FIDELIS_TRY(SessionConfig::load_file(command_line.get_config_path())),
-                              choose_io_thread_count(arguments.thread_count)));
+  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
+  const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
   request.memory_limit_bytes = arguments.memory_limit_bytes;
@@ -64,11 +58,9 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
       write_view(view, arguments.output,
                  writes_to_terminal ? ProgressCallback() : make_progress_bar("view", "sites"));
   if (view.scan->get_stats().has_withdrawn_samples) {
-    fmt::print(stderr, "fidelis: warning: {}\n", kWithdrawalWarning);
+    print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
   }
-  const Status stats_status = arguments.stats_path.empty()
-                                  ? Status()
-                                  : write_stats(view.scan->get_stats(), arguments.stats_path);
+  const Status stats_status = stats_file.write_json(format_stats_json(view.scan->get_stats()));
   if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
   return status ? stats_status : status;
 }
@@ -122,8 +114,9 @@ void add_view_command(CommandLine& command_line) {
       ->check(CLI::Range(0, 4096));
   command
       .add_option("--memory-limit", arguments->memory_limit_bytes,
-                  "Bound on the buffered data, such as 512MiB; default: 2GiB")
-      ->transform(CLI::AsSizeValue(true));
+                  fmt::format("Bound on the buffered data, such as 512M; default: {}G",
+                              ScanRequest().memory_limit_bytes >> 30))
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
 }
 
 const CommandRegistration kRegistration(add_view_command);

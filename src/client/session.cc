@@ -7,7 +7,6 @@
 #include <optional>
 
 #include "base/random.h"
-#include "base/thread_pool.h"
 
 namespace fidelis {
 namespace {
@@ -91,8 +90,6 @@ Result<std::shared_ptr<Session>> Session::create_session(SessionConfig config,
       RpcClient::create_client({.tls = config.tls, .io_thread_count = io_thread_count}));
   return std::shared_ptr<Session>(new Session(std::move(config), std::move(rpc_client)));
 }
-
-unsigned Session::get_default_io_thread_count() { return std::clamp(get_cpu_count() / 2, 1U, 8U); }
 
 Session::Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client)
     : config_(std::move(config)),

@@ -32,9 +32,6 @@ class Session {
   static Result<std::shared_ptr<Session>> create_session(SessionConfig config,
                                                          unsigned io_thread_count = 1);
 
-  /// Enough threads to decrypt what this machine's cores can decode.
-  static unsigned get_default_io_thread_count();
-
   RpcClient& get_rpc_client() { return *rpc_client_; }
 
   /// Calls any coordinator. It moves on to another after a retryable error or a silence, until
@@ -62,5 +59,11 @@ class Session {
   std::string preferred_address_;
   std::unique_ptr<RpcClient> rpc_client_;
 };
+
+/// Returns how many I/O threads a Session needs to supply `worker_thread_count` decoders or
+/// encoders.
+constexpr unsigned choose_io_thread_count(unsigned worker_thread_count) {
+  return (worker_thread_count + 3) / 4;
+}
 
 }  // namespace fidelis

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "cli/deployment/cluster_readiness.h"
 #include "cli/deployment/local_layout.h"
+#include "cli/standard_streams.h"
 #include "coordinator/membership/etcd_config.h"
 
 namespace fidelis {
@@ -112,8 +113,8 @@ class ServerLauncher {
       if (status) return {};
       if (status.has_code(ErrorCode::kFailedPrecondition) &&
           Clock::now() > start_time + kRecoveryWarningDelay) {
-        fmt::print(stderr, "warning: the processes run, but the catalog does not serve: {}\n",
-                   status.get_error().message);
+        print_diagnostic("warning: the processes run, but the catalog does not serve: {}\n",
+                         status.get_error().message);
         return {};
       }
       if (get_elapsed_seconds(start_time) > timeout_seconds) {

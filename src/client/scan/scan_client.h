@@ -41,9 +41,4 @@ class ScanClient {
   std::unique_ptr<ScanResources> resources_;
 };
 
-/// Returns how many I/O threads a Session needs to supply `decode_thread_count` workers.
-constexpr unsigned choose_io_thread_count(unsigned decode_thread_count) {
-  return (decode_thread_count + 3) / 4;
-}
-
 }  // namespace fidelis

@@ -60,6 +60,19 @@ Status OutputFile::write_buffer(const OutputBuffer& buffer) const {
   return {};
 }
 
+Status OutputFile::write_text(std::string_view text) const {
+  OutputBuffer buffer;
+  buffer.append_reference(view_as_bytes(text));
+  return write_buffer(buffer);
+}
+
+Status OutputFile::finish_output() const {
+  // Closing any descriptor of a file flushes it, so stdout can stay open.
+  const int duplicate = fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0 || close(duplicate) != 0) return make_errno_error("close", name_);
+  return {};
+}
+
 int OutputFile::get_descriptor() const { return file_ ? file_->get_descriptor() : STDOUT_FILENO; }
 
 }  // namespace fidelis

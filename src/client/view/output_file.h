@@ -17,6 +17,10 @@ class OutputFile {
   /// Errors: kCancelled when the reader of a pipe has closed it (SIGPIPE must be ignored); those of
   /// make_errno_error().
   Status write_buffer(const OutputBuffer& buffer) const;
+  Status write_text(std::string_view text) const;
+
+  /// Reports the write errors that a network file system defers to close(2), such as a full quota.
+  Status finish_output() const;
 
  private:
   OutputFile(std::optional<File> file, std::filesystem::path name)

@@ -87,7 +87,9 @@ Status write_view(const View& view, const OutputOptions& options,
         [&](const OutputBuffer& buffer) { return file.write_buffer(buffer); }, progress);
   }
   const Status trailer_status = file.write_buffer(make_trailer(options.format, status.is_ok()));
-  return status ? trailer_status : status;
+  FIDELIS_TRY(status);
+  FIDELIS_TRY(trailer_status);
+  return file.finish_output();
 }
 
 }  // namespace fidelis

@@ -1,0 +1,128 @@
+"""Mistakes on the command line get a clear error and destroy nothing."""
+
+import shlex
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import Cluster, get_program_path, run_program
+
+VCF_TEXT = (
+    "##fileformat=VCFv4.2\n##contig=<ID=chr1>\n"
+    '##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">\n'
+    "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{sample}\n"
+    "chr1\t5\t.\tA\tG\t.\t.\t.\tGT\t0/1\n"
+)
+
+
+@pytest.fixture(scope="module")
+def store(start_module_cluster):
+    cluster = start_module_cluster()
+    cluster.run_command("ingest", "--batch=first", "-", input=VCF_TEXT.format(sample="A"))
+    return cluster
+
+
+def run_refused_command(store, *arguments, **options):
+    result = store.run_command(*arguments, check=False, **options)
+    assert result.returncode > 0
+    return result.stderr
+
+
+def run_with_redirection(store, redirection, *arguments, **options):
+    script = f'exec "$@" {redirection}'
+    command = ("sh", "-c", script, "sh", get_program_path(), *arguments)
+    return run_program(*command, check=False, env=store.environment, **options)
+
+
+def test_stats_without_a_file_name_keeps_the_input(store, tmp_path):
+    paths = [tmp_path / "chr1.vcf", tmp_path / "chr2.vcf"]
+    for path in paths:
+        path.write_text(VCF_TEXT.format(sample="B"))
+    assert "not JSON" in run_refused_command(store, "ingest", "--batch=second", "--stats", *paths)
+    assert paths[0].read_text() == VCF_TEXT.format(sample="B")
+
+
+@pytest.mark.parametrize("command", ["view", "count"])
+def test_output_overwrites_no_other_file_of_the_command(store, tmp_path, command):
+    for option, content in (("-S", "A\n"), ("-R", "chr1\t5\n"), ("--stats", "{}\n")):
+        path = tmp_path / "list.txt"
+        path.write_text(content)
+        message = run_refused_command(store, command, option, path, "-o", path.name, cwd=tmp_path)
+        assert "the same file" in message
+        assert path.read_text() == content
+    arguments = ("--stats", "new", "-o", "./new")
+    assert "the same file" in run_refused_command(store, command, *arguments, cwd=tmp_path)
+    store.run_command(command, "--stats", "/dev/null", "-o", "/dev/null")
+
+
+@pytest.mark.parametrize("redirection", [">/dev/full", ">&-"])
+@pytest.mark.parametrize("command", ["status", "samples", "user list", "view", "count"])
+def test_lost_output_fails_the_command(store, command, redirection):
+    result = run_with_redirection(store, redirection, *command.split())
+    assert result.returncode == 1
+    assert "cannot write" in result.stderr
+
+
+@pytest.mark.parametrize("redirection", ["2>/dev/full", "2>&-"])
+def test_lost_diagnostics_do_not_change_the_exit_code(store, redirection):
+    text = VCF_TEXT.format(sample="A")
+    ingest = run_with_redirection(store, redirection, "ingest", "--batch=first", "-", input=text)
+    assert ingest.returncode == 0
+    assert run_with_redirection(store, redirection, "view", "-s", "unknown").returncode == 1
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_message"),
+    [
+        ("viev", 'unknown command "viev"; did you mean "view"?'),
+        ("admin scrubb", 'unknown command "scrubb"; did you mean "scrub"?'),
+        ("freeze", "Commands: create, list"),
+        ("samples --freeze ''", "--freeze: the value is empty"),
+        ("status --config ''", "--config: the value is empty"),
+        ("user add ada --role reader --output-directory ''", "the value is empty"),
+    ],
+)
+def test_bad_command_is_named(store, tmp_path, command, expected_message):
+    assert expected_message in run_refused_command(store, *shlex.split(command), cwd=tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("option", "expected_message"),
+    [
+        ("--node-option=cache_size=1", "key cache_size is unknown"),
+        ("--node-option=background_share=5", "background_share=5"),
+        ("--coordinator-option=maintenance.max_transfer=1", "maintenance.max_transfer is unknown"),
+    ],
+)
+def test_bad_option_does_not_reach_a_running_cluster(store, option, expected_message):
+    def read_configuration():
+        paths = [*store.directory.rglob("*.toml"), store.directory / "deployment.json"]
+        return {path: path.read_text() for path in paths}
+
+    former_configuration = read_configuration()
+    assert expected_message in run_refused_command(store, "cluster", "up", store.directory, option)
+    assert read_configuration() == former_configuration
+
+
+def test_user_directory_is_kept_and_a_wrong_key_is_named(store, tmp_path):
+    store.run_command("user", "add", "grace", "--role=reader", "--output-directory", tmp_path)
+    former_certificate = (tmp_path / "ca.crt").read_text()
+    arguments = ("cluster", "up", tmp_path, "--machines=7")
+    assert "use an empty directory" in run_refused_command(store, *arguments)
+    assert (tmp_path / "ca.crt").read_text() == former_certificate
+
+    run_program("openssl", "genpkey", "-algorithm", "ed25519", "-out", tmp_path / "user.key")
+    assert "user.key" in run_refused_command(store, "status", "--config", tmp_path / "client.toml")
+
+
+def test_printed_export_line_survives_the_shell(tmp_path):
+    cluster = Cluster(tmp_path / "a b's \"$store")
+    try:
+        options = ("--machines=7", "--only=machine-00", "--no-wait")
+        export_line = cluster.run_command("cluster", "up", cluster.directory, *options).stderr
+    finally:
+        cluster.stop_cluster()
+    result = run_program("sh", "-c", export_line + 'printf %s "$FIDELIS_CONFIG"')
+    assert Path(result.stdout) == cluster.config_path
+    shutil.rmtree(cluster.directory)
