@@ -32,8 +32,27 @@ batches of 384 samples and 2.04 M sites in tiles of 64 samples. Single runs unle
 | Each stage takes an eighth of the limit instead of a quarter, and the default limit doubles. | A limit of 256 MiB peaked at 525 to 568 MB: a segment's successor is allocated before it is freed, and the allocators retain memory | The same buffers now correspond to a limit of 512 MiB |
 | Row pointers are laid out in the pass that copies the shapes, and a whole cached page skips the pool. | Local sample scan, CPU per scan: GT 25.5, 27.2, 28.4 ms; all fields 54, 68, 75 ms | GT 25.9, 23.5, 26.1 ms; all fields 69, 62, 68 ms, within the noise. In a profile, the layout fell from 1,171 samples to 624 |
 
+The control thread is woken once for several blocks instead of twice for each. Context switches fell
+from 9.4% of a sample scan's profile to 8.6%, which the timings do not resolve. A branch-free load in
+the load driver's checksum gained nothing (26.5% against 26.1%) and was dropped.
+
 Not measured by themselves: reusing control threads (thread start-up showed as allocator time in a
 profile of lookups), and letting a block with many tiles use idle threads.
+
+## Where a sample scan's time goes
+
+One sample, all five fields, 2 M sites, cached site pages, through `fidelis-load`: about 110 ns of
+client CPU per row on the loaded local machine.
+
+| Share | Work |
+|---|---|
+| 26% | The driver's checksum of every cell |
+| About 14% | This pipeline: shapes and row pointers (80 bytes per row, against 12 of cells), and copying site columns when pages and units are not aligned |
+| About 9% | Context switches, which are costly in a virtual machine |
+| The rest | The codec, allocation, TLS and page checksums |
+
+Removing the pipeline's share needs a columnar block without per-row pointers, through the codec and
+every consumer. It would gain less than 1.2 times, so it was not built.
 
 ## Where the bytes go
 

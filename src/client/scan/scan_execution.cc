@@ -88,8 +88,9 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
       results_.fail_scan(fetch.get_status().get_error());
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
-    } else if (auto slices = can_submit_block() ? cut_block(queues, limits_.target_block_size_bytes)
-                                                : std::nullopt) {
+    } else if (auto slices = window_.can_add_block()
+                                 ? cut_block(queues, limits_.target_block_size_bytes)
+                                 : std::nullopt) {
       submit_block(std::move(*slices), process);
     } else {
       fetch.run_events();
@@ -97,15 +98,6 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   }
   loop_->close_queue();
   results_.close_queue();
-}
-
-bool ScanExecution::can_submit_block() const {
-  // With room for the current segments and the next, decoding overlaps consuming.
-  const uint64_t segment_bytes = std::reduce(segment_sizes_.begin(), segment_sizes_.end());
-  const uint64_t limit_bytes =
-      std::min(limits_.min_output_size_bytes + segment_bytes, limits_.max_output_size_bytes);
-  return running_block_count_ < limits_.max_running_block_count &&
-         output_size_bytes_ <= limit_bytes;
 }
 
 void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction& process) {
@@ -124,15 +116,13 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   }
   // A formatter also writes the missing cells of the batches that lack a row.
   size_bytes = std::max(size_bytes, max_merged_bytes);
-  output_size_bytes_ += size_bytes;
-  ++running_block_count_;
+  window_.add_block(size_bytes, std::reduce(segment_sizes_.begin(), segment_sizes_.end()));
   loop_->submit_task(*resources_.options.thread_pool,
                      [this, &process, size_bytes, sequence_number = results_.begin_block(),
                       slices = std::move(slices)]() mutable {
                        auto result = run_block(sequence_number, std::move(slices), process);
                        if (result) result->size_bytes = size_bytes;
-                       --running_block_count_;
-                       loop_->wake_thread();
+                       if (window_.finish_processing()) loop_->wake_thread();
                        results_.finish_block(sequence_number, std::move(result));
                      });
 }
@@ -142,9 +132,9 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
   FIDELIS_TRY(results_.get_status());
   const TimePoint decode_start = Clock::now();
   ThreadPool& thread_pool = *resources_.options.thread_pool;
-  RowBlock block =
-      FIDELIS_TRY(build_row_block(snapshot_, std::exchange(slices, {}), thread_pool,
-                                  thread_pool.get_max_thread_count() / running_block_count_));
+  RowBlock block = FIDELIS_TRY(
+      build_row_block(snapshot_, std::exchange(slices, {}), thread_pool,
+                      thread_pool.get_max_thread_count() / window_.get_running_count()));
   block.sequence_number = sequence_number;
   BlockResult result{.row_count = block.row_count};
   for (const BatchRows& batch : block.batches) {
@@ -164,8 +154,7 @@ void ScanExecution::consume_results(const ProgressCallback& progress) {
     if (const Status status = std::exchange(result->consume, {})(); !status) {
       return stop_scan(status.get_error());
     }
-    loop_->post_event(
-        [this, size_bytes = result->size_bytes] { output_size_bytes_ -= size_bytes; });
+    if (window_.finish_consuming(result->size_bytes)) loop_->wake_thread();
     if (stats_.row_count == 0) stats_.first_block_seconds = get_elapsed_seconds(start_time_);
     stats_.row_count += result->row_count;
     stats_.cell_count += result->cell_count;

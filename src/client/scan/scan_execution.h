@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/scan/fetch/event_loop.h"
+#include "client/scan/pipeline/block_window.h"
 #include "client/scan/pipeline/result_queue.h"
 #include "client/scan/pipeline/row_queue.h"
 #include "client/scan/pipeline/scan_limits.h"
@@ -34,7 +35,6 @@ class ScanExecution {
                 TimePoint start_time);
 
   void run_control_thread(const Scan::ProcessFunction& process);
-  bool can_submit_block() const;
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
   Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
                                 const Scan::ProcessFunction& process) const;
@@ -53,12 +53,8 @@ class ScanExecution {
   /// The control thread writes the figures of the reads, and the calling thread the others.
   ScanStats stats_;
 
-  /// Queued or running in the pool.
-  std::atomic<size_t> running_block_count_ = 0;
-
-  /// These belong to the control thread.
-  uint64_t output_size_bytes_ = 0;
-  /// Per batch, the bytes of the segment that the latest block ends in.
+  BlockWindow window_{limits_};
+  /// Per batch, the bytes of the segment that the latest block ends in. For the control thread.
   std::vector<uint64_t> segment_sizes_;
 };
 

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/thread_pool.h"
+#include "client/scan/pipeline/block_window.h"
 #include "client/scan/pipeline/result_queue.h"
 #include "client/scan/pipeline/shared_jobs.h"
 
@@ -41,6 +42,25 @@ TEST(ResultQueue, CancellationWakesTheConsumerAndTheFirstErrorIsKept) {
   queue.finish_block(sequence_number, Error{ErrorCode::kCorruption, "later"});
   queue.drain_blocks();
   EXPECT_TRUE(queue.get_status().has_code(ErrorCode::kCancelled));
+}
+
+TEST(BlockWindow, FullWindowWakesOnceWhenSeveralBlocksFit) {
+  const ScanLimits limits{.max_running_block_count = 3,
+                          .refill_running_block_count = 1,
+                          .min_output_size_bytes = 400,
+                          .max_output_size_bytes = 400};
+  BlockWindow window(limits);
+  while (window.can_add_block()) window.add_block(100, 0);
+  EXPECT_FALSE(window.finish_processing());
+  EXPECT_TRUE(window.finish_processing());
+  EXPECT_FALSE(window.finish_processing());
+
+  // A consumer that is behind holds the window shut, though the pool is idle.
+  while (window.can_add_block()) window.add_block(100, 0);
+  EXPECT_EQ(window.get_running_count(), 2);
+  EXPECT_FALSE(window.finish_processing());
+  EXPECT_FALSE(window.finish_consuming(100));
+  EXPECT_TRUE(window.finish_consuming(100));
 }
 
 TEST(SharedJobs, EachJobRunsOnceAndEveryThreadSeesAllResults) {

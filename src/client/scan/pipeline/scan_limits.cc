@@ -57,10 +57,11 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
       std::min(stage_bytes, kPrefetchBytesPerSource * std::max<uint64_t>(node_count, source_count));
   limits.target_block_size_bytes =
       std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
-  limits.max_running_block_count = thread_count + 1 + thread_count / 2;
+  limits.max_running_block_count = 2 * thread_count + 3;
+  limits.refill_running_block_count = thread_count + thread_count / 4;
   limits.max_output_size_bytes = stage_bytes;
   limits.min_output_size_bytes =
-      std::min(stage_bytes, (3 * thread_count + 2) * limits.target_block_size_bytes);
+      std::min(stage_bytes, (3 * thread_count + 5) * limits.target_block_size_bytes);
   limits.parity_size_bytes = stage_bytes / 2;
 
   for (const BatchPlan& plan : plans) {

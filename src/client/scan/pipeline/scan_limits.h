@@ -35,6 +35,8 @@ struct ScanLimits {
   uint64_t target_block_size_bytes = 0;
   /// Blocks that are queued or running in the pool, which other scans may share.
   size_t max_running_block_count = 0;
+  /// More are submitted once they have fallen to this count, which still occupies every thread.
+  size_t refill_running_block_count = 0;
   /// Bounds of the bytes of the blocks that have not been consumed.
   uint64_t min_output_size_bytes = 0;
   uint64_t max_output_size_bytes = 0;

@@ -1,0 +1,38 @@
+#include "client/scan/pipeline/block_window.h"
+
+#include <algorithm>
+
+namespace fidelis {
+
+bool BlockWindow::can_add_block() {
+  // Set before the check, so that a block that leaves in between cannot miss the waiter.
+  is_waiting_ = true;
+  if (running_count_ >= limits_.max_running_block_count || size_bytes_ > limit_bytes_) return false;
+  is_waiting_ = false;
+  return true;
+}
+
+void BlockWindow::add_block(uint64_t size_bytes, uint64_t segment_bytes) {
+  limit_bytes_ =
+      std::min(limits_.min_output_size_bytes + segment_bytes, limits_.max_output_size_bytes);
+  size_bytes_ += size_bytes;
+  ++running_count_;
+}
+
+bool BlockWindow::finish_processing() {
+  --running_count_;
+  return take_wake_up();
+}
+
+bool BlockWindow::finish_consuming(uint64_t size_bytes) {
+  size_bytes_ -= size_bytes;
+  return take_wake_up();
+}
+
+bool BlockWindow::take_wake_up() {
+  return running_count_ <= limits_.refill_running_block_count &&
+         size_bytes_ + limits_.min_output_size_bytes / 4 <= limit_bytes_ &&
+         is_waiting_.exchange(false);
+}
+
+}  // namespace fidelis
