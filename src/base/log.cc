@@ -14,8 +14,8 @@ void write_log(LogLevel level, std::string_view message) {
     spdlog::cfg::load_env_levels();
     return created;
   }();
-  constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::debug, spdlog::level::info,
-                                                   spdlog::level::warn, spdlog::level::err};
+  constexpr spdlog::level::level_enum kLevels[] = {spdlog::level::info, spdlog::level::warn,
+                                                   spdlog::level::err};
   (*logger)->log(kLevels[static_cast<int>(level)], spdlog::string_view_t(message));
 }
 

@@ -77,7 +77,7 @@ void Channel::send_frame(EncodedFrame frame) {
 
 void Channel::close_channel(const Error& error) {
   boost::system::error_code ignored;
-  static_cast<void>(socket_.close(ignored));
+  socket_.close(ignored);  // NOLINT(bugprone-unused-return-value): it repeats `ignored`.
   plaintext_queue_.clear();
   if (const auto listener = std::exchange(listener_, nullptr)) listener->handle_close(error);
 }

@@ -111,9 +111,9 @@ void ClientConnection::open_channel() {
       });
 }
 
-void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints) {
+void ClientConnection::connect_to_endpoints(const std::vector<tcp::endpoint>& endpoints) {
   asio::async_connect(
-      channel_->get_socket(), std::move(endpoints),
+      channel_->get_socket(), endpoints,
       [self = shared_from_this(), channel = channel_](error_code error, const tcp::endpoint&) {
         if (self->channel_ != channel) return;
         if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});

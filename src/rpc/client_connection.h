@@ -38,7 +38,7 @@ class ClientConnection : public Channel::Listener,
   };
 
   void open_channel();
-  void connect_to_endpoints(std::vector<boost::asio::ip::tcp::endpoint> endpoints);
+  void connect_to_endpoints(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
   void fail_connection(const Error& error);
   void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
   void watch_silence(Duration delay, bool is_confirmation);
