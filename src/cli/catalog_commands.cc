@@ -97,9 +97,7 @@ std::string describe_withdrawal(const proto::WithdrawResponse& scope) {
       scope.batch_names_size() == 1 ? "batch" : "batches", fmt::join(scope.batch_names(), ", "));
 }
 
-Status confirm_withdrawal(Session& session, Withdrawal withdrawal) {
-  withdrawal.is_dry_run = true;
-  const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, withdrawal));
+Status confirm_withdrawal(const proto::WithdrawResponse& scope) {
   if (scope.batch_names().empty()) return {};
   print_diagnostic(
       "This erases {} from the store and every freeze, and cannot be undone.\n"
@@ -113,8 +111,9 @@ Status confirm_withdrawal(Session& session, Withdrawal withdrawal) {
 }
 
 Status run_withdraw(Session& session, const WithdrawOptions& options) {
-  if (!options.is_confirmed) FIDELIS_TRY(confirm_withdrawal(session, options.withdrawal));
-  const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, options.withdrawal));
+  Withdrawal withdrawal = options.withdrawal;
+  if (!options.is_confirmed) withdrawal.confirm_scope = confirm_withdrawal;
+  const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, withdrawal));
   print_diagnostic(
       "{}. `fidelis status` shows when the erasure is complete.\n",
       scope.batch_names().empty() ? "Already withdrawn" : "Withdrew " + describe_withdrawal(scope));

@@ -19,7 +19,12 @@ Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal
   request.mutable_sample_names()->Assign(withdrawal.sample_names.begin(),
                                          withdrawal.sample_names.end());
   request.set_batch_name(withdrawal.batch_name);
-  request.set_is_dry_run(withdrawal.is_dry_run);
+  request.set_is_dry_run(true);
+  const auto scope = FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
+  if (withdrawal.is_dry_run) return scope;
+  if (withdrawal.confirm_scope) FIDELIS_TRY(withdrawal.confirm_scope(scope));
+  request.set_is_dry_run(false);
+  request.set_max_commit_sequence(scope.sequence());
   return session.call_coordinator<proto::WithdrawResponse>(request);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -21,10 +22,13 @@ struct Withdrawal {
   std::string batch_name;
   /// Only reports what would be withdrawn.
   bool is_dry_run = false;
+  /// Receives what would be withdrawn, and may prevent it with an error.
+  std::function<Status(const proto::WithdrawResponse&)> confirm_scope = nullptr;
 };
 
 /// On return no new scan has the samples, and the cluster erases them. It cannot be undone, and is
-/// safe to repeat. Needs the admin role. Errors: kNotFound for a name, and nothing is withdrawn.
+/// safe to repeat. Needs the admin role. Errors: kNotFound for a name, and nothing is withdrawn;
+/// kFailedPrecondition when a name has passed to a new batch since the call began.
 Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal);
 
 }  // namespace fidelis

@@ -27,6 +27,17 @@ bool has_withdrawn_batch(const CatalogSnapshot& snapshot, const std::string& bat
   });
 }
 
+Status check_commit_sequence(const IndexedBatch& batch, const proto::WithdrawRequest& request) {
+  if (request.is_dry_run() || batch.record.commit_sequence() <= request.max_commit_sequence()) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "batch \"{}\" was committed after this withdrawal began, and is kept: "
+                    "commit_sequence={} max_commit_sequence={}",
+                    batch.record.batch_name(), batch.record.commit_sequence(),
+                    request.max_commit_sequence());
+}
+
 }  // namespace
 
 DataManagementService::DataManagementService(const CoordinatorContext& context,
@@ -101,6 +112,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_data(
 Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
     const CatalogSnapshot& snapshot, const proto::WithdrawRequest& request) {
   proto::WithdrawResponse response;
+  response.set_sequence(snapshot.get_last_sequence());
   if (snapshot.find_committed_batch(request.batch_name()) == nullptr &&
       has_withdrawn_batch(snapshot, request.batch_name())) {
     return response;
@@ -109,6 +121,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
   response.add_batch_names(request.batch_name());
   const IndexedBatch& batch = *FIDELIS_TRY(stored.select_batches(response.batch_names())).front();
+  FIDELIS_TRY(check_commit_sequence(batch, request));
   response.set_sample_count(batch.sample_indexes.size());
   if (request.is_dry_run()) return response;
   Transaction transaction;
@@ -126,6 +139,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
   std::map<const IndexedBatch*, std::set<uint32_t>> samples;
   for (const std::string& name : request.sample_names()) {
     if (const std::optional<SampleLocation> location = index->find_sample(name)) {
+      FIDELIS_TRY(check_commit_sequence(*location->batch, request));
       samples[location->batch].insert(location->sample_index);
     } else if (!withdrawn_names.contains(name)) {
       return index->describe_missing_sample(name);
@@ -133,6 +147,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
   }
   // An event per batch keeps each within etcd's limits.
   proto::WithdrawResponse response;
+  response.set_sequence(snapshot->get_last_sequence());
   for (const auto& [batch, sample_indexes] : samples) {
     response.add_batch_names(batch->record.batch_name());
     response.set_sample_count(response.sample_count() + sample_indexes.size());

@@ -118,6 +118,24 @@ def test_withdrawn_batch_frees_its_names_and_stays_out_of_freezes(store, add_bat
     assert not set(samples) & set(list_lines(store, "samples", "--freeze", name))
 
 
+@pytest.mark.parametrize("names_batch", [True, False])
+def test_delayed_withdrawal_keeps_a_later_batch_of_the_same_names(
+    store, add_batch, tmp_path, names_batch
+):
+    name, samples, _ = add_batch()
+    selection = ["--batch", name] if names_batch else samples[:1]
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    # The prompt delays the request, as a paused coordinator does.
+    with store.start_command("withdraw", *selection, text=True, **pipes) as delayed:
+        assert "cannot be undone" in delayed.stderr.readline()
+        store.run_command("withdraw", "--yes", "--batch", name)
+        store.ingest_batch(name, write_small_vcf(tmp_path / "corrected.vcf", samples, seed=2))
+        errors = delayed.communicate("yes\n")[1]
+    assert list_lines(store, "samples", "--batch", name) == samples
+    assert delayed.returncode != 0
+    assert "committed after this withdrawal began" in errors
+
+
 def test_batch_follows_one_whose_samples_are_all_withdrawn(store, add_batch):
     _, samples, _ = add_batch()
     store.run_command("withdraw", "--yes", *samples)
