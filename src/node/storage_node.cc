@@ -54,6 +54,8 @@ Result<std::unique_ptr<StorageNode>> StorageNode::start_node(NodeConfig config) 
 Status StorageNode::start_components() {
   const TlsFiles& tls = config_.session.tls;
   store_ = FIDELIS_TRY(ChunkStore::open_store(config_.data_directory, config_.store));
+  // A listed record counts as a copy, and a node's start makes the leader top the copies up.
+  FIDELIS_TRY(records_.remove_corrupt_records());
   session_ = FIDELIS_TRY(Session::create_session(config_.session));
   server_ = FIDELIS_TRY(RpcServer::create_server(
       {config_.listen_address, tls, static_cast<unsigned>(config_.io_thread_count)}));

@@ -127,6 +127,16 @@ def test_records_are_on_seven_machines_and_topped_up(start_cluster, add_batch):
     wait_until(lambda: min(count_record_machines(cluster)) == 7)
 
 
+def test_corrupt_records_are_written_again_after_a_restart(cluster, add_batch):
+    add_batch(cluster, "only")
+    path = next(cluster.directory.glob("machines/*/chunks/*/*/event.*.record"))
+    content = path.read_bytes()
+    cluster.kill_machines([path.parts[-5]])
+    path.write_bytes(bytes(len(content)))
+    cluster.start_cluster()
+    wait_until(lambda: path.exists() and path.read_bytes() == content)
+
+
 def test_restarted_catalog_waits_for_all_but_three_machines(start_cluster, add_batch):
     cluster = start_cluster(machine_count=12)
     add_batch(cluster, "only")
