@@ -20,6 +20,7 @@ def make_scan(names, start_time, erased_index=None, **changes):
     rows = MATRIX.get_expected_rows(names, None)
     if erased_index is not None:
         erase_cells(rows, erased_index, [2, 3])
+        changes.setdefault("has_withdrawal_warning", True)
     scan = Operation("scan", start_time, start_time + 1, True, returned_samples=names)
     scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
     scan.erased_rows = find_erased_rows(names, rows)
@@ -75,6 +76,7 @@ def test_allowed_history_passes(operations):
         ),
         ("P4", [make_scan(FIRST, 2.5, erased_index=0)]),
         ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=1)]),
+        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=0, has_withdrawal_warning=False)]),
         ("P5", [FAILED_SCAN, make_scan(FIRST, 5)]),
         ("P5", [Operation("ingest", 2, 3, error="exit_code=1"), make_scan(FIRST, 5)]),
         ("P5", [INTERRUPTED_SCAN, make_scan(FIRST, 5)]),

@@ -65,7 +65,8 @@ class Checker:
         """A scan that fails may stop early, but what it wrote must be right."""
         expected_rows = self.matrix.get_expected_rows(scan.returned_samples, scan.region)
         for name, row_indexes in scan.erased_rows.items():
-            if not scan.sample_names and self.overlaps_withdrawal(scan, name):
+            is_reported = scan.has_withdrawal_warning or not scan.succeeded
+            if is_reported and not scan.sample_names and self.overlaps_withdrawal(scan, name):
                 erase_cells(expected_rows, scan.returned_samples.index(name), row_indexes)
         if scan.succeeded and scan.row_count != len(expected_rows):
             yield Violation("P2", f"row_count={scan.row_count} expected={len(expected_rows)}")

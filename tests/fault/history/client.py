@@ -58,6 +58,7 @@ class RecordingClient:
         operation.end_time = time.monotonic()
         operation.succeeded = exit_code == 0
         operation.must_succeed &= exit_code != -signal.SIGKILL
+        operation.has_withdrawal_warning = "warning: a sample was withdrawn" in errors
         operation.error = "" if operation.succeeded else f"exit_code={exit_code} {errors[:2000]}"
         return output
 

@@ -32,6 +32,7 @@ class Operation:
     returned_samples: list[str] = field(default_factory=list)
     row_count: int = 0
     rows_digest: str = ""
+    has_withdrawal_warning: bool = False
     erased_rows: dict[str, list[int]] = field(default_factory=dict)
 
     def overlaps(self, other: Self) -> bool:
