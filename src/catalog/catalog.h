@@ -60,6 +60,7 @@ class Catalog {
   Result<uint64_t> get_epoch() const { return watcher_.get_epoch(); }
   bool is_admitted(uint64_t epoch) const { return admitted_epoch_ == epoch; }
   void admit_epoch(uint64_t epoch) { admitted_epoch_ = epoch; }
+  bool is_member_corrupt() const { return watcher_.is_member_corrupt(); }
   void revoke_admission() { admitted_epoch_ = 0; }
   /// As synchronize_snapshot(), but also before admission and while kRecoveryKey exists.
   Result<SnapshotPointer> synchronize_epoch(uint64_t epoch);

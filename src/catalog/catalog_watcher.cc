@@ -81,7 +81,13 @@ void CatalogWatcher::run_epoch() {
 Status CatalogWatcher::follow_changes() {
   const TimePoint start = Clock::now();
   const int64_t previous_revision = get_snapshot()->get_revision();
-  publish_snapshot(FIDELIS_TRY(load_snapshot()));
+  Result<SnapshotPointer> loaded = load_snapshot();
+  if (const bool is_corrupt = loaded.has_code(ErrorCode::kCorruption);
+      is_member_corrupt_.exchange(is_corrupt) != is_corrupt && is_corrupt) {
+    log_error("the etcd member is corrupt: {}", loaded.get_error().message);
+  }
+  if (!loaded) return loaded.get_error();
+  publish_snapshot(loaded.take_value());
   const int64_t revision = get_snapshot()->get_revision();
   if (revision < previous_revision) {
     log_warning("the etcd revision has regressed from {} to {}", previous_revision, revision);

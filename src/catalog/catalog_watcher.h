@@ -28,6 +28,9 @@ class CatalogWatcher {
   /// Identifies the running watch; each load starts a new epoch. Errors: kUnavailable.
   Result<uint64_t> get_epoch() const;
 
+  /// Whether the latest load found a damaged key or value.
+  bool is_member_corrupt() const { return is_member_corrupt_; }
+
   /// Returns a snapshot of `revision` or later. Errors: kUnavailable, also once `epoch` has ended.
   Result<SnapshotPointer> wait_for_revision(uint64_t epoch, int64_t revision, Duration timeout);
 
@@ -48,6 +51,7 @@ class CatalogWatcher {
 
   EtcdClient& etcd_;
   std::atomic<bool> is_active_ = false;
+  std::atomic<bool> is_member_corrupt_ = false;
   const std::shared_ptr<ListenerList> listeners_ = std::make_shared<ListenerList>();
   mutable std::mutex mutex_;
   std::condition_variable condition_;

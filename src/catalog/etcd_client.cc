@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "catalog/gateway_json.h"
 #include "catalog/https_client.h"
+#include "catalog/value_checksum.h"
 
 namespace fidelis {
 namespace {
@@ -39,7 +40,8 @@ int64_t get_header_revision(const Json& response) {
 Result<KeyValue> parse_key_value(const Json& entry) {
   KeyValue result{.mod_revision = get_integer(entry, "mod_revision")};
   result.key = FIDELIS_TRY(decode_base64(get_text(entry, "key")));
-  result.value = FIDELIS_TRY(decode_base64(get_text(entry, "value")));
+  std::string stored_value = FIDELIS_TRY(decode_base64(get_text(entry, "value")));
+  result.value = FIDELIS_TRY(remove_value_checksum(result.key, std::move(stored_value)));
   return result;
 }
 
@@ -132,8 +134,8 @@ Result<int64_t> EtcdClient::commit_transaction(const Transaction& transaction, D
     operations.push_back({{"request_delete_range", make_range(deletion.key, deletion.range_end)}});
   }
   for (const Transaction::Put& put : transaction.puts) {
-    operations.push_back(
-        {{"request_put", {{"key", encode_base64(put.key)}, {"value", encode_base64(put.value)}}}});
+    const std::string value = encode_base64(append_value_checksum(put.key, put.value));
+    operations.push_back({{"request_put", {{"key", encode_base64(put.key)}, {"value", value}}}});
   }
   const Json body = {{"compare", std::move(guards)}, {"success", std::move(operations)}};
   const Json response = FIDELIS_TRY(post_request("/v3/kv/txn", body, timeout));

@@ -51,7 +51,8 @@ struct WatchEvent {
 /// A blocking client of one etcd 3.4 member's JSON gateway, over mutual TLS. Thread-safe; idle
 /// connections are reused. Requests are never repeated once sent.
 /// Errors: kUnavailable, kTimeout, and kResourceExhausted at etcd's quota, after each of which a
-/// write may or may not take effect; kNotFound for a compacted revision.
+/// write may or may not take effect; kNotFound for a compacted revision; kCorruption for a value
+/// that fails the checksum which this class adds to it.
 class EtcdClient {
  public:
   static constexpr Duration kDefaultTimeout = 5s;

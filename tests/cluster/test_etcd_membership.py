@@ -1,13 +1,21 @@
 """Members that return with an old or empty disk, restarts without a quorum, and replacement."""
 
 import os
+import re
 import shutil
 import signal
 
 import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
-from harness.deployment import end_servers, fetch_metrics, list_etcd_machines, run_etcdctl
+from harness.deployment import (
+    end_servers,
+    fetch_metrics,
+    list_etcd_machines,
+    read_server_config,
+    run_etcdctl,
+)
+from harness.small_vcf import write_small_vcf
 
 VOTERS = [f"machine-{index:02}" for index in range(7)]
 RETURNING, HOLDERS, LAGGARDS = VOTERS[0], VOTERS[1:4], VOTERS[4:]
@@ -177,3 +185,26 @@ def test_etcd_ends_with_its_coordinator_and_restarts_by_itself(cluster):
     wait_until(lambda: VOTERS[0] not in list_etcd_machines(cluster))
     end_servers(cluster, VOTERS[1:2], "etcd", signal.SIGKILL)
     put_key(cluster, VOTERS[1], "test/key")
+
+
+def test_member_with_a_corrupt_database_serves_nothing_wrong_and_is_replaced(cluster, tmp_path):
+    cluster.ingest_batch("only", write_small_vcf(tmp_path / "batch.vcf", ["sample"]))
+    cluster.run_command("freeze", "create", "intact-name")
+    path = cluster.get_machine_directory(RETURNING) / "etcd/member/snap/db"
+    # etcd flushes its database when it ends in order, and does not replay those entries.
+    end_servers(cluster, [RETURNING], "coordinator", signal.SIGTERM)
+    wait_until(lambda: RETURNING not in list_etcd_machines(cluster))
+    content = path.read_bytes()
+    assert b"intact-name" in content
+    path.write_bytes(content.replace(b"intact-name", b"broken-name"))
+    cluster.start_cluster("--no-wait")
+
+    address = read_server_config(cluster, RETURNING, "coordinator")["listen_address"]
+    config_path = cluster.directory / "single.toml"
+    config_text = cluster.config_path.read_text()
+    config_path.write_text(re.sub(r"(?s)(coordinators = )\[.*?]", rf'\1["{address}"]', config_text))
+
+    def list_freezes():
+        return cluster.run_command("freeze", "list", f"--config={config_path}", check=False).stdout
+
+    assert wait_until(list_freezes).startswith("intact-name\t")

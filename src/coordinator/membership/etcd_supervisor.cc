@@ -55,6 +55,7 @@ struct EtcdSupervisor::State {
     member.refresh_report();
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
     const uint64_t epoch = directory->get_membership().epoch();
+    if (is_member_corrupt) member.replace_corrupt_data(reports);
     const bool can_form_quorum = member.try_start(reports);
     if (can_form_quorum || epoch != assessed_epoch) quorum_possible_time = Clock::now();
     assessed_epoch = epoch;
@@ -83,6 +84,7 @@ struct EtcdSupervisor::State {
   std::atomic<TimePoint> quorum_possible_time = Clock::now();
   std::atomic<uint64_t> assessed_epoch = 0;
   std::atomic<TimePoint> urgency_deadline;
+  std::atomic<bool> is_member_corrupt = false;
 
   std::mutex mutex;
   std::condition_variable condition;
@@ -153,6 +155,8 @@ Status EtcdSupervisor::reset_etcd_cluster() {
   state_->directory->probe_peers(true);
   return {};
 }
+
+void EtcdSupervisor::report_corrupt_member() { state_->is_member_corrupt = true; }
 
 void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
   state_->replacer->set_drained_machines(std::move(machines));

@@ -41,6 +41,10 @@ class EtcdSupervisor {
   /// machines.
   Status reset_etcd_cluster();
 
+  /// Has the local member's data deleted and copied from the others, once they are a quorum. This
+  /// happens once per process, since the others may hold the same damage.
+  void report_corrupt_member();
+
   /// Voters among `machines` are replaced, and standbys among them are not promoted.
   void set_drained_machines(std::set<std::string> machines);
 

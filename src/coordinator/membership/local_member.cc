@@ -118,6 +118,15 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   return decision != StartDecision::kTooFewLogs;
 }
 
+void LocalMember::replace_corrupt_data(const std::vector<Report>& peer_reports) {
+  if (data_state_ != DataState::kTrusted ||
+      std::ranges::count_if(peer_reports, &Report::has_leader) < kQuorumCount) {
+    return;
+  }
+  data_state_ = DataState::kCorrupt;
+  stop_process();
+}
+
 Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Report>& reports) {
   const Barrier barrier = FIDELIS_TRY(fence_former_state(leader, reports));
   const auto listed_members = FIDELIS_TRY(admin_.list_members(leader.candidate().client_address()));
@@ -134,6 +143,8 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
     delete_data("the others restarted without it");
   } else if (failed_start_count_ >= kMaxFailedStartCount) {
     delete_data("etcd keeps exiting");
+  } else if (data_state_ == DataState::kCorrupt) {
+    delete_data("its database is corrupt");
   }
   if (wal_.member_id == 0) {
     FIDELIS_TRY(create_empty_wal(get_etcd_directory(config_, epoch_), barrier.cluster_id,
@@ -221,6 +232,7 @@ void LocalMember::delete_data(std::string_view reason) {
   }
   std::filesystem::remove(directory, error);
   wal_ = {};
+  if (data_state_ == DataState::kCorrupt) data_state_ = DataState::kReplaced;
 }
 
 }  // namespace fidelis

@@ -26,7 +26,12 @@ class LocalMember {
   /// false when too few members have a log for a quorum to form.
   bool try_start(const std::vector<proto::SupervisorReport>& peer_reports);
 
+  /// On the first call at which the peers are a quorum, stops the member, which then rejoins empty.
+  void replace_corrupt_data(const std::vector<proto::SupervisorReport>& peer_reports);
+
  private:
+  enum class DataState : uint8_t { kTrusted, kCorrupt, kReplaced };
+
   bool has_log_entries(const proto::EtcdMember& member) const;
   Status rejoin_cluster(const proto::SupervisorReport& leader,
                         const std::vector<proto::SupervisorReport>& reports);
@@ -45,6 +50,7 @@ class LocalMember {
 
   uint64_t epoch_ = 0;
   WalSummary wal_;
+  DataState data_state_ = DataState::kTrusted;
   std::unique_ptr<EtcdProcess> process_;
   /// Of the latest start or stop.
   TimePoint change_time_ = Clock::now();

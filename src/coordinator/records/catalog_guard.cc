@@ -40,7 +40,7 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
 }
 
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
-                           const EtcdSupervisor& supervisor, std::function<bool()> is_leader)
+                           EtcdSupervisor& supervisor, std::function<bool()> is_leader)
     : context_(context),
       etcd_(etcd),
       supervisor_(supervisor),
@@ -58,6 +58,7 @@ CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
 }
 
 void CatalogGuard::run_checks() {
+  if (context_.catalog.is_member_corrupt()) supervisor_.report_corrupt_member();
   if (const uint64_t id = supervisor_.get_cold_start_id(); id != cold_start_id_) {
     context_.catalog.revoke_admission();
     cold_start_id_ = id;

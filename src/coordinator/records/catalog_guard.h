@@ -21,8 +21,8 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
 /// kRecoveryKey, which stops every coordinator.
 class CatalogGuard {
  public:
-  CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
-               const EtcdSupervisor& supervisor, std::function<bool()> is_leader);
+  CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd, EtcdSupervisor& supervisor,
+               std::function<bool()> is_leader);
 
  private:
   void run_checks();
@@ -35,7 +35,7 @@ class CatalogGuard {
 
   const CoordinatorContext& context_;
   EtcdClient& etcd_;
-  const EtcdSupervisor& supervisor_;
+  EtcdSupervisor& supervisor_;
   const std::function<bool()> is_leader_;
   /// An admission holds until the supervisor's cold start ID differs from this one.
   std::atomic<uint64_t> cold_start_id_ = 0;
