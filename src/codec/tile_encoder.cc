@@ -73,10 +73,6 @@ Status verify_chunk(const Buffer& chunk, const Digest& expected, ErrorCode code,
   return check_digest(expected, digest.get_digest(), code, subject);
 }
 
-ChunkSummary summarize_chunk(const EncodedChunk& chunk) {
-  return {chunk.bytes.size(), chunk.index_size_bytes, compute_digest(chunk.bytes.get_span())};
-}
-
 /// Encodes both layouts, and verifies the sample-major one against `cell_digest`, or without that
 /// against the cells of `source`.
 Result<EncodedTile> encode_tile(const TileSource& source, const ChunkHeader& tile,
@@ -93,11 +89,12 @@ Result<EncodedTile> encode_tile(const TileSource& source, const ChunkHeader& til
     sample_writer.add_cells(cells);
     if (!cell_digest) source_digest.add_cells(cells);
   }));
-  EncodedTile result{.position_major = summarize_chunk(FIDELIS_TRY(position_writer.finish_chunk())),
+  EncodedTile result{.position_major = FIDELIS_TRY(position_writer.summarize_chunk()),
                      .cell_digest = cell_digest.value_or(source_digest.get_digest())};
   const EncodedChunk chunk = FIDELIS_TRY(sample_writer.finish_chunk());
   result.sample_major_chunk = chunk.bytes;
-  result.sample_major = summarize_chunk(chunk);
+  result.sample_major = {chunk.bytes.size(), chunk.index_size_bytes,
+                         compute_digest(chunk.bytes.get_span())};
   FIDELIS_TRY(
       verify_chunk(chunk.bytes, result.cell_digest, ErrorCode::kCorruption, "the encoded tile"));
   return result;

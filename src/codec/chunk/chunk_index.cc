@@ -25,6 +25,10 @@ uint32_t compute_index_checksum(ByteSpan index) {
 /// other. That of a short record has 16 bits.
 size_t get_record_checksum_size(size_t payload_size) { return payload_size < 128 ? 2 : 4; }
 
+bool has_record_checksum(const ChunkHeader& header, size_t payload_size) {
+  return header.is_sample_major() && payload_size != 0;
+}
+
 Result<ByteSpan> remove_record_checksum(uint64_t record, ByteSpan bytes) {
   const size_t checksum_size = std::min(get_record_checksum_size(bytes.size() - 2), bytes.size());
   const ByteSpan payload = bytes.first(bytes.size() - checksum_size);
@@ -134,6 +138,15 @@ void ChunkIndex::seal_index(MutableByteSpan index) {
   store_unaligned(&index[kChecksumOffset], compute_index_checksum(index));
 }
 
+uint64_t ChunkIndex::compute_record_size(const ChunkHeader& header,
+                                         std::span<const ByteSpan> streams) {
+  uint64_t payload_size = streams.back().size();
+  for (const ByteSpan stream : streams.first(streams.size() - 1))
+    payload_size += (std::bit_width(stream.size() | 1) + 6) / 7 + stream.size();
+  return payload_size +
+         (has_record_checksum(header, payload_size) ? get_record_checksum_size(payload_size) : 0);
+}
+
 void ChunkIndex::append_record(const ChunkHeader& header, uint64_t record,
                                std::span<const ByteSpan> streams, Bytes& output) {
   const size_t start = output.size();
@@ -141,7 +154,7 @@ void ChunkIndex::append_record(const ChunkHeader& header, uint64_t record,
     append_varint(output, stream.size());
   for (const ByteSpan stream : streams) append_bytes(output, stream);
   const size_t payload_size = output.size() - start;
-  if (!header.is_sample_major() || payload_size == 0) return;
+  if (!has_record_checksum(header, payload_size)) return;
   const uint32_t checksum = compute_crc32c(ByteSpan(output).last(payload_size), record);
   append_bytes(output, {reinterpret_cast<const uint8_t*>(&checksum),
                         get_record_checksum_size(payload_size)});

@@ -22,6 +22,8 @@ class ChunkIndex {
   /// Appends record number `record` of a chunk with `header`.
   static void append_record(const ChunkHeader& header, uint64_t record,
                             std::span<const ByteSpan> streams, Bytes& output);
+  /// Returns the number of bytes that append_record() appends.
+  static uint64_t compute_record_size(const ChunkHeader& header, std::span<const ByteSpan> streams);
   /// Returns the bytes that precede the records. seal_index() completes them.
   static Bytes build_prefix(const ChunkHeader& header, std::span<const uint64_t> record_sizes);
   /// Writes the size and the checksum of `index` into it.

@@ -14,6 +14,26 @@ const FieldColumn* find_column(const CellBlock& cells, FieldId field_id) {
   return column != cells.columns.end() && column->field_id == field_id ? &*column : nullptr;
 }
 
+uint64_t sum_sizes(std::span<const ByteSpan> streams) {
+  uint64_t size_bytes = 0;
+  for (const ByteSpan stream : streams) size_bytes += stream.size();
+  return size_bytes;
+}
+
+// Clients cache the index, and it saves a seek. Every read needs the first field's site columns;
+// the others join them while they are short.
+uint32_t choose_index_extent_count(const ChunkHeader& header,
+                                   std::span<const uint64_t> extent_sizes) {
+  if (!header.is_sample_major()) return 0;
+  uint64_t size_bytes = 0;
+  uint32_t count = 1;
+  for (; count < header.fields.size(); ++count) {
+    size_bytes += extent_sizes[count];
+    if (size_bytes > 4096 + header.site_count / 32) break;
+  }
+  return count;
+}
+
 }  // namespace
 
 ChunkWriter::ChunkWriter(ChunkHeader header)
@@ -50,8 +70,18 @@ void ChunkWriter::add_block(const CellBlock& cells, uint32_t first_site, uint32_
 }
 
 void ChunkWriter::add_stream(size_t extent, BitWriter& writer) {
-  append_bytes(extents_[extent].bytes, writer.get_bytes());
-  extents_[extent].stream_sizes.push_back(writer.get_bytes().size());
+  constexpr size_t kMinSlabSize = size_t{64} << 10;
+  constexpr size_t kMaxSlabSize = (size_t{8} << 20) - Buffer::kPaddingBytes;
+  const ByteSpan stream = writer.get_bytes();
+  if (stream.size() > unused_slab_bytes_.size()) {
+    const size_t size_bytes =
+        slabs_.empty() ? kMinSlabSize : std::min(slabs_.back().size() * 4, kMaxSlabSize);
+    unused_slab_bytes_ =
+        slabs_.emplace_back(Buffer::allocate(std::max(size_bytes, stream.size()))).get_span();
+  }
+  std::ranges::copy(stream, unused_slab_bytes_.begin());
+  extents_[extent].push_back(unused_slab_bytes_.first(stream.size()));
+  unused_slab_bytes_ = unused_slab_bytes_.subspan(stream.size());
   writer.clear_bits();
 }
 
@@ -67,75 +97,87 @@ void ChunkWriter::choose_record_sizes() {
   for (size_t index = 0; index < header_.fields.size(); ++index) {
     uint64_t cell_size_bytes = 0;
     for (uint32_t group = 0; group < header_.get_group_count(); ++group) {
-      cell_size_bytes += extents_[header_.get_cell_extent(group, index)].bytes.size();
+      cell_size_bytes += sum_sizes(extents_[header_.get_cell_extent(group, index)]);
     }
     header_.fields[index].site_record_block_count =
-        choose_block_count(extents_[index].bytes.size(), 1);
+        choose_block_count(sum_sizes(extents_[index]), 1);
     header_.fields[index].cell_record_block_count =
         choose_block_count(cell_size_bytes, header_.get_group_count());
   }
 }
 
-void ChunkWriter::frame_records(size_t extent, std::vector<uint64_t>& record_sizes) {
-  const Extent input = std::exchange(extents_[extent], {});
+template <typename Visitor>
+void ChunkWriter::visit_records(size_t extent, Visitor visit) const {
+  const std::span<const ByteSpan> streams = extents_[extent];
   const size_t block_stream_count = header_.get_block_stream_count(extent);
-  FIDELIS_CHECK(input.stream_sizes.size() == header_.get_block_count() * block_stream_count);
-  Bytes& records = extents_[extent].bytes;
-  records.reserve(input.bytes.size() + input.stream_sizes.size() * 8);
-  ByteReader reader(input.bytes);
-  std::vector<ByteSpan> streams;
-  for (const size_t& size : input.stream_sizes) {
-    streams.push_back(reader.read_bytes(size));
-    if (streams.size() < header_.get_record_block_count(extent) * block_stream_count &&
-        &size != &input.stream_sizes.back())
-      continue;
-    const size_t start = records.size();
-    ChunkIndex::append_record(header_, record_sizes.size(), streams, records);
-    record_sizes.push_back(records.size() - start);
-    streams.clear();
+  FIDELIS_CHECK(streams.size() == header_.get_block_count() * block_stream_count);
+  const size_t record_stream_count = header_.get_record_block_count(extent) * block_stream_count;
+  for (size_t first = 0; first < streams.size(); first += record_stream_count)
+    visit(streams.subspan(first, std::min(record_stream_count, streams.size() - first)));
+}
+
+void ChunkWriter::frame_records(size_t end_extent, const std::function<void(ByteSpan)>& write) {
+  Bytes record;
+  for (; framed_extent_count_ < end_extent; ++framed_extent_count_) {
+    visit_records(framed_extent_count_, [&](std::span<const ByteSpan> streams) {
+      record.clear();
+      ChunkIndex::append_record(header_, framed_record_count_++, streams, record);
+      write(record);
+    });
   }
 }
 
-// Clients cache the index, and it saves a seek. Every read needs the first field's site columns;
-// the others join them while they are short.
-uint32_t ChunkWriter::choose_index_extent_count() const {
-  if (!header_.is_sample_major()) return 0;
-  uint64_t size_bytes = 0;
-  uint32_t count = 1;
-  for (; count < header_.fields.size(); ++count) {
-    size_bytes += extents_[count].bytes.size();
-    if (size_bytes > 4096 + header_.site_count / 32) break;
-  }
-  return count;
-}
-
-Result<EncodedChunk> ChunkWriter::finish_chunk() {
+Result<ChunkWriter::FramedIndex> ChunkWriter::build_index() {
   choose_record_sizes();
   std::vector<uint64_t> record_sizes;
-  for (size_t extent = 0; extent < extents_.size(); ++extent) frame_records(extent, record_sizes);
-  header_.index_extent_count = choose_index_extent_count();
-  const Bytes prefix = ChunkIndex::build_prefix(header_, record_sizes);
-  uint64_t index_size = prefix.size();
-  for (size_t extent = 0; extent < header_.index_extent_count; ++extent)
-    index_size += extents_[extent].bytes.size();
-  const uint64_t record_bytes = std::reduce(record_sizes.begin(), record_sizes.end());
+  std::vector<uint64_t> extent_sizes(extents_.size());
+  for (size_t extent = 0; extent < extents_.size(); ++extent) {
+    visit_records(extent, [&](std::span<const ByteSpan> streams) {
+      extent_sizes[extent] +=
+          record_sizes.emplace_back(ChunkIndex::compute_record_size(header_, streams));
+    });
+  }
   if (!record_sizes.empty() && std::ranges::max(record_sizes) > INT32_MAX) {
     return make_error(ErrorCode::kResourceExhausted,
                       "tile record is too large: size_bytes={} max={}",
                       std::ranges::max(record_sizes), INT32_MAX);
   }
-  if (index_size > INT32_MAX) {
+  header_.index_extent_count = choose_index_extent_count(header_, extent_sizes);
+  Bytes index = ChunkIndex::build_prefix(header_, record_sizes);
+  const uint64_t chunk_size = index.size() + std::reduce(extent_sizes.begin(), extent_sizes.end());
+  frame_records(header_.index_extent_count, [&](ByteSpan record) { append_bytes(index, record); });
+  if (index.size() > INT32_MAX) {
     return make_error(ErrorCode::kResourceExhausted,
-                      "tile index is too large: index_size_bytes={} max={}", index_size, INT32_MAX);
+                      "tile index is too large: index_size_bytes={} max={}", index.size(),
+                      INT32_MAX);
   }
-  const Buffer chunk = Buffer::allocate(prefix.size() + record_bytes);
-  uint8_t* end = std::ranges::copy(prefix, chunk.data()).out;
-  for (Extent& extent : extents_) {
-    end = std::ranges::copy(extent.bytes, end).out;
-    extent = {};
-  }
-  ChunkIndex::seal_index(chunk.get_span().first(index_size));
-  return EncodedChunk{chunk, static_cast<uint32_t>(index_size)};
+  ChunkIndex::seal_index(index);
+  return FramedIndex{std::move(index), chunk_size};
+}
+
+void ChunkWriter::write_chunk(const FramedIndex& index,
+                              const std::function<void(ByteSpan)>& write) {
+  write(index.bytes);
+  frame_records(extents_.size(), write);
+  extents_.clear();
+  slabs_.clear();
+}
+
+Result<EncodedChunk> ChunkWriter::finish_chunk() {
+  const FramedIndex index = FIDELIS_TRY(build_index());
+  const Buffer chunk = Buffer::allocate(index.chunk_size_bytes);
+  uint8_t* end = chunk.data();
+  write_chunk(index, [&](ByteSpan bytes) { end = std::ranges::copy(bytes, end).out; });
+  FIDELIS_CHECK(end == chunk.data() + chunk.size());
+  return EncodedChunk{chunk, static_cast<uint32_t>(index.bytes.size())};
+}
+
+Result<ChunkSummary> ChunkWriter::summarize_chunk() {
+  const FramedIndex index = FIDELIS_TRY(build_index());
+  DigestBuilder digest;
+  write_chunk(index, [&](ByteSpan bytes) { digest.add_bytes(bytes); });
+  return ChunkSummary{index.chunk_size_bytes, static_cast<uint32_t>(index.bytes.size()),
+                      digest.get_digest()};
 }
 
 void ModelFitter::add_cells(const CellBlock& cells, uint32_t site_count) {

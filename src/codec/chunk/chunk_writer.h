@@ -1,7 +1,10 @@
 #pragma once
 
+#include <functional>
+
 #include "codec/chunk/chunk_header.h"
 #include "codec/entropy/symbol_histogram.h"
+#include "codec/tile_encoder.h"
 
 namespace fidelis::codec {
 
@@ -20,24 +23,39 @@ class ChunkWriter {
   void add_cells(const CellBlock& cells);
   /// Errors: kResourceExhausted if the index or a record exceeds 2 GiB.
   Result<EncodedChunk> finish_chunk();
+  /// Replaces finish_chunk() for a caller that needs no bytes, and saves their memory.
+  Result<ChunkSummary> summarize_chunk();
 
  private:
-  struct Extent {
+  using Extent = std::vector<ByteSpan>;
+  struct FramedIndex {
     Bytes bytes;
-    std::vector<size_t> stream_sizes;
+    uint64_t chunk_size_bytes;
   };
 
   void add_block(const CellBlock& cells, uint32_t first_site, uint32_t site_count);
   /// Clears `writer`.
   void add_stream(size_t extent, BitWriter& writer);
   void choose_record_sizes();
-  /// Replaces the streams of `extent` with records, and appends their sizes.
-  void frame_records(size_t extent, std::vector<uint64_t>& record_sizes);
-  uint32_t choose_index_extent_count() const;
+  /// Calls `visit(streams)` for each record of `extent`.
+  template <typename Visitor>
+  void visit_records(size_t extent, Visitor visit) const;
+  /// Completes the header, and returns the sealed index.
+  Result<FramedIndex> build_index();
+  /// Passes the records of the extents before `end_extent` to `write`, continuing the last call.
+  void frame_records(size_t end_extent, const std::function<void(ByteSpan)>& write);
+  /// Passes all bytes of the chunk to `write`, and frees the streams.
+  void write_chunk(const FramedIndex& index, const std::function<void(ByteSpan)>& write);
 
   ChunkHeader header_;
   std::vector<FieldRole> roles_;
   std::vector<Extent> extents_;
+  /// Hold the streams in the order of their encoding. A growing array per extent would cost a
+  /// copy and new pages at each doubling.
+  std::vector<Buffer> slabs_;
+  MutableByteSpan unused_slab_bytes_;
+  size_t framed_extent_count_ = 0;
+  uint64_t framed_record_count_ = 0;
   BitWriter site_writer_;
   std::vector<BitWriter> cell_writers_;
 };
