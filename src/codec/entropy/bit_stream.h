@@ -20,20 +20,29 @@ inline uint64_t load_bits(const uint8_t* bytes, size_t position) {
 /// Appends bits to memory that the caller has reserved. Small enough to live in registers.
 class BitCursor {
  public:
+  static constexpr unsigned kMaxShortBitCount = 56;
+
   BitCursor() = default;
-  /// `word` holds the first `bit_count` bits of the 8 bytes at `address`.
+  /// `word` holds the first `bit_count` bits of the byte at `address`.
   explicit BitCursor(uint8_t* address, uint64_t word = 0, unsigned bit_count = 0)
       : address_(address), word_(word), bit_count_(bit_count) {}
 
   /// `bit_count` is at most 64, and `bits` has no higher bit set.
   void write_bits(uint64_t bits, unsigned bit_count) {
+    const uint64_t carry = (bits >> 1) >> (63 - bit_count_);
+    const bool has_carry = bit_count_ + bit_count >= 64;
+    write_short_bits(bits, bit_count);
+    word_ = has_carry ? carry : word_;
+  }
+
+  /// As write_bits(), and faster, for up to kMaxShortBitCount bits.
+  void write_short_bits(uint64_t bits, unsigned bit_count) {
     word_ |= bits << bit_count_;
     store_unaligned(address_, word_);
-    const uint64_t carry = (bits >> 1) >> (63 - bit_count_);
     bit_count_ += bit_count;
-    word_ = bit_count_ >= 64 ? carry : word_;
-    address_ += size_t{bit_count_ / 64} * 8;
-    bit_count_ %= 64;
+    address_ += bit_count_ / 8;
+    word_ >>= bit_count_ & kMaxShortBitCount;
+    bit_count_ %= 8;
   }
 
   /// Stores the pending bits, and returns the number of bits since `start`.
@@ -54,10 +63,9 @@ class BitWriter {
   BitCursor open_cursor(size_t max_bit_count) {
     const size_t required_size = (bit_count_ + max_bit_count) / 8 + 24;
     if (bytes_.size() < required_size) bytes_.resize(std::max(required_size, bytes_.size() * 2));
-    uint8_t* address = bytes_.data() + bit_count_ / 64 * 8;
-    const unsigned used_count = bit_count_ % 64;
-    return BitCursor(address, load_unaligned<uint64_t>(address) & get_low_mask(used_count),
-                     used_count);
+    uint8_t* address = bytes_.data() + bit_count_ / 8;
+    const unsigned used_count = bit_count_ % 8;
+    return BitCursor(address, *address & get_low_mask(used_count), used_count);
   }
   void close_cursor(const BitCursor& cursor) { bit_count_ = cursor.flush_bits(bytes_.data()); }
 
@@ -71,8 +79,10 @@ class BitWriter {
   void write_gamma(uint32_t value) {
     const uint64_t code = uint64_t{value} + 1;
     const unsigned low_count = std::bit_width(code) - 1;
-    write_bits(uint64_t{1} << low_count, low_count + 1);
-    write_bits(code & get_low_mask(low_count), low_count);
+    BitCursor cursor = open_cursor(low_count * 2 + 1);
+    cursor.write_short_bits(uint64_t{1} << low_count, low_count + 1);
+    cursor.write_short_bits(code & get_low_mask(low_count), low_count);
+    close_cursor(cursor);
   }
 
   /// The last byte is padded with zero bits. Valid until the next write.

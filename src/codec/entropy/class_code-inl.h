@@ -110,13 +110,23 @@ HWY_INLINE hn::Vec<hn::Half<ByteTag>> find_classes(const SymbolModel& model, Wor
   return hn::DemoteTo(hn::Half<ByteTag>(), hn::BitCast(hn::RebindToSigned<WordTag>(), classes));
 }
 
-/// Appends the bits of `values` that `masks` select, 8 bytes at a time.
+/// Appends the bits of `values` that `masks` select, 16 bytes at a time.
 HWY_INLINE void write_masked_bits(const uint8_t* values, const uint8_t* masks, size_t size_bytes,
                                   BitCursor& cursor) {
-  for (size_t offset = 0; offset < size_bytes; offset += 8) {
+  const auto extract_word = [=](size_t offset) HWY_ATTR {
     const auto mask = load_unaligned<uint64_t>(masks + offset);
-    cursor.write_bits(extract_bits(load_unaligned<uint64_t>(values + offset), mask),
-                      std::popcount(mask));
+    return std::pair<uint64_t, unsigned>(
+        extract_bits(load_unaligned<uint64_t>(values + offset), mask), std::popcount(mask));
+  };
+  for (size_t offset = 0; offset < size_bytes; offset += 16) {
+    const auto [first_bits, first_count] = extract_word(offset);
+    const auto [second_bits, second_count] = extract_word(offset + 8);
+    if (first_count + second_count <= BitCursor::kMaxShortBitCount) [[likely]] {
+      cursor.write_short_bits(first_bits | second_bits << first_count, first_count + second_count);
+    } else {
+      cursor.write_bits(first_bits, first_count);
+      cursor.write_bits(second_bits, second_count);
+    }
   }
 }
 
@@ -147,8 +157,8 @@ HWY_INLINE void encode_classes(const SymbolModel& model, uint8_t* contexts, uint
     hn::StoreU(codes, byte_tag, unary_codes + lane);
     hn::StoreU(codes + codes - hn::Set(byte_tag, 1), byte_tag, &unary_masks[lane]);
   }
-  std::fill_n(&unary_masks[count], 8, 0);
-  std::fill_n(&offset_masks[count], 4, 0);
+  std::fill_n(&unary_masks[count], 16, 0);
+  std::fill_n(&offset_masks[count], 8, 0);
   BitCursor cursor = writer.open_cursor(count * (kClassCount + 16));
   write_masked_bits(unary_codes, unary_masks.data(), count, cursor);
   write_masked_bits(reinterpret_cast<const uint8_t*>(ranks),

@@ -21,8 +21,10 @@ void write_values(std::span<const uint32_t> values, unsigned low_bit_count, BitW
   BitCursor cursor = writer.open_cursor(bit_count);
   for (const uint32_t value : values) {
     uint32_t quotient = value >> low_bit_count;
-    for (; quotient >= 64; quotient -= 64) cursor.write_bits(0, 64);
-    cursor.write_bits(uint64_t{1} << quotient, quotient + 1);
+    constexpr unsigned kStep = BitCursor::kMaxShortBitCount;
+    for (; quotient >= kStep; quotient -= kStep) [[unlikely]]
+      cursor.write_short_bits(0, kStep);
+    cursor.write_short_bits(uint64_t{1} << quotient, quotient + 1);
   }
   const uint64_t mask = get_low_mask(low_bit_count);
   const size_t paired_count = values.size() & ~size_t{1};
