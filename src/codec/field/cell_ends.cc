@@ -1,5 +1,7 @@
 #include "codec/field/cell_ends.h"
 
+#include <numeric>
+
 namespace fidelis::codec {
 namespace {
 
@@ -21,7 +23,7 @@ void find_ends(const Grid& grid, const FieldPlanes& field) {
       grid, field.row_counts[0], [=](size_t lane, int16_t count) { ends[lane] = count * 2; },
       counts);
   for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
-    for_each_cell(
+    for_each_cell<kByteLoop>(
         grid, field.row_counts[index],
         [=, values = field.values[index].data()](size_t lane, int16_t count) {
           const uint8_t end = ends[lane];
@@ -39,31 +41,26 @@ void find_ends(const Grid& grid, const FieldPlanes& field) {
   }
 }
 
+/// Returns the first rule that all cells follow.
 int32_t find_rule(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field) {
-  return run_vectorized([grid, row_count = field.row_counts[0],
-                         counts = field.numeric_counts.data(), states = calls.states.data(),
-                         ends = field.ends.data()] {
-    uint8_t called_differences = 0;
-    // For missing calls, by rule.
-    std::array<uint8_t, kNoRule> differences{};
+  // Per sample, one bit for each rule that a cell breaks.
+  const Plane<uint8_t> violations(grid.pitch, 0);
+  run_vectorized([pitch = size_t{grid.pitch}, row_count = field.row_counts[0],
+                  counts = field.numeric_counts.data(), states = calls.states.data(),
+                  ends = field.ends.data(), violations = violations.data()] {
     for (size_t row = 0; row < row_count; ++row) {
-      const auto count = static_cast<uint8_t>(counts[row]);
-      const uint8_t complete_end = count * 2;
-      const uint8_t all_missing_end = apply_rule(kAllMissingIfCallMissing, count, kMissingCall);
-      for (size_t lane = row * grid.pitch; lane < row * grid.pitch + grid.sample_count; ++lane) {
-        const uint8_t missing_mask = states[lane] == kMissingCall ? 0xff : 0;
-        called_differences |= (ends[lane] ^ complete_end) & ~missing_mask;
-        differences[kAllComplete] |= (ends[lane] ^ complete_end) & missing_mask;
-        differences[kDotIfCallMissing] |= ends[lane] & missing_mask;
-        differences[kAllMissingIfCallMissing] |= (ends[lane] ^ all_missing_end) & missing_mask;
-      }
+      visit_lanes<kByteLoop>(pitch, [=, count = static_cast<uint8_t>(counts[row])](size_t sample) {
+        const size_t lane = row * pitch + sample;
+        uint8_t bits = violations[sample];
+#pragma unroll
+        for (int32_t rule = 0; rule < kNoRule; ++rule)
+          bits |= ends[lane] != apply_rule(rule, count, states[lane]) ? 1U << rule : 0;
+        violations[sample] = bits;
+      });
     }
-    if (called_differences != 0) return kNoRule;
-    return differences[0] == 0   ? kAllComplete
-           : differences[1] == 0 ? kDotIfCallMissing
-           : differences[2] == 0 ? kAllMissingIfCallMissing
-                                 : kNoRule;
   });
+  return std::countr_one(std::reduce(violations.data(), violations.data() + grid.sample_count,
+                                     uint8_t{0}, std::bit_or<uint8_t>()));
 }
 
 /// A symbol is 0 for a complete cell, 1 for ".", and otherwise counts the end from the back.
