@@ -1,5 +1,6 @@
 #include "codec/tile_encoder.h"
 
+#include "base/thread_pool.h"
 #include "codec/chunk/cell_digest.h"
 #include "codec/chunk/chunk_writer.h"
 #include "codec/chunk/tile_source.h"
@@ -63,40 +64,79 @@ Status check_digest(const Digest& expected, const Digest& actual, ErrorCode code
                     expected.format_hex(), actual.format_hex());
 }
 
+/// Enough to occupy the threads that are idle while the last tiles of a batch are built.
+size_t choose_run_count(const ChunkHeader& tile, const ThreadPool* thread_pool) {
+  constexpr size_t kMaxRunCount = 16;
+  if (thread_pool == nullptr) return 1;
+  return std::clamp<size_t>(tile.site_count / get_step_site_count(tile), 1, kMaxRunCount);
+}
+
+/// Cuts the tile into choose_run_count() runs of whole steps, and calls `visit` with each step of a
+/// run in order. Runs are concurrent.
+Status visit_runs(const TileSource& source, ThreadPool* thread_pool,
+                  const std::function<void(size_t run, const CellBlock&)>& visit) {
+  const uint32_t site_count = source.get_header().site_count;
+  const uint32_t step_site_count = get_step_site_count(source.get_header());
+  const size_t step_count = (site_count + step_site_count - 1) / step_site_count;
+  const size_t run_count = choose_run_count(source.get_header(), thread_pool);
+  const auto visit_run = [&](size_t run) -> Status {
+    const ScratchScope scratch_scope;
+    for (size_t step = run * step_count / run_count; step < (run + 1) * step_count / run_count;
+         ++step) {
+      const auto first_site = static_cast<uint32_t>(step * step_site_count);
+      FIDELIS_TRY(source.visit_sites(first_site, std::min(step_site_count, site_count - first_site),
+                                     [&](const CellBlock& cells) { visit(run, cells); }));
+    }
+    return {};
+  };
+  return thread_pool == nullptr ? visit_run(0) : thread_pool->run_parallel(run_count, visit_run);
+}
+
+Digest join_digests(std::span<const CellDigest> digests) {
+  CellDigest joined;
+  for (const CellDigest& digest : digests) joined.add_digest(digest);
+  return joined.get_digest();
+}
+
 Status verify_chunk(const Buffer& chunk, const Digest& expected, ErrorCode code,
-                    std::string_view subject) {
+                    std::string_view subject, ThreadPool* thread_pool = nullptr) {
   TileSource source;
   FIDELIS_TRY(source.add_chunk(chunk));
-  CellDigest digest;
-  FIDELIS_TRY(source.visit_all_sites(get_step_site_count(source.get_header()),
-                                     [&](const CellBlock& cells) { digest.add_cells(cells); }));
-  return check_digest(expected, digest.get_digest(), code, subject);
+  std::vector<CellDigest> digests(choose_run_count(source.get_header(), thread_pool));
+  FIDELIS_TRY(visit_runs(source, thread_pool, [&](size_t run, const CellBlock& cells) {
+    digests[run].add_cells(cells);
+  }));
+  return check_digest(expected, join_digests(digests), code, subject);
 }
 
 /// Encodes both layouts, and verifies the sample-major one against `cell_digest`, or without that
 /// against the cells of `source`.
 Result<EncodedTile> encode_tile(const TileSource& source, const ChunkHeader& tile,
-                                const std::optional<Digest>& cell_digest) {
+                                const std::optional<Digest>& cell_digest,
+                                ThreadPool* thread_pool = nullptr) {
   const ScratchScope scratch_scope;
   ChunkHeader header = derive_header(tile, Layout::kSampleMajor);
   ChunkHeader position_header = derive_header(tile, Layout::kPositionMajor);
   FIDELIS_TRY(fit_models(source, {&header, &position_header}));
-  ChunkWriter position_writer(position_header);
-  ChunkWriter sample_writer(header);
-  CellDigest source_digest;
-  FIDELIS_TRY(source.visit_all_sites(header.unit_site_count, [&](const CellBlock& cells) {
-    position_writer.add_cells(cells);
-    sample_writer.add_cells(cells);
-    if (!cell_digest) source_digest.add_cells(cells);
+  const size_t run_count = choose_run_count(source.get_header(), thread_pool);
+  std::vector<ChunkWriter> position_writers(run_count, ChunkWriter(position_header));
+  std::vector<ChunkWriter> sample_writers(run_count, ChunkWriter(header));
+  std::vector<CellDigest> source_digests(run_count);
+  FIDELIS_TRY(visit_runs(source, thread_pool, [&](size_t run, const CellBlock& cells) {
+    position_writers[run].add_cells(cells);
+    sample_writers[run].add_cells(cells);
+    if (!cell_digest) source_digests[run].add_cells(cells);
   }));
-  EncodedTile result{.position_major = FIDELIS_TRY(position_writer.summarize_chunk()),
-                     .cell_digest = cell_digest.value_or(source_digest.get_digest())};
-  const EncodedChunk chunk = FIDELIS_TRY(sample_writer.finish_chunk());
+  EncodedTile result{.position_major = FIDELIS_TRY(
+                         ChunkWriter::join_writers(std::move(position_writers)).summarize_chunk()),
+                     .cell_digest = cell_digest.value_or(join_digests(source_digests))};
+  const EncodedChunk chunk =
+      FIDELIS_TRY(ChunkWriter::join_writers(std::move(sample_writers)).finish_chunk());
   result.sample_major_chunk = chunk.bytes;
   result.sample_major = {chunk.bytes.size(), chunk.index_size_bytes,
                          compute_digest(chunk.bytes.get_span())};
-  FIDELIS_TRY(
-      verify_chunk(chunk.bytes, result.cell_digest, ErrorCode::kCorruption, "the encoded tile"));
+  FIDELIS_TRY(verify_chunk(chunk.bytes, result.cell_digest, ErrorCode::kCorruption,
+                           "the encoded tile", thread_pool));
   return result;
 }
 
@@ -175,7 +215,8 @@ Result<Buffer> encode_tile_block(const TileSchema& schema, const CellBlock& cell
   return block;
 }
 
-Result<EncodedTile> build_tile(const TileSchema& schema, std::span<const Buffer> blocks) {
+Result<EncodedTile> build_tile(const TileSchema& schema, std::span<const Buffer> blocks,
+                               ThreadPool* thread_pool) {
   if (blocks.empty())
     return make_error(ErrorCode::kInvalidArgument, "a tile needs a block: block_count=0");
   TileSource source;
@@ -199,7 +240,7 @@ Result<EncodedTile> build_tile(const TileSchema& schema, std::span<const Buffer>
     }
     field.is_position_major = schema.fields[field.id].is_position_major;
   }
-  return encode_tile(source, tile, digest.get_digest());
+  return encode_tile(source, tile, digest.get_digest(), thread_pool);
 }
 
 Result<Buffer> transpose_chunk(const Buffer& chunk, const Digest& cell_digest) {

@@ -12,6 +12,8 @@
 /// calling thread, and does no I/O.
 namespace fidelis {
 
+class ThreadPool;
+
 struct FieldSpec {
   /// Selects the predictor (GT, AD, DP, ...), and so changes only the size.
   std::string name;
@@ -51,7 +53,9 @@ Result<Buffer> encode_tile_block(const TileSchema& schema, const CellBlock& cell
 
 /// Builds a tile from its blocks in site order, and verifies that decoding the sample-major chunk
 /// reproduces the cell digest. Memory is the compressed tile plus one decoded segment.
-Result<EncodedTile> build_tile(const TileSchema& schema, std::span<const Buffer> blocks);
+/// Idle threads of `thread_pool`, if given, share the work; the result is the same.
+Result<EncodedTile> build_tile(const TileSchema& schema, std::span<const Buffer> blocks,
+                               ThreadPool* thread_pool = nullptr);
 
 /// Returns the chunk of the other layout. The caller compares it with its recorded digest.
 /// Errors: kCorruption when `chunk` is invalid or its cells do not match `cell_digest`;

@@ -133,7 +133,7 @@ Result<BatchEncoder::GroupOutput> BatchEncoder::encode_tile(const TileSchema& sc
   blocks.reserve(parts.size());
   for (const StoredBytes& part : parts) blocks.push_back(FIDELIS_TRY(part.load_bytes()));
   parts.clear();
-  EncodedTile tile = FIDELIS_TRY(build_tile(schema, blocks));
+  EncodedTile tile = FIDELIS_TRY(build_tile(schema, blocks, &tile_pool_));
   slot.set_cell_digest(tile.cell_digest.serialize_bytes());
   *slot.mutable_primary() = describe_chunk(tile.sample_major);
   *slot.mutable_secondary() = describe_chunk(tile.position_major);

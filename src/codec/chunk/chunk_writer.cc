@@ -48,6 +48,17 @@ void ChunkWriter::add_cells(const CellBlock& cells) {
   }
 }
 
+ChunkWriter ChunkWriter::join_writers(std::vector<ChunkWriter> writers) {
+  ChunkWriter joined = std::move(writers[0]);
+  for (const ChunkWriter& writer : std::span(writers).subspan(1)) {
+    joined.slabs_.insert(joined.slabs_.end(), writer.slabs_.begin(), writer.slabs_.end());
+    for (size_t index = 0; index < joined.extents_.size(); ++index) {
+      std::ranges::copy(writer.extents_[index], std::back_inserter(joined.extents_[index]));
+    }
+  }
+  return joined;
+}
+
 void ChunkWriter::add_block(const CellBlock& cells, uint32_t first_site, uint32_t site_count) {
   const auto allele_counts = std::span(cells.allele_counts).subspan(first_site, site_count);
   const bool is_sample_major = header_.is_sample_major();

@@ -21,6 +21,9 @@ class ChunkWriter {
 
   /// `cells` has all samples, and a multiple of the unit's sites unless it ends the tile.
   void add_cells(const CellBlock& cells);
+  /// Joins writers of one header that have encoded consecutive runs of sites. There is at least
+  /// one.
+  static ChunkWriter join_writers(std::vector<ChunkWriter> writers);
   /// Errors: kResourceExhausted if the index or a record exceeds 2 GiB.
   Result<EncodedChunk> finish_chunk();
   /// Replaces finish_chunk() for a caller that needs no bytes, and saves their memory.

@@ -42,7 +42,7 @@ CellBlock select_cells(const CellBlock& cells, const OwnedSelection& selection) 
   return result;
 }
 
-EncodedTile encode_test_tile(const TestTile& tile) {
+EncodedTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool) {
   std::vector<Buffer> blocks;
   OwnedSelection selection = select_all(tile.cells);
   for (uint32_t site = 0; site < tile.cells.site_count; site += tile.schema.block_site_count) {
@@ -52,7 +52,7 @@ EncodedTile encode_test_tile(const TestTile& tile) {
     blocks.push_back(expect_value(encode_tile_block(
         tile.schema, select_cells(tile.cells, selection), 0, tile.cells.sample_count)));
   }
-  return expect_value(build_tile(tile.schema, blocks));
+  return expect_value(build_tile(tile.schema, blocks, thread_pool));
 }
 
 Buffer transpose_tile(const EncodedTile& tile) {

@@ -41,7 +41,7 @@ OwnedSelection select_all(const CellBlock& cells);
 CellBlock select_cells(const CellBlock& cells, const OwnedSelection& selection);
 
 /// Encodes `tile` in blocks of `schema.block_site_count` sites.
-EncodedTile encode_test_tile(const TestTile& tile);
+EncodedTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool = nullptr);
 Buffer transpose_tile(const EncodedTile& tile);
 std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary);
 /// Decodes from copies of just the planned ranges.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/byte_io.h"
+#include "base/thread_pool.h"
+#include "codec/chunk/chunk_header.h"
 #include "tests/unit/tile_codec/test_tile.h"
 
 namespace fidelis {
@@ -20,6 +22,15 @@ Bytes get_cell_prefix(const CellBlock& cells, FieldId field_id, uint32_t site, u
   const FieldColumn& column = cells.columns[field_id];
   const uint8_t* cell = column.rows[site] + sample * column.shapes[site].get_cell_size();
   return {cell, cell + count};
+}
+
+TEST(TileEncoder, ParallelBuildGivesTheSameChunks) {
+  ThreadPool thread_pool(3);
+  const TestTile tile = generate_realistic_tile(1, 3 * codec::kMaxUnitSiteCount + 5, 3);
+  const EncodedTile expected = encode_test_tile(tile);
+  const EncodedTile actual = encode_test_tile(tile, &thread_pool);
+  EXPECT_EQ(actual.sample_major.digest, expected.sample_major.digest);
+  EXPECT_EQ(actual.position_major.digest, expected.position_major.digest);
 }
 
 TEST(TileEncoder, ErasedTileDoesNotDependOnTheErasedValues) {
