@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "base/config_file.h"
+#include "base/digest.h"
 #include "base/log.h"
 #include "base/random.h"
 
@@ -15,6 +16,12 @@ struct Identity {
   std::string cluster_id;
   uint64_t node_id = 0;
   uint64_t disk_id = 0;
+
+  std::string format_keys() const {
+    return fmt::format("format_version = {}\ncluster_id = \"{}\"\nnode_id = {}\ndisk_id = {}\n",
+                       format_version, cluster_id, node_id, disk_id);
+  }
+  uint32_t compute_checksum() const { return compute_crc32c(view_as_bytes(format_keys())); }
 };
 
 /// Errors: kUnsupported for a newer format; any other means that the file is absent or damaged.
@@ -30,6 +37,11 @@ Result<Identity> load_identity(const std::filesystem::path& path) {
   identity.cluster_id = FIDELIS_TRY(file.get_string("cluster_id"));
   identity.node_id = FIDELIS_TRY(file.get_unsigned("node_id"));
   identity.disk_id = FIDELIS_TRY(file.get_unsigned("disk_id"));
+  // Without it, a flipped bit would make the directory look like another cluster's.
+  const uint64_t checksum = identity.compute_checksum();
+  if (FIDELIS_TRY(file.get_unsigned("checksum", checksum)) != checksum) {
+    return make_error(ErrorCode::kCorruption, "checksum mismatch: path={}", path.string());
+  }
   return identity;
 }
 
@@ -45,8 +57,7 @@ Result<Identity> load_or_create_identity(const std::filesystem::path& path,
   Identity identity{
       .cluster_id = cluster_id, .node_id = node_id, .disk_id = generate_random_id() >> 1 | 1};
   FIDELIS_TRY(write_file_atomically(
-      path, fmt::format("format_version = {}\ncluster_id = \"{}\"\nnode_id = {}\ndisk_id = {}\n",
-                        identity.format_version, cluster_id, node_id, identity.disk_id)));
+      path, fmt::format("{}checksum = {}\n", identity.format_keys(), identity.compute_checksum())));
   return identity;
 }
 

@@ -129,6 +129,16 @@ TEST(DataDirectory, RefusesAnotherOwnerASecondProcessAndANewerFormat) {
   EXPECT_NE(open_directory("a", 1)->get_disk_id(), disk_id);
 }
 
+TEST(DataDirectory, ReplacesAnIdentityWithAChangedValue) {
+  const ScratchDirectory directory;
+  ASSERT_TRUE(DataDirectory::open_directory(directory.get_path(), "intact", 1));
+  const std::filesystem::path path = directory.get_path() / "identity.toml";
+  std::string content = *read_file(path);
+  content[content.find("intact")] ^= 1;
+  std::ofstream(path) << content;
+  EXPECT_TRUE(DataDirectory::open_directory(directory.get_path(), "intact", 1));
+}
+
 TEST(RecordStore, ReplacesListsAndDetectsDamage) {
   const ScratchDirectory directory;
   RecordStore records(directory.get_path() / "records");
