@@ -4,6 +4,7 @@ import pytest
 from partitions import PARTITIONS
 
 from harness import wait_until
+from harness.deployment import read_server_config
 
 
 @pytest.fixture
@@ -27,4 +28,27 @@ def test_partition(scenario, partition_network):
     scenario.assert_promises()
     wait_until(lambda: scenario.cluster.get_status()["live_machine_count"] == 10)
     scenario.wait_for_progress()
+    scenario.finish_run()
+
+
+def test_coordinators_that_reach_only_etcd_do_not_keep_replacing_each_other(scenario):
+    faults, cluster = scenario.faults, scenario.cluster
+
+    def count_elections():
+        paths = (cluster.directory / "logs").glob("*.coordinator.log")
+        return sum(path.read_text().count("elected maintenance leader") for path in paths)
+
+    victims = faults.choose_victims()
+    initial_count = count_elections()
+    for victim in victims:
+        address = read_server_config(cluster, victim, "coordinator")["listen_address"]
+        callers = faults.get_group_ids(set(victims) - {victim})
+        faults.packet_filter.drop_packets("original", callers, [int(address.rpartition(":")[2])])
+    try:
+        wait_until(lambda: count_elections() > initial_count)
+        # Long enough for several rounds of failed probes.
+        scenario.wait_for_batches(25)
+        assert count_elections() - initial_count < len(victims)
+    finally:
+        faults.packet_filter.remove_rules()
     scenario.finish_run()

@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kProbeTimeout = 2s;
 constexpr unsigned kMaxFailedProbeCount = 3;
-/// Two coordinators that reach etcd but not each other would otherwise replace each other
-/// endlessly. If the successor has really failed, another follower replaces it.
+/// For a former leader that has reached none of its successors. Coordinators that reach etcd but
+/// not each other would otherwise replace each other endlessly. If a successor has really failed,
+/// another follower replaces it.
 constexpr unsigned kMaxFailedSuccessorProbeCount = 200;
 
 }  // namespace
@@ -26,7 +27,7 @@ void LeaderElection::run_election() {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   auto leader = snapshot->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
   const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
-  if (term_revision_ != 0) successor_revision_ = leader_revision;
+  if (term_revision_ != 0) has_reached_successor_ = false;
   set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
   if (term_revision_ != 0 || snapshot->get_revision() == 0) return;
   if (!has_leader_failed(leader, leader_revision)) return;
@@ -48,12 +49,11 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
   if (std::exchange(probed_revision_, leader_revision) != leader_revision) failed_probe_count_ = 0;
   const auto reply = context_.session.get_rpc_client().call_method<proto::Empty>(
       leader.address(), proto::ProbeLeaderRequest(), {.timeout = kProbeTimeout});
+  has_reached_successor_ |= reply.is_ok();
   // While etcd has no quorum every probe fails, through no fault of the leader.
   const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
   failed_probe_count_ = has_failed ? failed_probe_count_ + 1 : 0;
-  return failed_probe_count_ >= (leader_revision == successor_revision_
-                                     ? kMaxFailedSuccessorProbeCount
-                                     : kMaxFailedProbeCount);
+  return failed_probe_count_ >= (has_reached_successor_ ? kMaxFailedProbeCount : kMaxFailedSuccessorProbeCount);
 }
 
 void LeaderElection::set_term(int64_t revision) {

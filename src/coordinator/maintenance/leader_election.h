@@ -30,8 +30,8 @@ class LeaderElection {
   const uint64_t incarnation_id_;
   /// Zero while this process is not the leader.
   int64_t term_revision_ = 0;
-  /// The term that ended this process's latest one.
-  int64_t successor_revision_ = 0;
+  /// False from this process's term until a later leader answers its probe.
+  bool has_reached_successor_ = true;
   int64_t probed_revision_ = 0;
   unsigned failed_probe_count_ = 0;
   PeriodicTask task_;
