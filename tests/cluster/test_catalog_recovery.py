@@ -187,3 +187,27 @@ def test_missing_record_stops_recovery_unless_allowed(cluster, add_batch):
     result = cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
     assert "warning" in result.stderr
     assert cluster.run_command("batches").stdout.startswith("kept\t")
+
+
+def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add_batch, tmp_path):
+    cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
+    cluster.run_command("admin", "pause-maintenance")
+    (tmp_path / "ingest.stripe_written").touch()
+    with pytest.raises(RuntimeError):
+        add_batch(cluster, "only")
+    paths = list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))
+    add_batch(cluster, "only")
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.start_cluster()
+    cluster.run_command("admin", "recover-catalog")
+
+    cluster.run_command("withdraw", "--yes", "only_0")
+    cluster.wait_for_chunks()
+    assert not cluster.get_status()["erasure"]["is_complete"]
+    assert f"{paths[0].name[:16]}-*.chunk" in cluster.run_command("status").stdout
+    for path in paths:
+        path.unlink()
+    cluster.run_command("admin", "scrub")
+    wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])

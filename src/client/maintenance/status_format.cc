@@ -95,6 +95,9 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));
   append_line("  moved", format_transfers(status.repair().moved()));
   append_line("erasure", format_erasure(status.erasure()));
+  for (const std::string& attempt_id : status.erasure().unlisted_attempt_ids()) {
+    append_line("  unlisted chunks", attempt_id + "-*.chunk, of an ingest that the catalog lost");
+  }
   const proto::ScrubStatus& scrub = status.scrub();
   append_line("scrub", !scrub.is_running() && scrub.completed_pass_count() == 0
                            ? "no pass under this leader"

@@ -88,6 +88,19 @@ proto::StorageStatus describe_storage(const CatalogSnapshot& snapshot, const Tot
   return storage;
 }
 
+std::set<uint64_t> find_unlisted_attempts(const CatalogSnapshot& snapshot,
+                                          const InventoryIndex& inventories) {
+  std::set<uint64_t> attempt_ids;
+  for (const auto& [node_id, node] : inventories.get_nodes()) {
+    for (size_t index = 0; !node.is_retired() && index < node.chunks.size();) {
+      const uint64_t attempt_id = node.chunks[index].key.attempt_id;
+      if (snapshot.find_batch(attempt_id) == nullptr) attempt_ids.insert(attempt_id);
+      index += node.count_attempt_chunks(attempt_id);
+    }
+  }
+  return attempt_ids;
+}
+
 }  // namespace
 
 void add_job_report(const StripeJob& job, const JobReport& report, proto::RepairStatus& status) {
@@ -148,6 +161,9 @@ int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
                                       uint64_t removed_chunk_count) {
   proto::ErasureStatus status;
+  for (const uint64_t attempt_id : find_unlisted_attempts(snapshot, table.get_inventories())) {
+    status.add_unlisted_attempt_ids(fmt::format("{:016x}", attempt_id));
+  }
   const int64_t revision = find_erasure_revision(snapshot, table);
   if (revision == 0) {
     status.set_is_complete(true);
@@ -164,9 +180,9 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
       std::ranges::count_if(table.get_inventories().get_nodes(), [&](const auto& entry) {
         return entry.second.revision < revision && !entry.second.is_retired();
       }));
-  status.set_is_complete(status.pending_stripe_count() == 0 &&
-                         status.pending_deletion_count() == 0 &&
-                         status.unconfirmed_node_count() == 0);
+  status.set_is_complete(
+      status.pending_stripe_count() == 0 && status.pending_deletion_count() == 0 &&
+      status.unconfirmed_node_count() == 0 && status.unlisted_attempt_ids().empty());
   return status;
 }
 
