@@ -64,5 +64,7 @@ def run_etcdctl(
         "--command-timeout=2s",
         *arguments,
         check=False,
+        # The catalog's values are binary.
+        errors="backslashreplace",
         env={"ETCDCTL_API": "3", "PATH": cluster.environment["PATH"]},
     )
