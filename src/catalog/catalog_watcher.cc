@@ -1,6 +1,7 @@
 #include "catalog/catalog_watcher.h"
 
 #include "base/log.h"
+#include "catalog/event_consistency.h"
 #include "catalog/snapshot_builder.h"
 
 namespace fidelis {
@@ -111,7 +112,10 @@ Result<SnapshotPointer> CatalogWatcher::load_snapshot() {
     RangeResponse page = FIDELIS_TRY(etcd_.read_range(request, kPageTimeout));
     if (page.has_more) request.key = page.entries.back().key + '\0';
     for (KeyValue& entry : page.entries) FIDELIS_TRY(builder.apply_change({std::move(entry)}));
-    if (!page.has_more) return builder.build_snapshot(request.revision);
+    if (page.has_more) continue;
+    SnapshotPointer snapshot = FIDELIS_TRY(builder.build_snapshot(request.revision));
+    FIDELIS_TRY(check_event_consistency(*snapshot));
+    return snapshot;
   }
   return make_error(ErrorCode::kCancelled, "{}", kStandbyReason);
 }

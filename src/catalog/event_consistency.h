@@ -1,0 +1,11 @@
+#pragma once
+
+#include "catalog/catalog_snapshot.h"
+
+namespace fidelis {
+
+/// Compares the head and the batch records with the events. Damage to etcd's index hides a key or
+/// uncovers its earlier value, which no value's checksum shows. Errors: kCorruption.
+Status check_event_consistency(const CatalogSnapshot& snapshot);
+
+}  // namespace fidelis

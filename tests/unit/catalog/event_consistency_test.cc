@@ -1,0 +1,47 @@
+#include "catalog/event_consistency.h"
+
+#include <gtest/gtest.h>
+
+#include "catalog/catalog_keys.h"
+#include "catalog/snapshot_builder.h"
+#include "coordinator/event_log.h"
+
+namespace fidelis {
+namespace {
+
+using Values = std::map<std::string, std::string>;
+
+/// Returns the keys after a batch's record has been written by `event_count` events.
+Values make_values(uint32_t event_count) {
+  Values values;
+  proto::BatchRecord record;
+  record.set_attempt_id(1);
+  for (uint32_t sequence = 1; sequence <= event_count; ++sequence) {
+    record.add_withdrawn_sample_indexes(sequence);
+    Transaction transaction;
+    convert_to_event(sequence,
+                     transaction.put_value(make_batch_key(1), record.SerializeAsString()));
+    for (const Transaction::Put& put : transaction.puts) values[put.key] = put.value;
+  }
+  return values;
+}
+
+Status check_values(const Values& values) {
+  SnapshotBuilder builder;
+  for (const auto& [key, value] : values) FIDELIS_TRY(builder.apply_change({{key, value, 1}}));
+  return check_event_consistency(*FIDELIS_TRY(builder.build_snapshot(1)));
+}
+
+TEST(EventConsistency, EarlierValueIsRefusedExceptDuringARecovery) {
+  EXPECT_TRUE(check_values(make_values(2)));
+  for (const std::string& key : {make_batch_key(1), std::string(kHeadKey)}) {
+    Values values = make_values(2);
+    values[key] = make_values(1).at(key);
+    EXPECT_TRUE(check_values(values).has_code(ErrorCode::kCorruption)) << key;
+    values[std::string(kRecoveryKey)] = "";
+    EXPECT_TRUE(check_values(values)) << key;
+  }
+}
+
+}  // namespace
+}  // namespace fidelis
