@@ -14,8 +14,12 @@ Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& ma
   proto::PlanScanRequest request;
   request.add_batch_names(manifest.batch_name());
   request.set_omits_tiles(true);
-  const auto plan =
-      FIDELIS_TRY(session.call_coordinator<proto::PlanScanResponse>(request, kCallTimeout));
+  auto response = session.call_coordinator<proto::PlanScanResponse>(request, kCallTimeout);
+  if (response.has_code(ErrorCode::kNotFound)) {
+    return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
+                      manifest.batch_name());
+  }
+  const proto::PlanScanResponse plan = FIDELIS_TRY(response);
   for (const proto::BatchPlan& batch : plan.batches()) {
     if (batch.attempt_id() == manifest.attempt_id() &&
         (batch.selects_all_samples() ||
