@@ -232,17 +232,34 @@ HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t
                                             input, entries));
   }
 #else
-  // Two loops, because in one the compiler chooses by a branch, which is unpredictable.
-  for (int16_t* part = symbols; part < symbols + count; part += 32) {
-    std::array<int16_t, 32> entries;
-    for (size_t lane = 0; lane < entries.size(); ++lane) entries[lane] = table[part[lane] & 0xff];
-    const hn::CappedTag<int16_t, 32> tag;
-    for (size_t lane = 0; lane < entries.size(); lane += hn::MaxLanes(tag)) {
-      const auto input = hn::LoadU(tag, part + lane);
-      hn::StoreU(hn::IfThenElse(hn::Eq(hn::ShiftRight<8>(input), hn::Zero(tag)),
-                                hn::LoadU(tag, &entries[lane]), input),
-                 tag, part + lane);
+  // One shuffle per row of 16 entries. Many vectors need only the first 4 rows.
+  const hn::Repartition<int16_t, ByteTag> tag;
+  const ByteTag byte_tag;
+  constexpr size_t kHalfCount = kByteLaneCount / 2;
+  for (int16_t* part = symbols; part < symbols + count; part += kByteLaneCount) {
+    const auto first = hn::LoadU(tag, part);
+    const auto second = hn::LoadU(tag, part + kHalfCount);
+    // The low bytes of both vectors, alternating.
+    const auto indexes =
+        hn::BitCast(byte_tag, (first & hn::Set(tag, 0xff)) | hn::ShiftLeft<8>(second));
+    auto entries = hn::Zero(byte_tag);
+#pragma unroll
+    for (size_t row = 0; row < kRankedSymbolCount; row += 16) {
+      if (row == 64 &&
+          hn::AllTrue(byte_tag, hn::Eq(indexes & hn::Set(byte_tag, 0xc0), hn::Zero(byte_tag))))
+        break;
+      // Only the selectors of this row stay below 0x80.
+      const auto selectors =
+          hn::SaturatedAdd(indexes - hn::Set(byte_tag, row), hn::Set(byte_tag, 0x70));
+      entries = entries | hn::TableLookupBytesOr0(hn::LoadDup128(byte_tag, table + row), selectors);
     }
+    const auto store_entries = [=](auto input, auto translated, int16_t* output) HWY_ATTR {
+      hn::StoreU(hn::IfThenElse(hn::Eq(hn::ShiftRight<8>(input), hn::Zero(tag)),
+                                translated & hn::Set(tag, 0xff), input),
+                 tag, output);
+    };
+    store_entries(first, hn::BitCast(tag, entries), part);
+    store_entries(second, hn::ShiftRight<8>(hn::BitCast(tag, entries)), part + kHalfCount);
   }
 #endif
 }
