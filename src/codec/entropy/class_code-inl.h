@@ -247,6 +247,19 @@ HWY_INLINE void decode_classes(const SymbolModel& model, const uint8_t* contexts
   reader.set_position(position);
 }
 
+/// Returns the next `count` symbols, before their XOR masks.
+HWY_INLINE Plane<int16_t> decode_coded_symbols(const SymbolModel& model, const uint8_t* contexts,
+                                               size_t count, BitReader& reader) {
+  Plane<int16_t> symbols(count);
+  if (count == 0) return symbols;
+  const Plane<uint8_t> terminators(count);
+  decode_classes(model, contexts, count, reader, terminators.data(),
+                 reinterpret_cast<uint16_t*>(symbols.data()));
+  if (!model.code.ranked_symbols.empty())
+    translate_symbols(model.symbol_of_rank.data(), symbols.data(), count);
+  return symbols;
+}
+
 }  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 

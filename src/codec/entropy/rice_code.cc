@@ -123,5 +123,14 @@ bool read_rice_positions(BitReader& reader, unsigned low_bit_count, size_t limit
   return !reader.has_failed();
 }
 
+PositionList read_position_list(BitReader& reader, unsigned low_bit_count, size_t limit) {
+  const size_t count = reader.read_gamma();
+  if (count > limit) reader.set_failed();
+  if (count == 0 || reader.has_failed()) return {};
+  PositionList list{Plane<uint32_t>(count), count};
+  if (!read_rice_positions(reader, low_bit_count, limit, {list.positions.data(), count})) return {};
+  return list;
+}
+
 }  // namespace fidelis::codec
 #endif

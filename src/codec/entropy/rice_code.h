@@ -3,6 +3,7 @@
 #include <span>
 
 #include "codec/entropy/bit_stream.h"
+#include "codec/simd/plane.h"
 
 /// A Rice array holds every value's quotient in unary, then every value's `low_bit_count` low
 /// bits. Separating the two removes the dependency of each code's position on the previous code.
@@ -19,6 +20,14 @@ void write_rice_positions(std::span<uint32_t> positions, unsigned low_bit_count,
 /// As read_rice_array(). Returns false, and fails `reader`, unless all positions are below `limit`.
 bool read_rice_positions(BitReader& reader, unsigned low_bit_count, size_t limit,
                          std::span<uint32_t> positions);
+
+struct PositionList {
+  Plane<uint32_t> positions;
+  size_t count = 0;
+};
+
+/// Reads a count in the gamma code, then read_rice_positions(). The list is empty after a failure.
+PositionList read_position_list(BitReader& reader, unsigned low_bit_count, size_t limit);
 
 /// Returns the best `low_bit_count` for `count` geometrically distributed values that sum to `sum`.
 inline unsigned choose_rice_parameter(uint64_t sum, uint64_t count) {

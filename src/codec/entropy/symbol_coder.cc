@@ -109,13 +109,9 @@ HWY_INLINE void write_gap_list(const uint8_t* bitmap, size_t bit_count, unsigned
 /// Sets bits below `max_bit_count`, and returns whether there are any. Clears the others if so.
 HWY_INLINE bool read_gap_list(BitReader& reader, unsigned level, size_t max_bit_count,
                               const LevelBitmaps& bitmaps) {
-  const size_t gap_count = reader.read_gamma();
-  if (gap_count > max_bit_count) reader.set_failed();
-  if (gap_count == 0 || reader.has_failed()) return false;
-  const Plane<uint32_t> positions(gap_count);
-  if (!read_rice_positions(reader, kGapLowBitCounts[level], max_bit_count,
-                           {positions.data(), gap_count}))
-    return false;
+  const auto [positions, gap_count] =
+      read_position_list(reader, kGapLowBitCounts[level], max_bit_count);
+  if (gap_count == 0) return false;
   bitmaps.clear_bitmap(level);
   uint8_t* bitmap = bitmaps.get_bitmap(level);
   // Two distant positions at a time, because neighbours often wait for the same byte.
@@ -265,14 +261,8 @@ HWY_INLINE void decode_plane_as(const SymbolModel& model, const uint8_t* context
        : sparse_count == 1 ? find_coded_lanes<1>
                            : find_coded_lanes<2>)(model, contexts, count, level_bits, bitmaps,
                                                   group_masks.data(), coded_contexts.data());
-  const Plane<int16_t> coded_symbols(coded_count);
-  if (coded_count != 0) {
-    const Plane<uint8_t> terminators(coded_count);
-    decode_classes(model, coded_contexts.data(), coded_count, reader, terminators.data(),
-                   reinterpret_cast<uint16_t*>(coded_symbols.data()));
-  }
-  if (!model.code.ranked_symbols.empty())
-    translate_symbols(model.symbol_of_rank.data(), coded_symbols.data(), coded_count);
+  const Plane<int16_t> coded_symbols =
+      decode_coded_symbols(model, coded_contexts.data(), coded_count, reader);
   (model.has_xor_masks ? distribute_symbols<kUse, true>
                        : distribute_symbols<kUse, false>)(model, contexts, count,
                                                           group_masks.data(), coded_symbols.data(),

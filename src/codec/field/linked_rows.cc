@@ -176,20 +176,37 @@ uint32_t list_nonzero_rows(const Plane<int32_t>& column, uint32_t row_count, uin
   });
 }
 
-void restore_rows(PlaneCoder& coder, uint32_t row_count, const RowLinks& links,
-                  std::span<const uint32_t> coded_rows, const int16_t* residuals,
-                  int16_t* symbols) {
+/// Moves consecutive `residuals` to the rows of `coded`, and clears the other rows.
+void spread_rows(size_t pitch, uint32_t row_count, const CodedRows& coded, const int16_t* residuals,
+                 int16_t* symbols) {
+  std::fill_n(symbols, row_count * pitch, 0);
+  for (size_t index = 0; index < coded.rows.size(); ++index) {
+    if (pitch == 1) {
+      symbols[coded.rows[index]] = residuals[index];
+    } else {
+      std::copy_n(residuals + index * pitch, pitch, symbols + coded.rows[index] * pitch);
+    }
+  }
+}
+
+/// `residuals` has the rows of `coded`. Decoding fills `symbols` with them and with zeros.
+void code_residuals(PlaneCoder& coder, unsigned stream, uint32_t row_count, const CodedRows& coded,
+                    int16_t* residuals, int16_t* symbols) {
+  if (coder.try_decode_rows(stream, row_count, coded, symbols)) return;
+  const Grid& grid = coder.get_grid();
+  const Plane<uint8_t> contexts =
+      broadcast_column(grid, coded.rows.size(), coded.contexts, kContextCount - 1);
+  const bool is_in_place = coder.is_decoding() && coded.rows.size() == row_count;
+  coder.code_symbols(stream, coded.rows.size(), contexts.data(), is_in_place ? symbols : residuals);
+  if (coder.is_decoding() && !is_in_place)
+    spread_rows(grid.pitch, row_count, coded, residuals, symbols);
+}
+
+void add_reference_rows(PlaneCoder& coder, uint32_t row_count, const RowLinks& links,
+                        int16_t* symbols) {
   const Plane<uint32_t> linked_rows(row_count);
   const uint32_t linked_count = list_nonzero_rows(links.distances, row_count, linked_rows.data());
   run_vectorized([&, pitch = size_t{coder.get_grid().pitch}] {
-    if (residuals != symbols) std::fill_n(symbols, row_count * pitch, 0);
-    for (size_t index = 0; index < coded_rows.size() && residuals != symbols; ++index) {
-      if (pitch == 1) {
-        symbols[coded_rows[index]] = residuals[index];
-      } else {
-        std::copy_n(residuals + index * pitch, pitch, symbols + coded_rows[index] * pitch);
-      }
-    }
     for (const uint32_t row : std::span(linked_rows.data(), linked_count)) {
       const uint32_t distance = links.distances[row];
       if (distance > row) return coder.set_failed();
@@ -232,12 +249,10 @@ void code_linked_rows(PlaneCoder& coder, uint32_t row_count, const LinkedRowOpti
   const bool has_all_rows = coded_count == row_count;
   for (uint32_t index = 0; index < coded_count && !has_all_rows; ++index)
     links.classes[index] = links.classes[coded_rows[index]];
-  const Plane<uint8_t> contexts =
-      broadcast_column(grid, coded_count, links.classes.data(), kContextCount - 1);
-  int16_t* coded_symbols = has_all_rows && coder.is_decoding() ? symbols : residuals.data();
-  coder.code_symbols(options.stream, coded_count, contexts.data(), coded_symbols);
-  if (coder.is_decoding())
-    restore_rows(coder, row_count, links, {coded_rows.data(), coded_count}, coded_symbols, symbols);
+  code_residuals(coder, options.stream, row_count,
+                 {{coded_rows.data(), coded_count}, links.classes.data()}, residuals.data(),
+                 symbols);
+  if (coder.is_decoding()) add_reference_rows(coder, row_count, links, symbols);
 }
 
 }  // namespace fidelis::codec

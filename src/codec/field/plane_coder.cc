@@ -104,6 +104,16 @@ void PlaneDecoder::code_site_column(int32_t* values, size_t count) {
   read_site_column(*streams_.site_stream, {values, count});
 }
 
+bool PlaneDecoder::try_decode_rows(unsigned stream, uint32_t row_count, const CodedRows& coded,
+                                   int16_t* symbols) {
+  const Grid& grid = get_grid();
+  const SymbolModel& model = model_.get_model(stream);
+  if (streams_.unit_sample_count != 0 || grid.pitch == 1 || model.has_xor_masks) return false;
+  for_each_lane(grid, row_count, [=](size_t lane) { symbols[lane] = 0; });
+  decode_sparse_rows(model, grid, coded, streams_.cell_streams[0], symbols);
+  return true;
+}
+
 bool PlaneDecoder::has_failed() const {
   return PlaneCoder::has_failed() || streams_.site_stream->has_failed() ||
          std::ranges::any_of(streams_.cell_streams, &BitReader::has_failed);

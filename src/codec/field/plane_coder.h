@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "codec/entropy/row_decoder.h"
 #include "codec/entropy/symbol_coder.h"
 #include "codec/entropy/symbol_histogram.h"
 #include "codec/simd/plane.h"
@@ -34,6 +35,14 @@ class PlaneCoder {
   /// decoding.
   void code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts, int16_t* symbols,
                     SymbolUse use = SymbolUse::kStore);
+
+  /// A faster code_symbols() for decoding rows that have one context each. Fills `row_count` rows
+  /// of `symbols`, with zeros outside `coded`. Returns false, having done nothing, where the layout
+  /// or the model does not allow it.
+  virtual bool try_decode_rows(unsigned /*stream*/, uint32_t /*row_count*/,
+                               const CodedRows& /*coded*/, int16_t* /*symbols*/) {
+    return false;
+  }
 
   /// Records that the decoded data is invalid.
   void set_failed() { has_failed_ = true; }
@@ -81,6 +90,8 @@ class PlaneDecoder final : public PlaneCoder {
       : PlaneCoder(grid, true, false), model_(model), streams_(streams) {}
 
   void code_site_column(int32_t* values, size_t count) override;
+  bool try_decode_rows(unsigned stream, uint32_t row_count, const CodedRows& coded,
+                       int16_t* symbols) override;
   bool has_failed() const override;
 
  private:
