@@ -88,6 +88,44 @@ void read_values(BitReader& reader, unsigned low_bit_count, std::span<uint32_t> 
   read_values_as<uint32_t>(reader, low_bit_count, values.size(), values.data());
 }
 
+#if FIDELIS_HAS_AVX512
+using SumTag = hn::Full512<uint32_t>;
+#else
+using SumTag = hn::Full128<uint32_t>;
+#endif
+
+/// Returns `carry` plus the inclusive prefix sums of `values`, and sets `carry` to the last.
+HWY_INLINE hn::Vec<SumTag> sum_prefixes(hn::Vec<SumTag> values, hn::Vec<SumTag>& carry) {
+#if FIDELIS_HAS_AVX512
+  const __m512i zero = _mm512_setzero_si512();
+  values = values + hn::Vec<SumTag>{_mm512_alignr_epi32(values.raw, zero, 15)};
+  values = values + hn::Vec<SumTag>{_mm512_alignr_epi32(values.raw, zero, 14)};
+  values = values + hn::Vec<SumTag>{_mm512_alignr_epi32(values.raw, zero, 12)};
+  values = values + hn::Vec<SumTag>{_mm512_alignr_epi32(values.raw, zero, 8)};
+  const hn::Vec<SumTag> total{_mm512_permutexvar_epi32(_mm512_set1_epi32(15), values.raw)};
+#else
+  values = values + hn::ShiftLeftLanes<1>(SumTag(), values);
+  values = values + hn::ShiftLeftLanes<2>(SumTag(), values);
+  const auto total = hn::Broadcast<3>(values);
+#endif
+  values = values + carry;
+  carry = carry + total;
+  return values;
+}
+
+/// Replaces `gaps` with positions, and returns the last one plus 1, free of overflow.
+uint64_t accumulate_gaps(std::span<uint32_t> gaps) {
+  uint64_t end = gaps.size();
+  for (const uint32_t gap : gaps) end += gap;
+  const SumTag tag;
+  auto carry = hn::Set(tag, UINT32_MAX);
+  for (size_t index = 0; index < gaps.size(); index += hn::MaxLanes(tag)) {
+    hn::StoreU(sum_prefixes(hn::LoadU(tag, &gaps[index]) + hn::Set(tag, 1), carry), tag,
+               &gaps[index]);
+  }
+  return end;
+}
+
 }  // namespace
 }  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -113,13 +151,7 @@ void write_rice_positions(std::span<uint32_t> positions, unsigned low_bit_count,
 bool read_rice_positions(BitReader& reader, unsigned low_bit_count, size_t limit,
                          std::span<uint32_t> positions) {
   read_rice_array(reader, low_bit_count, positions);
-  uint64_t gap_sum = 0;
-#pragma clang loop unroll_count(4)
-  for (size_t index = 0; index < positions.size(); ++index) {
-    gap_sum += positions[index];
-    positions[index] = gap_sum + index;
-  }
-  if (gap_sum + positions.size() > limit) reader.set_failed();
+  if (FIDELIS_DISPATCH(accumulate_gaps)(positions) > limit) reader.set_failed();
   return !reader.has_failed();
 }
 
