@@ -208,12 +208,12 @@ ByteRange ChunkIndex::locate_blocks(size_t extent, uint32_t first_block,
                         (first_block + block_count - 1) / record_block_count - first + 1);
 }
 
-Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block, uint32_t stream_index,
-                                          const ChunkFragments& fragments) const {
+Result<ChunkIndex::Record> ChunkIndex::open_record(size_t extent, uint32_t block,
+                                                   const ChunkFragments& fragments) const {
   const uint32_t record_block_count = header_.get_record_block_count(extent);
   const uint64_t record = get_first_record(extent) + block / record_block_count;
   const ByteRange range = locate_records(record, 1);
-  if (range.size == 0) return BitReader({bytes_.data(), 0});
+  if (range.size == 0) return Record{record, {bytes_.data(), 0}};
   const uint8_t* address =
       range.get_end() <= bytes_.size() ? bytes_.data() + range.offset : fragments.find_range(range);
   if (address == nullptr || range.size > INT32_MAX) {
@@ -227,11 +227,21 @@ Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block, uint32_
   const uint32_t block_count =
       std::min(record_block_count, header_.get_block_count() - (block - index));
   const uint32_t block_stream_count = header_.get_block_stream_count(extent);
-  const std::optional<ByteSpan> stream = find_stream(
-      payload, index * block_stream_count + stream_index, block_count * block_stream_count);
+  return Record{record, payload, index * block_stream_count, block_count * block_stream_count};
+}
+
+Result<BitReader> ChunkIndex::Record::open_stream(uint32_t stream_index) const {
+  if (payload.empty()) return BitReader(payload);
+  const std::optional<ByteSpan> stream =
+      find_stream(payload, first_stream + stream_index, stream_count);
   if (!stream)
-    return make_error(ErrorCode::kCorruption, "invalid stream sizes in tile record={}", record);
+    return make_error(ErrorCode::kCorruption, "invalid stream sizes in tile record={}", number);
   return BitReader(*stream);
+}
+
+Result<BitReader> ChunkIndex::open_stream(size_t extent, uint32_t block, uint32_t stream_index,
+                                          const ChunkFragments& fragments) const {
+  return FIDELIS_TRY(open_record(extent, block, fragments)).open_stream(stream_index);
 }
 
 }  // namespace fidelis::codec

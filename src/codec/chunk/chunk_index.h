@@ -11,6 +11,16 @@ namespace fidelis::codec {
 /// docs/format/tile-chunk.md gives the bytes. Opening does not parse the sizes.
 class ChunkIndex {
  public:
+  /// A verified record, and where one block's streams begin among its streams.
+  struct Record {
+    uint64_t number = 0;
+    ByteSpan payload;
+    uint32_t first_stream = 0;
+    uint32_t stream_count = 0;
+
+    Result<BitReader> open_stream(uint32_t stream_index) const;
+  };
+
   /// Errors: kCorruption; kUnsupported for a later format version.
   static Result<ChunkIndex> parse_index(Buffer bytes);
   /// As parse_index(), given the whole chunk.
@@ -39,6 +49,8 @@ class ChunkIndex {
   /// kCorruption.
   Result<BitReader> open_stream(size_t extent, uint32_t block, uint32_t stream_index,
                                 const ChunkFragments& fragments) const;
+  /// The first half of open_stream(), for reading several streams with one checksum pass.
+  Result<Record> open_record(size_t extent, uint32_t block, const ChunkFragments& fragments) const;
 
  private:
   void number_records();

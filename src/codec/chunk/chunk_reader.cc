@@ -84,12 +84,7 @@ class ChunkReader::UnitDecoder {
     FieldStreams<BitReader> streams{&site_reader, {&site_reader, 1}};
     std::vector<BitReader> cell_readers;
     if (header.is_sample_major()) {
-      cell_readers.reserve(batch_.groups.size());
-      for (const uint32_t group : batch_.groups) {
-        cell_readers.push_back(FIDELIS_TRY(
-            reader_.index_.open_stream(header.get_cell_extent(group, field_index), start_.block,
-                                       header.get_cell_stream(field_index), fragments_)));
-      }
+      cell_readers = FIDELIS_TRY(open_cell_streams(field_index));
       streams = {&site_reader, cell_readers, header.unit_sample_count};
     }
     PlaneDecoder decoder(grid_, field.model, streams);
@@ -106,12 +101,33 @@ class ChunkReader::UnitDecoder {
   }
 
  private:
+  /// Returns one stream per group. Fields that share an extent reuse its verified records.
+  Result<std::vector<BitReader>> open_cell_streams(size_t field_index) {
+    const ChunkHeader& header = reader_.get_header();
+    if (const size_t extent = header.get_cell_extent(0, field_index); records_extent_ != extent) {
+      records_extent_ = extent;
+      records_.clear();
+      for (const uint32_t group : batch_.groups) {
+        records_.push_back(FIDELIS_TRY(reader_.index_.open_record(
+            header.get_cell_extent(group, field_index), start_.block, fragments_)));
+      }
+    }
+    std::vector<BitReader> readers;
+    readers.reserve(records_.size());
+    for (const ChunkIndex::Record& record : records_)
+      readers.push_back(FIDELIS_TRY(record.open_stream(header.get_cell_stream(field_index))));
+    return readers;
+  }
+
   const ChunkReader& reader_;
   const ChunkFragments& fragments_;
   const BlockStart& start_;
   const SampleBatch& batch_;
   Grid grid_;
   BlockCodec codec_;
+  /// One per group, from the extents that correspond to `records_extent_` of group 0.
+  std::vector<ChunkIndex::Record> records_;
+  std::optional<size_t> records_extent_;
 };
 
 ChunkReader::ChunkReader(ChunkIndex index)
