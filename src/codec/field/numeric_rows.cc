@@ -18,7 +18,7 @@ bool is_lossless(Converter converter, const uint8_t* cells, size_t value_count) 
       const size_t end = std::min(value_count, first + kStepCount);
       for (size_t index = first; index < end; ++index) {
         const auto value = load_unaligned<Value>(cells + index * sizeof(Value));
-        difference |= value ^ converter.store(converter.load(value));
+        difference |= value ^ converter.store_value(converter.load_value(value));
       }
     }
     return difference == 0;

@@ -10,26 +10,28 @@ namespace fidelis::codec {
 
 struct Int8Converter {
   using Value = int8_t;
-  static int16_t load(int8_t value) {
+  static int16_t load_value(int8_t value) {
     return static_cast<int16_t>(value <= INT8_MIN + 1 ? value - INT8_MIN + INT16_MIN : value);
   }
-  static int8_t store(int16_t value) { return static_cast<int8_t>(value | (value >> 8 & 0x80)); }
+  static int8_t store_value(int16_t value) {
+    return static_cast<int8_t>(value | (value >> 8 & 0x80));
+  }
 };
 
 /// For 16-bit values, and for the words of GT.
 template <typename T>
 struct PlainConverter {
   using Value = T;
-  static int16_t load(T value) { return value; }
-  static T store(int16_t value) { return static_cast<T>(value); }
+  static int16_t load_value(T value) { return value; }
+  static T store_value(int16_t value) { return static_cast<T>(value); }
 };
 
 struct Int32Converter {
   using Value = int32_t;
-  static int16_t load(int32_t value) {
+  static int16_t load_value(int32_t value) {
     return static_cast<int16_t>(value <= INT32_MIN + 1 ? value | 0x8000 : value);
   }
-  static int32_t store(int16_t value) {
+  static int32_t store_value(int16_t value) {
     return value <= kEndOfVector ? INT32_MIN + (value & 1) : value;
   }
 };
@@ -40,13 +42,13 @@ struct FloatConverter {
   using Value = uint32_t;
   static constexpr uint32_t kMissingBits = 0x7f800001;
 
-  int16_t load(uint32_t bits) const {
+  int16_t load_value(uint32_t bits) const {
     // Adding 1.5 * 2^23 rounds to an integer and leaves it in the low bits.
     const auto rounded = std::bit_cast<uint32_t>(std::bit_cast<float>(bits) * scale + 12582912.0F);
     return static_cast<int16_t>(bits - kMissingBits < 2 ? bits - kMissingBits + 0x8000
                                                         : rounded - (bits >> 31));
   }
-  uint32_t store(int16_t value) const {
+  uint32_t store_value(int16_t value) const {
     const auto magnitude = static_cast<float>(value ^ value >> 15);
     const uint32_t bits = std::bit_cast<uint32_t>(magnitude / scale) | (value < 0 ? 1U << 31 : 0);
     return value <= kEndOfVector ? kMissingBits + (value & 1) : bits;
@@ -77,15 +79,16 @@ class RowConverter {
                                          size_t first_lane) const {
     visit_values(count, [=, converter = converter_](int16_t* plane, size_t cell, size_t position) {
       plane[first_lane + cell] =
-          converter.load(load_unaligned<Value>(cells + position * sizeof(Value)));
+          converter.load_value(load_unaligned<Value>(cells + position * sizeof(Value)));
     });
   }
 
   [[gnu::always_inline]] void store_cells(size_t first_lane, size_t count, uint8_t* cells) const {
-    visit_values(count, [=, converter = converter_](const int16_t* plane, size_t cell,
-                                                    size_t position) {
-      store_unaligned(cells + position * sizeof(Value), converter.store(plane[first_lane + cell]));
-    });
+    visit_values(count,
+                 [=, converter = converter_](const int16_t* plane, size_t cell, size_t position) {
+                   store_unaligned(cells + position * sizeof(Value),
+                                   converter.store_value(plane[first_lane + cell]));
+                 });
   }
 
  private:
