@@ -21,6 +21,21 @@ constexpr int kAverageFractionBitCount = 4;
   return blend == kMixedDeviation || blend == kLastDeviation ? near : far;
 }
 
+/// Calls `visit` with `blend` as a constant, which removes the other blends from its loop.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_blend(int16_t blend, Visitor visit) {
+  [[clang::always_inline]] switch (blend) {
+    case kAverageDeviation:
+      return visit(kAverageDeviation);
+    case kMixedDeviation:
+      return visit(kMixedDeviation);
+    case kLastDeviation:
+      return visit(kLastDeviation);
+    default:
+      return visit(kNoDeviation);
+  }
+}
+
 /// Each sample's deviations from the centers of the preceding rows.
 class SampleHistory {
  public:
@@ -237,10 +252,16 @@ void decode_rows(const FieldContext& context, size_t index, const SiteColumns& c
     // With one sample, the history stays in registers.
     int16_t average = 0;
     int16_t last = 0;
-    for (size_t row = 0; pitch == 1 && row < row_count; ++row) {
-      advance_row(row);
-      [[clang::always_inline]] decode_lane(row, parameters, SampleHistory::get_weight_shift(row),
-                                           average, last);
+    for (size_t row = 0; pitch == 1 && row < row_count;) {
+      const int32_t* blends = columns.blends.data();
+      const int32_t coded_blend = blends[row];
+      visit_blend(static_cast<int16_t>(coded_blend), [&](int16_t blend) {
+        for (; row < row_count && blends[row] == coded_blend; ++row) {
+          advance_row(row);
+          [[clang::always_inline]] decode_lane(row, {parameters.center, blend},
+                                               SampleHistory::get_weight_shift(row), average, last);
+        }
+      });
     }
     for (size_t row = 0; pitch != 1 && row < row_count; ++row) {
       advance_row(row);
