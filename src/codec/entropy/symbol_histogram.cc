@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "codec/simd/plane.h"
+
 namespace fidelis::codec {
 namespace {
 
@@ -15,10 +17,14 @@ constexpr unsigned kFractionBitCount = 8;
 /// The base-2 logarithm of the width of the bin of `symbol`, which is not ranked.
 unsigned get_bin_shift(uint32_t symbol) { return std::bit_width(symbol) - 4; }
 
-unsigned get_bin(uint32_t symbol) {
-  if (symbol < kRankedSymbolCount) return symbol;
-  const unsigned shift = get_bin_shift(symbol);
-  return kRankedSymbolCount + (shift - 6) * 8 + (symbol >> shift);
+[[gnu::always_inline]] inline unsigned get_bin(uint32_t symbol) {
+  // A float's exponent and first 3 fraction bits number the eighths of octaves, and vectorize.
+  const auto get_eighth = [](int32_t value) {
+    return std::bit_cast<uint32_t>(static_cast<float>(value)) >> 20;
+  };
+  const unsigned bin = kRankedSymbolCount + get_eighth(static_cast<int32_t>(symbol)) -
+                       get_eighth(kRankedSymbolCount);
+  return symbol < kRankedSymbolCount ? symbol : bin;
 }
 
 /// The distribution of the symbols that are coded with classes.
@@ -191,25 +197,31 @@ ContextBins renumber_symbols(const ContextBins& counts, const SymbolModel& model
 }  // namespace
 
 void SymbolHistogram::add_symbols(const uint8_t* contexts, const int16_t* symbols, size_t count) {
-  for (size_t lane = 0; lane < count;) {
+  const Plane<uint16_t> index_plane(count);
+  run_vectorized([=, indexes = index_plane.data(), counts = counts_.data()] {
+    visit_lanes(count, [=](size_t lane) {
+      const auto context = std::min<uint16_t>(contexts[lane], kContextCount);
+      indexes[lane] = context * kBinCount + get_bin(static_cast<uint16_t>(symbols[lane]));
+    });
     // Runs of equal lanes are common, and would serialize on one counter.
     constexpr size_t kRunLength = 16;
-    const bool is_run = lane + kRunLength < count &&
-                        std::memcmp(contexts + lane, contexts + lane + 1, kRunLength) == 0 &&
-                        std::memcmp(symbols + lane, symbols + lane + 1, kRunLength * 2) == 0;
-    const size_t end = std::min(lane + kRunLength, count);
-    for (const size_t step = is_run ? kRunLength : 1; lane < end; lane += step) {
-      const unsigned context = std::min<unsigned>(contexts[lane], kContextCount);
-      counts_[context][get_bin(static_cast<uint16_t>(symbols[lane]))] += step;
+    size_t lane = 0;
+    for (; lane + kRunLength < count; lane += kRunLength) {
+      if (std::memcmp(indexes + lane, indexes + lane + 1, kRunLength * sizeof(*indexes)) == 0) {
+        counts[indexes[lane]] += kRunLength;
+        continue;
+      }
+      for (const uint16_t index : std::span(indexes + lane, kRunLength)) ++counts[index];
     }
-  }
+    for (; lane < count; ++lane) ++counts[indexes[lane]];
+  });
 }
 
 SymbolCode SymbolHistogram::fit_code(FitEffort effort) const {
   ContextBins counts;
   SymbolCode code;
   for (unsigned context = 0; context < kContextCount; ++context) {
-    counts[context] = counts_[context];
+    std::copy_n(&counts_[size_t{context} * kBinCount], kBinCount, counts[context].begin());
     code.contexts[context].xor_mask = apply_xor_mask(counts[context]);
   }
   const uint64_t cost = fit_contexts(counts, effort, code);

@@ -22,8 +22,8 @@ class SymbolHistogram {
   SymbolCode fit_code(FitEffort effort) const;
 
  private:
-  /// The last element absorbs skipped lanes.
-  std::array<Bins, kContextCount + 1> counts_{};
+  /// The bins of each context, and then those that absorb skipped lanes.
+  std::array<uint32_t, size_t{kContextCount + 1} * kBinCount> counts_{};
 };
 
 /// The histograms of one field, created on first use.
