@@ -12,11 +12,11 @@ def read_peak_memory(process_id: int) -> int:
     return int(status.partition("VmHWM:")[2].split()[0]) * 1024
 
 
-def measure_peaks(store: BenchmarkStore, cohort: Cohort, memory_limit: str) -> dict[str, int]:
+def measure_peaks(store: BenchmarkStore, cohort: Cohort, options: list[str]) -> dict[str, int]:
     """The servers' peaks include the transposition."""
     path = cohort.write_batch(store.directory, index=False)
     cluster = store.cluster
-    with store.hold_batch(path, f"--memory-limit={memory_limit}") as (usage, _):
+    with store.hold_batch(path, *options) as (usage, _):
         cluster.wait_for_chunks(timeout=3600)
         peaks = {"client": usage.peak_memory_bytes}
         for kind in ("node", "coordinator"):
@@ -33,14 +33,16 @@ def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--samples", type=int, default=2000, help="samples of the batch")
     parser.add_argument("--memory-limit", default="512M", help="of the client; 0 for the default")
+    parser.add_argument("--extent-size", default="0", help="0 lets tiles grow with the batch")
     arguments = parser.parse_args()
+    options = [f"--memory-limit={arguments.memory_limit}", f"--extent-size={arguments.extent_size}"]
     site_count = int(arguments.cells / arguments.samples)
     peaks = []
     for count in (site_count // 10, site_count):
         with open_store(arguments) as store:
             cohort = Cohort(arguments.samples, count, seed=arguments.seed)
-            peaks.append(measure_peaks(store, cohort, arguments.memory_limit))
-    print(f"{site_count // 10} and {site_count} sites, memory limit {arguments.memory_limit}")
+            peaks.append(measure_peaks(store, cohort, options))
+    print(f"{site_count // 10} and {site_count} sites, {' '.join(options)}")
     for kind, small_bytes in peaks[0].items():
         large_bytes = peaks[1][kind]
         print(
