@@ -20,15 +20,24 @@ Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan
   return {};
 }
 
-}  // namespace
-
-Result<proto::PlanScanResponse> request_scan_plan(Session& session,
-                                                  const proto::PlanScanRequest& request) {
+Result<proto::PlanScanResponse> fetch_whole_plan(Session& session,
+                                                 const proto::PlanScanRequest& request) {
   auto response = FIDELIS_TRY(session.call_coordinator<proto::PlanScanResponse>(request));
   for (proto::BatchPlan& plan : *response.mutable_batches()) {
     if (plan.has_deferred_slots()) FIDELIS_TRY(fetch_deferred_slots(session, request, plan));
   }
   return response;
+}
+
+}  // namespace
+
+Result<proto::PlanScanResponse> request_scan_plan(Session& session,
+                                                  const proto::PlanScanRequest& request) {
+  // Each repetition follows a withdrawal between two pages.
+  while (true) {
+    Result<proto::PlanScanResponse> response = fetch_whole_plan(session, request);
+    if (!response.has_code(ErrorCode::kConflict)) return response;
+  }
 }
 
 Result<std::vector<proto::BatchSummary>> list_batches(Session& session,

@@ -232,6 +232,13 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
     return make_error(ErrorCode::kInvalidArgument,
                       "sample_indexes must ascend and be less than sample_count={}", sample_count);
   }
+  // These slots may be erased already, and the scan would take their cells for missing ones.
+  if (request.selects_all_samples()
+          ? std::cmp_not_equal(indexed->sample_indexes.size(), sample_count)
+          : !std::ranges::includes(indexed->sample_indexes, sample_indexes)) {
+    return make_error(ErrorCode::kConflict, "a sample of batch \"{}\" was withdrawn after the plan",
+                      indexed->record.batch_name());
+  }
   GroupSelection groups =
       select_groups(*indexed->index, parse_regions(request.regions()), sample_indexes,
                     request.selects_all_samples(), request.omits_tiles());

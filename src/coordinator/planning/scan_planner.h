@@ -16,7 +16,8 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
                                           size_t max_slot_count);
 
 /// Returns the slots of whole site groups, about `max_slot_count` at most.
-/// Errors: kNotFound for a batch that is not committed; kInvalidArgument for a sample index.
+/// Errors: kNotFound for a batch that is not committed; kInvalidArgument for a sample index;
+/// kConflict when a selected sample has been withdrawn.
 Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                     const proto::GetSlotsRequest& request, size_t max_slot_count);
 

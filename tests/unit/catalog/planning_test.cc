@@ -127,6 +127,19 @@ TEST_F(PlanningTest, DeferredSlotsArriveInPages) {
   EXPECT_EQ(plan.SerializeAsString(), get_plan().batches(1).SerializeAsString());
 }
 
+TEST_F(PlanningTest, PageAfterTheWithdrawalOfASelectedSampleIsRefused) {
+  proto::GetSlotsRequest request;
+  request.set_attempt_id(get_plan().batches(0).attempt_id());
+  apply_writes(first_.make_writes(first_.make_manifest(), {9}));
+  request.set_selects_all_samples(true);
+  EXPECT_TRUE(list_slots(*snapshot_, *index_, request, 30).has_code(ErrorCode::kConflict));
+  request.set_selects_all_samples(false);
+  request.add_sample_indexes(8);
+  EXPECT_TRUE(list_slots(*snapshot_, *index_, request, 30));
+  request.add_sample_indexes(9);
+  EXPECT_TRUE(list_slots(*snapshot_, *index_, request, 30).has_code(ErrorCode::kConflict));
+}
+
 TEST_F(PlanningTest, WithdrawnSamplesAreInNoPlan) {
   apply_writes(first_.make_writes(first_.make_manifest(), {9, 0, 8}));
   add_region("chr1", 0, 1);
