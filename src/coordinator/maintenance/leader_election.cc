@@ -53,7 +53,8 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
   // While etcd has no quorum every probe fails, through no fault of the leader.
   const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
   failed_probe_count_ = has_failed ? failed_probe_count_ + 1 : 0;
-  return failed_probe_count_ >= (has_reached_successor_ ? kMaxFailedProbeCount : kMaxFailedSuccessorProbeCount);
+  return failed_probe_count_ >=
+         (has_reached_successor_ ? kMaxFailedProbeCount : kMaxFailedSuccessorProbeCount);
 }
 
 void LeaderElection::set_term(int64_t revision) {

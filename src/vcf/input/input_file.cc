@@ -15,8 +15,8 @@ constexpr size_t kHeaderReadSizeBytes = size_t{64} << 10;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kVcfMagic = "##fileformat=VCF";
 constexpr std::string_view kBcfMagic = "BCF\x02\x02";
-constexpr std::array<std::string_view, 9> kColumnNames = {"#CHROM", "POS",    "ID",   "REF",   "ALT",
-                                                          "QUAL",   "FILTER", "INFO", "FORMAT"};
+constexpr std::array<std::string_view, 9> kColumnNames = {
+    "#CHROM", "POS", "ID", "REF", "ALT", "QUAL", "FILTER", "INFO", "FORMAT"};
 
 std::string_view trim_line_end(std::string_view line) {
   return line.substr(0, line.find_last_not_of(" \t\r") + 1);

@@ -26,7 +26,7 @@ class RawInput {
  public:
   RawInput(std::string path, std::optional<File> file)
       : path_(std::move(path)), file_(std::move(file)) {
-    struct stat status {};
+    struct stat status{};
     if (fstat(get_descriptor(), &status) == 0 && S_ISREG(status.st_mode)) {
       file_size_ = status.st_size;
     } else {

@@ -189,7 +189,8 @@ class BlockBuilder {
         if (cell_size == 0) continue;
         uint8_t* destination = block_.cells.columns[index].rows[site];
         for (const uint32_t sample : source_.sample_columns) {
-          destination = std::copy_n(column.rows[site] + (sample * cell_size), cell_size, destination);
+          destination =
+              std::copy_n(column.rows[site] + (sample * cell_size), cell_size, destination);
         }
       }
     }
@@ -198,12 +199,13 @@ class BlockBuilder {
   void append_digest(uint32_t site) {
     const SiteBlock& sites = block_.sites;
     digest_input_.clear();
-    append_fixed(digest_input_,
-                 std::array<uint32_t, 6>{sites.contig_index,
-                                         static_cast<uint32_t>(sites.positions[site]),
-                                         sites.reference_lengths[site], sites.quality_bits[site],
-                                         sites.allele_counts[site], sites.info.pair_counts[site]});
-    for (const ByteColumn* column : {&sites.ids, &sites.alleles, &sites.filters, &sites.info.pairs}) {
+    append_fixed(
+        digest_input_,
+        std::array<uint32_t, 6>{sites.contig_index, static_cast<uint32_t>(sites.positions[site]),
+                                sites.reference_lengths[site], sites.quality_bits[site],
+                                sites.allele_counts[site], sites.info.pair_counts[site]});
+    for (const ByteColumn* column :
+         {&sites.ids, &sites.alleles, &sites.filters, &sites.info.pairs}) {
       append_bytes(digest_input_, column->get_value(site));
     }
     for (const RecordField& field : sites.get_format(site)) {
