@@ -1,6 +1,6 @@
 # Speed of the tile codec
 
-All figures are M cells/s on one Zen 5 hardware thread at 3.3 GHz, from `fidelis-codec` on generated batches of 256 samples. The machine had a load of 10 to 190 on 32 hardware threads, and repeats differed by up to 2 times. So no change could be timed alone; its share of a `perf` profile before it was made is given instead. The machine has no performance counters.
+All figures are M cells/s on one Zen 5 hardware thread at 3.3 GHz, from `fidelis-codec` on generated batches of 256 samples. The machine had a load of 10 to 190 on 32 hardware threads, and repeats differed by up to 2 times. So in the first pass no change was timed alone; its share of a `perf` profile before it was made is given instead. The machine has no performance counters.
 
 ## Structure
 
@@ -12,7 +12,7 @@ Element-wise passes are plain loops that clang vectorizes for each target. Highw
 
 Counting instructions by hand, a fused decoder of GT:AD:DP:GQ:PL needs about 480 vector operations per 32 cells. At 3 per cycle that is 5 cycles per cell, or 650 M cells/s. The codec takes 13 to 16 cycles on a busy machine. The entropy stage is about 40% of that, and writing BCF rows 7%; no other pass exceeds 5%.
 
-## Result
+## First result
 
 Range of three runs, on a seed that was not used for tuning, six processes at a time at a load of 20 to 45. Encoding is `encode_tile_block` and `build_tile`: three encodings and two decodings of each cell.
 
@@ -48,8 +48,62 @@ The aims were 250 for a region with all fields, 5,000 with GT, 50 for one sample
 
 Wrong guess: that 32 KiB planes make decoding bound by L2. Units of 4, 8, 16 and 32 Ki cells gave 89, 147, 157 and 168, so the fixed cost per unit matters more. Units stay at 16 Ki cells for the sake of lookups.
 
+## Second pass, with the format fixed
+
+No stored byte changed. The load was 30 to 100, and one binary varied by up to 1.7 times between cores. So the old and the new binary were pinned to the same core, where the scheduler alternates them, and timed by CPU time. Each list has the ratios of new to old speed on three cores; differences of 2% are noise. Data has all fields and 256 samples, and the level is AVX-512, unless stated.
+
+A call-graph profile of encoding gave 46% to the two chunk writers, 23% to the intermediate blocks, 14% to verification and 8% to decoding those blocks. Across these, 13% was in the kernel, for page faults.
+
+| Kept | Measure | Ratios |
+|---|---|---|
+| Streams in slabs, framed once; ingest hashes the position-major chunk without building it | Encode | 1.08, 1.07, 1.10 |
+| | Transpose | 1.18, 1.14, 1.12 |
+| Bit cursor by the byte, two masked words per write (no proven gain) | Encode | 1.02, 0.99, 1.01 |
+| | Transpose | 0.93, 1.02, 1.08 |
+| Planes transposed with full vectors and prefetching | Encode | 0.99, 1.02, 1.08 |
+| | Transpose | 1.02, 1.06, 1.02 |
+| The rule for cell ends without a reduction per row | Encode | 0.99, 1.00, 1.00 |
+| | Transpose | 1.09, 0.99, 1.11 |
+| One checksum pass for a record that four fields share | Transpose | 1.02, 1.05, 1.00 |
+| Histogram bins by vector | Encode | 1.01, 1.01, 1.01 |
+| | Encode, real file of 735 sites | 1.08, 1.08, 1.05 |
+| Ranks by shuffles | Region, AVX2 | 1.04, 1.02, 1.02 |
+| GT rows scatter their gap lists, without context planes or bitmaps | GT region | 1.57, 1.42, 1.41 |
+| | GT region, AVX2 | 1.54, 1.71, 1.80 |
+| Prefix sums of gaps by vector | GT region | 1.05, 1.02, 1.05 |
+| A constant blend in the loop of one sample | One sample | 1.06, 1.03, 1.08 |
+
+| Dropped | Measure | Ratios |
+|---|---|---|
+| Offsets by shuffles and multiplications instead of `pdep` | Region, AVX2 | 0.96, 0.97, 0.97 |
+| Class tables as sums of steps instead of a tree of blends | Region, AVX2 | 0.99, 1.02, 1.01 |
+| Whole-vector stores in lane expansion | Region, AVX2 | 0.99, 1.01, 0.99 |
+| No branch for full groups | Region, AVX2 | 0.97, 0.99, 1.00 |
+| Loops of 16 lanes instead of 32 | Region, AVX2 | 0.97, 0.94, 0.97 |
+| A constant blend per row of many samples | Region, AVX2 | 0.97, 1.00, 0.95 |
+| A vector converter for cells of 6 values | Region | 1.01, 1.00, 1.04 |
+| | One sample | 0.93, 0.95, 0.98 |
+| One sample's cells stored without branches, other shapes afterwards | One sample | 1.02, 0.90, 0.91 |
+
+Wrong guesses: that store forwarding and mispredicted branches held AVX2 back, and that mispredictions made one sample's rows slow. AVX2 has half the lanes and reaches about half the speed of AVX-512, so it needs fewer operations, not fewer stalls. Zen 1 and 2 run `pdep` in microcode, so the first dropped change may gain there; no such CPU was available.
+
+A `ScratchScope` that the caller holds across `decode_cells` calls of one unit each gave 1.14, 1.15 and 1.13 for a GT region, 1.03, 1.04 and 1.05 for an AVX2 region, and 1.06, 1.06 and 1.05 for one sample. The benchmark holds none.
+
+Before and after, as ranges of three pairs, on a new seed except for 64 samples, at a load of 40 to 100. These are lower than the first result, because of that load and the shared core. "After" also includes the change that lets `build_tile` use idle threads, run on one.
+
+| | Region | One sample | Encode | Transpose |
+|---|---|---|---|---|
+| All fields, AVX-512 | 145–189 → 165–197 | 37–39 → 40–45 | 6.4–7.2 → 6.5–7.8 | 16 → 21–23 |
+| All fields, AVX2 | 56–96 → 64–102 | 24–29 → 23–33 | 4.7–4.8 → 5.0–5.3 | 9.5–10.4 → 10.9–12.3 |
+| All fields, 64 samples | 180–183 → 181–187 | 34–36 → 36–39 | 6.1–7.8 → 6.7–8.3 | 14–22 → 17–24 |
+| GT, AVX-512 | 2,240–2,350 → 3,430–3,560 | 130–133 → 136–138 | 110–119 → 120–131 | 225–248 → 243–270 |
+| GT, AVX2 | 1,480–1,520 → 2,430–2,730 | 104–113 → 94–119 | 52–72 → 54–76 | 117–138 → 125–146 |
+
+The aims of 5,000 for a GT region and 25 for encoding are still missed. In encoding, the entropy stage takes 14% to encode and 6% to decode, and no other function exceeds 5%. A large gain has to remove one of the five passes.
+
 ## Not tried
 
 - The sample-major encoder works on 2 MiB planes and so runs from DRAM. Strips of 64 samples would need a first pass for the choices that all samples share.
 - Intermediate blocks could be the position-major chunk itself if each carried its own model. That saves one of three encodings, and costs a model per block.
-- Sparse GT could scatter its symbols straight into the output instead of passing through planes, for an estimated 1.4 times.
+- The position-major chunk could be transcoded from the intermediate blocks' symbols, for an estimated tenth of encoding. Its recorded digest would then come from other code than the transposition that has to reproduce it.
+- GT could be joined into words while its rows are stored, for an estimated 7% of a GT region.

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "codec/entropy/row_decoder.h"
 #include "codec/entropy/site_column.h"
 #include "codec/entropy/symbol_coder.h"
 #include "codec/entropy/symbol_histogram.h"
@@ -62,6 +63,46 @@ TEST(EntropyStage, AnySymbolsRoundTripUnderAModelOfOtherSymbols) {
       const Plane<int16_t> decoded(symbols.count);
       decode_symbols(model, symbols.contexts.data(), symbols.count, reader, SymbolUse::kStore,
                      decoded.data());
+      RC_ASSERT(!reader.has_failed());
+      RC_ASSERT(std::equal(decoded.data(), decoded.data() + symbols.count, symbols.values.data()));
+    }
+  }));
+}
+
+/// Context `c` has level `c % kLevelCount`.
+SymbolModel build_model_with_all_levels() {
+  SymbolCode code;
+  for (unsigned context = 0; context < kContextCount; ++context)
+    code.contexts[context].level = context % kLevelCount;
+  return SymbolModel(code);
+}
+
+TEST(EntropyStage, SparseRowsDecodeToTheEncodedPlane) {
+  const SymbolModel model = build_model_with_all_levels();
+  EXPECT_TRUE(rc::check([&](uint32_t seed) {
+    constexpr uint32_t kRowCount = 40;
+    std::mt19937 random(seed);
+    const Grid grid(*rc::gen::inRange(2U, 300U));
+    const Symbols symbols(grid.get_lane_count(kRowCount));
+    std::fill_n(symbols.contexts.data(), symbols.count, kSkippedContext);
+    std::vector<uint32_t> rows;
+    std::vector<int32_t> contexts;
+    for (uint32_t row = random() % 3; row < kRowCount; row += 1 + random() % 3) {
+      rows.push_back(row);
+      contexts.push_back(static_cast<int32_t>(random() % kContextCount));
+      const uint32_t zero_mask = get_low_mask(random() % 10);
+      for (size_t sample = 0; sample < grid.sample_count; ++sample) {
+        const size_t lane = grid.get_lane_count(row) + sample;
+        symbols.contexts[lane] = contexts.back();
+        if ((random() & zero_mask) == 0) symbols.values[lane] = static_cast<int16_t>(random());
+      }
+    }
+    const Buffer bytes = symbols.encode_values(model);
+    for (const SimdLevel level : {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512}) {
+      limit_simd_level(level);
+      BitReader reader(bytes.get_span());
+      const Plane<int16_t> decoded(symbols.count, 0);
+      decode_sparse_rows(model, grid, {rows, contexts.data()}, reader, decoded.data());
       RC_ASSERT(!reader.has_failed());
       RC_ASSERT(std::equal(decoded.data(), decoded.data() + symbols.count, symbols.values.data()));
     }
