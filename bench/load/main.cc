@@ -27,7 +27,7 @@ struct Options {
   size_t max_query_count = SIZE_MAX;
   double start_unix_seconds = 0;
   unsigned thread_count = get_cpu_count();
-  size_t memory_limit_bytes = size_t{512} << 20;
+  size_t memory_limit_bytes = ScanRequest().memory_limit_bytes;
   size_t site_cache_bytes = size_t{256} << 20;
   bool disables_hedging = false;
 };

@@ -34,7 +34,9 @@ RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> 
       stats_(stats) {}
 
 RangeFetcher::~RangeFetcher() {
-  for (const Call& call : calls_) call.cancel();
+  for (const Call& call : calls_) {
+    if (call.cancel) call.cancel();
+  }
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
@@ -91,7 +93,7 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
   read->health_ = node.health;
   read->pending_part_count_ = parts.size();
   for (RequestPart& part : parts) {
-    if (node.queued_request.page_count + part.page_count > kRequestPageCount) send_request(node);
+    if (node.queued_request.page_count + part.page_count > kRequestPageCount) queue_call(node);
     if (node.queued_reads.empty()) queued_nodes_.push_back(&node);
     node.queued_request.page_count += part.page_count;
     node.queued_request.parts.push_back(std::move(part));
@@ -102,22 +104,35 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
 
 void RangeFetcher::flush_requests() {
   for (Node* node : queued_nodes_) {
-    if (!node->queued_reads.empty()) send_request(*node);
+    if (!node->queued_reads.empty()) queue_call(*node);
   }
   queued_nodes_.clear();
+  link_share_.set_active(!calls_.empty());
+  while (!unsent_calls_.empty() &&
+         pending_bytes_ < link_share_.get_limit_bytes() + stalled_bytes_) {
+    const auto call = unsent_calls_.front();
+    unsent_calls_.pop_front();
+    call->reads.empty() ? static_cast<void>(calls_.erase(call)) : send_call(call);
+  }
 }
 
-void RangeFetcher::send_request(Node& node) {
-  const auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
-  const auto call = calls_.insert(
-      calls_.end(), {&node, std::exchange(node.queued_reads, {}), request, Clock::now()});
-  ++node.pending_call_count;
+void RangeFetcher::queue_call(Node& node) {
+  auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
+  unsent_calls_.push_back(calls_.insert(calls_.end(), {&node, std::exchange(node.queued_reads, {}),
+                                                       std::move(request), Clock::now()}));
+}
+
+void RangeFetcher::send_call(std::list<Call>::iterator call) {
+  Node& node = *call->node;
+  const std::shared_ptr<const PageRequest> request = call->request;
+  node.pending_bytes += call->get_size_bytes();
+  pending_bytes_ += call->get_size_bytes();
   proto::ReadChunksRequest message = make_read_message(*request);
   message.set_traffic_class(traffic_class_);
   call->cancel = rpc_client_.start_call<proto::ReadChunksResponse>(
       node.endpoint.address(), message, {.timeout = kRequestTimeout},
       [this, call, request, loop = loop_,
-       start_time = call->start_time](const Result<Reply<proto::ReadChunksResponse>>& reply) {
+       start_time = Clock::now()](const Result<Reply<proto::ReadChunksResponse>>& reply) {
         const Duration latency = Clock::now() - start_time;
         // Verified here, while the decrypted bytes are still in this core's cache.
         auto results = reply ? extract_parts(*request, *reply) : reply.get_error();
@@ -132,7 +147,8 @@ void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration
   const Call call = std::move(*call_iterator);
   calls_.erase(call_iterator);
   Node& node = *call.node;
-  --node.pending_call_count;
+  node.pending_bytes -= call.get_size_bytes();
+  pending_bytes_ -= call.get_size_bytes();
   if (call.reads.empty()) return;
   // This scan did not cancel the call, so the node is shutting down.
   if (results.has_code(ErrorCode::kCancelled)) {
@@ -141,7 +157,7 @@ void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration
   record_stats(call, latency, results);
   if (results) {
     node.health->record_response();
-    resources_.hedge_policy.record_response(latency, call.request->page_count * kPageBytes);
+    resources_.hedge_policy.record_response(latency, call.get_size_bytes());
   } else if (results.get_error().is_retryable()) {
     node.health->record_failure();
   }
@@ -194,7 +210,7 @@ void RangeFetcher::check_requests(Duration silence_limit) {
     if (!call.reads.empty() &&
         std::ranges::all_of(call.reads, &std::weak_ptr<RangeRead>::expired)) {
       call.reads.clear();
-      call.cancel();
+      if (call.cancel) call.cancel();
     }
   }
 }
@@ -212,10 +228,11 @@ bool RangeFetcher::has_many_late_machines(TimePoint start_time) const {
 void RangeFetcher::detect_silent_nodes(Duration silence_limit) {
   std::vector<NodeHealth*> silent_nodes;
   std::set<std::string_view> failed_machines;
+  stalled_bytes_ = 0;
   for (const auto& [node_id, node] : nodes_) {
-    const bool is_silent =
-        node.pending_call_count > 0 &&
-        rpc_client_.get_silence_duration(node.endpoint.address()) >= silence_limit;
+    if (node.health->is_suspect()) stalled_bytes_ += node.pending_bytes;
+    const bool is_silent = node.pending_bytes > 0 && rpc_client_.get_silence_duration(
+                                                         node.endpoint.address()) >= silence_limit;
     if (is_silent) silent_nodes.push_back(node.health.get());
     if (is_silent || (node.was_avoided && node.health->is_suspect())) {
       failed_machines.insert(node.endpoint.machine());

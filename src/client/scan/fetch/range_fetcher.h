@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -7,6 +8,7 @@
 
 #include "client/chunk_transfer.h"
 #include "client/scan/fetch/event_loop.h"
+#include "client/scan/fetch/link_share.h"
 #include "client/scan/fetch/page_request.h"
 #include "client/scan/scan_resources.h"
 
@@ -57,7 +59,7 @@ class RangeFetcher {
                                         std::span<const ByteRange> ranges,
                                         FragmentsCallback callback);
 
-  /// Sends the queued reads.
+  /// Sends the queued reads, oldest first, as far as this scan's share of the link allows.
   void flush_requests();
 
   /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
@@ -74,7 +76,8 @@ class RangeFetcher {
     PageRequest queued_request;
     /// One per part of `queued_request`.
     std::vector<std::weak_ptr<RangeRead>> queued_reads;
-    size_t pending_call_count = 0;
+    /// Of the calls that have been sent and not finished.
+    uint64_t pending_bytes = 0;
     /// Whether this scan has chosen another source because the node was suspect.
     bool was_avoided = false;
   };
@@ -84,10 +87,14 @@ class RangeFetcher {
     std::vector<std::weak_ptr<RangeRead>> reads;
     std::shared_ptr<const PageRequest> request;
     TimePoint start_time;
+    /// Empty until the call is sent.
     CancelFunction cancel;
+
+    uint64_t get_size_bytes() const { return request->page_count * kPageBytes; }
   };
 
-  void send_request(Node& node);
+  void queue_call(Node& node);
+  void send_call(std::list<Call>::iterator call);
   void finish_call(std::list<Call>::iterator call, Duration latency, Result<PartResults> results);
   void record_stats(const Call& call, Duration latency, const Result<PartResults>& results);
   static void finish_part(RangeRead& read, const Result<std::vector<Fragment>>& fragments);
@@ -102,6 +109,11 @@ class RangeFetcher {
   std::vector<Node*> queued_nodes_;
   /// Oldest first.
   std::list<Call> calls_;
+  std::deque<std::list<Call>::iterator> unsent_calls_;
+  uint64_t pending_bytes_ = 0;
+  /// The part of `pending_bytes_` that suspect nodes owed at the last check; it loads no link.
+  uint64_t stalled_bytes_ = 0;
+  LinkShare link_share_;
 };
 
 }  // namespace fidelis
