@@ -82,3 +82,11 @@ For a tile, the term now counts twice the node's bytes of that chunk's layout.
 | 24, 3, 8, 17 | 1.107 → 1.043 | 1.131 → 1.031 | 3.2% → 3.2% | 2.04 → 2.06 |
 | 400, 25, 16, 14 | 1.199 → 1.058 | 1.378 → 1.040 | 3.1% → 5.7% | 2.08 → 2.13 |
 | 400, 25, 78, 20 | 1.026 → 1.015 | 1.134 → 1.004 | 0.9% → 1.6% | 1.39 → 1.39 |
+
+**That version was wrong on 400 real machines.** 25 concurrent ingests left the disks uneven enough to
+start a rebalancing, which evens out totals and so unbalances the layouts. Each later batch then
+went to the nodes that were short of one layout, unbalanced the totals again, and about 300 chunks
+(0.9 GB for a batch of 3.7 GB) were moved after it. The term is now the node's total plus its bytes
+of the layout. For 400, 25, 16, 17 the simulation gives 1.066, 1.041 and disks within 3.3%, against
+1.050, 1.028 and 4.2% with the layout alone. Rebalancing still ignores the layouts: after 10 machines
+join, the position-major figure is 1.20.

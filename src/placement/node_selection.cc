@@ -149,8 +149,9 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
       continue;
     }
     // Concurrent scans in one direction are as fast as the node with the most of that layout.
+    // Without the total, evening out a layout could unbalance the disks and start a rebalancing.
     const uint64_t held_bytes =
-        is_tile ? 2 * node.layout_bytes[position.is_secondary] : node.stored_bytes;
+        node.stored_bytes + (is_tile ? node.layout_bytes[position.is_secondary] : 0);
     const double cost = scan_bytes[node_index] / chunk_bytes +
                         static_cast<double>(held_bytes) / disk_unit_bytes + penalty(node);
     if (cost == kExcludedPenalty) continue;
