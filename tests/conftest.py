@@ -2,12 +2,18 @@
 
 import contextlib
 import shutil
+import signal
 
 import pytest
 
 from harness import Cluster
 
 SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")
+
+
+def pytest_configure():
+    # A shell starts a background job with SIGINT ignored, which the tests' processes would inherit.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @contextlib.contextmanager
