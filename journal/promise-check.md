@@ -65,7 +65,7 @@ build with a guard removed.
 | 4 | Three coordinators that reached etcd but not each other rotated the leadership: 5 elections during 25 ingests. The guard covered only two | A new test | A former leader waits until it has reached any successor |
 | 5 | A flipped bit in `identity.toml` kept a node down as another cluster's | Record, seed 2 | The file has a checksum |
 | 6 | A corrupt record counted as a copy until the next scrub | Reading | A node also removes them at start. Damage while it runs still waits for the scrub, as for chunks |
-| 7 | A running `count` fails when one of its samples is erased, and a running scan when one of its batches is withdrawn. The documents promised otherwise | Record, seed 1 | Documented, and allowed by the checker from then on, for commands that overlap that withdrawal |
+| 7 | A running `count` fails when one of its samples is erased, and a running scan when one of its batches is withdrawn. The documents promised otherwise | Record, seed 1 | Documented, and allowed by the checker from then on, for commands that overlap that withdrawal. Fixed later: see below |
 | 8 | **Wrong answer.** A plan of more than 100,000 slots arrives in pages. After a withdrawal and its erasure between two pages, the scan would return missing cells without a warning | Reading; not reproduced on a cluster | The page is refused, and the client plans again |
 
 Options that were not taken:
@@ -74,8 +74,11 @@ Options that were not taken:
   members' hashes cannot say which of them is damaged.
 - For 3, deleting the unlisted chunks. After more losses than the promises cover, they may be the
   only copy of an acknowledged batch.
-- For 7, finishing the count with a warning. Its frequencies would have a denominator that changes
-  between rows.
+
+Finding 7 was fixed after these runs, which therefore do not cover the fix. A count had failed on
+purpose, because its denominators would change between rows; but the withdrawal promise requires it
+to finish, and each row states its own AN. Its fallback scan of a tile had planned anew by sample
+name. It now reuses the count's snapshot, so an erased sample keeps its index and decodes as missing.
 
 Left as it is: after an election, a machine that is down makes a finished erasure show as pending.
 The new leader cannot know that machine's disk, and the error is on the safe side.

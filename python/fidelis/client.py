@@ -103,9 +103,11 @@ class Client:
         """
         check_option_names(options, SelectionOptions.__optional_keys__)
         selection = make_selection(regions, samples, options)
-        *columns, (_, _, carrier_names) = _native.count_alleles(
+        (*columns, (_, _, carrier_names)), has_withdrawn_samples = _native.count_alleles(
             self._get_connection(), selection, carriers, non_reference
         )
+        if has_withdrawn_samples:
+            warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=2)
         table = Arrays(columns)
         if carriers:
             ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])

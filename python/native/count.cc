@@ -82,27 +82,34 @@ class CountTable {
   ByteColumn carriers_;
 };
 
-Result<ArraySet> collect_counts(const Connection& connection, const Selection& selection,
-                                CountOptions options, const std::atomic<bool>& is_cancelled) {
+struct CountResult {
+  ArraySet arrays;
+  bool has_withdrawn_samples = false;
+};
+
+Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
+                                   CountOptions options, const std::atomic<bool>& is_cancelled) {
   CountTable table;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
     if (is_cancelled) return make_error(ErrorCode::kCancelled, "the count was interrupted");
     for (const AlleleCount& count : counts) table.add_allele(count);
     return {};
   };
-  FIDELIS_TRY(count_alleles(*connection.session, *connection.scan_client,
-                            FIDELIS_TRY(resolve_selection(*connection.session, selection)), options,
-                            add_alleles));
-  return table.take_arrays();
+  const CountStats stats = FIDELIS_TRY(count_alleles(
+      *connection.session, *connection.scan_client,
+      FIDELIS_TRY(resolve_selection(*connection.session, selection)), options, add_alleles));
+  return CountResult{table.take_arrays(), stats.has_withdrawn_samples};
 }
 
-nanobind::list run_count(const Connection& connection, const Selection& selection,
-                         bool lists_carriers, bool is_non_reference_only) {
+nanobind::tuple run_count(const Connection& connection, const Selection& selection,
+                          bool lists_carriers, bool is_non_reference_only) {
   const CountOptions options{lists_carriers, is_non_reference_only};
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
-  return convert_arrays(
+  CountResult result =
       call_blocking([=] { return collect_counts(connection, selection, options, *is_cancelled); },
-                    [=] { *is_cancelled = true; }));
+                    [=] { *is_cancelled = true; });
+  return nanobind::make_tuple(convert_arrays(std::move(result.arrays)),
+                              result.has_withdrawn_samples);
 }
 
 }  // namespace

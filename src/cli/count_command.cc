@@ -4,6 +4,7 @@
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
+#include "cli/standard_streams.h"
 #include "client/count/count.h"
 #include "client/count/count_format.h"
 
@@ -40,6 +41,7 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
       count_alleles(*session, client, std::move(request), arguments.options, write_alleles,
                     writes_to_terminal ? ProgressCallback() : make_progress_bar("count", "sites")));
   if (output) FIDELIS_TRY(output->finish_output());
+  if (stats.has_withdrawn_samples) print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
   return stats_file.write_json(format_count_stats_json(stats));
 }
 

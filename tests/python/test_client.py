@@ -154,3 +154,16 @@ def test_withdrawal_during_a_scan_warns(cluster, tmp_path):
     with pytest.warns(UserWarning, match="withdrawn"):
         *_, last_block = blocks
     assert np.all(last_block["call_genotype"][:, 3] < 0)
+
+
+def test_count_warns_of_an_erased_sample(store, monkeypatch, recwarn):
+    client = fidelis.connect(store.config_path)
+    expected = client.count()["AC"]
+    assert not recwarn
+    # A count cannot be paused from Python. tests/cluster covers the detection of the erasure.
+    count_alleles = fidelis._native.count_alleles
+    monkeypatch.setattr(
+        fidelis._native, "count_alleles", lambda *arguments: (count_alleles(*arguments)[0], True)
+    )
+    with pytest.warns(UserWarning, match="withdrawn"):
+        assert np.array_equal(client.count()["AC"], expected)

@@ -59,6 +59,8 @@ struct CountStats {
   uint64_t fallback_tile_count = 0;
   uint64_t fallback_bytes = 0;
   uint64_t allele_count = 0;
+  /// As ScanStats::has_withdrawn_samples. Later rows may count the sample as missing.
+  bool has_withdrawn_samples = false;
 };
 
 }  // namespace fidelis

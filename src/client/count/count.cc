@@ -113,7 +113,7 @@ Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanReque
   request.is_ordered = true;
   const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
   const ScanSnapshot& snapshot = scan->get_snapshot();
-  NodeCounter counter(session.get_rpc_client(), client, snapshot, options.lists_carriers);
+  NodeCounter counter(session.get_rpc_client(), client, request, snapshot, options.lists_carriers);
   AlleleMerger merger(snapshot, request.regions);
   CountPipeline pipeline(counter, merger, options,
                          choose_group_row_count(snapshot, options.lists_carriers), consume);
@@ -124,6 +124,7 @@ Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanReque
   CountStats stats = counter.get_stats();
   stats.site_bytes = scan->get_stats().bytes_read.get_total();
   stats.allele_count = allele_count;
+  stats.has_withdrawn_samples |= scan->get_stats().has_withdrawn_samples;
   return stats;
 }
 

@@ -45,7 +45,8 @@ std::string format_count_stats_json(const CountStats& stats) {
       {"count_bytes", stats.count_bytes},
       {"fallback_bytes", stats.fallback_bytes},
       {"tile_request_count", stats.tile_request_count},
-      {"fallback_tile_count", stats.fallback_tile_count}};
+      {"fallback_tile_count", stats.fallback_tile_count},
+      {"has_withdrawn_samples", stats.has_withdrawn_samples}};
   return object.dump(2) + "\n";
 }
 

@@ -76,10 +76,11 @@ struct NodeCounter::TileCall {
   std::future<Result<Reply<proto::CountTileResponse>>> reply;
 };
 
-NodeCounter::NodeCounter(RpcClient& rpc_client, ScanClient& scan_client,
+NodeCounter::NodeCounter(RpcClient& rpc_client, ScanClient& scan_client, const ScanRequest& request,
                          const ScanSnapshot& snapshot, bool lists_carriers)
     : rpc_client_(rpc_client),
       scan_client_(scan_client),
+      request_(request),
       snapshot_(snapshot),
       lists_carriers_(lists_carriers) {
   for (const proto::NodeEndpoint& node : snapshot.nodes) {
@@ -92,6 +93,8 @@ NodeCounter::NodeCounter(RpcClient& rpc_client, ScanClient& scan_client,
     if (key != keys.end()) tiles.genotype_field_id = key - keys.begin();
     for (const proto::LocatedSlot& located : batch.slots) {
       const proto::Slot& slot = located.slot();
+      if (slot.kind() == proto::SLOT_KIND_SITE)
+        tiles.site_slots[slot.site_group_index()] = &located;
       if (slot.kind() != proto::SLOT_KIND_TILE) continue;
       tiles.slots[{slot.site_group_index(), slot.sample_group_index()}] = &located;
     }
@@ -214,21 +217,38 @@ Status NodeCounter::finish_call(TileCall& call, GenotypeCounts& counts) {
   return count_by_scan(call, counts);
 }
 
-Status NodeCounter::count_by_scan(const TileCall& call, GenotypeCounts& counts) {
+Result<std::unique_ptr<Scan>> NodeCounter::open_tile_scan(const TileCall& call) {
+  // A new plan would omit withdrawn samples, and so shift the indexes of the carriers.
   const ScanBatch& batch = snapshot_.batches[call.batch_index];
-  ScanCountRequest request{.attempt_id = batch.manifest->attempt_id(),
-                           .batch_name = batch.manifest->batch_name(),
-                           .first_sample_index = call.rectangle.first_sample_index};
-  for (const uint32_t sample_index :
-       std::span(batch.sample_indexes)
-           .subspan(request.first_sample_index, call.rectangle.sample_count)) {
-    request.sample_names.push_back(batch.manifest->sample_names(static_cast<int>(sample_index)));
+  const BatchTiles& tiles = batches_[call.batch_index];
+  const uint32_t site_group_index = call.segment->site_group_index;
+  const auto samples = std::span(batch.sample_indexes)
+                           .subspan(call.rectangle.first_sample_index, call.rectangle.sample_count);
+  ScanBatch tile_batch{.manifest = batch.manifest,
+                       .sample_indexes = {samples.begin(), samples.end()},
+                       .field_ids = {*tiles.genotype_field_id},
+                       .slots = {*tiles.site_slots.at(site_group_index), *call.slot},
+                       .only_site_group_index = site_group_index};
+  ScanRequest request = make_segment_request(*call.segment);
+  if (request_.names_samples()) {
+    for (const uint32_t sample_index : samples) {
+      request.sample_names.push_back(batch.manifest->sample_names(static_cast<int>(sample_index)));
+    }
   }
-  const uint64_t bytes_read =
-      FIDELIS_TRY(count_segment_by_scan(scan_client_, std::move(request), *call.segment, counts));
+  return scan_client_.open_pinned_scan(std::move(request), {.revision = snapshot_.revision,
+                                                            .batches = {std::move(tile_batch)},
+                                                            .contigs = snapshot_.contigs,
+                                                            .nodes = snapshot_.nodes});
+}
+
+Status NodeCounter::count_by_scan(const TileCall& call, GenotypeCounts& counts) {
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_tile_scan(call));
+  FIDELIS_TRY(
+      add_scanned_genotypes(*scan, *call.segment, call.rectangle.first_sample_index, counts));
   const std::lock_guard lock(mutex_);
   ++stats_.fallback_tile_count;
-  stats_.fallback_bytes += bytes_read;
+  stats_.fallback_bytes += scan->get_stats().bytes_read.get_total();
+  stats_.has_withdrawn_samples |= scan->get_stats().has_withdrawn_samples;
   return {};
 }
 

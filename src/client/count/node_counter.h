@@ -14,9 +14,10 @@ namespace fidelis {
 /// its chunks, or else scanned and counted here. Thread-safe.
 class NodeCounter {
  public:
-  /// `snapshot` lists the tile slots. All arguments must outlive the counter.
-  NodeCounter(RpcClient& rpc_client, ScanClient& scan_client, const ScanSnapshot& snapshot,
-              bool lists_carriers);
+  /// `snapshot` is that of `request`, and lists the tile slots.
+  /// All arguments must outlive the counter.
+  NodeCounter(RpcClient& rpc_client, ScanClient& scan_client, const ScanRequest& request,
+              const ScanSnapshot& snapshot, bool lists_carriers);
 
   /// Returns, for each batch, the counts of its sites in all `blocks`. Carriers index
   /// ScanBatch::sample_indexes, in ascending order. Blocks.
@@ -30,6 +31,8 @@ class NodeCounter {
     std::optional<FieldId> genotype_field_id;
     /// By site group and sample group.
     std::map<std::pair<uint32_t, uint32_t>, const proto::LocatedSlot*> slots;
+    /// By site group.
+    std::map<uint32_t, const proto::LocatedSlot*> site_slots;
   };
   struct TileCall;
 
@@ -39,10 +42,12 @@ class NodeCounter {
   void start_next_attempt(TileCall& call);
   Result<proto::CountTileResponse> wait_for_response(TileCall& call);
   Status finish_call(TileCall& call, GenotypeCounts& counts);
+  Result<std::unique_ptr<Scan>> open_tile_scan(const TileCall& call);
   Status count_by_scan(const TileCall& call, GenotypeCounts& counts);
 
   RpcClient& rpc_client_;
   ScanClient& scan_client_;
+  const ScanRequest& request_;
   const ScanSnapshot& snapshot_;
   const bool lists_carriers_;
   std::vector<BatchTiles> batches_;

@@ -26,37 +26,44 @@ size_t add_batch_rows(const BatchRows& rows, const SiteSegment& segment,
 
 }  // namespace
 
-Result<uint64_t> count_segment_by_scan(ScanClient& client, ScanCountRequest request,
-                                       const SiteSegment& segment, GenotypeCounts& counts) {
-  const std::unique_ptr<Scan> scan =
-      FIDELIS_TRY(client.open_scan({.regions = RegionSet(segment.regions),
-                                    .sample_names = std::move(request.sample_names),
-                                    .batch_names = {request.batch_name},
-                                    .field_names = {{std::string(kGenotypeFieldName)}},
-                                    .site_columns = kSiteCore,
-                                    .is_ordered = false,
-                                    .memory_limit_bytes = size_t{128} << 20,
-                                    .traffic_class = request.traffic_class}));
-  const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
-  // Every sample has been withdrawn.
-  if (batches.empty()) return uint64_t{0};
-  if (batches[0].manifest->attempt_id() != request.attempt_id) {
-    return make_error(ErrorCode::kFailedPrecondition, "batch \"{}\" has been withdrawn",
-                      request.batch_name);
-  }
+ScanRequest make_segment_request(const SiteSegment& segment) {
+  return {.regions = RegionSet(segment.regions),
+          .field_names = {{std::string(kGenotypeFieldName)}},
+          .site_columns = kSiteCore,
+          .is_ordered = false,
+          .memory_limit_bytes = size_t{128} << 20};
+}
+
+Status add_scanned_genotypes(Scan& scan, const SiteSegment& segment, uint32_t first_sample_index,
+                             GenotypeCounts& counts) {
   size_t counted_site_count = 0;
-  FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) -> Status {
-    counted_site_count +=
-        add_batch_rows(block.batches[0], segment, request.first_sample_index, counts);
+  FIDELIS_TRY(scan.consume_blocks([&](const RowBlock& block) -> Status {
+    counted_site_count += add_batch_rows(block.batches[0], segment, first_sample_index, counts);
     return {};
   }));
   if (counted_site_count != segment.site_indexes.size()) {
     return make_error(ErrorCode::kCorruption,
                       "a scan missed sites: batch=\"{}\" site_group_index={} expected={} actual={}",
-                      request.batch_name, segment.site_group_index, segment.site_indexes.size(),
-                      counted_site_count);
+                      scan.get_snapshot().batches[0].manifest->batch_name(),
+                      segment.site_group_index, segment.site_indexes.size(), counted_site_count);
   }
-  return scan->get_stats().bytes_read.get_total();
+  return {};
+}
+
+Status count_segment_by_scan(ScanClient& client, const ScanCountRequest& request,
+                             const SiteSegment& segment, GenotypeCounts& counts) {
+  ScanRequest scan_request = make_segment_request(segment);
+  scan_request.batch_names = {request.batch_name};
+  scan_request.traffic_class = request.traffic_class;
+  const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(scan_request)));
+  const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
+  // Every sample has been withdrawn.
+  if (batches.empty()) return {};
+  if (batches[0].manifest->attempt_id() != request.attempt_id) {
+    return make_error(ErrorCode::kFailedPrecondition, "batch \"{}\" has been withdrawn",
+                      request.batch_name);
+  }
+  return add_scanned_genotypes(*scan, segment, 0, counts);
 }
 
 }  // namespace fidelis

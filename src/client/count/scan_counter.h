@@ -18,17 +18,21 @@ struct SiteSegment {
 struct ScanCountRequest {
   uint64_t attempt_id = 0;
   std::string batch_name;
-  /// In batch order. Empty for all that are not withdrawn.
-  std::vector<std::string> sample_names;
-  /// The index that the first of them gets as a carrier.
-  uint32_t first_sample_index = 0;
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
 };
 
-/// Scans GT of `segment`, with all of a scan's tolerance of failures, and adds it to `counts`.
-/// Returns the bytes read. The batch must define GT.
+/// Returns the request for a scan of the GT of `segment`, in all batches and samples.
+ScanRequest make_segment_request(const SiteSegment& segment);
+
+/// Runs `scan`, which has one batch and comes from make_segment_request(), and adds its genotypes
+/// to `counts`. As carriers, its samples are numbered from `first_sample_index`.
+Status add_scanned_genotypes(Scan& scan, const SiteSegment& segment, uint32_t first_sample_index,
+                             GenotypeCounts& counts);
+
+/// Adds GT of `segment` to `counts`, for the samples that are not withdrawn, with all of a scan's
+/// tolerance of failures. The batch must define GT.
 /// Errors: the scan's; kFailedPrecondition when the batch has been withdrawn.
-Result<uint64_t> count_segment_by_scan(ScanClient& client, ScanCountRequest request,
-                                       const SiteSegment& segment, GenotypeCounts& counts);
+Status count_segment_by_scan(ScanClient& client, const ScanCountRequest& request,
+                             const SiteSegment& segment, GenotypeCounts& counts);
 
 }  // namespace fidelis

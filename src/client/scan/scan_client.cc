@@ -119,6 +119,14 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
   return snapshot;
 }
 
+Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
+                                          ScanSnapshot snapshot, TimePoint start_time) {
+  request.site_columns |= kSiteCore;
+  if (snapshot.batches.size() > 1) request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+  return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
+      resources, std::move(request), std::move(snapshot), start_time)));
+}
+
 }  // namespace
 
 ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions options) {
@@ -131,10 +139,12 @@ ScanClient::~ScanClient() = default;
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
   ScanSnapshot snapshot = FIDELIS_TRY(fetch_snapshot(*resources_, request));
-  request.site_columns |= kSiteCore;
-  if (snapshot.batches.size() > 1) request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-  return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
-      *resources_, std::move(request), std::move(snapshot), start_time)));
+  return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
+}
+
+Result<std::unique_ptr<Scan>> ScanClient::open_pinned_scan(ScanRequest request,
+                                                           ScanSnapshot snapshot) {
+  return create_scan(*resources_, std::move(request), std::move(snapshot), Clock::now());
 }
 
 }  // namespace fidelis

@@ -37,6 +37,11 @@ class ScanClient {
   /// batch, freeze or field; those of Session::call_coordinator().
   Result<std::unique_ptr<Scan>> open_scan(ScanRequest request);
 
+  /// Scans a subset of an earlier scan's snapshot, without a call to a coordinator. `snapshot`
+  /// selects the batches, samples and fields; the names in `request` only decide whether a
+  /// withdrawal is an error.
+  Result<std::unique_ptr<Scan>> open_pinned_scan(ScanRequest request, ScanSnapshot snapshot);
+
  private:
   std::unique_ptr<ScanResources> resources_;
 };

@@ -40,6 +40,8 @@ struct ScanRequest {
   /// for one codec unit of each selected tile and for one position, whatever the limit.
   size_t memory_limit_bytes = size_t{4} << 30;
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
+
+  bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
 };
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "codec/cell_block.h"
@@ -19,6 +20,8 @@ struct ScanBatch {
   std::vector<FieldId> field_ids;
   /// The site slots that may overlap the regions, and their tiles with selected samples.
   std::vector<proto::LocatedSlot> slots;
+  /// Restricts the scan to one site group. Absent for all that overlap the regions.
+  std::optional<uint32_t> only_site_group_index;
   /// Site chunks may still hold AC, AN and AF that count a withdrawn sample.
   bool has_unerased_samples = false;
 

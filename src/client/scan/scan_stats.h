@@ -61,4 +61,9 @@ struct ScanStats {
   bool has_withdrawn_samples = false;
 };
 
+/// For a scan that ends with ScanStats::has_withdrawn_samples.
+inline constexpr const char* kWithdrawalWarning =
+    "a sample was withdrawn during the scan, so its later cells are missing; run the query again "
+    "for a result without it";
+
 }  // namespace fidelis

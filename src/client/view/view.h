@@ -9,11 +9,6 @@
 
 namespace fidelis {
 
-/// For a scan that ends with ScanStats::has_withdrawn_samples.
-inline constexpr const char* kWithdrawalWarning =
-    "a sample was withdrawn during the scan, so its later cells are missing; run the query again "
-    "for a result without it";
-
 /// A scan that has not run yet, and the plan that turns its blocks into records.
 struct View {
   std::unique_ptr<Scan> scan;

@@ -25,7 +25,7 @@ class StripeDirectory {
       : resources_(resources),
         loop_(loop),
         fetcher_(fetcher),
-        names_samples_(!request.sample_names.empty() && !request.excludes_samples),
+        names_samples_(request.names_samples()),
         stats_(stats) {}
 
   /// Runs `callback` as a later event, with a record that was requested at or after `min_time`.

@@ -1,6 +1,7 @@
 #include "client/scan/pipeline/batch_plan.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fidelis {
 namespace {
@@ -112,6 +113,8 @@ Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig
   }
   index_slots(plan);
   for (int group = 0; group < manifest.site_groups_size(); ++group) {
+    if (batch.only_site_group_index && std::cmp_not_equal(group, *batch.only_site_group_index))
+      continue;
     for (const proto::SiteSpan& span : manifest.site_groups(group).spans()) {
       FIDELIS_TRY(add_span(plan, group, span, contig_indexes, regions));
     }
