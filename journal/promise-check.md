@@ -79,6 +79,8 @@ Finding 7 was fixed after these runs, which therefore do not cover the fix. A co
 purpose, because its denominators would change between rows; but the withdrawal promise requires it
 to finish, and each row states its own AN. Its fallback scan of a tile had planned anew by sample
 name. It now reuses the count's snapshot, so an erased sample keeps its index and decodes as missing.
+A withdrawn batch loses its site chunks too, so its rows cannot be continued as missing cells. Its
+stream ends instead, and the merge treats it as a batch that lists no later site.
 
 Left as it is: after an election, a machine that is down makes a finished erasure show as pending.
 The new leader cannot know that machine's disk, and the error is on the safe side.

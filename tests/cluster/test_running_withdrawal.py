@@ -81,3 +81,26 @@ def test_count_finishes_unless_it_names_the_erased_sample(cluster, ingest_calls)
     assert not others.stderr
     assert named.returncode != 0
     assert "a selected sample was withdrawn" in named.stderr
+
+
+def test_commands_finish_unless_they_depend_on_the_withdrawn_batch(cluster, ingest_calls):
+    ingest_calls("a", a1="1/1")
+    cluster.run_command("freeze", "create", "only-a")
+    ingest_calls("b", b1="0/0", b2="0/1")
+    view = ("view", "--memory-limit=128KiB", "--threads=2")
+    count = ("count", "--carriers")
+    selections = [(), ("--batch", "a,b"), ("-s", "a1,b1"), ("--freeze", "only-a")]
+    commands = [(*command, *selection) for selection in selections for command in (view, count)]
+    viewed, counted, *dependents = run_across_withdrawal(cluster, commands, "--batch", "a")
+
+    assert list_distinct_values(viewed, 9) == ["1/1 0/0 0/1", "./. 0/0 0/1"]
+    assert WARNING in viewed.stderr
+    first_counts, *later_counts = list_distinct_counts(counted)
+    assert first_counts == "3 6 0.5 1 1 0 1 0 0 a1,b2"
+    assert later_counts
+    # a1 is missing at the sites that the count had read from its batch, and unlisted at the others.
+    assert set(later_counts) <= {"1 4 0.25 1 0 0 1 1 0 b2", "1 4 . 1 0 0 1 0 1 b2"}
+    assert WARNING in counted.stderr
+    for result in dependents:
+        assert result.returncode != 0, result.args
+        assert 'batch "a" has been withdrawn' in result.stderr

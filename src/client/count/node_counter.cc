@@ -243,12 +243,16 @@ Result<std::unique_ptr<Scan>> NodeCounter::open_tile_scan(const TileCall& call) 
 
 Status NodeCounter::count_by_scan(const TileCall& call, GenotypeCounts& counts) {
   const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_tile_scan(call));
-  FIDELIS_TRY(
-      add_scanned_genotypes(*scan, *call.segment, call.rectangle.first_sample_index, counts));
+  const Status status =
+      add_scanned_genotypes(*scan, *call.segment, call.rectangle.first_sample_index, counts);
+  // The tile's samples count as missing at the sites that the scan did not reach.
+  const bool skips_tile =
+      scan->get_stats().has_withdrawn_batch && request_.tolerates_batch_withdrawal(batches_.size());
+  if (!skips_tile) FIDELIS_TRY(status);
   const std::lock_guard lock(mutex_);
   ++stats_.fallback_tile_count;
   stats_.fallback_bytes += scan->get_stats().bytes_read.get_total();
-  stats_.has_withdrawn_samples |= scan->get_stats().has_withdrawn_samples;
+  stats_.has_withdrawn_samples |= skips_tile || scan->get_stats().has_withdrawn_samples;
   return {};
 }
 

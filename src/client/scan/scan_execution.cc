@@ -79,9 +79,9 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
 
   while (results_.get_status()) {
     uint64_t site_count = 0;
-    for (BatchStream& stream : streams) {
-      stream.advance_stream();
-      site_count += stream.get_estimated_site_count();
+    for (size_t i = 0; i < streams.size(); ++i) {
+      advance_batch(fetch, snapshot_.batches[i], streams[i]);
+      site_count += streams[i].get_estimated_site_count();
     }
     estimated_site_count_ = site_count;
     if (!fetch.get_status()) {
@@ -98,6 +98,17 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   }
   loop_->close_queue();
   results_.close_queue();
+}
+
+void ScanExecution::advance_batch(FetchContext& fetch, const ScanBatch& batch,
+                                  BatchStream& stream) {
+  if (!fetch.directory.is_batch_withdrawn(batch)) return stream.advance_stream();
+  stats_.has_withdrawn_batch = true;
+  if (!request_.tolerates_batch_withdrawal(snapshot_.batches.size())) {
+    return fetch.fail_scan(make_batch_withdrawal_error(batch));
+  }
+  stats_.has_withdrawn_samples = true;
+  stream.truncate_stream();
 }
 
 void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction& process) {

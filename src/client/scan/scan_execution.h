@@ -13,6 +13,9 @@
 
 namespace fidelis {
 
+class BatchStream;
+class FetchContext;
+
 /// The implementation of Scan. A control thread fetches bytes and cuts blocks, the pool decodes
 /// and processes them, and the calling thread consumes them. So a consumer that blocks delays
 /// neither the prefetch nor the reaction to a failed node.
@@ -35,6 +38,7 @@ class ScanExecution {
                 TimePoint start_time);
 
   void run_control_thread(const Scan::ProcessFunction& process);
+  void advance_batch(FetchContext& fetch, const ScanBatch& batch, BatchStream& stream);
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
   Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
                                 const Scan::ProcessFunction& process) const;

@@ -42,6 +42,11 @@ struct ScanRequest {
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
 
   bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
+  /// Whether a scan of `batch_count` batches continues after one of them is withdrawn. A request
+  /// with names selects only the batches that they refer to.
+  bool tolerates_batch_withdrawal(size_t batch_count) const {
+    return batch_count > 1 && batch_names.empty() && !names_samples();
+  }
 };
 
 }  // namespace fidelis

@@ -59,6 +59,10 @@ struct ScanStats {
   /// A selected sample was withdrawn while the scan ran, so its later cells may be missing. All
   /// other cells are intact. A scan that names the sample fails instead.
   bool has_withdrawn_samples = false;
+  /// A selected batch was withdrawn while the scan ran. Either its later sites are absent and
+  /// `has_withdrawn_samples` is set, or the scan fails: see
+  /// ScanRequest::tolerates_batch_withdrawal().
+  bool has_withdrawn_batch = false;
 };
 
 /// For a scan that ends with ScanStats::has_withdrawn_samples.

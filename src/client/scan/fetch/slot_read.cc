@@ -214,6 +214,8 @@ void SlotRead::finish_round() {
 void SlotRead::fail_scan(const Error& error) {
   has_ended_ = true;
   attempts_.clear();
+  // ScanExecution decides whether the scan continues without the batch.
+  if (context_.directory.is_batch_withdrawn(*state_.batch)) return;
   context_.fail_scan(
       error.add_context(fmt::format("{} stripe_index={} slot_index={}", *sources_->description,
                                     state_.stripe_index, state_.slot_index)));

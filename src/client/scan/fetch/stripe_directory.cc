@@ -8,26 +8,27 @@ namespace {
 /// The reads retry, and a short call lets the client's destructor return promptly.
 constexpr Duration kCallTimeout = 5s;
 
-/// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
-Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& manifest,
-                                     std::span<const uint32_t> sample_indexes) {
+/// Returns the batch's current samples, or nothing when all of them or the batch are withdrawn.
+Result<std::optional<proto::BatchPlan>> fetch_batch_plan(Session& session,
+                                                         const proto::Manifest& manifest) {
   proto::PlanScanRequest request;
   request.add_batch_names(manifest.batch_name());
   request.set_omits_tiles(true);
   auto response = session.call_coordinator<proto::PlanScanResponse>(request, kCallTimeout);
-  if (response.has_code(ErrorCode::kNotFound)) {
-    return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
-                      manifest.batch_name());
-  }
+  if (response.has_code(ErrorCode::kNotFound)) return std::optional<proto::BatchPlan>();
   const proto::PlanScanResponse plan = FIDELIS_TRY(response);
   for (const proto::BatchPlan& batch : plan.batches()) {
-    if (batch.attempt_id() == manifest.attempt_id() &&
-        (batch.selects_all_samples() ||
-         std::ranges::includes(batch.sample_indexes(), sample_indexes))) {
-      return false;
-    }
+    if (batch.attempt_id() == manifest.attempt_id()) return std::optional(batch);
   }
-  return true;
+  return std::optional<proto::BatchPlan>();
+}
+
+/// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
+Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& manifest,
+                                     std::span<const uint32_t> sample_indexes) {
+  const std::optional<proto::BatchPlan> batch = FIDELIS_TRY(fetch_batch_plan(session, manifest));
+  return !batch || (!batch->selects_all_samples() &&
+                    !std::ranges::includes(batch->sample_indexes(), sample_indexes));
 }
 
 uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
@@ -39,6 +40,11 @@ uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
 }
 
 }  // namespace
+
+Error make_batch_withdrawal_error(const ScanBatch& batch) {
+  return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
+                    batch.manifest->batch_name());
+}
 
 void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index,
                                    TimePoint min_time, Callback callback) {
@@ -65,8 +71,12 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   auto call = [session = resources_.session, request, manifest = batch.manifest,
                sample_indexes = batch.sample_indexes,
                checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
-    auto response =
-        FIDELIS_TRY(session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout));
+    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout);
+    if (reply.has_code(ErrorCode::kNotFound) &&
+        !FIDELIS_TRY(fetch_batch_plan(*session, *manifest))) {
+      return StripeLookup{.is_batch_withdrawn = true};
+    }
+    auto response = FIDELIS_TRY(std::move(reply));
     for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
     const bool has_withdrawn_samples =
         find_max_erasure_count(response) > checked_count &&
@@ -94,6 +104,10 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
 
 Status StripeDirectory::store_lookup(const ScanBatch& batch, TimePoint request_time,
                                      StripeLookup& lookup) {
+  if (lookup.is_batch_withdrawn) {
+    withdrawn_batches_.insert(&batch);
+    return make_batch_withdrawal_error(batch);
+  }
   if (lookup.has_withdrawn_samples && names_samples_) {
     return Error{ErrorCode::kFailedPrecondition, "a selected sample was withdrawn during the scan"};
   }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/scan/fetch/range_fetcher.h"
@@ -13,6 +14,8 @@ struct LocatedStripe {
   proto::Stripe stripe;
   std::shared_ptr<const NodeEndpoints> nodes;
 };
+
+Error make_batch_withdrawal_error(const ScanBatch& batch);
 
 /// Fetches the current records of stripes for one scan, in one call per batch for all the requests
 /// between two flushes. Use it on the scan's control thread.
@@ -36,6 +39,11 @@ class StripeDirectory {
 
   void flush_requests();
 
+  /// Whether a fetch has failed because the whole batch was withdrawn.
+  bool is_batch_withdrawn(const ScanBatch& batch) const {
+    return withdrawn_batches_.contains(&batch);
+  }
+
  private:
   /// By stripe index.
   using Waiters = std::map<uint32_t, std::vector<Callback>>;
@@ -47,6 +55,7 @@ class StripeDirectory {
   struct StripeLookup {
     proto::GetStripesResponse response;
     bool has_withdrawn_samples = false;
+    bool is_batch_withdrawn = false;
   };
 
   void send_request(const ScanBatch& batch, Waiters waiters);
@@ -61,6 +70,7 @@ class StripeDirectory {
   std::map<const ScanBatch*, Waiters> queued_waiters_;
   /// The erased_sample_count up to which the batch's withdrawals have been checked.
   std::map<const ScanBatch*, uint32_t> checked_erasure_counts_;
+  std::set<const ScanBatch*> withdrawn_batches_;
 };
 
 }  // namespace fidelis

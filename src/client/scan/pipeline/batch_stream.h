@@ -17,6 +17,9 @@ class BatchStream {
   /// Takes every step whose input has arrived.
   void advance_stream();
 
+  /// Ends the stream after the rows that are already queued. Do not advance it afterwards.
+  void truncate_stream() { rows_.raise_frontier(kEndPosition); }
+
   RowQueue& get_rows() { return rows_; }
   /// Exact for the groups that are open.
   uint64_t get_estimated_site_count() const { return estimated_site_count_; }
