@@ -74,3 +74,55 @@ of the rest is the writer's merge of the site columns. Peak memory was 314 and 4
   against 4.8 s from position-major chunks.
 - Unordered mode only removes the wait for earlier blocks. It still merges the batches, so it
   buffers as much as an ordered scan.
+
+## Against the targets
+
+An otherwise idle 32-core AMD EPYC sandbox, commit 882383d. Medians of 3, with ranges.
+
+### Gain over the baseline
+
+`bench/scan_summary.py --samples 512 --sites 600000 --users 30`: 5 batches on a RAM disk, the two
+commits run alternately. The gain includes the codec's changes.
+
+| Figure | Baseline (451bb98) | 882383d |
+|---|---|---|
+| Region, all fields, M cells/s | 496 (483 to 533) | 609 (580 to 630) |
+| Region, GT, M cells/s | 5,499 (5,349 to 5,898) | 6,028 (5,577 to 6,534) |
+| Genome, all fields, M cells/s | 115 (110 to 124) | 131 (131 to 140) |
+| Genome, GT, M cells/s | 248 (244 to 268) | 276 (239 to 289) |
+| `view` of a gene, ms | 105 (97 to 122) | 117 (96 to 123) |
+| p99 of a region, ms | 90 (85 to 92) | 96 (95 to 98) |
+| p99 of a lookup, ms | 44 (36 to 46) | 31 (30 to 32) |
+| Stored, GB | 6.23 | 6.46 |
+
+### Cells per second per core: missed
+
+`bench/decode_speed.py --machines 12 --samples 4096 --sites 20000 --region-queries 4
+--genome-queries 1`, while a second copy was preparing its files. M cells/s/core, node CPU included.
+The library's figure includes the driver's checksum and its connection set-up.
+
+| Scan | `view` | Library | bcftools | Best other peer | Library ÷ best peer | Target |
+|---|---|---|---|---|---|---|
+| Region, all fields | 30.3 (29.3 to 37.7) | 37.5 (36.9 to 47.1) | 36.3 | Savvy 24.0 | 1.03 | 4 |
+| Region, GT | 183 (180 to 190) | 380 (355 to 402) | 736 | pgenlib 3,195 | 0.12 | 2 |
+| Genome, all fields | 0.31 | 0.50 | 1.83, a file per sample | 0.01 | 0.27 | 2 |
+
+With AVX2 only, `view` gave 31.4, 176 and 0.29. These inputs are small: the genome has under 20,000
+rows, so start-up and TLS handshakes dominate it. The run with 1 M sites timed out before its first
+measurement, so a long genome has not been compared with the peers.
+
+### One scan alone: missed
+
+`bench/single_scan.py --batches 1 --samples 256 --sites 2000000 --genes 12 --queries 3`, 24 nodes on
+the same machine. The target is 0.8 of the lowest limit.
+
+| Scan | Useful MB/s | Lowest limit, MB/s | Ratio | Client cores used |
+|---|---|---|---|---|
+| Region, all fields | 475 (461 to 495) | Disk, 1,590 | 0.30 | 7.9 |
+| Region, GT | 50 (49 to 55) | Decoding, 902 | 0.06 | 4.1 |
+| Genome, all fields | 111 (101 to 137) | Decoding, 844 | 0.13 | 7.6 |
+| Genome, GT | 66 (62 to 68) | Decoding, 770 | 0.09 | 5.4 |
+
+The cause has not been isolated. The scans last 36 to 160 ms, so the round trips before the first
+block weigh heavily, and a window's decoding starts only when all of it has arrived. Smaller first
+windows are the next thing to try.
