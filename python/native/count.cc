@@ -105,11 +105,10 @@ nanobind::tuple run_count(const Connection& connection, const Selection& selecti
                           bool lists_carriers, bool is_non_reference_only) {
   const CountOptions options{lists_carriers, is_non_reference_only};
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
-  CountResult result =
+  const CountResult result =
       call_blocking([=] { return collect_counts(connection, selection, options, *is_cancelled); },
                     [=] { *is_cancelled = true; });
-  return nanobind::make_tuple(convert_arrays(std::move(result.arrays)),
-                              result.has_withdrawn_samples);
+  return nanobind::make_tuple(convert_arrays(result.arrays), result.has_withdrawn_samples);
 }
 
 }  // namespace
