@@ -98,3 +98,9 @@ scan names the sample, overlaps its withdrawal, and says so. Missing cells are a
 sample, in a scan that names none. One gap was closed: the checker accepted those cells without the
 warning that the guarantee promises. Its workload has no `count`, freeze, INFO value or batch
 withdrawal, which is why it did not meet finding 7.
+
+## Repeat after the last fix
+
+On bf41bb0, seed 31. The first run reported one `view` that ended by SIGHUP, 77 s in. That was when the
+shell that had started the check in the background ended, and the scan had returned nothing wrong. The
+same seed in the foreground checked 19.8 M cells and found no violation.

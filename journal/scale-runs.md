@@ -1,0 +1,97 @@
+# Runs on 24, 400 and 963 real machines
+
+All servers have 1 core and all clients 8. Disks are capped by the host. Traffic passes through
+tunnels that use the machines' own cores: a client received 181, 179 and 205 MB/s of plain TCP from
+400, 20 and 400 senders. Every run is a single run, and every answer was checked.
+`docs/performance.md` has the final figures; this file has the path to them.
+
+## T2 on 24 machines
+
+| Step | Cap | Region: useful ÷ cap, amplification | Genome |
+|---|---|---|---|
+| First run: 4,000-site genes, tiles of 64 samples | 32 MiB/s | 0.84, 1.135 | 0.25, 1.25; clients at 7.3 of 8 cores |
+| Smaller tile indexes, joined spans, 9,000-site genes | 16 MiB/s | 0.87, 1.057 | 0.64, 1.041; clients at 7 cores |
+| Each layout balanced by itself (`placement.md`) | 8 MiB/s | 0.935, 1.058 | 0.96, 1.041 |
+
+The steps also changed the cap, so they do not isolate each gain. The cap was lowered because one
+sample's rows cost a client 160 to 210 ns each, so 24 client cores could not keep up with more.
+`dd` with direct 1 MiB reads gave 32.7 MB/s under the 32 MiB/s cap, but only 6.4 MB/s under the
+8 MiB/s cap, where the scans read 8.3. Ratios are therefore taken against the cap.
+
+With 32 MiB/s and 150 requests a second (`dd` gave 152), regions reached 0.70 and genomes 0.33, at
+206 and 105 kB a request. That used the default geometry and node settings; the rotating-disk
+settings need a store many times larger than this one and were not run.
+
+## Faults on 24 machines
+
+The fault suite's recorder ran for 190 s with ingests and withdrawals, through: power loss on 3
+machines, one of which returned empty; a partition of 3 voters; a one-way partition; a pause; power
+loss on all 24; and power loss on 3 voters that all returned empty. 1,200 scans, 74 ingests and 37
+withdrawals: none failed and the checker found no violation. The slowest took 8.1 s.
+
+## Congestion collapse on 400 machines
+
+Half of saturation, no fault. In each of four runs, one client in 30 never finished. Its stacks showed
+29 scans running and whole-chunk recoveries under way. A region scan had requested all of its 458 MB
+at once. When several overlapped, connections starved for more than 4 s, healthy nodes counted as
+failed, and the parity reads kept the link full. The guard against believing more than 3 silent
+machines did not help, because the transport's own timeout reports a failure and not a silence.
+24 machines never showed it: their regions are 9 to 27 MB.
+
+Wrong guess: that a wake-up was lost in the block window, which had just been changed.
+
+The fix bounds the bytes that a process has in flight at 128 MiB, shared equally by its scans. A
+bound of 64 MiB was rejected by arithmetic: 30 clients would then keep about 4 requests at each disk,
+too few to hide uneven queues.
+
+| Healthy, 26 queries/s | Clients that finished | Lookup p50, p99 | Genome p99 | Region p50, p99 |
+|---|---|---|---|---|
+| No bound | 29 of 30 | 0.35 s, 15.6 s | 12.2 s | 4.5 s, 29.2 s |
+| 128 MiB | 30 of 30 | 0.38 s, 2.7 s | 2.1 s | 4.0 s, 16.7 s |
+
+The fault runs before the fix are not valid T1 figures. They lack 2 to 4 collapsed clients, and the
+healthy p99 was so inflated that the ratios came out at 0.54 to 0.65. Their p50 for all classes was
+0.63 s healthy, 0.77 s paused, 1.02 s partitioned and 1.20 s destroyed; no finished scan failed.
+
+What is left of the tail is the client's link, which four users share: saturation was 52 queries/s,
+with the clients at 165 MB/s each. The other part is planning, which stalled for up to 3.3 s after a
+voter was destroyed.
+
+## A scan's memory limit decides its amplification
+
+One region across 400 tiles, through the CLI:
+
+| `--memory-limit` | Requests | Read ÷ useful | Seconds |
+|---|---|---|---|
+| 64M | 13,864 | 2.10 | 7.8 |
+| 256M | 7,544 | 1.58 | 5.8 |
+| 1G | 3,271 | 1.24 | 4.5 |
+| 4G, the default | 1,270 | 1.075 | 4.1 to 5.4 |
+
+Each window reads its boundary pages again, for each field of each tile. Keeping those pages would
+remove that; it is not built. The first T2 run on 400 machines had a limit of 1 GB, and gave 0.89 for
+regions at an amplification of 1.17, and 0.66 for genomes with 720 scans at a time.
+
+## Hot region on 394 machines
+
+81 scans of one region read 449 MB from disk with shared reads and 37,123 MB without. Three other
+clients ran lookups and GT regions beside 81 looping scans: p99 0.63 s alone, 4.0 s without sharing,
+and 15.8 s with it. That last figure is a scheduling mistake: those clients started 10 s late, and
+every node was restarted for the next phase before they ended. The only two queries over 1.5 s arrived
+0.4 and 0.9 s after the restart began. The 76 that arrived in the 13 s of hot load before it had a
+maximum of 0.56 s.
+
+The same overrun spoiled a repeat of T2 on 394 machines with the default memory limit: the clients'
+windows did not overlap, so it gave no figure.
+
+## Rebalancing after each batch
+
+See the end of `placement.md`. On this store 417 chunks were moved after the load, and 220 to 310 after
+each later batch.
+
+## Where a region scan's client time goes
+
+A profile of 60 region scans of 2,048 samples, on a loaded machine, without the driver's later check:
+the codec about 57%, the kernel 15%, TLS 8%, checksums 7% (pages and the driver's), and the allocator
+5%. That is 80 M cells per client core-second. With mimalloc's decommit turned off it was 96 and 96
+against 78 and 83. It stays on, because it is what returns a finished scan's memory.
