@@ -53,8 +53,9 @@ def restart_machines(cluster, machines):
 def test_growth_drains_and_a_rolling_restart_fail_no_scan(start_cluster, tmp_path):
     cluster = start_cluster(machine_count=24)
     batch = COHORT.write_batch(tmp_path)
-    # Balance is only as fine as a chunk, so each machine needs dozens of them.
-    cluster.ingest_batch("first", "--samples-per-tile=8", "--extent-size=1K", batch, wait=True)
+    cluster.ingest_batch("first", "--samples-per-tile=3", "--extent-size=1K", batch, wait=True)
+    # Rebalancing tolerates a deviation of two chunks, which must be well below 10% of a disk.
+    assert len(list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))) >= 30 * 36
     with run_checked_scans(cluster, batch):
         cluster.machine_count = 36
         cluster.start_cluster()
