@@ -95,3 +95,16 @@ A profile of 60 region scans of 2,048 samples, on a loaded machine, without the 
 the codec about 57%, the kernel 15%, TLS 8%, checksums 7% (pages and the driver's), and the allocator
 5%. That is 80 M cells per client core-second. With mimalloc's decommit turned off it was 96 and 96
 against 78 and 83. It stays on, because it is what returns a finished scan's memory.
+
+## 1,000 nodes on 963 machines
+
+30 batches were ingested at once, with `maintenance.max_transfers` raised from 40 to 400 to save time.
+The catalog stopped answering for minutes: the voters have one core each, and the one inspected had a
+load average of 12. The leader could not publish its transfers, and 3 of the 30 ingests failed with a
+clear error. They succeeded when repeated, and the cluster recovered by itself. Whether the transfers or
+the 1,000 heartbeats a second were the cause is not known; the default limit was not tried at this size.
+
+Regions then reached 2,429 MB/s, 0.77 of 1,000 × 3 MiB/s, with no failed scan. The disks' counters and
+the moment at which the last caps took effect were not read. The machines were released before the
+genome run had been checked: the 8 clients that had finished read 38 MB/s each, and none of the 16,170
+checked scans was wrong. Nor did this run confirm that the placement change ends the repeated rebalancing.
