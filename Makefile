@@ -41,12 +41,14 @@ build-asan build-tsan: build-%:
 	cmake --build build/$*
 
 # tests/python and test_package.py exercise release builds only: the wheel and the packages.
-SANITIZED_TESTS := tests/cluster tests/fault --ignore=tests/cluster/test_package.py
+tsan_tests := tests/cluster --ignore=tests/cluster/test_package.py
+# The fault tests run under one sanitizer only, to keep .ci/run below 30 minutes with a cold ccache.
+asan_tests := $(tsan_tests) tests/fault
 # These unit tests start no threads.
 tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
 test-asan test-tsan: test-%: build-% build/venv/test.stamp
 	scripts/run-sanitized $* $(CTEST) --test-dir build/$* $($*_ctest_options)
-	scripts/run-sanitized $* $(PYTEST) $(SANITIZED_TESTS)
+	scripts/run-sanitized $* $(PYTEST) $($*_tests)
 
 fuzz:
 	scripts/install-packages build lint
