@@ -59,3 +59,9 @@ From one run of the suite on a 32-core machine with a load average near 50. A he
 | Cut off from everything | 1.2 s | 4.3 s |
 | Cut off from the servers but not from clients | 2.1 s | 11.6 s |
 | Incoming connections dropped | 0.6 s | 10.0 s |
+
+## Open: a commit while maintenance is paused
+
+`test_killed_machines_with_several_nodes` failed once in about nine runs, under ThreadSanitizer. A
+machine died after an ingest had recorded a stripe on it, and the commit waited 120 s for a repair that
+the pause forbids. The fix is to repair the primaries of an open ingest during a pause too. Not built.
