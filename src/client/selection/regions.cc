@@ -1,7 +1,10 @@
 #include "client/selection/regions.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+#include <boost/tokenizer.hpp>
 #include <charconv>
 
 #include "base/text.h"
@@ -105,6 +108,15 @@ Result<proto::Interval> parse_table_row(std::span<const std::string_view> column
       has_end_column ? FIDELIS_TRY(parse_position(columns[2])) : first_position);
 }
 
+/// Spreadsheets separate columns by semicolons in locales that have a decimal comma.
+std::string convert_csv_to_tabs(std::string_view line) {
+  const boost::escaped_list_separator<char> separator(
+      "", line.find(';') < line.find(',') ? ";" : ",", "\"");
+  const boost::tokenizer<boost::escaped_list_separator<char>, std::string_view::iterator> columns(
+      line, separator);
+  return fmt::to_string(fmt::join(columns, "\t"));
+}
+
 Result<proto::Interval> parse_file_line(std::span<const std::string_view> columns,
                                         std::string_view suffix) {
   if (suffix == ".bed") return parse_bed_interval(columns);
@@ -118,11 +130,14 @@ Result<uint64_t> parse_position(std::string_view text) {
   std::string_view rest = trim_whitespace(text);
   std::string digits(take_prefix(rest, kDigits));
   const bool has_integer_part = !digits.empty();
-  if (digits.size() <= 3) {
+  const bool may_have_groups = digits.size() <= 3;
+  if (may_have_groups) {
     for (; starts_with_digit_group(rest); rest.remove_prefix(4)) digits += rest.substr(1, 3);
   }
   std::string_view fraction;
   if (rest.starts_with('.')) fraction = take_prefix(rest = rest.substr(1), kDigits);
+  // A column of floats prints as "43000000.0".
+  if (!may_have_groups) fraction = fraction.substr(0, fraction.find_last_not_of('0') + 1);
   const int exponent = parse_exponent(rest);
   // Without a unit, "43.000" may mean 43 or 43000, so it is refused like any other fraction.
   if (has_integer_part && exponent >= static_cast<int>(fraction.size())) {
@@ -154,7 +169,10 @@ Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::pa
   const std::string suffix = get_format_suffix(path);
   std::vector<proto::Interval> intervals;
   FIDELIS_TRY(visit_text_lines(path, [&](std::string_view line) -> Status {
+    std::string tab_line;
+    if (suffix == ".csv") line = tab_line = convert_csv_to_tabs(line);
     const std::vector<std::string_view> columns = split_columns(line);
+    if (std::ranges::all_of(columns, &std::string_view::empty)) return {};
     if (is_table_header(columns)) return {};
     proto::Interval interval = FIDELIS_TRY(parse_file_line(columns, suffix));
     if (interval.start() < interval.end()) intervals.push_back(std::move(interval));

@@ -27,7 +27,8 @@ Result<std::vector<proto::Interval>> parse_regions(std::string_view text,
 
 /// Reads a plain or gzip file of regions. A *.bed file is 0-based and half-open; in a *.vcf file
 /// each record selects its POS; any other file has 1-based inclusive lines of CONTIG POS,
-/// CONTIG START END or one region as in parse_regions(). A file without a region is an error.
+/// CONTIG START END or one region as in parse_regions(), in a *.csv file with commas or semicolons
+/// between the columns. A file without a region is an error.
 Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path);
 
 /// Splits a line of a BED or similar file at tabs, or at runs of spaces if it has no tab, and

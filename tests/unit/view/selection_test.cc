@@ -64,11 +64,11 @@ class SelectionFile : public testing::Test {
 
 TEST(Regions, PositionsAsTyped) {
   for (const char* text : {"43200000", "43,200,000", "43.2M", "43.2 Mb", "43,200kb", "4.32e7",
-                           "4.32E+07", "0.0432G", " 43200000 "}) {
+                           "4.32E+07", "0.0432G", " 43200000 ", "43200000.0"}) {
     EXPECT_EQ(*parse_position(text), 43200000) << text;
   }
   for (const char* text : {"", "M", "43.200", "43.200.000", "43,20,000", "4320,000", "1.2345k",
-                           "-5", "12x", "1e99", "99999999999999999999"}) {
+                           "43200.5", "-5", "12x", "1e99", "99999999999999999999"}) {
     EXPECT_FALSE(parse_position(text)) << text;
   }
 }
@@ -99,6 +99,12 @@ TEST_F(SelectionFile, SuffixSelectsTheCoordinates) {
             "1[9,20)2[4,5)3[6,7)4[7,9)");
   EXPECT_EQ(read_regions("a.txt", "\"chr\" \"pos\"\n\"X\"  5\n"), "X[4,5)");
   EXPECT_EQ(read_regions("a.vcf", "#CHROM\tPOS\tID\n1\t10\t999\n"), "1[9,10)");
+}
+
+TEST_F(SelectionFile, CsvHasCommasOrSemicolons) {
+  EXPECT_EQ(read_regions("a.csv", "chr,start,end\n1,10,20\n,,\n2,\"1,000\",2000,\"a;b\"\n3:5-6\n"),
+            "1[9,20)2[999,2000)3[4,6)");
+  EXPECT_EQ(read_regions("a.csv", "1;1,000;2,000\n2;5\n"), "1[999,2000)2[4,5)");
 }
 
 TEST_F(SelectionFile, HeadersAndLineEndsAreSkipped) {
