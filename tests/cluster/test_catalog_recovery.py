@@ -195,7 +195,7 @@ def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add
     (tmp_path / "ingest.stripe_written").touch()
     with pytest.raises(RuntimeError):
         add_batch(cluster, "only")
-    paths = list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))
+    attempt_id = next(cluster.directory.glob("machines/*/chunks/*/*.chunk")).name[:16]
     add_batch(cluster, "only")
     cluster.stop_cluster()
     for directory in list_etcd_directories(cluster):
@@ -206,8 +206,9 @@ def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add
     cluster.run_command("withdraw", "--yes", "only_0")
     cluster.wait_for_chunks()
     assert not cluster.get_status()["erasure"]["is_complete"]
-    assert f"{paths[0].name[:16]}-*.chunk" in cluster.run_command("status").stdout
-    for path in paths:
+    assert f"{attempt_id}-*.chunk" in cluster.run_command("status").stdout
+    # Listed only now: the nodes finish writes that they had received when the client died.
+    for path in cluster.directory.glob(f"machines/*/chunks/*/{attempt_id}-*.chunk"):
         path.unlink()
     cluster.run_command("admin", "scrub")
     wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])
