@@ -60,8 +60,18 @@ From one run of the suite on a 32-core machine with a load average near 50. A he
 | Cut off from the servers but not from clients | 2.1 s | 11.6 s |
 | Incoming connections dropped | 0.6 s | 10.0 s |
 
-## Open: a commit while maintenance is paused
+## A commit while maintenance is paused
 
-`test_killed_machines_with_several_nodes` failed once in about nine runs, under ThreadSanitizer. A
-machine died after an ingest had recorded a stripe on it, and the commit waited 120 s for a repair that
-the pause forbids. The fix is to repair the primaries of an open ingest during a pause too. Not built.
+`test_killed_machines_with_several_nodes` failed once in about nine runs. A machine died after an
+ingest had recorded a stripe on it, and the commit waited 120 s for a repair that the pause forbade.
+
+| Option | Verdict |
+|---|---|
+| Commit with a chunk missing | Breaks P1: the batch would survive only 2 further losses |
+| Refuse the ingest at once | Hours of work are lost to a pause that was meant to save disk time |
+| The client writes the chunk again | It has released the chunk's memory, and would duplicate the repair code |
+| Repair an open ingest's primaries during a pause | Chosen: one filter in `RepairScheduler` |
+
+`test_commit_waits_until_lost_primaries_are_repaired` used the pause to hold the repair back. It now
+uses it the other way round: nothing repairs a committed batch during a pause, so the chunk exists
+after the acknowledgment only if the commit waited for it.

@@ -15,6 +15,12 @@ constexpr unsigned kMaxBackoffDoublingCount = 7;
 constexpr Duration kBlockedRetryInterval = 30s;
 constexpr Duration kFailingNodeTimeout = 10s;
 
+void keep_commit_repairs(StripeAssessment& assessment) {
+  std::erase_if(assessment.needs, [](const ChunkNeed& need) { return !need.blocks_commit; });
+  assessment.tombstones.clear();
+  assessment.totals[Total::kUnerasedStripeCount] = 0;
+}
+
 }  // namespace
 
 std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolicy policy) {
@@ -35,7 +41,7 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
                                   !limiter_.is_cluster_busy();) {
     if (!plan_stripe(*next++, now, jobs)) ++limited_count;
   }
-  if (!has_incomplete_stripe()) plan_rebalancing(jobs);
+  if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
   return jobs;
 }
 
@@ -95,7 +101,12 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
 
   const StripeRecord& record = *table_.find_record(stripe_id);
   proto::Stripe stripe = record.parse_stripe();
-  const StripeAssessment assessment = table_.assess_record(stripe, record.revision);
+  StripeAssessment assessment = table_.assess_record(stripe, record.revision);
+  if (policy_.is_paused) {
+    keep_commit_repairs(assessment);
+    // The end of the pause changes the policy, which requeues the stripe.
+    if (!assessment.has_work()) return defer_stripe(TimePoint::max());
+  }
   JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
                      limiter_, failing_node_ids_);
   TimePoint retry_time = now + kBlockedRetryInterval;

@@ -25,6 +25,8 @@ struct SchedulerOptions {
 struct SchedulingPolicy {
   bool skips_grace_period = false;
   bool starts_erasures = true;
+  /// Plans only the repairs that an ingest's commit waits for.
+  bool is_paused = false;
 
   bool operator==(const SchedulingPolicy&) const = default;
 };

@@ -35,8 +35,9 @@ class StripeAssessor {
     result_.margin = compute_margin(slot_machines_);
     // A commit waits for every primary, so an ingest cannot afford the grace period.
     for (ChunkNeed& need : result_.needs) {
-      const bool blocks_commit = !batch.is_committed && !need.position.is_secondary;
-      if (blocks_commit || result_.margin <= kUrgentMargin) need.unreachable_since.reset();
+      need.blocks_commit = !batch.is_committed && !need.position.is_secondary &&
+                           need.reason == TransferReason::kRepair;
+      if (need.blocks_commit || result_.margin <= kUrgentMargin) need.unreachable_since.reset();
     }
     if (result_.needs.empty()) {
       for (const ChunkPosition position : find_weak_secondaries(load_, stripe_)) {

@@ -63,6 +63,8 @@ struct ChunkNeed {
   TransferReason reason = TransferReason::kRepair;
   /// The chunk's node is unreachable and may return. The repair waits for the grace period.
   std::optional<TimePoint> unreachable_since;
+  /// The chunk is a lost primary of an open ingest, whose commit waits for the repair.
+  bool blocks_commit = false;
 };
 
 struct BatchPolicy {

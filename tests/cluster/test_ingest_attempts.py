@@ -1,5 +1,6 @@
 """Reservations, expiry, and retries around the commit."""
 
+import os
 import signal
 import subprocess
 
@@ -31,7 +32,8 @@ def start_paused_ingest(failpoint_directory):
         ingests.append(
             store.start_command("ingest", "--batch", name, path, stderr=subprocess.PIPE, text=True)
         )
-        wait_until(lambda: not (failpoint_directory / "ingest.before_commit").exists())
+        # The file is renamed before the process stops, and an earlier SIGCONT would be lost.
+        assert os.WIFSTOPPED(os.waitpid(ingests[-1].pid, os.WUNTRACED)[1])
         return ingests[-1]
 
     yield start_ingest
@@ -45,6 +47,12 @@ def resume_refused_ingest(ingest):
     message = ingest.communicate()[1]
     assert ingest.returncode != 0
     return message
+
+
+def list_stored_slots(store):
+    """Returns the names of the chunk files without their version and generation."""
+    paths = store.directory.glob("machines/*/chunks/*/*.chunk")
+    return {path.name.rsplit("-", 2)[0] for path in paths}
 
 
 def test_expired_attempt_frees_its_samples_and_cannot_commit(
@@ -82,23 +90,29 @@ def test_conflict_that_arises_during_an_ingest_is_refused(store, start_paused_in
     assert "plain" not in store.run_command("batches").stdout
 
 
-def test_commit_waits_until_lost_primaries_are_repaired(store, start_paused_ingest, tmp_path):
+@pytest.mark.parametrize("loses_machine", [False, True], ids=["lost_file", "lost_machine"])
+def test_commit_waits_until_lost_primaries_are_repaired(
+    start_cluster, failpoint_directory, start_paused_ingest, tmp_path, loses_machine
+):
+    """During a pause only an open ingest is repaired, so a repair precedes the commit."""
+    store = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(failpoint_directory)})
     store.run_command("admin", "pause-maintenance")
-    old_chunks = set(store.directory.glob("machines/*/chunks/*/*.chunk"))
     path = write_small_vcf(tmp_path / "input.vcf", ["damaged"])
     ingest = start_paused_ingest(store, "damaged", path)
-    new_chunk = min(set(store.directory.glob("machines/*/chunks/*/*.chunk")) - old_chunks)
-    machine = new_chunk.relative_to(store.directory).parts[1]
-    store.kill_machines([machine])
-    new_chunk.unlink()
+    written_slots = list_stored_slots(store)
+    chunk_path = min(store.directory.glob("machines/*/chunks/*/*.chunk"))
+    if loses_machine:
+        store.wipe_machines([chunk_path.relative_to(store.directory).parts[1]])
+    else:
+        chunk_path.unlink()
     ingest.send_signal(signal.SIGCONT)
-    store.start_cluster()
-    with pytest.raises(subprocess.TimeoutExpired):
-        ingest.wait(timeout=2)
-    assert "damaged" not in store.run_command("batches").stdout
 
-    store.run_command("admin", "resume-maintenance")
-    assert ingest.wait() == 0
+    message = ingest.communicate()[1]
+    assert ingest.returncode == 0, message
+    assert list_stored_slots(store) == written_slots
+    status = store.get_status()
+    assert status["is_paused"]
+    assert (status["missing_chunk_count"], status["margin"]) == (0, 3)
     assert store.view_records("--batch=damaged") == read_bcftools_records(path)
 
 

@@ -107,9 +107,7 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
 
   const bool is_leader = snapshot_->get_mod_revision(kMaintenanceLeaderKey) == term_.revision;
   // Before every node has been asked once, most would look unavailable as targets.
-  if (is_leader && !settings.is_paused() && poller_.get_completed_refresh() != 0) {
-    start_due_work();
-  }
+  if (is_leader && poller_.get_completed_refresh() != 0) start_due_work(settings.is_paused());
   request_missing_inventories();
   const uint64_t completed_refresh = poller_.get_completed_refresh();
   poller_.poll_nodes(nodes_, snapshot_->get_revision());
@@ -163,11 +161,13 @@ void Reconciler::request_missing_inventories() {
   }
 }
 
-void Reconciler::start_due_work() {
+void Reconciler::start_due_work(bool is_paused) {
   const TimePoint now = Clock::now();
-  const bool is_awaited = now < grace_suspension_end_time_;
-  const SchedulingPolicy policy{.skips_grace_period = is_awaited,
-                                .starts_erasures = is_awaited || now >= erasure_start_time_};
+  const bool is_awaited = !is_paused && now < grace_suspension_end_time_;
+  const SchedulingPolicy policy{
+      .skips_grace_period = is_awaited,
+      .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),
+      .is_paused = is_paused};
   for (StripeJob& job : scheduler_.plan_jobs(now, policy)) start_job(std::move(job));
   if (policy.starts_erasures) collector_.start_deletions(*snapshot_);
 }

@@ -32,7 +32,7 @@ class Reconciler {
   void apply_catalog_changes();
   void apply_node_changes(const proto::MaintenanceSettings& settings);
   void request_missing_inventories();
-  void start_due_work();
+  void start_due_work(bool is_paused);
   void start_job(StripeJob job);
   void finish_job(const StripeJob& job, const JobReport& report);
   bool is_settled() const { return scheduler_.is_settled() && !collector_.has_due_deletion(); }

@@ -128,6 +128,28 @@ TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
   EXPECT_EQ(get_stripe_id(jobs[0].stripe), get_stripe_id(stripe));
 }
 
+TEST(RepairScheduler, RepairsOnlyThePrimariesOfAnOpenIngestDuringAPause) {
+  SimulatedCluster cluster(24, 1, {}, 1);
+  cluster.ingest_batch({});
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  const auto plan_paused_jobs = [&] {
+    cluster.poll_nodes();
+    return cluster.scheduler.plan_jobs(cluster.now, {.is_paused = true});
+  };
+  cluster.set_machine_state(cluster.get_machine(get_chunk(stripe, 0, false).node_id()), false);
+  EXPECT_TRUE(plan_paused_jobs().empty());
+
+  cluster.get_table().update_batch(stripe.attempt_id(), {.is_committed = false});
+  for (auto jobs = plan_paused_jobs(); !jobs.empty(); jobs = plan_paused_jobs()) {
+    for (const StripeJob& job : jobs) cluster.execute_job(job);
+  }
+  EXPECT_EQ(cluster.get_table().get_totals()[Total::kMissingChunkCount], 0);
+  EXPECT_EQ(cluster.transfer_counts[TransferReason::kTransposition], 0);
+
+  cluster.run_until_idle();
+  expect_complete_placement(cluster);
+}
+
 TEST(RepairScheduler, IgnoresAnInventoryThatIsOlderThanTheRecord) {
   SimulatedCluster cluster = make_settled_cluster(24);
   cluster.ingest_batch({}, true);
