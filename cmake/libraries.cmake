@@ -33,6 +33,12 @@ add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog ${isal_LIBRARY
 add_fidelis_library(codec fidelis_base ${hwy_LIBRARY})
 add_fidelis_library(erasure fidelis_base)
 add_fidelis_library(rpc fidelis_base fidelis_proto Boost::headers OpenSSL::SSL)
+# It exists only for x86-64. Without it TLS uses OpenSSL's slower cipher.
+find_library(ipsec_mb_LIBRARY libIPSec_MB.a)
+if(ipsec_mb_LIBRARY)
+  target_compile_definitions(fidelis_rpc PRIVATE FIDELIS_HAS_IPSEC_MB)
+  target_link_libraries(fidelis_rpc PRIVATE ${ipsec_mb_LIBRARY})
+endif()
 add_fidelis_library(storage fidelis_base fidelis_proto)
 add_fidelis_library(catalog fidelis_rpc fidelis_storage)
 add_fidelis_library(placement fidelis_storage)

@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
+#include "rpc/crypto_library.h"
+
 namespace fidelis {
 namespace {
 
@@ -60,8 +62,6 @@ std::string get_serial_number(const X509* certificate) {
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
-  // Without this OpenSSL frees its state at exit while I/O threads may still use it.
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);
   std::shared_ptr<TlsContext> context(new TlsContext(std::move(files)));
   FIDELIS_TRY(context->reload_if_changed());
   return context;
@@ -82,7 +82,7 @@ Status TlsContext::reload_if_changed() {
                            std::filesystem::last_write_time(files_.key_file, ignored)};
   if (context_ && times == file_times_) return {};
 
-  ContextPointer context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  ContextPointer context(SSL_CTX_new_ex(get_crypto_library(), nullptr, TLS_method()), SSL_CTX_free);
   FIDELIS_CHECK(context != nullptr);
   configure_protocol(context.get());
   FIDELIS_TRY(check_loaded(SSL_CTX_load_verify_file(context.get(), files_.ca_file.c_str()),
