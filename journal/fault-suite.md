@@ -75,3 +75,15 @@ ingest had recorded a stripe on it, and the commit waited 120 s for a repair tha
 `test_commit_waits_until_lost_primaries_are_repaired` used the pause to hold the repair back. It now
 uses it the other way round: nothing repairs a committed batch during a pause, so the chunk exists
 after the acknowledgment only if the commit waited for it.
+
+## A coordinator that is cut off during a commit
+
+One run of `test_random_faults` took 128 s instead of about 30, with one ingest waiting over 90 s of its
+120 s for an acknowledgment. Its coordinator had committed and was then cut off from the servers, but
+not from the client, which therefore did not hedge. The handler had ended before I took its stack, so
+the cause is inferred from the code: a survey that the partition interrupts finds too few copies of
+every earlier record, and each record was sent to the same unreachable nodes again, at 4 s a round.
+The wait grew with the number of events and of machines.
+
+Now a machine that fails to answer is skipped for the remaining records, and a fourth such machine
+ends the request with a retryable error, so the client asks another coordinator.

@@ -49,11 +49,11 @@ Status EventLog::replicate_events() const {
 }
 
 Status EventLog::replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey) {
+  std::vector<proto::CatalogEvent> events;
   for (const KeyValue* entry : snapshot.list_values(kEventPrefix)) {
-    const auto event = snapshot.parse_value<proto::CatalogEvent>(entry->key);
-    FIDELIS_TRY(survey.replicate_event(event, [&] { return make_event_record(snapshot, event); }));
+    events.push_back(snapshot.parse_value<proto::CatalogEvent>(entry->key));
   }
-  return {};
+  return survey.replicate_events(events, std::bind_front(make_event_record, std::cref(snapshot)));
 }
 
 }  // namespace fidelis

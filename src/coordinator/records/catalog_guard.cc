@@ -139,7 +139,7 @@ void CatalogGuard::update_watermark(CatalogPosition position) {
       (is_changing && Clock::now() < watermark_time_ + kWatermarkInterval)) {
     return;
   }
-  survey_->write_watermark(position);
+  if (!survey_->write_watermark(position)) return;
   watermark_ = position;
   watermark_time_ = Clock::now();
 }

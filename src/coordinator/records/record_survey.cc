@@ -1,5 +1,7 @@
 #include "coordinator/records/record_survey.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -84,12 +86,13 @@ CatalogPosition RecordSurvey::read_position() const {
   return position;
 }
 
-void RecordSurvey::write_watermark(CatalogPosition position) const {
+Status RecordSurvey::write_watermark(CatalogPosition position) const {
   proto::WatermarkRecord record;
   record.set_sequence(position.sequence);
   record.set_revision(position.revision);
   std::set<std::string> machines;
-  spread_record(kWatermarkName, serialize_record(record), 0, machines);
+  std::set<std::string> unreachable_machines;
+  return spread_record(kWatermarkName, serialize_record(record), 0, machines, unreachable_machines);
 }
 
 std::set<std::string> RecordSurvey::read_machine_list() const {
@@ -131,24 +134,32 @@ Result<proto::EventRecord> RecordSurvey::read_event(uint64_t sequence) const {
   return make_error(ErrorCode::kNotFound, "no live node holds the record of sequence={}", sequence);
 }
 
-Status RecordSurvey::replicate_event(const proto::CatalogEvent& event,
-                                     const std::function<proto::EventRecord()>& make_record) const {
-  const std::string name = make_record_name(event);
-  std::set<std::string> machines;
-  if (const auto holders = holders_.find(name); holders != holders_.end()) {
-    for (const size_t index : holders->second) machines.insert(nodes_[index].machine());
-  }
-  if (machines.size() >= kRecordMachineCount) return {};
+Status RecordSurvey::replicate_events(
+    std::span<const proto::CatalogEvent> events,
+    const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const {
+  std::set<std::string> unreachable_machines;
+  for (const proto::CatalogEvent& event : events) {
+    const std::string name = make_record_name(event);
+    std::set<std::string> machines;
+    if (const auto holders = holders_.find(name); holders != holders_.end()) {
+      for (const size_t index : holders->second) machines.insert(nodes_[index].machine());
+    }
+    if (machines.size() >= kRecordMachineCount) continue;
 
-  spread_record(name, serialize_record(make_record()), event.sequence(), machines);
-  if (machines.size() > kToleratedLossCount) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "the record of sequence={} is on machine_count={}, and needs {}",
-                    event.sequence(), machines.size(), kToleratedLossCount + 1);
+    FIDELIS_TRY(spread_record(name, serialize_record(make_record(event)), event.sequence(),
+                              machines, unreachable_machines));
+    if (machines.size() <= kToleratedLossCount) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the record of sequence={} is on machine_count={}, and needs {}",
+                        event.sequence(), machines.size(), kToleratedLossCount + 1);
+    }
+  }
+  return {};
 }
 
-void RecordSurvey::spread_record(const std::string& name, const Buffer& content, uint64_t seed,
-                                 std::set<std::string>& machines) const {
+Status RecordSurvey::spread_record(const std::string& name, const Buffer& content, uint64_t seed,
+                                   std::set<std::string>& machines,
+                                   std::set<std::string>& unreachable_machines) const {
   // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
   NodeList candidates = nodes_;
   std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
@@ -157,7 +168,9 @@ void RecordSurvey::spread_record(const std::string& name, const Buffer& content,
   while (machines.size() < kRecordMachineCount && !candidates.empty()) {
     NodeList targets;
     std::erase_if(candidates, [&](const proto::HeartbeatRequest& node) {
-      if (machines.contains(node.machine())) return true;
+      if (machines.contains(node.machine()) || unreachable_machines.contains(node.machine())) {
+        return true;
+      }
       if (machines.size() + targets.size() == kRecordMachineCount ||
           std::ranges::count(targets, node.machine(), &proto::HeartbeatRequest::machine) != 0) {
         return false;
@@ -167,9 +180,20 @@ void RecordSurvey::spread_record(const std::string& name, const Buffer& content,
     });
     const auto replies = put_record(targets, name, content);
     for (size_t index = 0; index < targets.size(); ++index) {
-      if (replies[index]) machines.insert(targets[index].machine());
+      if (replies[index]) {
+        machines.insert(targets[index].machine());
+      } else if (replies[index].get_error().is_retryable()) {
+        unreachable_machines.insert(targets[index].machine());
+      }
+    }
+    // This coordinator is probably the one that is cut off, so the client must ask another.
+    if (unreachable_machines.size() > kToleratedLossCount) {
+      return make_error(ErrorCode::kUnavailable,
+                        "cannot store record {}: unreachable_machines=[{}]", name,
+                        fmt::join(unreachable_machines, ", "));
     }
   }
+  return {};
 }
 
 std::vector<Result<Reply<proto::Empty>>> RecordSurvey::put_record(const NodeList& nodes,

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -40,8 +41,9 @@ class RecordSurvey {
 
   /// Returns the latest position that an event's record or a watermark proves.
   CatalogPosition read_position() const;
-  /// Stores a watermark on 7 machines, as far as they accept it.
-  void write_watermark(CatalogPosition position) const;
+  /// Stores a watermark on 7 machines, as far as they accept it. Errors: kUnavailable when more
+  /// than 3 machines have become unreachable since the survey.
+  Status write_watermark(CatalogPosition position) const;
 
   /// Returns the machine list that most nodes hold; it is empty when none holds one.
   std::set<std::string> read_machine_list() const;
@@ -50,19 +52,23 @@ class RecordSurvey {
 
   /// Errors: kNotFound when no node holds a valid record of `sequence`.
   Result<proto::EventRecord> read_event(uint64_t sequence) const;
-  /// Brings an event's record to 7 machines, or to all that accept it; `make_record` is called
-  /// only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold it.
-  Status replicate_event(const proto::CatalogEvent& event,
-                         const std::function<proto::EventRecord()>& make_record) const;
+  /// Brings each event's record, in order, to 7 machines, or to all that accept it; `make_record`
+  /// is called only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold
+  /// a record, or when more than 3 machines have become unreachable since the survey.
+  Status replicate_events(
+      std::span<const proto::CatalogEvent> events,
+      const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const;
 
  private:
   using NodeList = std::vector<proto::HeartbeatRequest>;
 
   template <typename Record>
   std::vector<Record> read_copies(const std::string& name) const;
-  /// Adds nodes' machines to `machines` until it has 7.
-  void spread_record(const std::string& name, const Buffer& content, uint64_t seed,
-                     std::set<std::string>& machines) const;
+  /// Adds nodes' machines to `machines` until it has 7. Skips `unreachable_machines` and extends
+  /// it, since each call to one costs a timeout. Errors: kUnavailable once it has more than 3.
+  Status spread_record(const std::string& name, const Buffer& content, uint64_t seed,
+                       std::set<std::string>& machines,
+                       std::set<std::string>& unreachable_machines) const;
   std::vector<Result<Reply<proto::Empty>>> put_record(const NodeList& nodes,
                                                       const std::string& name,
                                                       const Buffer& content) const;
