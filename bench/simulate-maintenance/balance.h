@@ -42,12 +42,12 @@ inline Balance measure_balance(SimulatedCluster& cluster) {
             chunk.size_bytes();
         continue;
       }
-      const uint64_t start = slot.interval().start();
-      const uint64_t end = std::min(slot.interval().end(), kProbedLength);
+      const uint64_t start = slot.intervals(0).start();
+      const uint64_t end = std::min(slot.intervals(0).end(), kProbedLength);
       for (uint64_t probe = (start + kProbeDistance - 1) / kProbeDistance;
            probe * kProbeDistance < end; ++probe) {
         regions[{probe, 0}][chunk.node_id()] +=
-            chunk.size_bytes() / static_cast<double>(slot.interval().end() - start);
+            chunk.size_bytes() / static_cast<double>(slot.intervals(0).end() - start);
       }
     }
   });

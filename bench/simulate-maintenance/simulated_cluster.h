@@ -183,8 +183,9 @@ class SimulatedCluster {
         slot.set_kind(proto::SLOT_KIND_TILE);
         slot.set_sample_group_index(sample_group);
         slot.set_is_secondary_partial(shape.has_partial_secondaries);
-        slot.mutable_interval()->set_start(start);
-        slot.mutable_interval()->set_end(end);
+        proto::Interval& interval = *slot.add_intervals();
+        interval.set_start(start);
+        interval.set_end(end);
         const uint64_t size_bytes =
             (kChunkBytes - (random_() % (kChunkBytes / 10))) * (end - start) / length;
         for (proto::Chunk* chunk : {slot.mutable_primary(), slot.mutable_secondary()}) {

@@ -34,9 +34,8 @@ WireField read_field(ByteReader& reader) {
 /// Returns false for a parity slot or an invalid one.
 bool locate_data_slot(ByteSpan slot, SlotExtent& extent) {
   uint64_t kind = proto::SLOT_KIND_UNSPECIFIED;
-  size_t size_bytes = slot.size();
+  size_t size_bytes = 0;
   for (ByteReader reader(slot); !reader.get_remaining().empty();) {
-    const size_t field_offset = slot.size() - reader.get_remaining().size();
     const WireField field = read_field(reader);
     if (reader.has_failed()) return false;
     if (field.number == proto::Slot::kKindFieldNumber) {
@@ -45,10 +44,10 @@ bool locate_data_slot(ByteSpan slot, SlotExtent& extent) {
       extent.site_group_index = field.varint;
     } else if (field.number == proto::Slot::kSampleGroupIndexFieldNumber) {
       extent.sample_group_index = field.varint;
-    } else if (field.number == proto::Slot::kIntervalFieldNumber &&
-               reader.get_remaining().empty()) {
-      size_bytes = field_offset;
+    } else if (field.number == proto::Slot::kIntervalsFieldNumber) {
+      continue;
     }
+    size_bytes = slot.size() - reader.get_remaining().size();
   }
   extent.size_bytes = size_bytes;
   extent.is_site = kind == proto::SLOT_KIND_SITE;

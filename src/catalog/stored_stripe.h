@@ -13,7 +13,7 @@ struct SlotExtent {
   uint32_t site_group_index = 0;
   uint32_t sample_group_index = 0;
   uint32_t offset = 0;
-  /// Without `Slot.interval`, which scans do not need.
+  /// Without `Slot.intervals`, which scans do not need.
   uint16_t size_bytes = 0;
   bool is_site = false;
 };

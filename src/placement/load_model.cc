@@ -11,9 +11,13 @@ std::pair<uint64_t, uint32_t> make_group_key(const proto::Stripe& stripe, const 
           slot.kind() == proto::SLOT_KIND_SITE ? UINT32_MAX : slot.sample_group_index()};
 }
 
-/// Returns the start and end of the slot's interval, which is never empty.
-std::pair<uint64_t, uint64_t> get_bounds(const proto::Slot& slot) {
-  return {slot.interval().start(), std::max(slot.interval().end(), slot.interval().start() + 1)};
+/// Returns the start and end of `interval`, which is never empty.
+std::pair<uint64_t, uint64_t> get_bounds(const proto::Interval& interval) {
+  return {interval.start(), std::max(interval.end(), interval.start() + 1)};
+}
+
+double get_length(std::pair<uint64_t, uint64_t> bounds) {
+  return static_cast<double>(bounds.second - bounds.first);
 }
 
 bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
@@ -65,17 +69,19 @@ std::vector<double> LoadModel::compute_scan_bytes(const proto::Stripe& stripe,
     if (group != groups_.end()) add_shares(group->second, 1);
     return scan_bytes;
   }
-  const auto contig = contigs_.find(make_contig_key(stripe, slot));
-  if (contig == contigs_.end()) return scan_bytes;
-  const auto& [intervals, max_length] = contig->second;
-  const auto [start, end] = get_bounds(slot);
-  for (auto entry = intervals.lower_bound({start - std::min(start, max_length), 0});
-       entry != intervals.end() && entry->first.first < end; ++entry) {
-    const auto [other_start, other_end] = entry->first;
-    if (other_end <= start) continue;
-    const uint64_t overlap = std::min(end, other_end) - std::max(start, other_start);
-    add_shares(entry->second,
-               static_cast<double>(overlap) / static_cast<double>(other_end - other_start));
+  for (const proto::Interval& interval : slot.intervals()) {
+    const auto contig = contigs_.find(make_contig_key(stripe, interval));
+    if (contig == contigs_.end()) continue;
+    const auto& [intervals, max_length] = contig->second;
+    const auto [start, end] = get_bounds(interval);
+    for (auto entry = intervals.lower_bound({start - std::min(start, max_length), 0});
+         entry != intervals.end() && entry->first.first < end; ++entry) {
+      const auto [other_start, other_end] = entry->first;
+      if (other_end <= start) continue;
+      add_shares(entry->second,
+                 get_length({std::max(start, other_start), std::min(end, other_end)}) /
+                     get_length(entry->first));
+    }
   }
   return scan_bytes;
 }
@@ -111,52 +117,59 @@ uint32_t LoadModel::register_machine(const std::string& machine) {
 }
 
 LoadModel::ContigKey LoadModel::make_contig_key(const proto::Stripe& stripe,
-                                                const proto::Slot& slot) const {
-  return {spreads_across_batches_ ? 0 : stripe.attempt_id(), slot.interval().contig()};
+                                                const proto::Interval& interval) const {
+  return {spreads_across_batches_ ? 0 : stripe.attempt_id(), interval.contig()};
 }
 
-LoadModel::Shares& LoadModel::get_shares(const proto::Stripe& stripe, ChunkPosition position) {
+template <typename Visitor>
+void LoadModel::visit_shares(const proto::Stripe& stripe, ChunkPosition position, Visitor visit) {
   const proto::Slot& slot = get_slot(stripe, position);
-  if (!position.is_secondary) return groups_[make_group_key(stripe, slot)];
-  ContigLoad& contig = contigs_[make_contig_key(stripe, slot)];
-  const auto bounds = get_bounds(slot);
-  contig.max_length = std::max(contig.max_length, bounds.second - bounds.first);
-  return contig.intervals[bounds];
+  const proto::Chunk& chunk = get_chunk(stripe, position);
+  const auto make_share = [&](double fraction) {
+    return Share{get_node_index(chunk.node_id()),
+                 static_cast<float>(fraction * static_cast<double>(chunk.size_bytes()))};
+  };
+  if (slot.kind() == proto::SLOT_KIND_PARITY) return;
+  if (!position.is_secondary) return visit(groups_[make_group_key(stripe, slot)], make_share(1));
+  double total_length = 0;
+  for (const auto& interval : slot.intervals()) total_length += get_length(get_bounds(interval));
+  for (const proto::Interval& interval : slot.intervals()) {
+    ContigLoad& contig = contigs_[make_contig_key(stripe, interval)];
+    const auto bounds = get_bounds(interval);
+    contig.max_length = std::max(contig.max_length, bounds.second - bounds.first);
+    visit(contig.intervals[bounds], make_share(get_length(bounds) / total_length));
+  }
 }
 
 void LoadModel::add_chunk(const proto::Stripe& stripe, ChunkPosition position) {
   const proto::Chunk& chunk = get_chunk(stripe, position);
   if (chunk.node_id() == 0) return;
-  const uint32_t node_index = register_node(chunk.node_id());
-  nodes_[node_index].stored_bytes += chunk.size_bytes();
-  ++nodes_[node_index].chunk_count;
+  NodeLoad& node = nodes_[register_node(chunk.node_id())];
+  node.stored_bytes += chunk.size_bytes();
+  ++node.chunk_count;
   squared_size_sum_ += std::pow(chunk.size_bytes(), 2);
-  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
   if (get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE) {
-    nodes_[node_index].layout_bytes[position.is_secondary] += chunk.size_bytes();
+    node.layout_bytes[position.is_secondary] += chunk.size_bytes();
   }
-  get_shares(stripe, position).push_back({node_index, static_cast<float>(chunk.size_bytes())});
+  visit_shares(stripe, position, [](Shares& shares, Share share) { shares.push_back(share); });
 }
 
 void LoadModel::remove_chunk(const proto::Stripe& stripe, ChunkPosition position) {
   const proto::Chunk& chunk = get_chunk(stripe, position);
   if (chunk.node_id() == 0) return;
-  const uint32_t node_index = get_node_index(chunk.node_id());
-  nodes_[node_index].stored_bytes -= chunk.size_bytes();
-  --nodes_[node_index].chunk_count;
+  NodeLoad& node = nodes_[get_node_index(chunk.node_id())];
+  node.stored_bytes -= chunk.size_bytes();
+  --node.chunk_count;
   squared_size_sum_ -= std::pow(chunk.size_bytes(), 2);
-  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_PARITY) return;
   if (get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE) {
-    nodes_[node_index].layout_bytes[position.is_secondary] -= chunk.size_bytes();
+    node.layout_bytes[position.is_secondary] -= chunk.size_bytes();
   }
-  Shares& shares = get_shares(stripe, position);
-  const auto share = std::ranges::find_if(shares, [&](const Share& candidate) {
-    return candidate.node_index == node_index &&
-           candidate.size_bytes == static_cast<float>(chunk.size_bytes());
+  visit_shares(stripe, position, [](Shares& shares, Share share) {
+    const auto found = std::ranges::find(shares, share);
+    if (found == shares.end()) return;
+    *found = shares.back();
+    shares.pop_back();
   });
-  if (share == shares.end()) return;
-  *share = shares.back();
-  shares.pop_back();
 }
 
 }  // namespace fidelis

@@ -47,7 +47,7 @@ class LoadModel {
   void move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32_t node_id);
 
   /// Returns, for each element of get_nodes(), the bytes that a scan reads from that node when it
-  /// reads this chunk: those of the sample group for a primary, and those of the interval, in all
+  /// reads this chunk: those of the sample group for a primary, and those of its intervals, in all
   /// batches, for a secondary. Zeros for parity.
   std::vector<double> compute_scan_bytes(const proto::Stripe& stripe, ChunkPosition position) const;
 
@@ -66,6 +66,8 @@ class LoadModel {
     uint32_t node_index;
     /// A float halves the memory of 12 M shares; placement needs no more precision.
     float size_bytes;
+
+    bool operator==(const Share&) const = default;
   };
   using Shares = std::vector<Share>;
   /// The attempt and the sample group; a batch's site chunks form one more group.
@@ -80,8 +82,11 @@ class LoadModel {
 
   uint32_t register_node(uint32_t node_id);
   uint32_t register_machine(const std::string& machine);
-  ContigKey make_contig_key(const proto::Stripe& stripe, const proto::Slot& slot) const;
-  Shares& get_shares(const proto::Stripe& stripe, ChunkPosition position);
+  ContigKey make_contig_key(const proto::Stripe& stripe, const proto::Interval& interval) const;
+  /// Calls `visit(shares, share)` for each list that counts the chunk. A secondary's bytes are
+  /// divided among its intervals by their lengths.
+  template <typename Visitor>
+  void visit_shares(const proto::Stripe& stripe, ChunkPosition position, Visitor visit);
   void add_chunk(const proto::Stripe& stripe, ChunkPosition position);
   void remove_chunk(const proto::Stripe& stripe, ChunkPosition position);
 

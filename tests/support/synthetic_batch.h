@@ -92,7 +92,8 @@ struct SyntheticBatch {
       uint64_t position = random() % node_count;
       for (proto::Slot& slot : *stripe.mutable_slots()) {
         place_chunk(++position, *slot.mutable_primary());
-        if (slot.has_interval()) place_chunk(position + node_count / 2, *slot.mutable_secondary());
+        if (slot.intervals_size() != 0)
+          place_chunk(position + node_count / 2, *slot.mutable_secondary());
       }
     }
     return stripes;
@@ -137,9 +138,10 @@ struct SyntheticBatch {
     slot.set_site_group_index(site_group_index);
     slot.set_sample_group_index(is_site ? 0 : number / site_group_count);
     slot.set_cell_digest(make_digest(number));
-    slot.mutable_interval()->set_contig(get_contig(site_group_index));
-    slot.mutable_interval()->set_start(get_start(site_group_index));
-    slot.mutable_interval()->set_end(get_start(site_group_index) + kSiteGroupBases);
+    proto::Interval& interval = *slot.add_intervals();
+    interval.set_contig(get_contig(site_group_index));
+    interval.set_start(get_start(site_group_index));
+    interval.set_end(get_start(site_group_index) + kSiteGroupBases);
   }
 
   void place_chunk(uint64_t position, proto::Chunk& chunk) const {

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "client/ingest/batch_manifest.h"
+#include "placement/slot_intervals.h"
 
 namespace fidelis {
 namespace {
@@ -85,12 +86,7 @@ Status BatchWriter::add_site_group(FinishedSiteGroup group) {
 }
 
 Status BatchWriter::add_chunk(PendingChunk chunk) {
-  const proto::SiteSpan& span = *std::ranges::max_element(
-      site_groups_[chunk.slot.site_group_index()].spans(), {}, &proto::SiteSpan::site_count);
-  proto::Interval& interval = *chunk.slot.mutable_interval();
-  interval.set_contig(contig_names_[span.contig_index()]);
-  interval.set_start(std::max<int64_t>(span.first_position(), 0));
-  interval.set_end(std::max<int64_t>(span.last_position(), 0) + 1);
+  set_slot_intervals(site_groups_[chunk.slot.site_group_index()], contig_names_, chunk.slot);
   return stripe_writer_.add_chunk(std::move(chunk));
 }
 

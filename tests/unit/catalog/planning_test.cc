@@ -81,7 +81,7 @@ TEST_F(PlanningTest, PlannedSlotsEqualTheStripeRecords) {
   ASSERT_EQ(plan.slots_size(), 30 * 4);
   for (const proto::LocatedSlot& located : plan.slots()) {
     proto::Slot expected = stripes[located.stripe_index()].slots(located.slot_index());
-    expected.clear_interval();
+    expected.clear_intervals();
     EXPECT_EQ(located.slot().SerializeAsString(), expected.SerializeAsString());
   }
 }
