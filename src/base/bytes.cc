@@ -7,6 +7,13 @@
 #include "base/large_allocator.h"
 
 namespace fidelis {
+namespace {
+
+/// AddressSanitizer checks only memory from malloc.
+constexpr bool kUsesLargeAllocator = !__has_feature(address_sanitizer);
+constexpr size_t kMinRecycledBytes = size_t{128} << 10;
+
+}  // namespace
 
 std::vector<ByteRange> coalesce_ranges(std::vector<ByteRange> ranges, uint64_t max_gap_bytes) {
   if (!std::ranges::is_sorted(ranges)) std::ranges::sort(ranges);
@@ -25,8 +32,7 @@ std::vector<ByteRange> coalesce_ranges(std::vector<ByteRange> ranges, uint64_t m
 }
 
 Buffer Buffer::allocate(size_t size_bytes, size_t alignment_bytes) {
-  // AddressSanitizer checks only memory from malloc.
-  if (size_bytes >= kMinLargeAllocationBytes && !__has_feature(address_sanitizer)) {
+  if (size_bytes >= kMinLargeAllocationBytes && kUsesLargeAllocator) {
     return {allocate_large_memory(size_bytes + kPaddingBytes), size_bytes};
   }
   void* memory = nullptr;
@@ -34,6 +40,13 @@ Buffer Buffer::allocate(size_t size_bytes, size_t alignment_bytes) {
     throw std::bad_alloc();
   }
   return {std::shared_ptr<uint8_t>(static_cast<uint8_t*>(memory), std::free), size_bytes};
+}
+
+Buffer Buffer::allocate_recycled(size_t size_bytes, size_t alignment_bytes) {
+  if (size_bytes < kMinRecycledBytes || !kUsesLargeAllocator) {
+    return allocate(size_bytes, alignment_bytes);
+  }
+  return {allocate_large_memory(size_bytes + kPaddingBytes), size_bytes};
 }
 
 Buffer Buffer::copy_from(ByteSpan bytes) {

@@ -1,5 +1,6 @@
 #include "base/large_allocator.h"
 
+#include <mimalloc.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -9,61 +10,79 @@
 #include <new>
 #include <vector>
 
+// Sanitized builds and the Python package do not link mimalloc.
+#pragma weak mi_option_set
+
 namespace fidelis {
 namespace {
 
+constexpr size_t kPageBytes = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
+constexpr size_t kSharedMappingBytes = 4 * kHugePageBytes;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
 
-struct Mapping {
-  uint8_t* address;
-  size_t size_bytes;
+/// A mapping, or a part of one.
+struct Block {
+  std::shared_ptr<uint8_t> memory;
+  size_t size_bytes = 0;
 };
 
-class MappingPool {
+Block map_huge_pages(size_t size_bytes) {
+  void* const address =
+      mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  madvise(address, size_bytes, MADV_HUGEPAGE);
+  return {{static_cast<uint8_t*>(address), [=](uint8_t* start) { munmap(start, size_bytes); }},
+          size_bytes};
+}
+
+class BlockPool {
  public:
-  /// Returns a mapping of `size_bytes` to 1.5 times that.
-  Mapping acquire_mapping(size_t size_bytes) {
-    std::unique_lock lock(mutex_);
-    const auto found = std::find_if(free_.rbegin(), free_.rend(), [&](const Mapping& mapping) {
-      return mapping.size_bytes >= size_bytes && mapping.size_bytes <= size_bytes / 2 * 3;
+  /// Returns a block of `size_bytes` to 1.5 times that.
+  Block acquire_block(size_t size_bytes) {
+    const std::lock_guard lock(mutex_);
+    const auto found = std::find_if(free_.rbegin(), free_.rend(), [&](const Block& block) {
+      return block.size_bytes >= size_bytes && block.size_bytes <= size_bytes / 2 * 3;
     });
-    if (found != free_.rend()) {
-      const Mapping mapping = *found;
+    Block block;
+    if (found == free_.rend()) {
+      block =
+          size_bytes < kHugePageBytes ? cut_shared_block(size_bytes) : map_huge_pages(size_bytes);
+    } else {
+      block = std::move(*found);
       free_.erase(std::next(found).base());
-      free_bytes_ -= mapping.size_bytes;
-      used_bytes_ += mapping.size_bytes;
-      return mapping;
+      free_bytes_ -= block.size_bytes;
     }
-    lock.unlock();
-    void* const address =
-        mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (address == MAP_FAILED) throw std::bad_alloc();
-    madvise(address, size_bytes, MADV_HUGEPAGE);
-    lock.lock();
-    used_bytes_ += size_bytes;
-    return {static_cast<uint8_t*>(address), size_bytes};
+    used_bytes_ += block.size_bytes;
+    return block;
   }
 
-  void release_mapping(Mapping mapping) {
-    std::vector<Mapping> surplus;
-    std::unique_lock lock(mutex_);
-    free_.push_back(mapping);
-    free_bytes_ += mapping.size_bytes;
-    used_bytes_ -= mapping.size_bytes;
+  void release_block(Block block) {
+    // Declared first, so that it is unmapped after the unlock.
+    std::vector<Block> surplus;
+    const std::lock_guard lock(mutex_);
+    free_bytes_ += block.size_bytes;
+    used_bytes_ -= block.size_bytes;
+    free_.push_back(std::move(block));
     while (free_bytes_ > std::max(used_bytes_, kMinRetainedBytes)) {
-      surplus.push_back(free_.front());
-      free_bytes_ -= free_.front().size_bytes;
+      free_bytes_ -= surplus.emplace_back(std::move(free_.front())).size_bytes;
       free_.pop_front();
     }
-    lock.unlock();
-    for (const Mapping& unused : surplus) munmap(unused.address, unused.size_bytes);
   }
 
  private:
+  Block cut_shared_block(size_t size_bytes) {
+    if (uncut_.size_bytes < size_bytes) uncut_ = map_huge_pages(kSharedMappingBytes);
+    Block block{uncut_.memory, size_bytes};
+    uncut_ = {{block.memory, block.memory.get() + size_bytes}, uncut_.size_bytes - size_bytes};
+    return block;
+  }
+
   std::mutex mutex_;
   /// The oldest first.
-  std::deque<Mapping> free_;
+  std::deque<Block> free_;
+  /// The rest of the latest shared mapping.
+  Block uncut_;
   size_t free_bytes_ = 0;
   size_t used_bytes_ = 0;
 };
@@ -72,11 +91,21 @@ class MappingPool {
 
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
   // Never destroyed, because buffers may be released while the process exits.
-  static auto* const pool = new MappingPool;
-  // Rounding to one of 8 sizes per power of two lets similar requests share mappings.
-  const size_t step = std::max(kHugePageBytes, std::bit_floor(size_bytes) / 8);
-  const Mapping mapping = pool->acquire_mapping((size_bytes + step - 1) / step * step);
-  return {mapping.address, [mapping](uint8_t*) { pool->release_mapping(mapping); }};
+  static auto* const pool = new BlockPool;
+  // Rounding to one of 8 sizes per power of two lets similar requests share blocks.
+  const size_t step = std::max(size_bytes < kHugePageBytes ? kPageBytes : kHugePageBytes,
+                               std::bit_floor(size_bytes) / 8);
+  Block block = pool->acquire_block((size_bytes + step - 1) / step * step);
+  uint8_t* const address = block.memory.get();
+  return {address,
+          [block = std::move(block)](uint8_t*) mutable { pool->release_block(std::move(block)); }};
+}
+
+void configure_heap_for_scans() {
+  if (mi_option_set == nullptr) return;
+  mi_option_set(mi_option_large_os_pages, 1);
+  mi_option_set(mi_option_eager_commit_delay, 0);
+  mi_option_set(mi_option_allow_decommit, 0);
 }
 
 }  // namespace fidelis

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/large_allocator.h"
 #include "cli/command.h"
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
@@ -44,6 +45,7 @@ void exit_on_closed_pipe() {
 }
 
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
+  configure_heap_for_scans();
   FIDELIS_TRY(complete_arguments(arguments));
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));

@@ -22,7 +22,7 @@ std::vector<ByteSpan> OutputBuffer::list_segments() const {
 
 void OutputBuffer::grow_storage(size_t extra_bytes) {
   constexpr size_t kMinStorageBytes = 64 << 10;
-  Buffer storage = Buffer::allocate(
+  Buffer storage = Buffer::allocate_recycled(
       std::max({kMinStorageBytes, 2 * storage_.size(), copied_size_ + extra_bytes}));
   if (copied_size_ > 0) std::memcpy(storage.data(), storage_.data(), copied_size_);
   storage_ = std::move(storage);

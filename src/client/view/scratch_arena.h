@@ -15,7 +15,7 @@ class ScratchArena {
     size_bytes += Buffer::kPaddingBytes;
     if (size_bytes > buffer_.size() - used_size_) {
       full_buffers_.push_back(buffer_);
-      buffer_ = Buffer::allocate(std::max(size_bytes, 2 * buffer_.size()));
+      buffer_ = Buffer::allocate_recycled(std::max(size_bytes, 2 * buffer_.size()));
       used_size_ = 0;
     }
     used_size_ += size_bytes;

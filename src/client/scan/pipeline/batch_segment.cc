@@ -85,7 +85,7 @@ void BatchSegment::allocate_cells() {
     cells_.allele_counts.insert(cells_.allele_counts.end(), allele_counts,
                                 allele_counts + range.count);
   }
-  cells_.storage = Buffer::allocate(get_size_bytes({.sample_count = cells_.sample_count}));
+  cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
   uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {
     FieldColumn& column = cells_.columns.emplace_back(
