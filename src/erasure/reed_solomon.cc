@@ -99,21 +99,4 @@ void SlotDecoder::add_source(uint32_t slot_index, ByteSpan bytes, size_t offset)
   }
 }
 
-std::vector<Buffer> encode_parity(std::span<const ByteSpan> data_chunks) {
-  size_t size_bytes = 0;
-  for (const ByteSpan chunk : data_chunks) size_bytes = std::max(size_bytes, chunk.size());
-  const auto data_slot_count = static_cast<uint32_t>(data_chunks.size());
-  SlotDecoder encoder =
-      SlotDecoder::create_parity_encoder(data_slot_count, size_bytes).take_value();
-  for (size_t offset = 0; offset < size_bytes; offset += kStepBytes) {
-    for (uint32_t slot = 0; slot < data_slot_count; ++slot) {
-      const ByteSpan chunk = data_chunks[slot];
-      if (offset >= chunk.size()) continue;
-      encoder.add_source(slot, chunk.subspan(offset, std::min(kStepBytes, chunk.size() - offset)),
-                         offset);
-    }
-  }
-  return encoder.get_targets();
-}
-
 }  // namespace fidelis

@@ -46,7 +46,4 @@ class SlotDecoder {
   size_t size_bytes_ = 0;
 };
 
-/// Returns the 3 parity chunks, each as long as the longest of the 1 to 17 `data_chunks`.
-std::vector<Buffer> encode_parity(std::span<const ByteSpan> data_chunks);
-
 }  // namespace fidelis

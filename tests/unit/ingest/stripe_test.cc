@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "client/ingest/stripe_parity.h"
 #include "client/ingest/task_window.h"
-#include "erasure/reed_solomon.h"
+#include "tests/support/parity.h"
 
 namespace fidelis {
 namespace {

@@ -6,6 +6,7 @@
 #include "client/scan/fetch/hedge_policy.h"
 #include "client/scan/fetch/page_request.h"
 #include "client/scan/fetch/parity_decode.h"
+#include "tests/support/parity.h"
 
 namespace fidelis {
 namespace {

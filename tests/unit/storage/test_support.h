@@ -10,6 +10,7 @@
 #include "base/digest.h"
 #include "base/time.h"
 #include "storage/stripe_record.h"
+#include "tests/support/parity.h"
 
 namespace fidelis {
 
