@@ -86,7 +86,8 @@ Left as it is: after an election, a machine that is down makes a finished erasur
 The new leader cannot know that machine's disk, and the error is on the safe side.
 
 A paused coordinator can also execute `admin pause-maintenance`, `admin drain` or `genes import`
-late, after a newer command. None of them affects a stored cell, and they have no guard.
+late, after a newer command. None of them affects a stored cell. Fixed later: each request has a
+random id, which its transaction stores, so a second copy changes nothing.
 
 Still undetected in an etcd member: damage that hides a key or uncovers an earlier value, outside
 the head, the events, the manifests and a batch record that is present.

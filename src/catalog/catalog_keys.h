@@ -10,6 +10,9 @@ namespace fidelis {
 
 // The keys of docs/format/catalog.md. Other components keep theirs under other prefixes.
 
+/// Holds the PagedValue of the gene annotation.
+inline const std::string kAnnotationKey = "genes/annotation";
+inline const std::string kAnnotationPagePrefix = "genes/pages/";
 inline const std::string kBatchPrefix = "batches/";
 inline const std::string kEventPrefix = "events/";
 inline const std::string kFreezePrefix = "freezes/";
@@ -38,6 +41,11 @@ inline std::string make_node_key(uint32_t node_id) {
 }
 inline std::string make_page_key(const std::string& key_prefix, uint32_t page_index) {
   return fmt::format("{}{:06}", key_prefix, page_index);
+}
+/// Written with the change of a request that a later request can undo. A coordinator that was
+/// paused may execute its copy of the request at any later time, and then finds this key.
+inline std::string make_request_key(uint64_t request_id) {
+  return fmt::format("requests/{:016x}", request_id);
 }
 inline std::string make_stripe_prefix(uint64_t attempt_id) {
   return fmt::format("{}{:016x}/", kStripePrefix, attempt_id);

@@ -12,8 +12,15 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
   *record.mutable_event() = event;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     if (batch->record.commit_sequence() == event.sequence()) {
-      record.set_compressed_manifest(*batch->compressed_manifest);
+      record.set_paged_content(*batch->compressed_manifest);
     }
+  }
+  for (const proto::CatalogWrite& write : event.writes()) {
+    proto::PagedValue reference;
+    if (write.key() != kAnnotationKey || !reference.ParseFromString(write.value())) continue;
+    // An annotation that has been replaced has no pages, and no recovery needs it.
+    if (auto frame = snapshot.read_paged_value(reference))
+      record.set_paged_content(frame.take_value());
   }
   return record;
 }

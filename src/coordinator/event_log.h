@@ -9,8 +9,9 @@ namespace fidelis {
 /// Adds the writes that make the puts of `transaction` the event of `sequence`, and the last one.
 void convert_to_event(uint64_t sequence, Transaction& transaction);
 
-/// Makes the catalog changes that must survive the loss of etcd: commits, withdrawals, freezes
-/// and users. Each is a numbered CatalogEvent in etcd, and a record on 7 machines. Thread-safe.
+/// Makes the catalog changes that must survive the loss of etcd: commits, withdrawals, freezes,
+/// users, drains and gene imports. Each is a numbered CatalogEvent in etcd, and a record on 7
+/// machines. Thread-safe.
 class EventLog {
  public:
   EventLog(Catalog& catalog, const NodeRegistry& registry, RpcClient& rpc_client)

@@ -2,14 +2,14 @@
 
 #include "base/compression.h"
 #include "base/text.h"
+#include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
 
 namespace fidelis {
 namespace {
 
-/// Holds the PagedValue of the annotation.
-constexpr const char* kAnnotationKey = "genes/annotation";
-constexpr const char* kPagePrefix = "genes/pages/";
+/// The annotation's record travels as one attachment.
+constexpr size_t kMaxAnnotationBytes = kMaxAttachmentBytes - (1 << 20);
 
 /// Returns the store's name of an annotation's contig, or "". A store never has both "17" and
 /// "chr17", so the choice is not ambiguous.
@@ -32,22 +32,36 @@ GeneService::GeneService(const CoordinatorContext& context, MatrixIndexCache& in
 }
 
 Result<proto::Empty> GeneService::import_genes(const proto::ImportGenesRequest& request) {
-  const Bytes frame = compress_zstd(view_as_bytes(request.SerializeAsString()));
-  Catalog& catalog = context_.catalog;
-  return retry_transaction(catalog, [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
-    // The guard also keeps a concurrent import from deleting pages that this one publishes.
-    Transaction transaction;
-    transaction.require_revision(kAnnotationKey, snapshot.get_mod_revision(kAnnotationKey));
-    const proto::PagedValue added =
-        FIDELIS_TRY(catalog.write_paged_value(kPagePrefix, view_as_text(frame), transaction));
-    const auto replaced = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
-    if (!replaced.key_prefix().empty() && replaced.key_prefix() != added.key_prefix()) {
-      transaction.delete_prefix(replaced.key_prefix());
-    }
-    FIDELIS_TRY(catalog.commit_transaction(
-        transaction.put_value(kAnnotationKey, added.SerializeAsString())));
-    return proto::Empty();
-  });
+  proto::ImportGenesRequest annotation = request;
+  annotation.clear_request_id();
+  const Bytes frame = compress_zstd(view_as_bytes(annotation.SerializeAsString()));
+  if (frame.size() > kMaxAnnotationBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the compressed annotation has size_bytes={}, more than {}", frame.size(),
+                      kMaxAnnotationBytes);
+  }
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+    return attempt_import(snapshot, make_request_key(request.request_id()), view_as_text(frame));
+  }));
+  FIDELIS_TRY(context_.event_log.replicate_events());
+  return proto::Empty();
+}
+
+Status GeneService::attempt_import(const CatalogSnapshot& snapshot, const std::string& request_key,
+                                   std::string_view frame) {
+  if (snapshot.find_value(request_key) != nullptr) return {};
+  // The guard also keeps a concurrent import from deleting pages that this one publishes.
+  Transaction transaction;
+  transaction.require_revision(kAnnotationKey, snapshot.get_mod_revision(kAnnotationKey));
+  const proto::PagedValue added =
+      FIDELIS_TRY(context_.catalog.write_paged_value(kAnnotationPagePrefix, frame, transaction));
+  const auto replaced = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
+  if (!replaced.key_prefix().empty() && replaced.key_prefix() != added.key_prefix()) {
+    transaction.delete_prefix(replaced.key_prefix());
+  }
+  transaction.put_value(request_key, "").put_value(kAnnotationKey, added.SerializeAsString());
+  FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
+  return {};
 }
 
 Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesRequest& request) {

@@ -10,8 +10,8 @@
 
 namespace fidelis {
 
-/// Stores the gene annotation in the catalog, and looks up names in it. The annotation can be
-/// imported again, so it has no record on the nodes.
+/// Stores the gene annotation in the catalog, and looks up names in it. An import is a catalog
+/// event, whose record holds the annotation.
 class GeneService {
  public:
   GeneService(const CoordinatorContext& context, MatrixIndexCache& indexes);
@@ -20,6 +20,8 @@ class GeneService {
   using GeneTable = std::map<std::string, std::vector<proto::Interval>>;
 
   Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);
+  Status attempt_import(const CatalogSnapshot& snapshot, const std::string& request_key,
+                        std::string_view frame);
   Result<proto::FindGenesResponse> find_genes(const proto::FindGenesRequest& request);
   Result<std::shared_ptr<const GeneTable>> get_table(const CatalogSnapshot& snapshot);
 

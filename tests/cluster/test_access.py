@@ -4,21 +4,18 @@ import contextlib
 import json
 import re
 import shutil
-import socket
 import ssl
 import stat
-import struct
 
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cohort, get_program_path, run_program, wait_until
-from harness.deployment import fetch_metrics, read_server_config, run_etcdctl
+from harness.deployment import fetch_metrics, run_etcdctl
+from harness.rpc import call_method, open_connection
 
 COHORT = Cohort(samples_per_batch=10, site_count=100)
 SERVERS = ["node-0", "coordinator"]
-# docs/format/wire.md and src/base/result.h.
-FRAME_HEADER = struct.Struct("<2sBBBBxxIIQ")
-REQUEST_KIND, KEEPALIVE_KIND = 1, 5
+# src/base/result.h.
 PERMISSION_DENIED, UNSUPPORTED = 6, 13
 # Answered with success for an admin.
 HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembershipRequest"}
@@ -49,35 +46,6 @@ def add_user(cluster, name, role):
 
 def run_as(cluster, user_directory, *arguments):
     return cluster.run_command(*arguments, "--config", user_directory / "client.toml", check=False)
-
-
-@contextlib.contextmanager
-def open_connection(cluster, server, credentials, machine="machine-00"):
-    """`credentials` is a path without its .crt or .key suffix, or None."""
-    context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
-    context.check_hostname = False
-    if credentials:
-        context.load_cert_chain(f"{credentials}.crt", f"{credentials}.key")
-    host, _, port = read_server_config(cluster, machine, server)["listen_address"].partition(":")
-    with context.wrap_socket(socket.create_connection((host, port), timeout=60)) as connection:
-        yield connection
-
-
-def call_method(connection, method):
-    """Sends an empty request. Returns the error code, 0 for success, or None for a closed peer."""
-    name = f"fidelis.proto.{method}".encode()
-    with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
-        connection.sendall(FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(name), 0, 0, 1) + name)
-        while header := stream.read(FRAME_HEADER.size):
-            _, _, kind, error_code, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
-                header
-            )
-            remaining_size = message_size + attachment_size
-            while remaining_size > 0:
-                remaining_size -= len(stream.read(remaining_size)) or remaining_size
-            if kind != KEEPALIVE_KIND:
-                return error_code
-    return None
 
 
 def call_servers(cluster, credentials, machine="machine-00"):

@@ -61,6 +61,9 @@ def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_bat
     cluster.run_command("user", "revoke", "former")
     cluster.run_command("withdraw", "--yes", "--batch", "mistake")
     cluster.run_command("withdraw", "--yes", "zeta_1")
+    for end_position in (1000, 300):
+        cluster.run_command("genes", "import", "-", input=f"chr1\t0\t{end_position}\tGENE\n")
+    cluster.run_command("admin", "drain", "machine-09")
     cluster.wait_for_chunks()
     # This sample's cells are still on the disks when the catalog is lost.
     cluster.run_command("admin", "pause-maintenance")
@@ -77,6 +80,9 @@ def test_total_loss_of_etcd_is_refused_and_then_recovered(start_cluster, add_bat
 
     cluster.run_command("admin", "recover-catalog")
     assert read_visible_state(cluster) == expected
+    assert cluster.view_records("--gene=GENE") == cluster.view_records("-r", "chr1:1-300")
+    machines = cluster.get_status()["machines"]
+    assert [machine["name"] for machine in machines if machine["is_drained"]] == ["machine-09"]
     former_config = f"--config={tmp_path / 'client.toml'}"
     assert "revoked" in cluster.run_command("samples", former_config, check=False).stderr
     cluster.wait_for_chunks()

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/random.h"
 #include "base/text.h"
 #include "client/selection/regions.h"
 #include "client/selection/text_lines.h"
@@ -118,7 +119,8 @@ Result<proto::ImportGenesRequest> read_gene_file(const std::filesystem::path& pa
 }
 
 Result<size_t> import_genes(Session& session, const std::filesystem::path& path) {
-  const proto::ImportGenesRequest request = FIDELIS_TRY(read_gene_file(path));
+  proto::ImportGenesRequest request = FIDELIS_TRY(read_gene_file(path));
+  request.set_request_id(generate_random_id());
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(request));
   return request.genes_size();
 }

@@ -9,13 +9,18 @@
 
 namespace fidelis {
 
-/// The values are proto::MaintenanceLeader, proto::MaintenanceSettings and proto::ScrubClock.
+/// The values are proto::MaintenanceLeader and proto::ScrubClock.
 inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
-inline const std::string kMaintenanceSettingsKey = "maintenance/settings";
 inline const std::string kScrubClockKey = "maintenance/scrub_clock";
+/// Each holds one field of proto::MaintenanceSettings. Only the drains are catalog events, since a
+/// pause must not depend on writable disks.
+inline const std::string kPauseKey = "maintenance/settings";
+inline const std::string kDrainsKey = "maintenance/drains";
 
 inline proto::MaintenanceSettings parse_maintenance_settings(const CatalogSnapshot& snapshot) {
-  return snapshot.parse_value<proto::MaintenanceSettings>(kMaintenanceSettingsKey);
+  auto settings = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
+  settings.set_is_paused(snapshot.parse_value<proto::MaintenanceSettings>(kPauseKey).is_paused());
+  return settings;
 }
 
 inline bool is_machine_drained(const proto::MaintenanceSettings& settings,

@@ -18,9 +18,9 @@ Error make_no_leader_error() {
 }  // namespace
 
 struct MaintenanceService::Leader {
-  Leader(const CoordinatorContext& context, EtcdSupervisor& etcd_supervisor, LeaderTerm leader_term,
-         const MaintenanceConfig& config)
-      : catalog(context.catalog),
+  Leader(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor,
+         LeaderTerm leader_term, const MaintenanceConfig& config)
+      : context(coordinator_context),
         supervisor(etcd_supervisor),
         term(leader_term),
         reconciler(context, term, config),
@@ -42,14 +42,13 @@ struct MaintenanceService::Leader {
   }
 
   Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
-    const int64_t revision =
-        FIDELIS_TRY(set_maintenance_paused(catalog, term, request.is_paused()));
+    const int64_t revision = FIDELIS_TRY(set_maintenance_paused(context.catalog, term, request));
     if (request.is_paused()) FIDELIS_TRY(reconciler.wait_until_idle(revision, kIdleTimeout));
     return proto::Empty();
   }
 
   Result<proto::Empty> set_drained(const proto::SetMachineDrainedRequest& request) {
-    FIDELIS_TRY(set_machine_drained(catalog, term, request.machine(), request.is_drained()));
+    FIDELIS_TRY(set_machine_drained(context, request));
     return proto::Empty();
   }
 
@@ -57,7 +56,7 @@ struct MaintenanceService::Leader {
     return scrubber.scrub_cluster(request.request_id());
   }
 
-  Catalog& catalog;
+  const CoordinatorContext& context;
   EtcdSupervisor& supervisor;
   const LeaderTerm term;
   Reconciler reconciler;

@@ -3,23 +3,13 @@
 #include <set>
 
 #include "base/text.h"
+#include "catalog/catalog_keys.h"
 #include "erasure/reed_solomon.h"
 
 namespace fidelis {
 namespace {
 
 constexpr size_t kMinMachineCount = 7;
-
-Result<int64_t> store_settings(Catalog& catalog, LeaderTerm term, const CatalogSnapshot& snapshot,
-                               const proto::MaintenanceSettings& settings) {
-  auto revision = catalog.commit_transaction(
-      term.make_fenced_transaction()
-          .require_revision(kMaintenanceSettingsKey,
-                            snapshot.get_mod_revision(kMaintenanceSettingsKey))
-          .put_value(kMaintenanceSettingsKey, settings.SerializeAsString()));
-  if (!revision.has_code(ErrorCode::kConflict)) return revision;
-  return make_error(ErrorCode::kUnavailable, "the maintenance leader or its settings have changed");
-}
 
 size_t find_max_slot_count(const CatalogSnapshot& snapshot) {
   size_t slot_count = 0;
@@ -31,31 +21,21 @@ size_t find_max_slot_count(const CatalogSnapshot& snapshot) {
   return slot_count;
 }
 
-}  // namespace
-
-Result<int64_t> set_maintenance_paused(Catalog& catalog, LeaderTerm term, bool is_paused) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
-  proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
-  settings.set_is_paused(is_paused);
-  return store_settings(catalog, term, *snapshot, settings);
-}
-
-Result<int64_t> set_machine_drained(Catalog& catalog, LeaderTerm term, const std::string& machine,
-                                    bool is_drained) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
+Result<proto::MaintenanceSettings> update_drains(const CatalogSnapshot& snapshot,
+                                                 const std::string& machine, bool is_drained) {
   std::set<std::string> machines;
-  for (const auto& [node_id, node] : snapshot->get_nodes()) machines.insert(node.record.machine());
+  for (const auto& [node_id, node] : snapshot.get_nodes()) machines.insert(node.record.machine());
   if (!machines.contains(machine)) {
     return make_error(ErrorCode::kNotFound, "unknown machine \"{}\"{}", machine,
                       suggest_near_match(machine, std::vector(machines.begin(), machines.end())));
   }
-  proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
+  auto settings = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
   auto& drained = *settings.mutable_drained_machines();
   drained.erase(std::remove(drained.begin(), drained.end(), machine), drained.end());
   if (is_drained) {
     settings.add_drained_machines(machine);
     for (const std::string& name : drained) machines.erase(name);
-    const size_t required_count = std::max(kMinMachineCount, find_max_slot_count(*snapshot));
+    const size_t required_count = std::max(kMinMachineCount, find_max_slot_count(snapshot));
     if (machines.size() < required_count) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "cannot drain machine \"{}\"; add a machine first: "
@@ -63,7 +43,41 @@ Result<int64_t> set_machine_drained(Catalog& catalog, LeaderTerm term, const std
                         machine, machines.size(), required_count);
     }
   }
-  return store_settings(catalog, term, *snapshot, settings);
+  return settings;
+}
+
+}  // namespace
+
+Result<int64_t> set_maintenance_paused(Catalog& catalog, LeaderTerm term,
+                                       const proto::SetMaintenancePausedRequest& request) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
+  const std::string request_key = make_request_key(request.request_id());
+  if (snapshot->find_value(request_key) != nullptr) return snapshot->get_revision();
+  proto::MaintenanceSettings settings;
+  settings.set_is_paused(request.is_paused());
+  auto revision =
+      catalog.commit_transaction(term.make_fenced_transaction()
+                                     .require_revision(request_key, 0)
+                                     .put_value(request_key, "")
+                                     .put_value(kPauseKey, settings.SerializeAsString()));
+  if (!revision.has_code(ErrorCode::kConflict)) return revision;
+  return make_error(ErrorCode::kUnavailable, "the maintenance leader or its settings have changed");
+}
+
+Status set_machine_drained(const CoordinatorContext& context,
+                           const proto::SetMachineDrainedRequest& request) {
+  const std::string request_key = make_request_key(request.request_id());
+  FIDELIS_TRY(retry_transaction(context.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    if (snapshot.find_value(request_key) != nullptr) return {};
+    const proto::MaintenanceSettings settings =
+        FIDELIS_TRY(update_drains(snapshot, request.machine(), request.is_drained()));
+    FIDELIS_TRY(context.event_log.append_event(
+        snapshot, Transaction()
+                      .put_value(request_key, "")
+                      .put_value(kDrainsKey, settings.SerializeAsString())));
+    return {};
+  }));
+  return context.event_log.replicate_events();
 }
 
 }  // namespace fidelis

@@ -39,8 +39,7 @@ class CatalogRecovery {
           put_value(make_node_key(node.node_id()), make_node_record(node).SerializeAsString()));
     }
     for (const auto& [key, value] : values_) {
-      FIDELIS_TRY(key.starts_with(kBatchPrefix) ? restore_batch(key, value)
-                                                : put_value(key, value));
+      FIDELIS_TRY(restore_value(key, value));
     }
     FIDELIS_TRY(flush_writes());
     hit_failpoint("recovery_before_end");
@@ -84,11 +83,33 @@ class CatalogRecovery {
       values_[make_event_key(sequence)] = record->event().SerializeAsString();
       for (const proto::CatalogWrite& write : record->event().writes()) {
         values_[write.key()] = write.value();
+        if (write.key() == kAnnotationKey) annotation_sequence_ = sequence;
       }
-      manifests_[sequence] = record->compressed_manifest();
+      paged_contents_[sequence] = record->paged_content();
     }
     response_.set_event_count(last_sequence);
     return {};
+  }
+
+  Status restore_value(const std::string& key, const std::string& value) {
+    if (key.starts_with(kBatchPrefix)) return restore_batch(key, value);
+    return key == kAnnotationKey ? restore_annotation(value) : put_value(key, value);
+  }
+
+  Status restore_annotation(const std::string& value) {
+    proto::PagedValue reference;
+    reference.ParseFromString(value);
+    if (snapshot_.read_paged_value(reference)) return put_value(kAnnotationKey, value);
+    std::vector<Transaction::Put> pages;
+    if (split_into_pages(kAnnotationPagePrefix, paged_contents_[annotation_sequence_], pages)
+            .digest() != reference.digest()) {
+      response_.add_warnings("no live node holds the gene annotation; repeat `genes import`");
+      return {};
+    }
+    for (Transaction::Put& page : pages) {
+      FIDELIS_TRY(put_value(std::move(page.key), std::move(page.value)));
+    }
+    return put_value(kAnnotationKey, value);
   }
 
   Status restore_batch(const std::string& key, const std::string& value) {
@@ -115,7 +136,7 @@ class CatalogRecovery {
     const Batch* known = snapshot_.find_batch(attempt_id);
     const std::string& frame = known != nullptr && known->is_committed()
                                    ? *known->compressed_manifest
-                                   : manifests_[record.commit_sequence()];
+                                   : paged_contents_[record.commit_sequence()];
     std::vector<Transaction::Put> writes;
     if (split_into_pages(make_manifest_prefix(attempt_id), frame, writes).digest() !=
         record.manifest().digest()) {
@@ -199,8 +220,9 @@ class CatalogRecovery {
   int64_t fence_revision_ = 0;
 
   std::map<std::string, std::string> values_;
-  /// By the sequence of their commit.
-  std::map<uint64_t, std::string> manifests_;
+  /// By the sequence of their event.
+  std::map<uint64_t, std::string> paged_contents_;
+  uint64_t annotation_sequence_ = 0;
   Transaction pending_;
   size_t pending_bytes_ = 0;
   proto::RecoverCatalogResponse response_;

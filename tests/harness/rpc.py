@@ -1,0 +1,46 @@
+"""A minimal client of the protocol in docs/format/wire.md."""
+
+import contextlib
+import socket
+import ssl
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.deployment import read_server_config
+
+FRAME_HEADER = struct.Struct("<2sBBBBxxIIQ")
+REQUEST_KIND, KEEPALIVE_KIND = 1, 5
+
+
+@contextlib.contextmanager
+def open_connection(
+    cluster: Cluster, server: str, credentials: Path | None, machine: str = "machine-00"
+) -> Iterator[ssl.SSLSocket]:
+    """`credentials` is a path without its .crt or .key suffix."""
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
+    context.check_hostname = False
+    if credentials:
+        context.load_cert_chain(f"{credentials}.crt", f"{credentials}.key")
+    host, _, port = read_server_config(cluster, machine, server)["listen_address"].partition(":")
+    with context.wrap_socket(socket.create_connection((host, port), timeout=60)) as connection:
+        yield connection
+
+
+def call_method(connection: ssl.SSLSocket, method: str, message: bytes = b"") -> int | None:
+    """Returns the error code, 0 for success, or None for a closed peer."""
+    name = f"fidelis.proto.{method}".encode()
+    request_header = FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(name), len(message), 0, 1)
+    with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
+        connection.sendall(request_header + name + message)
+        while header := stream.read(FRAME_HEADER.size):
+            _, _, kind, error_code, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
+                header
+            )
+            remaining_size = message_size + attachment_size
+            while remaining_size > 0:
+                remaining_size -= len(stream.read(remaining_size)) or remaining_size
+            if kind != KEEPALIVE_KIND:
+                return int(error_code)
+    return None
