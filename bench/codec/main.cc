@@ -86,6 +86,7 @@ class CodecBenchmark {
     for (const FieldId field_id : field_ids)
       FIDELIS_TRY(print_fields(input_.schema.fields[field_id].name, {field_id}));
     FIDELIS_TRY(print_fields("all", field_ids));
+    FIDELIS_TRY(print_alternate_counts());
     print_totals(bcf_size_bytes);
     return {};
   }
@@ -196,7 +197,7 @@ class CodecBenchmark {
     const std::vector<uint32_t> sites = list_indexes(0, input_.site_count);
     const std::vector<uint32_t> samples =
         list_indexes((tiles_[0].sample_count - sample_count) / 2, sample_count);
-    const uint32_t step = chunk.reader->get_unit_site_count();
+    const uint32_t step = chunk.reader->get_aligned_site_count();
     std::vector<std::pair<TileSelection, CellBlock>> steps;
     size_t max_size_bytes = 0;
     for (uint32_t site = 0; site < input_.site_count; site += step) {
@@ -239,6 +240,32 @@ class CodecBenchmark {
         FIDELIS_TRY(measure_field_size(Layout::kPositionMajor, field_ids));
     fmt::print("{:8}{:15.5f}{:15.5f}{:14.1f}{:14.1f}{:14.1f}\n", label, sample_major_size,
                position_major_size, region_rate, sample_rate, all_samples_rate);
+    return {};
+  }
+
+  /// Decodes GT of the first tile's position-major chunk to one byte per cell.
+  Status print_alternate_counts() const {
+    const auto field = std::ranges::find(input_.schema.fields, "GT", &FieldSpec::name);
+    if (field == input_.schema.fields.end() || !field->is_position_major) return {};
+    const auto field_id = static_cast<FieldId>(field - input_.schema.fields.begin());
+    const Chunk& chunk = tiles_[0].chunks[static_cast<size_t>(Layout::kPositionMajor)];
+    const ChunkFragments fragments(chunk.bytes);
+    const std::vector<uint32_t> sites = list_indexes(0, input_.site_count);
+    const std::vector<uint32_t> samples = list_indexes(0, tiles_[0].sample_count);
+    const size_t step = chunk.reader->get_aligned_site_count();
+    const Buffer output = Buffer::allocate(step * samples.size());
+    const double rate = FIDELIS_TRY(measure_rate(
+        "counts/region", double{1} * input_.site_count * tiles_[0].sample_count, [&]() -> Status {
+          for (size_t site = 0; site < sites.size(); site += step) {
+            FIDELIS_TRY(chunk.reader->decode_alternate_counts(
+                {std::span(sites).subspan(site, std::min(step, sites.size() - site)),
+                 samples,
+                 {&field_id, 1}},
+                fragments, reinterpret_cast<int8_t*>(output.data()), samples.size()));
+          }
+          return {};
+        }));
+    fmt::print("{:38}{:14.1f}\n", "counts", rate);
     return {};
   }
 

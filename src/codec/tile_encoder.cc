@@ -4,6 +4,7 @@
 #include "codec/chunk/cell_digest.h"
 #include "codec/chunk/chunk_writer.h"
 #include "codec/chunk/tile_source.h"
+#include "codec/simd/scratch_memory.h"
 
 // An intermediate block is the digest of its input cells, followed by a position-major chunk of its
 // own with quickly fitted models.

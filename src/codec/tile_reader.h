@@ -11,6 +11,9 @@ namespace fidelis {
 
 enum class Layout : uint8_t { kSampleMajor, kPositionMajor };
 
+/// As in PLINK 2.
+constexpr int8_t kMissingAlternateCount = -9;
+
 /// Cells of one tile. Each list is strictly ascending; indexes are relative to the tile.
 struct TileSelection {
   std::span<const uint32_t> site_indexes;
@@ -31,8 +34,11 @@ class TileReader {
   virtual Layout get_layout() const = 0;
   virtual uint32_t get_site_count() const = 0;
   virtual uint32_t get_sample_count() const = 0;
-  /// Sites per independently decoded unit. Selections aligned to it waste no decoding.
+  /// Sites per unit, the least that is read and decoded of a field other than GT.
   virtual uint32_t get_unit_site_count() const = 0;
+  /// The same for GT, which every other field needs: a multiple of the unit, and a power of two.
+  /// Selections aligned to it waste no decoding.
+  virtual uint32_t get_aligned_site_count() const = 0;
   virtual size_t get_memory_size() const = 0;
 
   /// Returns the sorted, disjoint, non-adjacent ranges of the chunk that decode_cells() reads for
@@ -53,6 +59,14 @@ class TileReader {
   /// selection, with the stored shapes and allele counts.
   virtual Result<CellBlock> decode_block(const TileSelection& selection,
                                          const ChunkFragments& fragments) const = 0;
+
+  /// As decode_cells() for GT, which is the only field of `selection`. Writes the number of non-REF
+  /// alleles of site_indexes[i] and sample_indexes[j] to `output[i * row_stride + j]`, or
+  /// kMissingAlternateCount if an allele is missing or the record has no GT.
+  /// Errors: kInvalidArgument for another field; kCorruption.
+  virtual Status decode_alternate_counts(const TileSelection& selection,
+                                         const ChunkFragments& fragments, int8_t* output,
+                                         size_t row_stride) const = 0;
 };
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "codec/chunk/chunk_reader.h"
+#include "codec/simd/dispatch.h"
 
 namespace fidelis::codec {
 namespace {

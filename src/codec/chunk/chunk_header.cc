@@ -20,6 +20,13 @@ uint32_t read_count(ByteReader& reader, uint32_t minimum, uint32_t maximum, bool
   return is_valid ? value : minimum;
 }
 
+/// Only GT, which has its own order of sites, can span blocks.
+bool has_valid_first_field(const ChunkHeader& header) {
+  if (header.first_field_site_count == header.unit_site_count) return true;
+  return header.first_field_site_count % header.unit_site_count == 0 && !header.is_sample_major() &&
+         header.fields[0].role == FieldRole::kGenotype;
+}
+
 }  // namespace
 
 void ChunkHeader::complete_geometry() {
@@ -28,11 +35,17 @@ void ChunkHeader::complete_geometry() {
     unit_site_count = fit_site_count(1U << 20, sample_count, 256);
     // Reads are in pages, so the samples of a very short tile share units and their overhead.
     unit_sample_count = std::clamp(1024 / std::max(site_count, 1U), 1U, sample_count);
+    first_field_site_count = unit_site_count;
     return;
   }
-  // GT alone decodes an order of magnitude faster, and gains from a longer search for linkage.
-
-  unit_site_count = fit_site_count(is_genotype_only() ? 1U << 16 : 1U << 14, sample_count, 32);
+  // GT decodes 50 times faster than all fields, and gains from a longer search for linkage.
+  constexpr uint32_t kBlockCellCount = 1U << 14;
+  const uint32_t genotype_cell_count = is_genotype_only() ? 1U << 17 : 1U << 16;
+  first_field_site_count =
+      fit_site_count(fields[0].role == FieldRole::kGenotype ? genotype_cell_count : kBlockCellCount,
+                     sample_count, 32);
+  unit_site_count = is_genotype_only() ? first_field_site_count
+                                       : fit_site_count(kBlockCellCount, sample_count, 32);
   unit_sample_count = sample_count;
 }
 
@@ -64,6 +77,9 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
   header.unit_site_count = read_count(reader, 1, kMaxUnitSiteCount, is_valid);
   header.unit_sample_count = read_count(reader, header.is_sample_major() ? 1 : header.sample_count,
                                         header.sample_count, is_valid);
+  header.first_field_site_count =
+      read_count(reader, header.unit_site_count,
+                 std::min(kMaxUnitSiteCount, kMaxBlockCellCount / header.sample_count), is_valid);
   header.has_all_fields = read_count(reader, 0, 1, is_valid) != 0;
   const uint32_t field_count = read_count(reader, 1, UINT16_MAX, is_valid);
   header.index_extent_count = read_count(reader, 0, field_count, is_valid);
@@ -84,7 +100,7 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
     field.model = FieldModel::parse_model(model_reader);
     is_valid &= !model_reader.has_failed();
   }
-  if (!is_valid || reader.has_failed()) {
+  if (!is_valid || reader.has_failed() || !has_valid_first_field(header)) {
     return make_error(ErrorCode::kCorruption, "invalid tile chunk header: parsed_field_count={}",
                       header.fields.size());
   }
@@ -92,9 +108,10 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
 }
 
 void ChunkHeader::append_header(Bytes& output) const {
-  for (const uint64_t value : std::initializer_list<uint64_t>{
-           static_cast<uint8_t>(layout), site_count, sample_count, unit_site_count,
-           unit_sample_count, has_all_fields, fields.size(), index_extent_count}) {
+  for (const uint64_t value :
+       std::initializer_list<uint64_t>{static_cast<uint8_t>(layout), site_count, sample_count,
+                                       unit_site_count, unit_sample_count, first_field_site_count,
+                                       has_all_fields, fields.size(), index_extent_count}) {
     append_varint(output, value);
   }
   for (const ChunkField& field : fields) {

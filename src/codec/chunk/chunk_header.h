@@ -10,6 +10,7 @@ namespace fidelis::codec {
 
 constexpr uint32_t kMaxTileSampleCount = 32768;
 constexpr uint32_t kMaxUnitSiteCount = 4096;
+constexpr uint32_t kMaxBlockCellCount = 1U << 23;
 constexpr uint32_t kMaxCellSize = 1U << 28;
 constexpr uint32_t kMaxRecordBlockCount = 64;
 /// The first field carries the allele counts, so a chunk without fields has this one.
@@ -40,6 +41,9 @@ struct ChunkHeader {
   uint32_t sample_count = 0;
   uint32_t unit_site_count = 0;
   uint32_t unit_sample_count = 0;
+  /// A multiple of `unit_site_count`. One stream of the first field has this many sites, and its
+  /// streams for the other blocks among them are empty.
+  uint32_t first_field_site_count = 0;
   /// False in a position-major chunk that omits a field.
   bool has_all_fields = true;
   /// This many first extents are part of the index.
@@ -63,6 +67,10 @@ struct ChunkHeader {
   uint32_t get_block_count() const { return (site_count + unit_site_count - 1) / unit_site_count; }
   uint32_t get_block_site_count(uint32_t block) const {
     return std::min(unit_site_count, site_count - block * unit_site_count);
+  }
+  /// Returns the block whose stream of the first field has the sites of `block`.
+  uint32_t get_first_field_block(uint32_t block) const {
+    return block - block % (first_field_site_count / unit_site_count);
   }
   uint32_t get_group_count() const {
     return (sample_count + unit_sample_count - 1) / unit_sample_count;

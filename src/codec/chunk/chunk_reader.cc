@@ -1,8 +1,7 @@
 #include "codec/chunk/chunk_reader.h"
 
-#include "codec/entropy/site_column.h"
-#include "codec/field/block_codec.h"
-#include "codec/field/row_output.h"
+#include "codec/chunk/unit_decoder.h"
+#include "codec/field/genotype_output.h"
 
 namespace fidelis::codec {
 namespace {
@@ -17,38 +16,33 @@ std::span<const uint32_t> take_unit(std::span<const uint32_t>& indexes, uint32_t
 }
 
 Status check_indexes(std::span<const uint32_t> indexes, uint32_t count, std::string_view name) {
-  uint32_t descent_count = 0;
-  for (size_t index = 1; index < indexes.size(); ++index)
-    descent_count += indexes[index] <= indexes[index - 1];
+  const uint32_t descent_count = run_vectorized([=] {
+    uint32_t sum = 0;
+    for (size_t index = 1; index < indexes.size(); ++index)
+      sum += indexes[index] <= indexes[index - 1];
+    return sum;
+  });
   if (descent_count == 0 && (indexes.empty() || indexes.back() < count)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{0}_indexes must ascend and be below {0}_count={1}: last={2}", name, count,
                     indexes.back());
 }
 
-Error make_block_error(const ChunkField& field, uint32_t block) {
-  return make_error(ErrorCode::kCorruption, "invalid tile record: field_id={} block={}", field.id,
-                    block);
-}
-
-/// Sample groups that are decoded together, as the columns of one grid.
-struct SampleBatch {
-  std::vector<uint32_t> groups;
-  uint32_t sample_count = 0;
+struct SelectedBatch : SampleBatch {
   /// The selected samples, as columns.
   std::vector<uint32_t> columns;
 };
 
-std::vector<SampleBatch> batch_samples(const ChunkHeader& header,
-                                       std::span<const uint32_t> samples) {
+std::vector<SelectedBatch> batch_samples(const ChunkHeader& header,
+                                         std::span<const uint32_t> samples) {
   // A grid costs as much as a full vector of samples, which is about 16 single ones.
   constexpr size_t kMinBatchSize = 16;
-  std::vector<SampleBatch> batches;
+  std::vector<SelectedBatch> batches;
   const bool is_batched = samples.size() >= kMinBatchSize;
   while (!samples.empty()) {
     if (batches.empty() || !is_batched || batches.back().sample_count >= Grid::kVectorLaneCount)
       batches.emplace_back();
-    SampleBatch& batch = batches.back();
+    SelectedBatch& batch = batches.back();
     const uint32_t group = samples[0] / header.unit_sample_count;
     const uint32_t first_sample = group * header.unit_sample_count;
     const auto group_samples = take_unit(samples, header.unit_sample_count);
@@ -62,73 +56,25 @@ std::vector<SampleBatch> batch_samples(const ChunkHeader& header,
   return batches;
 }
 
-}  // namespace
+/// The selected cells of one UnitDecoder.
+struct SelectionPart {
+  std::span<const uint32_t> rows;
+  std::span<const uint32_t> columns;
+  /// Where the part begins in the selection.
+  size_t first_site_index;
+  uint32_t first_sample_index;
+};
 
-/// Decodes the fields of one block of sites for one batch of samples.
-class ChunkReader::UnitDecoder {
- public:
-  UnitDecoder(const ChunkReader& reader, const ChunkFragments& fragments, const BlockStart& start,
-              const SiteOrder& order, const SampleBatch& batch)
-      : reader_(reader),
-        fragments_(fragments),
-        start_(start),
-        batch_(batch),
-        grid_(batch.sample_count),
-        codec_(grid_, order, reader.roles_) {}
-
-  /// Writes the field to `destination`, unless that is null.
-  Status decode_field(size_t field_index, const RowDestination* destination) {
-    const ChunkHeader& header = reader_.get_header();
-    const ChunkField& field = header.fields[field_index];
-    BitReader site_reader = FIDELIS_TRY(reader_.open_site_stream(field_index, start_, fragments_));
-    FieldStreams<BitReader> streams{&site_reader, {&site_reader, 1}};
-    std::vector<BitReader> cell_readers;
-    if (header.is_sample_major()) {
-      cell_readers = FIDELIS_TRY(open_cell_streams(field_index));
-      streams = {&site_reader, cell_readers, header.unit_sample_count};
-    }
-    PlaneDecoder decoder(grid_, field.model, streams);
-    codec_.decode_shapes(field_index, field.max_cell_size, decoder);
-    const FieldPlanes& planes = codec_.decode_cells(field_index, decoder);
-    if (decoder.has_failed()) return make_block_error(field, start_.block);
-    if (destination != nullptr && !store_rows(grid_, planes, *destination)) {
-      return make_error(ErrorCode::kCorruption,
-                        "stored shapes differ from the output's: field_id={} block={}", field.id,
-                        start_.block);
-    }
-    codec_.release_field(field_index);
+Status check_absent_field(const FieldColumn& column, size_t first_site, size_t site_count) {
+  if (std::ranges::none_of(std::span(column.shapes).subspan(first_site, site_count),
+                           &FieldShape::get_cell_size)) {
     return {};
   }
+  return make_error(ErrorCode::kCorruption,
+                    "the chunk lacks a field that the output has: field_id={}", column.field_id);
+}
 
- private:
-  /// Returns one stream per group. Fields that share an extent reuse its verified records.
-  Result<std::vector<BitReader>> open_cell_streams(size_t field_index) {
-    const ChunkHeader& header = reader_.get_header();
-    if (const size_t extent = header.get_cell_extent(0, field_index); records_extent_ != extent) {
-      records_extent_ = extent;
-      records_.clear();
-      for (const uint32_t group : batch_.groups) {
-        records_.push_back(FIDELIS_TRY(reader_.index_.open_record(
-            header.get_cell_extent(group, field_index), start_.block, fragments_)));
-      }
-    }
-    std::vector<BitReader> readers;
-    readers.reserve(records_.size());
-    for (const ChunkIndex::Record& record : records_)
-      readers.push_back(FIDELIS_TRY(record.open_stream(header.get_cell_stream(field_index))));
-    return readers;
-  }
-
-  const ChunkReader& reader_;
-  const ChunkFragments& fragments_;
-  const BlockStart& start_;
-  const SampleBatch& batch_;
-  Grid grid_;
-  BlockCodec codec_;
-  /// One per group, from the extents that correspond to `records_extent_` of group 0.
-  std::vector<ChunkIndex::Record> records_;
-  std::optional<size_t> records_extent_;
-};
+}  // namespace
 
 ChunkReader::ChunkReader(ChunkIndex index)
     : index_(std::move(index)), roles_(get_header().get_roles()) {}
@@ -146,15 +92,17 @@ Result<std::vector<ChunkReader::PlannedField>> ChunkReader::plan_fields(
   FIDELIS_TRY(check_indexes(selection.site_indexes, header.site_count, "site"));
   FIDELIS_TRY(check_indexes(selection.sample_indexes, header.sample_count, "sample"));
   std::vector<PlannedField> planned;
-  std::vector<bool> is_needed(roles_.size());
+  uint32_t needed_roles = 0;
+  const auto get_role_bit = [](FieldRole role) { return 1U << static_cast<unsigned>(role); };
   for (size_t index = roles_.size(); index-- > 0;) {
     const auto id = std::ranges::find(selection.field_ids, header.fields[index].id);
     const bool is_selected = id != selection.field_ids.end();
-    if (!is_selected && !is_needed[index]) continue;
+    if (!is_selected && (needed_roles & get_role_bit(roles_[index])) == 0) continue;
     planned.push_back({index, is_selected ? std::optional<size_t>(id - selection.field_ids.begin())
                                           : std::nullopt});
-    if (const auto source = find_source_field(roles_[index], roles_)) is_needed[*source] = true;
-    if (roles_[0] == FieldRole::kGenotype) is_needed[0] = true;
+    if (const auto source = find_source_field(roles_[index], roles_))
+      needed_roles |= get_role_bit(roles_[*source]);
+    needed_roles |= get_role_bit(FieldRole::kGenotype);
   }
   std::ranges::reverse(planned);
   return planned;
@@ -172,8 +120,10 @@ Result<std::vector<ByteRange>> ChunkReader::plan_ranges(const TileSelection& sel
   std::vector<ByteRange> ranges;
   const auto add_extent = [&](size_t extent) {
     if (extent < header.index_extent_count) return;
-    for (const ByteRange& run : block_runs)
-      ranges.push_back(index_.locate_blocks(extent, run.offset, run.size));
+    for (const ByteRange& run : block_runs) {
+      const uint32_t first = extent == 0 ? header.get_first_field_block(run.offset) : run.offset;
+      ranges.push_back(index_.locate_blocks(extent, first, run.get_end() - first));
+    }
   };
   add_extent(0);
   for (const PlannedField& field : fields) add_extent(field.index);
@@ -185,21 +135,43 @@ Result<std::vector<ByteRange>> ChunkReader::plan_ranges(const TileSelection& sel
   return coalesce_ranges(std::move(ranges));
 }
 
-Result<ChunkReader::BlockStart> ChunkReader::start_block(uint32_t block,
-                                                         const ChunkFragments& fragments) const {
-  BitReader reader = FIDELIS_TRY(index_.open_stream(0, block, 0, fragments));
-  const uint32_t site_count = get_header().get_block_site_count(block);
-  const Plane<int32_t> counts(site_count);
-  read_site_column(reader, {counts.data(), site_count});
-  if (reader.has_failed())
-    return make_error(ErrorCode::kCorruption, "invalid allele counts in tile: block={}", block);
-  return BlockStart{block, {counts.data(), counts.data() + site_count}, reader};
-}
-
-Result<BitReader> ChunkReader::open_site_stream(size_t field_index, const BlockStart& start,
-                                                const ChunkFragments& fragments) const {
-  if (field_index == 0) return start.first_field_reader;
-  return index_.open_stream(field_index, start.block, 0, fragments);
+template <typename Visitor>
+Status ChunkReader::visit_units(const TileSelection& selection, const ChunkFragments& fragments,
+                                std::span<const PlannedField> fields, Visitor visit) const {
+  if (fields.empty()) return {};
+  const ChunkHeader& header = get_header();
+  const ChunkSource source{index_, fragments, roles_};
+  const std::vector<SelectedBatch> batches = batch_samples(header, selection.sample_indexes);
+  const auto first_fields = fields.first(fields[0].index == 0 ? 1 : 0);
+  const auto other_fields = fields.subspan(first_fields.size());
+  SelectionPart part{};
+  const auto visit_fields = [&](UnitDecoder& decoder, std::span<const PlannedField> unit_fields,
+                                std::span<const uint32_t> sites) -> Status {
+    const Plane<uint32_t> rows = decoder.find_rows(sites);
+    part.rows = {rows.data(), sites.size()};
+    part.first_site_index = sites.data() - selection.site_indexes.data();
+    for (const PlannedField& field : unit_fields) FIDELIS_TRY(visit(decoder, field, part));
+    return {};
+  };
+  for (auto remaining_sites = selection.site_indexes; !remaining_sites.empty();) {
+    const auto sites = take_unit(remaining_sites, header.first_field_site_count);
+    const StreamStart start = FIDELIS_TRY(
+        StreamStart::read_start(source, sites[0] - sites[0] % header.first_field_site_count));
+    part.first_sample_index = 0;
+    for (const SelectedBatch& batch : batches) {
+      part.columns = batch.columns;
+      UnitDecoder first_decoder(source, batch, start);
+      FIDELIS_TRY(visit_fields(first_decoder, first_fields, sites));
+      for (auto other_sites = sites; !other_sites.empty() && !other_fields.empty();) {
+        const auto block_sites = take_unit(other_sites, header.unit_site_count);
+        UnitDecoder decoder(first_decoder,
+                            block_sites[0] - block_sites[0] % header.unit_site_count);
+        FIDELIS_TRY(visit_fields(decoder, other_fields, block_sites));
+      }
+      part.first_sample_index += batch.columns.size();
+    }
+  }
+  return {};
 }
 
 Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFragments& fragments,
@@ -210,89 +182,84 @@ Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFrag
   FIDELIS_CHECK(output.columns.size() == selection.field_ids.size() &&
                 first_output_site + selection.site_indexes.size() <= output.site_count &&
                 first_output_sample + selection.sample_indexes.size() <= output.sample_count);
-  for (size_t column = 0; column < output.columns.size() && !selection.sample_indexes.empty();
-       ++column) {
+  if (selection.sample_indexes.empty()) return {};
+  for (size_t column = 0; column < output.columns.size(); ++column) {
     if (std::ranges::count(fields, column, &PlannedField::column) != 0) continue;
-    const auto shapes = std::span(output.columns[column].shapes)
-                            .subspan(first_output_site, selection.site_indexes.size());
-    if (std::ranges::any_of(shapes, &FieldShape::get_cell_size)) {
-      return make_error(ErrorCode::kCorruption,
-                        "the chunk lacks a field that the output has: field_id={}",
-                        selection.field_ids[column]);
-    }
+    FIDELIS_TRY(check_absent_field(output.columns[column], first_output_site,
+                                   selection.site_indexes.size()));
   }
-  if (fields.empty()) return {};
-  const std::vector<SampleBatch> batches = batch_samples(get_header(), selection.sample_indexes);
-  const uint32_t unit_site_count = get_unit_site_count();
-  size_t output_site = first_output_site;
-  for (auto remaining_sites = selection.site_indexes; !remaining_sites.empty();) {
-    const auto sites = take_unit(remaining_sites, unit_site_count);
-    const uint32_t block = sites[0] / unit_site_count;
-    const BlockStart start = FIDELIS_TRY(start_block(block, fragments));
-    const SiteOrder order(start.allele_counts);
-    const Plane<uint32_t> rows(sites.size());
-    for (size_t index = 0; index < sites.size(); ++index)
-      rows[index] = order.row_of_site[sites[index] - block * unit_site_count];
-    RowDestination destination{.rows = {rows.data(), sites.size()},
-                               .first_output_sample = first_output_sample};
-    for (const SampleBatch& batch : batches) {
-      UnitDecoder decoder(*this, fragments, start, order, batch);
-      destination.samples = batch.columns;
-      for (const PlannedField& field : fields) {
-        if (field.column) {
-          destination.output_rows = &output.columns[*field.column].rows[output_site];
-          destination.output_shapes = &output.columns[*field.column].shapes[output_site];
-        }
-        FIDELIS_TRY(decoder.decode_field(field.index, field.column ? &destination : nullptr));
-      }
-      destination.first_output_sample += batch.columns.size();
-    }
-    output_site += sites.size();
-  }
-  return {};
+  return visit_units(
+      selection, fragments, fields,
+      [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
+        const FieldPlanes& planes = *FIDELIS_TRY(decoder.decode_field(field.index));
+        if (!field.column) return {};
+        const FieldColumn& column = output.columns[*field.column];
+        const size_t site = first_output_site + part.first_site_index;
+        const RowDestination destination{part.rows, &column.rows[site], &column.shapes[site],
+                                         part.columns,
+                                         first_output_sample + part.first_sample_index};
+        const auto store = planes.has_genotype_bits() ? store_genotypes : store_rows;
+        if (store(decoder.get_grid(), planes, destination)) return {};
+        return make_error(ErrorCode::kCorruption,
+                          "stored shapes differ from the output's: field_id={} first_site={}",
+                          column.field_id, selection.site_indexes[part.first_site_index]);
+      });
 }
 
-Status ChunkReader::read_shapes(std::span<const uint32_t> sites,
-                                std::span<const PlannedField> fields,
-                                const ChunkFragments& fragments, size_t first_output_site,
-                                CellBlock& output) const {
-  const ChunkHeader& header = get_header();
-  const uint32_t block = sites[0] / header.unit_site_count;
-  const uint32_t first_site = block * header.unit_site_count;
-  const BlockStart start = FIDELIS_TRY(start_block(block, fragments));
-  for (const uint32_t site : sites)
-    output.allele_counts.push_back(start.allele_counts[site - first_site]);
-  const SiteOrder order(start.allele_counts);
-  const Grid grid(1);
-  BlockCodec codec(grid, order, roles_);
-  for (const PlannedField& planned : fields) {
-    if (!planned.column) continue;
-    const ChunkField& field = header.fields[planned.index];
-    BitReader reader = FIDELIS_TRY(open_site_stream(planned.index, start, fragments));
-    PlaneDecoder decoder(grid, field.model, {&reader});
-    const FieldPlanes& planes = codec.decode_shapes(planned.index, field.max_cell_size, decoder);
-    if (decoder.has_failed()) return make_block_error(field, block);
-    FieldShape* shape = &output.columns[*planned.column].shapes[first_output_site];
-    for (const uint32_t site : sites)
-      *shape++ = planes.get_shape(order.row_of_site[site - first_site]);
+Status ChunkReader::decode_alternate_counts(const TileSelection& selection,
+                                            const ChunkFragments& fragments, int8_t* output,
+                                            size_t row_stride) const {
+  const ScratchScope scratch_scope;
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
+  if (selection.field_ids.size() > 1 ||
+      (!fields.empty() && roles_[fields.back().index] != FieldRole::kGenotype)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ALT counts need GT as the only field: field_count={} first_field_id={}",
+                      selection.field_ids.size(), selection.field_ids[0]);
   }
-  return {};
+  for (size_t site = 0; site < selection.site_indexes.size() && fields.empty(); ++site)
+    std::fill_n(output + site * row_stride, selection.sample_indexes.size(),
+                kMissingAlternateCount);
+  return visit_units(
+      selection, fragments, fields,
+      [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
+        store_alternate_counts(
+            decoder.get_grid(), *FIDELIS_TRY(decoder.decode_field(field.index)),
+            {part.rows, part.columns,
+             output + part.first_site_index * row_stride + part.first_sample_index, row_stride});
+        return {};
+      });
+}
+
+Status ChunkReader::read_shapes(const TileSelection& selection, const ChunkFragments& fragments,
+                                CellBlock& output) const {
+  std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
+  std::erase_if(fields, [](const PlannedField& field) { return !field.column; });
+  if (fields.empty() || fields[0].index != 0) fields.insert(fields.begin(), {0, std::nullopt});
+  constexpr uint32_t kAnySample = 0;
+  return visit_units(
+      {selection.site_indexes, {&kAnySample, 1}}, fragments, fields,
+      [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
+        for (size_t index = 0; index < part.rows.size() && field.index == 0; ++index)
+          output.allele_counts.push_back(decoder.get_allele_count(part.rows[index]));
+        if (!field.column) return {};
+        const FieldPlanes& planes = *FIDELIS_TRY(decoder.decode_shapes(field.index));
+        FieldShape* shape = &output.columns[*field.column].shapes[part.first_site_index];
+        for (const uint32_t row : part.rows) *shape++ = planes.get_shape(row);
+        return {};
+      });
 }
 
 Result<CellBlock> ChunkReader::decode_block(const TileSelection& selection,
                                             const ChunkFragments& fragments) const {
   const ScratchScope scratch_scope;
-  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
   CellBlock block;
   block.site_count = selection.site_indexes.size();
   block.sample_count = selection.sample_indexes.size();
   for (const FieldId field_id : selection.field_ids) {
     block.columns.push_back({field_id, std::vector<FieldShape>(block.site_count)});
   }
-  for (auto sites = selection.site_indexes; !sites.empty();) {
-    FIDELIS_TRY(read_shapes(take_unit(sites, get_unit_site_count()), fields, fragments,
-                            block.allele_counts.size(), block));
-  }
+  FIDELIS_TRY(read_shapes(selection, fragments, block));
   block.allocate_rows();
   FIDELIS_TRY(decode_cells(selection, fragments, block, 0, 0));
   return block;

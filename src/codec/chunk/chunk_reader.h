@@ -1,7 +1,6 @@
 #pragma once
 
 #include "codec/chunk/chunk_index.h"
-#include "codec/field/site_order.h"
 
 namespace fidelis::codec {
 
@@ -16,6 +15,7 @@ class ChunkReader final : public TileReader {
   uint32_t get_site_count() const override { return get_header().site_count; }
   uint32_t get_sample_count() const override { return get_header().sample_count; }
   uint32_t get_unit_site_count() const override { return get_header().unit_site_count; }
+  uint32_t get_aligned_site_count() const override { return get_header().first_field_site_count; }
   size_t get_memory_size() const override;
 
   Result<std::vector<ByteRange>> plan_ranges(const TileSelection& selection) const override;
@@ -24,6 +24,8 @@ class ChunkReader final : public TileReader {
                       uint32_t first_output_sample) const override;
   Result<CellBlock> decode_block(const TileSelection& selection,
                                  const ChunkFragments& fragments) const override;
+  Status decode_alternate_counts(const TileSelection& selection, const ChunkFragments& fragments,
+                                 int8_t* output, size_t row_stride) const override;
 
  private:
   /// A field that a selection needs, as an index into the header's.
@@ -32,22 +34,15 @@ class ChunkReader final : public TileReader {
     /// Its index among the selected fields; absent if it only predicts another.
     std::optional<size_t> column;
   };
-  /// The start of a block's first stream, and the reader that continues after it.
-  struct BlockStart {
-    uint32_t block;
-    std::vector<uint16_t> allele_counts;
-    BitReader first_field_reader;
-  };
-  class UnitDecoder;
 
   /// Validates `selection`, and returns the fields to decode in coding order.
   Result<std::vector<PlannedField>> plan_fields(const TileSelection& selection) const;
-  Result<BlockStart> start_block(uint32_t block, const ChunkFragments& fragments) const;
-  Result<BitReader> open_site_stream(size_t field_index, const BlockStart& start,
-                                     const ChunkFragments& fragments) const;
-  /// Sets the allele counts and shapes of the selected `sites` of one block in `output`.
-  Status read_shapes(std::span<const uint32_t> sites, std::span<const PlannedField> fields,
-                     const ChunkFragments& fragments, size_t first_output_site,
+  /// Calls `visit(decoder, field, part)` for each of `fields` in each part of the selection.
+  template <typename Visitor>
+  Status visit_units(const TileSelection& selection, const ChunkFragments& fragments,
+                     std::span<const PlannedField> fields, Visitor visit) const;
+  /// Sets the allele counts and the shapes of `output`.
+  Status read_shapes(const TileSelection& selection, const ChunkFragments& fragments,
                      CellBlock& output) const;
 
   ChunkIndex index_;

@@ -2,17 +2,11 @@
 
 #include <numeric>
 
+#include "codec/chunk/block_encoder.h"
 #include "codec/chunk/chunk_index.h"
-#include "codec/entropy/site_column.h"
-#include "codec/field/block_codec.h"
 
 namespace fidelis::codec {
 namespace {
-
-const FieldColumn* find_column(const CellBlock& cells, FieldId field_id) {
-  const auto column = std::ranges::lower_bound(cells.columns, field_id, {}, &FieldColumn::field_id);
-  return column != cells.columns.end() && column->field_id == field_id ? &*column : nullptr;
-}
 
 uint64_t sum_sizes(std::span<const ByteSpan> streams) {
   uint64_t size_bytes = 0;
@@ -38,14 +32,24 @@ uint32_t choose_index_extent_count(const ChunkHeader& header,
 
 ChunkWriter::ChunkWriter(ChunkHeader header)
     : header_(std::move(header)),
-      roles_(header_.get_roles()),
       extents_(header_.get_extent_count()),
       cell_writers_(header_.get_group_count()) {}
 
 void ChunkWriter::add_cells(const CellBlock& cells) {
-  for (uint32_t site = 0; site < cells.site_count; site += header_.unit_site_count) {
-    add_block(cells, site, std::min(header_.unit_site_count, cells.site_count - site));
-  }
+  const bool is_sample_major = header_.is_sample_major();
+  const FieldStreams<BitWriter> streams{is_sample_major ? &site_writer_ : cell_writers_.data(),
+                                        cell_writers_,
+                                        is_sample_major ? header_.unit_sample_count : 0};
+  visit_field_encoders(
+      header_, cells, 0, cells.site_count, [&](size_t field, const FieldEncoder& encode) {
+        PlaneEncoder encoder(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
+                             header_.fields[field].model, streams);
+        encode(encoder);
+        if (is_sample_major) add_stream(field, site_writer_);
+        for (uint32_t group = 0; group < cell_writers_.size(); ++group) {
+          add_stream(header_.get_cell_extent(group, field), cell_writers_[group]);
+        }
+      });
 }
 
 ChunkWriter ChunkWriter::join_writers(std::vector<ChunkWriter> writers) {
@@ -57,27 +61,6 @@ ChunkWriter ChunkWriter::join_writers(std::vector<ChunkWriter> writers) {
     }
   }
   return joined;
-}
-
-void ChunkWriter::add_block(const CellBlock& cells, uint32_t first_site, uint32_t site_count) {
-  const auto allele_counts = std::span(cells.allele_counts).subspan(first_site, site_count);
-  const bool is_sample_major = header_.is_sample_major();
-  BitWriter& site_writer = is_sample_major ? site_writer_ : cell_writers_[0];
-  write_site_column(std::vector<int32_t>(allele_counts.begin(), allele_counts.end()), site_writer);
-
-  const Grid grid(header_.sample_count);
-  const SiteOrder order(allele_counts);
-  BlockCodec codec(grid, order, roles_);
-  for (size_t field = 0; field < header_.fields.size(); ++field) {
-    PlaneEncoder encoder(
-        grid, header_.needs_minimal_site_columns(), header_.fields[field].model,
-        {&site_writer, cell_writers_, is_sample_major ? header_.unit_sample_count : 0});
-    codec.encode_field(field, find_column(cells, header_.fields[field].id), first_site, encoder);
-    if (is_sample_major) add_stream(field, site_writer_);
-    for (uint32_t group = 0; group < cell_writers_.size(); ++group) {
-      add_stream(header_.get_cell_extent(group, field), cell_writers_[group]);
-    }
-  }
 }
 
 void ChunkWriter::add_stream(size_t extent, BitWriter& writer) {
@@ -192,14 +175,12 @@ Result<ChunkSummary> ChunkWriter::summarize_chunk() {
 }
 
 void ModelFitter::add_cells(const CellBlock& cells, uint32_t site_count) {
-  const Grid grid(header_.sample_count);
-  const SiteOrder order(std::span(cells.allele_counts).first(site_count));
-  const std::vector<FieldRole> roles = header_.get_roles();
-  BlockCodec codec(grid, order, roles);
-  for (size_t field = 0; field < roles.size(); ++field) {
-    PlaneCounter counter(grid, header_.needs_minimal_site_columns(), histograms_[field]);
-    codec.encode_field(field, find_column(cells, header_.fields[field].id), 0, counter);
-  }
+  visit_field_encoders(
+      header_, cells, 0, site_count, [&](size_t field, const FieldEncoder& encode) {
+        PlaneCounter counter(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
+                             histograms_[field]);
+        encode(counter);
+      });
 }
 
 void ModelFitter::fit_models(FitEffort effort) {

@@ -19,7 +19,8 @@ class ChunkWriter {
   /// `header` has its geometry and its models.
   explicit ChunkWriter(ChunkHeader header);
 
-  /// `cells` has all samples, and a multiple of the unit's sites unless it ends the tile.
+  /// `cells` has all samples, and a multiple of `first_field_site_count` sites unless it ends the
+  /// tile.
   void add_cells(const CellBlock& cells);
   /// Joins writers of one header that have encoded consecutive runs of sites. There is at least
   /// one.
@@ -36,7 +37,6 @@ class ChunkWriter {
     uint64_t chunk_size_bytes;
   };
 
-  void add_block(const CellBlock& cells, uint32_t first_site, uint32_t site_count);
   /// Clears `writer`.
   void add_stream(size_t extent, BitWriter& writer);
   void choose_record_sizes();
@@ -51,7 +51,6 @@ class ChunkWriter {
   void write_chunk(const FramedIndex& index, const std::function<void(ByteSpan)>& write);
 
   ChunkHeader header_;
-  std::vector<FieldRole> roles_;
   std::vector<Extent> extents_;
   /// Hold the streams in the order of their encoding. A growing array per extent would cost a
   /// copy and new pages at each doubling.

@@ -10,6 +10,11 @@ namespace fidelis::codec {
 
 constexpr uint64_t get_low_mask(unsigned bit_count) { return (uint64_t{1} << bit_count) - 1; }
 
+/// The mask of the lanes below `count` among the 64 that start at `lane`.
+constexpr uint64_t get_valid_lanes(size_t lane, size_t count) {
+  return count - lane >= 64 ? UINT64_MAX : get_low_mask(count - lane);
+}
+
 /// Returns the 64 bits from bit `position` on. Reads 9 bytes.
 inline uint64_t load_bits(const uint8_t* bytes, size_t position) {
   const uint8_t* first = bytes + position / 8;
@@ -43,6 +48,12 @@ class BitCursor {
     address_ += bit_count_ / 8;
     word_ >>= bit_count_ & kMaxShortBitCount;
     bit_count_ %= 8;
+  }
+
+  void write_zeros(size_t bit_count) {
+    for (; bit_count > kMaxShortBitCount; bit_count -= kMaxShortBitCount)
+      write_short_bits(0, kMaxShortBitCount);
+    write_short_bits(0, bit_count);
   }
 
   /// Stores the pending bits, and returns the number of bits since `start`.
@@ -105,6 +116,7 @@ class BitReader {
   /// Never beyond get_end_position().
   size_t get_position() const { return position_; }
   size_t get_end_position() const { return end_; }
+  size_t get_remaining_bit_count() const { return end_ - position_; }
   void set_position(size_t position) {
     has_failed_ |= position > end_;
     position_ = std::min(position, end_);

@@ -13,10 +13,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
 
-using WordTag = hn::Repartition<uint16_t, ByteTag>;
-using Words = hn::Vec<WordTag>;
-constexpr size_t kWordLaneCount = kByteLaneCount / 2;
-
 HWY_INLINE Words widen_half(hn::Vec<ByteTag> bytes, size_t half) {
   const hn::Half<ByteTag> tag;
   return hn::PromoteTo(WordTag(),
@@ -175,10 +171,7 @@ HWY_INLINE void read_terminators(BitReader& reader, size_t count, uint8_t* termi
     const uint64_t bits = load_bits(bytes, start + offset);
     list_bit_positions(bits, static_cast<uint8_t>(offset), terminators);
     const size_t found_count = std::popcount(bits);
-    if (found_count >= count) {
-      const uint64_t last_bit = deposit_bits(uint64_t{1} << (count - 1), bits);
-      return reader.set_position(start + offset + std::countr_zero(last_bit) + 1);
-    }
+    if (found_count >= count) return reader.set_position(start + offset + find_end(bits, count));
     terminators += found_count;
     count -= found_count;
   }

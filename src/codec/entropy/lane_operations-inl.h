@@ -24,6 +24,14 @@ namespace hn = hwy::HWY_NAMESPACE;
 constexpr size_t kGroupSize = 64;
 using ByteTag = hn::CappedTag<uint8_t, kGroupSize>;
 constexpr size_t kByteLaneCount = hn::MaxLanes(ByteTag());
+using ByteVector = hn::Vec<ByteTag>;
+using ByteMask = hn::Mask<ByteTag>;
+using WordTag = hn::Repartition<uint16_t, ByteTag>;
+using Words = hn::Vec<WordTag>;
+constexpr size_t kWordLaneCount = kByteLaneCount / 2;
+using IntegerTag = hn::Repartition<uint32_t, ByteTag>;
+using Integers = hn::Vec<IntegerTag>;
+constexpr size_t kIntegerLaneCount = kByteLaneCount / 4;
 
 /// Moves the low bits of `bits` to the set positions of `mask`.
 HWY_INLINE uint64_t deposit_bits(uint64_t bits, uint64_t mask) {
@@ -49,6 +57,11 @@ HWY_INLINE uint64_t extract_bits(uint64_t bits, uint64_t mask) {
   }
   return result;
 #endif
+}
+
+/// Returns the position after the lowest `count` set bits of `bits`. `count` is positive.
+HWY_INLINE unsigned find_end(uint64_t bits, size_t count) {
+  return std::countr_zero(deposit_bits(uint64_t{1} << (count - 1), bits)) + 1;
 }
 
 template <typename Tag>
@@ -202,18 +215,31 @@ HWY_INLINE void list_bit_positions(uint64_t bits, uint8_t first_position, uint8_
 /// As list_bit_positions(), in 32 bits and for any `first_position`. May overwrite 64 elements.
 HWY_INLINE void list_wide_bit_positions(uint64_t bits, uint32_t first_position,
                                         uint32_t* positions) {
-  const hn::CappedTag<uint32_t, 16> tag;
-  const hn::Rebind<uint8_t, decltype(tag)> byte_tag;
-  HWY_ALIGN uint8_t indexes[kGroupSize + 16] = {};
-  list_bit_positions(bits, 0, indexes);
-  const size_t count = std::popcount(bits);
-  for (size_t lane = 0; lane < count; lane += 16) {
-    for (size_t part = lane; part < lane + 16; part += hn::MaxLanes(tag)) {
-      hn::StoreU(
-          hn::PromoteTo(tag, hn::LoadU(byte_tag, indexes + part)) + hn::Set(tag, first_position),
-          tag, positions + part);
+#if FIDELIS_HAS_AVX512
+  const __m512i indexes = _mm512_maskz_compress_epi8(bits, hn::Iota(ByteTag(), 0).raw);
+  const auto store_part = [=](size_t part, __m128i part_indexes) HWY_ATTR {
+    hn::StoreU(Integers{_mm512_cvtepu8_epi32(part_indexes)} + hn::Set(IntegerTag(), first_position),
+               IntegerTag(), positions + part * kIntegerLaneCount);
+  };
+  store_part(0, _mm512_castsi512_si128(indexes));
+  store_part(1, _mm512_extracti32x4_epi32(indexes, 1));
+  store_part(2, _mm512_extracti32x4_epi32(indexes, 2));
+  store_part(3, _mm512_extracti32x4_epi32(indexes, 3));
+#else
+  const hn::Rebind<uint8_t, IntegerTag> byte_tag;
+  Integers offsets = hn::Set(IntegerTag(), first_position);
+#pragma unroll
+  for (unsigned shift = 0; shift < 64; shift += 8) {
+    const auto byte = static_cast<uint8_t>(bits >> shift);
+    const uint8_t* indexes = kLaneShuffles<uint8_t, false>[byte].data();
+    for (size_t part = 0; part < 8; part += kIntegerLaneCount) {
+      hn::StoreU(hn::PromoteTo(IntegerTag(), hn::LoadU(byte_tag, indexes + part)) + offsets,
+                 IntegerTag(), positions + part);
     }
+    offsets = offsets + hn::Set(IntegerTag(), 8);
+    positions += std::popcount(byte);
   }
+#endif
 }
 
 /// Replaces each symbol below 256 with its entry in `table`. May overwrite 32 more symbols.

@@ -17,7 +17,8 @@ void read_rice_array(BitReader& reader, unsigned low_bit_count, std::span<uint32
 /// Writes the gaps between ascending `positions` as a Rice array, and overwrites `positions`.
 void write_rice_positions(std::span<uint32_t> positions, unsigned low_bit_count, BitWriter& writer);
 
-/// As read_rice_array(). Returns false, and fails `reader`, unless all positions are below `limit`.
+/// As read_rice_array(). All positions are below `limit`, which is positive, even for corrupt bits.
+/// Returns whether `reader` is still valid.
 bool read_rice_positions(BitReader& reader, unsigned low_bit_count, size_t limit,
                          std::span<uint32_t> positions);
 
@@ -32,6 +33,11 @@ PositionList read_position_list(BitReader& reader, unsigned low_bit_count, size_
 /// Returns the best `low_bit_count` for `count` geometrically distributed values that sum to `sum`.
 inline unsigned choose_rice_parameter(uint64_t sum, uint64_t count) {
   return std::min<unsigned>(std::bit_width((sum + count / 2) * 16 / (count * 33)), 31);
+}
+
+/// As choose_rice_parameter(), for the gaps between `count` positions below `limit`.
+inline unsigned choose_gap_parameter(uint64_t limit, uint64_t count) {
+  return choose_rice_parameter(limit - count, count);
 }
 
 }  // namespace fidelis::codec

@@ -19,10 +19,6 @@ int32_t find_frequent_value(std::span<const int32_t> values) {
   return *std::ranges::find_if(values, [&](int32_t value) { return (value & 63) == residue; });
 }
 
-unsigned choose_gap_parameter(size_t value_count, size_t exception_count) {
-  return choose_rice_parameter(value_count - exception_count, exception_count);
-}
-
 }  // namespace
 
 void write_site_column(std::span<const int32_t> values, BitWriter& writer) {
@@ -77,11 +73,11 @@ void read_site_column(BitReader& reader, std::span<int32_t> values) {
   read_rice_array(reader, parameters / 2, {differences.data(), count});
   run_vectorized([=, is_signed = parameters % 2 != 0, positions = positions.data(),
                   differences = differences.data()] {
-    visit_lanes(round_up(count, kWordLoop), [=](size_t index) {
+    visit_lanes<kIntegerLoop>(round_up(count, kIntegerLoop), [=](size_t index) {
       const uint32_t code = differences[index] + 1;
       differences[index] = center + (is_signed ? unfold_sign(code) : code);
     });
-#pragma clang loop vectorize(disable) unroll_count(4)
+#pragma clang loop vectorize(disable) unroll(disable)
     for (size_t index = 0; index < count; ++index)
       values[positions[index]] = static_cast<int32_t>(differences[index]);
   });

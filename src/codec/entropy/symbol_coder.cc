@@ -20,11 +20,6 @@ namespace {
 
 constexpr uint8_t kDenseLevelBit = 1;
 
-/// The mask of the lanes below `count` in the group that starts at `lane`.
-HWY_INLINE uint64_t get_valid_lanes(size_t lane, size_t count) {
-  return count - lane >= kGroupSize ? ~uint64_t{0} : get_low_mask(count - lane);
-}
-
 /// Returns the union of the lanes' level bits.
 HWY_INLINE unsigned find_levels(const SymbolModel& model, const uint8_t* contexts, size_t count) {
   const ByteTag tag;

@@ -126,28 +126,27 @@ void BlockCodec::code_cells(size_t field_index, PlaneCoder& coder) {
   if (opaque_count != 0) code_opaque_rows(coder, order_.row_count, field);
 }
 
+const FieldPlanes* BlockCodec::find_source(FieldRole role) const {
+  const std::optional<size_t> index = find_source_field(role, roles_);
+  if (!index) return nullptr;
+  const FieldPlanes& source = *index == 0 ? first_field_ : fields_[*index];
+  // A field without numeric rows in this block has no planes, and predicts nothing.
+  return source.values.empty() ? nullptr : &source;
+}
+
 void BlockCodec::code_numeric_cells(size_t field_index, uint32_t max_value_count,
                                     PlaneCoder& coder) {
   FieldPlanes& field = fields_[field_index];
-  allocate_value_planes(grid_, order_.row_count,
-                        field.role == FieldRole::kGenotype ? 1 : max_value_count, field);
   if (field.role == FieldRole::kGenotype) return code_genotypes(coder, order_, field);
+  allocate_value_planes(grid_, order_.row_count, max_value_count, field);
   if (coder.is_encoding()) load_value_planes(grid_, field);
-
-  // A field without numeric rows in this block has no planes, and predicts nothing.
-  const auto get_predictor = [&](std::optional<size_t> index) {
-    return index && !fields_[*index].values.empty() ? &fields_[*index] : nullptr;
-  };
-  if (!calls_) {
-    const bool has_genotypes = roles_[0] == FieldRole::kGenotype;
-    calls_ = summarize_calls(grid_, order_.row_count, has_genotypes ? get_predictor(0) : nullptr);
-  }
+  if (!calls_) calls_ = summarize_calls(grid_, order_, {first_field_, site_offset_});
   const bool is_local =
       field.role == FieldRole::kLocalAlleleDepths || field.role == FieldRole::kLocalLikelihoods;
   const CallPlanes local_calls =
       is_local ? localize_calls(grid_, order_.row_count, *calls_) : CallPlanes();
   const FieldContext context{coder, grid_, is_local ? local_calls : *calls_,
-                             get_predictor(find_source_field(field.role, roles_)), field};
+                             find_source(field.role), field};
   code_cell_ends(coder, context.calls, context.source, field);
   switch (field.role) {
     case FieldRole::kAlleleDepths:

@@ -7,14 +7,21 @@
 
 namespace fidelis::codec {
 
-/// Codes the fields of one block of sites, for the samples of a grid. Fields are passed in the
-/// order of their roles, each after GT and after its source field.
+/// Codes fields of one block of sites, for the samples of a grid. Fields are passed in the order of
+/// their roles, each after GT and after its source field. The first field of a chunk has a codec of
+/// its own, because GT has its own order of sites, and may span several blocks.
 class BlockCodec {
  public:
-  /// `roles` are those of all fields of the chunk, ascending. `order` and `roles` must outlive
-  /// this.
-  BlockCodec(const Grid& grid, const SiteOrder& order, std::span<const FieldRole> roles)
-      : grid_(grid), order_(order), roles_(roles), fields_(roles.size()) {}
+  /// `roles` are those of all fields of the chunk, ascending. The block of the other fields begins
+  /// at `site_offset` among the sites of `first_codec`. All arguments must outlive this.
+  BlockCodec(const Grid& grid, const SiteOrder& order, std::span<const FieldRole> roles,
+             const BlockCodec* first_codec = nullptr, uint32_t site_offset = 0)
+      : grid_(grid),
+        order_(order),
+        roles_(roles),
+        fields_(first_codec != nullptr ? roles.size() : 1),
+        first_field_(first_codec != nullptr ? first_codec->fields_[0] : fields_[0]),
+        site_offset_(site_offset) {}
 
   /// Encodes sites from `first_site` on of `column`, which is null if the field is absent.
   void encode_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
@@ -34,12 +41,16 @@ class BlockCodec {
   FieldPlanes& create_field(size_t field_index);
   void code_shapes(FieldPlanes& field, PlaneCoder& coder) const;
   void code_cells(size_t field_index, PlaneCoder& coder);
+  /// Returns the field that predicts one of `role` besides GT, or null.
+  const FieldPlanes* find_source(FieldRole role) const;
   void code_numeric_cells(size_t field_index, uint32_t max_value_count, PlaneCoder& coder);
 
   const Grid& grid_;
   const SiteOrder& order_;
   std::span<const FieldRole> roles_;
   std::vector<FieldPlanes> fields_;
+  const FieldPlanes& first_field_;
+  uint32_t site_offset_;
   std::optional<CallPlanes> calls_;
 };
 

@@ -1,7 +1,108 @@
 #include "codec/field/call_planes.h"
 
-#include "codec/field/genotype_word.h"
+#include "codec/simd/highway_targets.h"
 
+// NOLINTBEGIN(bugprone-suspicious-include)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/field/call_planes.cc"
+#include <hwy/foreach_target.h>
+// NOLINTEND(bugprone-suspicious-include)
+
+#include "codec/field/genotype_cells-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace fidelis::codec::HWY_NAMESPACE {
+namespace {
+
+struct CallLanes {
+  uint8_t* states;
+  uint8_t* low_alleles;
+  uint8_t* high_alleles;
+};
+
+template <bool kIsPlain>
+HWY_INLINE void summarize_row(const SiteBits& site, size_t pitch, CallLanes calls,
+                              size_t first_lane) {
+  const ByteTag tag;
+  const auto get_number = [](uint32_t allele) { return allele; };
+  for (AlignedSample sample{0}; sample.index < pitch; sample.index += kByteLaneCount) {
+    const ByteVector first = load_alleles(site, 0, sample, get_number);
+    ByteVector second = load_alleles(site, 1, sample, get_number);
+    ByteVector states = hn::Min(first | second, hn::Set(tag, kAlternateCall));
+    ByteMask is_missing = sample.load_mask(site.get_flag_words(kMissingFlag));
+    if constexpr (!kIsPlain) {
+      const ByteMask is_haploid = sample.load_mask(site.get_flag_words(kHaploidFlag));
+      second = hn::IfThenElse(is_haploid, first, second);
+      states = hn::IfThenElse(is_haploid, hn::Set(tag, kHaploidCall), states);
+      is_missing = hn::Or(is_missing, sample.load_mask(site.get_flag_words(kIrregularFlag)));
+    }
+    const size_t lane = first_lane + sample.index;
+    hn::Store(hn::IfThenElse(is_missing, hn::Set(tag, kMissingCall), states), tag,
+              calls.states + lane);
+    hn::Store(hn::IfThenZeroElse(is_missing, hn::Min(first, second)), tag,
+              calls.low_alleles + lane);
+    hn::Store(hn::IfThenZeroElse(is_missing, hn::Max(first, second)), tag,
+              calls.high_alleles + lane);
+  }
+}
+
+/// As summarize_row(), for a grid of one sample.
+template <bool kIsPlain>
+HWY_INLINE void summarize_cell(const SiteBits& site, CallLanes calls, size_t lane) {
+  const bool is_haploid = !kIsPlain && site.has_flag(kHaploidFlag);
+  const bool is_missing =
+      site.has_flag(kMissingFlag) || (!kIsPlain && site.has_flag(kIrregularFlag));
+  const uint32_t mask = is_missing ? 0 : UINT32_MAX;
+  const uint32_t first = site.get_allele(0) & mask;
+  const uint32_t second = is_haploid ? first : site.get_allele(1) & mask;
+  const uint32_t state =
+      is_haploid ? kHaploidCall : std::min<uint32_t>(first | second, kAlternateCall);
+  calls.states[lane] = is_missing ? kMissingCall : state;
+  calls.low_alleles[lane] = std::min(first, second);
+  calls.high_alleles[lane] = std::max(first, second);
+}
+
+void clear_calls(CallLanes calls, size_t first_lane, size_t count) {
+  std::fill_n(calls.states + first_lane, count, kMissingCall);
+  std::fill_n(calls.low_alleles + first_lane, count, 0);
+  std::fill_n(calls.high_alleles + first_lane, count, 0);
+}
+
+template <bool kIsPlain>
+HWY_INLINE void summarize_rows_as(size_t pitch, const SiteOrder& order, GenotypeSource source,
+                                  CallLanes calls) {
+  SiteBits site_bits(source.field.genotypes);
+  const int32_t* ploidies = source.field.numeric_counts.data();
+  const uint32_t* sites = order.site_of_row.data();
+  for (size_t row = 0, row_count = order.row_count; row < row_count; ++row) {
+    const size_t site = source.first_site + sites[row];
+    site_bits.select_site(site);
+    if (ploidies[site] == 0) {
+      clear_calls(calls, row * pitch, pitch);
+    } else if (pitch == 1) {
+      summarize_cell<kIsPlain>(site_bits, calls, row);
+    } else {
+      summarize_row<kIsPlain>(site_bits, pitch, calls, row * pitch);
+    }
+  }
+}
+
+void summarize_rows(const Grid& grid, const SiteOrder& order, GenotypeSource source,
+                    const CallPlanes& planes) {
+  const CallLanes calls{planes.states.data(), planes.low_alleles.data(),
+                        planes.high_alleles.data()};
+  if (!source.field.has_genotype_bits())
+    return clear_calls(calls, 0, grid.get_lane_count(order.row_count));
+  if (source.field.genotypes.is_plain())
+    return summarize_rows_as<true>(grid.pitch, order, source, calls);
+  summarize_rows_as<false>(grid.pitch, order, source, calls);
+}
+
+}  // namespace
+}  // namespace fidelis::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace fidelis::codec {
 namespace {
 
@@ -12,47 +113,24 @@ CallPlanes allocate_calls(const Grid& grid, uint32_t row_count) {
 
 }  // namespace
 
-CallPlanes summarize_calls(const Grid& grid, uint32_t row_count, const FieldPlanes* genotypes) {
-  CallPlanes calls = allocate_calls(grid, row_count);
-  if (genotypes == nullptr) {
-    std::fill_n(calls.states.data(), grid.get_lane_count(row_count), kMissingCall);
-    std::fill_n(calls.low_alleles.data(), grid.get_lane_count(row_count), 0);
-    std::fill_n(calls.high_alleles.data(), grid.get_lane_count(row_count), 0);
-    return calls;
-  }
-  for_each_cell(
-      grid, row_count,
-      [words = genotypes->values[0].data(), states = calls.states.data(),
-       lows = calls.low_alleles.data(),
-       highs = calls.high_alleles.data()](size_t lane, int16_t ploidy) {
-        const uint16_t word = words[lane];
-        const bool is_haploid = word >> 8 == kEndOfVectorByte;
-        const uint16_t first = ((word & 0xff) >> 1) - 1;
-        const uint16_t second = is_haploid ? first : (word >> 9) - 1;
-        const uint16_t high = std::max(first, second);
-        const bool is_missing = (high >= 63) | (ploidy == 0);
-        const uint8_t state = is_haploid  ? kHaploidCall
-                              : high != 0 ? kAlternateCall
-                                          : kReferenceCall;
-        states[lane] = is_missing ? uint8_t{kMissingCall} : state;
-        lows[lane] = is_missing ? 0 : std::min(first, second);
-        highs[lane] = is_missing ? 0 : high;
-      },
-      genotypes->numeric_counts.data());
+CallPlanes summarize_calls(const Grid& grid, const SiteOrder& order, GenotypeSource source) {
+  CallPlanes calls = allocate_calls(grid, order.row_count);
+  FIDELIS_DISPATCH(summarize_rows)(grid, order, source, calls);
   return calls;
 }
 
 CallPlanes localize_calls(const Grid& grid, uint32_t row_count, const CallPlanes& calls) {
   CallPlanes local = allocate_calls(grid, row_count);
   std::copy_n(calls.states.data(), grid.get_lane_count(row_count), local.states.data());
-  for_each_lane(grid, row_count,
-                [lows = calls.low_alleles.data(), highs = calls.high_alleles.data(),
-                 local_lows = local.low_alleles.data(),
-                 local_highs = local.high_alleles.data()](size_t lane) {
-                  local_lows[lane] = lows[lane] != 0;
-                  local_highs[lane] = (lows[lane] != 0) + (highs[lane] != lows[lane]);
-                });
+  for_each_lane<kByteLoop>(grid, row_count,
+                           [lows = calls.low_alleles.data(), highs = calls.high_alleles.data(),
+                            local_lows = local.low_alleles.data(),
+                            local_highs = local.high_alleles.data()](size_t lane) {
+                             local_lows[lane] = lows[lane] != 0;
+                             local_highs[lane] = (lows[lane] != 0) + (highs[lane] != lows[lane]);
+                           });
   return local;
 }
 
 }  // namespace fidelis::codec
+#endif

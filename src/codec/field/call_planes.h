@@ -14,8 +14,14 @@ struct CallPlanes {
   Plane<uint8_t> high_alleles;
 };
 
-/// `genotypes` has been coded; if it is null, every call is missing.
-CallPlanes summarize_calls(const Grid& grid, uint32_t row_count, const FieldPlanes* genotypes);
+/// The first field of a chunk, and where the block of the other fields begins among its sites.
+struct GenotypeSource {
+  const FieldPlanes& field;
+  uint32_t first_site;
+};
+
+/// Returns the calls in the rows of `order`. They are all missing unless the source is coded GT.
+CallPlanes summarize_calls(const Grid& grid, const SiteOrder& order, GenotypeSource source);
 
 /// Returns `calls` with the alleles numbered as in LAD and LPL, assuming that LAA lists just them.
 CallPlanes localize_calls(const Grid& grid, uint32_t row_count, const CallPlanes& calls);

@@ -5,6 +5,7 @@
 
 #include "codec/cell_block.h"
 #include "codec/field/field_role.h"
+#include "codec/field/genotype_bits.h"
 #include "codec/field/site_order.h"
 
 namespace fidelis::codec {
@@ -34,9 +35,10 @@ struct FieldPlanes {
   Plane<int32_t> row_keys;
 
   /// Plane `index` has each cell's value `index`, in its first `row_counts[index]` rows.
-  /// Sentinels fill the lanes without one. GT has one plane with both bytes of a cell.
+  /// Sentinels fill the lanes without one. GT has `genotypes` instead.
   std::vector<Plane<int16_t>> values;
   std::vector<uint32_t> row_counts;
+  GenotypeBits genotypes;
   /// See cell_ends.h. All rows.
   Plane<uint8_t> ends;
   /// The sum of a cell's allele depths. All rows.
@@ -46,6 +48,7 @@ struct FieldPlanes {
   Plane<const uint8_t*> cells;
   Plane<uint8_t> opaque_storage;
 
+  bool has_genotype_bits() const { return genotypes.alleles.get_row_count() != 0; }
   FieldShape get_shape(size_t row) const {
     return {static_cast<ValueType>(types[row]), static_cast<uint32_t>(value_counts[row])};
   }

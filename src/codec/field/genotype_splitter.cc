@@ -2,168 +2,181 @@
 
 #include <cstring>
 
-#include "codec/field/genotype_word.h"
-#include "codec/field/linked_rows.h"
+#include "codec/simd/highway_targets.h"
 
-namespace fidelis::codec {
+// NOLINTBEGIN(bugprone-suspicious-include)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/field/genotype_splitter.cc"
+#include <hwy/foreach_target.h>
+// NOLINTEND(bugprone-suspicious-include)
+
+#include "codec/field/genotype_cells-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace fidelis::codec::HWY_NAMESPACE {
 namespace {
 
-struct RowCounts {
-  /// Homozygous ALT cells minus homozygous REF cells.
-  int16_t balance;
-  bool has_missing_cells;
-  bool has_other_cells;
+using FlagWords = std::array<uint64_t, kCellFlagCount>;
+
+/// The allele codes and the flags of 64 cells.
+struct CellGroup {
+  HWY_ALIGN uint8_t codes[2][kGroupSize];
+  FlagWords flags{};
 };
 
-/// The fast case of split_any_cells(): cells of `usual_kind` with alleles 0 and 1, or missing ones.
-/// Writes kinds already XORed with `usual_kind`.
-[[gnu::always_inline]] inline RowCounts split_usual_cells(const uint16_t* words, size_t count,
-                                                          int16_t usual_kind, int16_t* kinds,
-                                                          int16_t* alleles) {
-  const uint16_t reference_word = build_word(usual_kind, 0);
-
-  const uint16_t missing_word = build_word(static_cast<int16_t>(usual_kind | 1), 0);
-  const bool has_missing_kind = usual_kind != kBothPhased;
-  const uint16_t allele_mask = usual_kind == kHaploid ? 0x0002 : 0x0202;
-  const uint16_t second_mask = usual_kind == kHaploid ? 0x0002 : 0x0200;
-  int16_t balance = 0;
-  uint16_t missing_bits = 0;
-  uint16_t other_bits = 0;
-  visit_lanes(count, [=, &balance, &missing_bits, &other_bits](size_t lane) {
-    const bool is_missing = (words[lane] == missing_word) & has_missing_kind;
-    // Allele 1 differs from allele 0 in bits 1 and 2.
-    const uint16_t difference = is_missing ? 0 : words[lane] ^ reference_word;
-    const bool is_second_alternate = static_cast<uint16_t>(difference & second_mask) != 0;
-    const auto bits = static_cast<int16_t>((difference & 2) + is_second_alternate);
-    other_bits |= difference ^ static_cast<uint16_t>((difference & allele_mask) * 3);
-    missing_bits |= is_missing;
-    kinds[lane] = is_missing;
-    alleles[lane] = is_missing ? kIgnoredSymbol : bits;
-    balance = static_cast<int16_t>(balance + (bits == 3) - (bits == 0));
-  });
-  return {balance, missing_bits != 0, other_bits != 0};
+// A cell is regular if its parts join to it again.
+HWY_INLINE void split_group(const uint8_t* cells, uint32_t alternate_count, CellGroup& group) {
+  const ByteTag tag;
+  const ByteVector one = hn::Set(tag, 1);
+  const auto limit_codes = [&](ByteVector bytes) HWY_ATTR {
+    return hn::Min(hn::Max(hn::AndNot(one, bytes), hn::Set(tag, get_allele_code(0))),
+                   hn::Set(tag, get_allele_code(alternate_count)));
+  };
+  for (size_t lane = 0; lane < kGroupSize; lane += kByteLaneCount) {
+    CellBytes bytes;
+    hn::LoadInterleaved2(tag, cells + lane * 2, bytes.first, bytes.second);
+    const CellBytes codes{limit_codes(bytes.first), limit_codes(bytes.second)};
+    const ByteMask is_haploid = hn::Eq(bytes.second, hn::Set(tag, kEndOfVectorByte));
+    const CellFlags flags{hn::Eq(bytes.first | one, one),
+                          {bytes.first & one, hn::IfThenZeroElse(is_haploid, bytes.second & one)}};
+    const CellBytes joined = end_haploid_cells(join_cells(codes, flags), is_haploid);
+    const ByteVector differences = (joined.first ^ bytes.first) | (joined.second ^ bytes.second);
+    const ByteMask masks[kCellFlagCount] = {flags.is_missing, hn::Eq(flags.phases.second, one),
+                                            is_haploid, hn::Eq(flags.phases.first, one),
+                                            hn::Not(hn::Eq(differences, hn::Zero(tag)))};
+#pragma unroll
+    for (size_t flag = 0; flag < kCellFlagCount; ++flag)
+      group.flags[flag] |= get_mask_bits(tag, masks[flag]) << lane;
+    hn::Store(codes.first, tag, group.codes[0] + lane);
+    hn::Store(codes.second, tag, group.codes[1] + lane);
+  }
 }
 
-/// Writes each cell's kind and allele bits, and returns RowCounts::balance.
-[[gnu::always_inline]] inline int16_t split_any_cells(const uint16_t* words, size_t count,
-                                                      uint16_t allele_count, int16_t* kinds,
-                                                      int16_t* alleles) {
-  int16_t balance = 0;
-  visit_lanes(count, [=, &balance](size_t lane) {
-    const uint16_t word = words[lane];
-    const int16_t kind = get_cell_kind(word, allele_count);
-    const uint16_t first = word & 0xff;
-    const uint16_t second = kind == kHaploid ? first : word >> 8;
-    const auto bits = static_cast<int16_t>((first >= 4 ? 2 : 0) + (second >= 4));
-    const int16_t symbol = (kind & 1) != 0 ? kIgnoredSymbol : bits;
-    kinds[lane] = kind;
-    alleles[lane] = symbol;
-    balance = static_cast<int16_t>(balance + (symbol == 3) - (symbol == 0));
-  });
-  return balance;
+HWY_INLINE uint64_t find_allele(const uint8_t* codes, uint32_t allele) {
+  const ByteTag tag;
+  uint64_t bits = 0;
+  for (size_t lane = 0; lane < kGroupSize; lane += kByteLaneCount) {
+    bits |= get_mask_bits(
+                tag, hn::Eq(hn::Load(tag, codes + lane), hn::Set(tag, get_allele_code(allele))))
+            << lane;
+  }
+  return bits;
 }
 
 class GenotypeSplitter {
  public:
-  GenotypeSplitter(const Grid& grid, const SiteOrder& order, const FieldPlanes& field,
-                   bool may_flip_rows, const GenotypePlanes& planes)
-      : grid_(grid), order_(order), field_(field), may_flip_rows_(may_flip_rows), planes_(planes) {}
+  GenotypeSplitter(const Grid& grid, uint32_t site_count, FieldPlanes& field)
+      : grid_(grid),
+        site_count_(site_count),
+        field_(field),
+        bits_(field.genotypes),
+        all_flags_(site_count * kCellFlagCount, 1, grid.sample_count),
+        ignored_(bits_.alleles.get_row_count(), 2, grid.sample_count),
+        words_(round_up(grid.sample_count, kGroupSize), 0) {}
 
-  [[gnu::always_inline]] KindRange split_rows() {
-    int16_t style = kUnphased;
-    for (size_t row = 0; row < order_.row_count; ++row) {
-      const size_t first_lane = grid_.get_lane_count(row);
-      prefetch_cells(field_, row, order_.row_count, grid_.sample_count);
-      load_row(row, planes_.words + first_lane);
-      const uint16_t allele_count = row < order_.multiallelic_row_count ? 63 : 2;
-      const size_t sample_count = field_.numeric_counts[row] != 0 ? grid_.sample_count : 0;
-      [[clang::always_inline]] style = split_row(first_lane, sample_count, allele_count, style & 6);
-      planes_.styles[row] = style;
-      if (sample_count == grid_.pitch) continue;
-      std::fill(&planes_.kinds[first_lane + sample_count], &planes_.kinds[first_lane + grid_.pitch],
-                0);
-      std::fill(&planes_.symbols[first_lane + sample_count],
-                &planes_.symbols[first_lane + grid_.pitch], 0);
+  BitMatrix split_sites() {
+    for (uint32_t site = 0; site < site_count_; ++site) {
+      prefetch_cells(field_, site, site_count_, grid_.sample_count);
+      if (field_.numeric_counts[site] != 0) split_site(site);
     }
-    return static_cast<KindRange>(kind_range_);
+    keep_varying_flags();
+    return std::move(ignored_);
   }
 
  private:
-  [[gnu::always_inline]] void load_row(size_t row, uint16_t* words) const {
-    const uint8_t* cells = field_.cells[row];
-    const int32_t ploidy = field_.numeric_counts[row];
-    std::fill(words + (ploidy != 0 ? grid_.sample_count : 0), words + grid_.pitch, 0);
-    if (ploidy == 2) std::memcpy(words, cells, size_t{grid_.sample_count} * 2);
-    if (ploidy != 1) return;
-    visit_lanes(grid_.sample_count,
-                [=](size_t lane) { words[lane] = cells[lane] | kEndOfVectorByte << 8; });
-  }
-
-  /// Fills one row of the kinds and the symbols, and returns its style.
-  int16_t split_row(size_t first_lane, size_t sample_count, uint16_t allele_count,
-                    int16_t usual_kind) {
-    const uint16_t* words = planes_.words + first_lane;
-    int16_t* kinds = &planes_.kinds[first_lane];
-    int16_t* alleles = &planes_.symbols[first_lane];
-    const RowCounts counts = split_usual_cells(words, sample_count, usual_kind, kinds, alleles);
-    int16_t balance = counts.balance;
-    if (counts.has_other_cells) {
-      balance = split_any_cells(words, sample_count, allele_count, kinds, alleles);
-      usual_kind = choose_usual_kind({kinds, sample_count}, usual_kind);
-    } else if (counts.has_missing_cells) {
-      kind_range_ = std::max<int32_t>(kind_range_, kUsualOrMissingKinds);
+  /// The input has no padding for vector loads, and may have one byte per cell.
+  HWY_INLINE void load_words(size_t site) const {
+    const uint8_t* cells = field_.cells[site];
+    if (field_.numeric_counts[site] == 2) {
+      std::memcpy(words_.data(), cells, size_t{grid_.sample_count} * 2);
+      return;
     }
-    const auto style =
-        static_cast<int16_t>(usual_kind | (balance > 0 && may_flip_rows_ ? kFlippedStyle : 0));
-    if (style == kPhased) return style;
-    visit_lanes(sample_count, [=](size_t lane) {
-      const int16_t bits = alleles[lane];
-      const int16_t symbol = apply_gray_code(flip_allele_bits(bits, style), style);
-      alleles[lane] = bits == kIgnoredSymbol ? kIgnoredSymbol : symbol;
+    visit_lanes(grid_.sample_count, [cells, words = words_.data()](size_t lane) {
+      words[lane] = static_cast<int16_t>(cells[lane] | kEndOfVectorByte << 8);
     });
-    return style;
   }
 
-  /// Returns the kind of most cells, and XORs `kinds` with it.
-  [[gnu::always_inline]] int16_t choose_usual_kind(std::span<int16_t> kinds, int16_t usual_kind) {
-    uint16_t other_count = 0;
-    uint16_t irregular_count = 0;
-    for (const int16_t kind : kinds) {
-      other_count += (kind & 6) != usual_kind;
-      irregular_count += kind == kIrregular;
+  HWY_INLINE void split_site(uint32_t site) {
+    load_words(site);
+    const uint32_t first_row = bits_.first_allele_rows[site];
+    const uint32_t alternate_count = bits_.first_allele_rows[site + 1] - first_row;
+    uint64_t irregular_bits = 0;
+    for (size_t word = 0; word < all_flags_.get_plane_word_count(); ++word) {
+      CellGroup group;
+      split_group(reinterpret_cast<const uint8_t*>(&words_[word * kGroupSize]), alternate_count,
+                  group);
+      const uint64_t valid_lanes = get_valid_lanes(word * kGroupSize, grid_.sample_count);
+#pragma unroll
+      for (size_t flag = 0; flag < kCellFlagCount; ++flag) {
+        set_flags_[flag] |= group.flags[flag] & valid_lanes;
+        clear_flags_[flag] |= ~group.flags[flag] & valid_lanes;
+        all_flags_.get_words(site * kCellFlagCount + flag)[word] = group.flags[flag] & valid_lanes;
+      }
+      irregular_bits |= group.flags[kIrregularFlag];
+      const uint64_t absent_bits = group.flags[kMissingFlag] | group.flags[kIrregularFlag];
+      const uint64_t ignored_bits[] = {absent_bits, absent_bits | group.flags[kHaploidFlag]};
+      for (uint32_t index = 0; index < alternate_count; ++index) {
+#pragma unroll
+        for (size_t plane = 0; plane < 2; ++plane) {
+          ignored_.get_words(first_row + index, plane)[word] = ignored_bits[plane];
+          bits_.alleles.get_words(first_row + index, plane)[word] =
+              find_allele(group.codes[plane], index + 1) & ~ignored_bits[plane];
+        }
+      }
     }
-    // The margin keeps the style constant where two kinds are about as frequent, as on chrX.
-    if (size_t{other_count} * 3 > kinds.size() * 2) usual_kind = find_frequent_kind(kinds);
-    int16_t bits = 0;
-    for (int16_t& kind : kinds) {
-      kind = static_cast<int16_t>(kind ^ usual_kind);
-      bits = static_cast<int16_t>(bits | kind);
+    if (irregular_bits != 0) keep_words(site);
+  }
+
+  void keep_words(size_t site) {
+    if (bits_.irregular_words.data() == nullptr)
+      bits_.irregular_words = grid_.allocate_zero_plane<int16_t>(site_count_);
+    std::copy_n(words_.data(), grid_.sample_count,
+                &bits_.irregular_words[grid_.get_lane_count(site)]);
+  }
+
+  void keep_varying_flags() {
+    for (size_t flag = 0; flag < kCellFlagCount; ++flag) {
+      if (set_flags_[flag] == 0) continue;
+      (clear_flags_[flag] != 0 ? bits_.varying_flags : bits_.constant_flags) |= 1U << flag;
     }
-    kind_range_ = std::max<int32_t>(
-        kind_range_, irregular_count != 0 ? kAllKinds : std::min<int32_t>(bits, kRegularKinds));
-    return usual_kind;
+    bits_.flags =
+        BitMatrix(site_count_ * std::popcount(bits_.varying_flags), 1, grid_.sample_count);
+    uint64_t* words = bits_.flags.get_words(0);
+    for (size_t site = 0; site < site_count_; ++site) {
+      for (uint32_t flags = bits_.varying_flags; flags != 0; flags &= flags - 1) {
+        words = std::copy_n(all_flags_.get_words(site * kCellFlagCount + std::countr_zero(flags)),
+                            all_flags_.get_plane_word_count(), words);
+      }
+    }
   }
 
-  static int16_t find_frequent_kind(std::span<const int16_t> kinds) {
-    std::array<uint32_t, 4> counts{};
-    for (const int16_t kind : kinds) ++counts[kind / 2];
-    return static_cast<int16_t>((std::ranges::max_element(counts) - counts.begin()) * 2);
-  }
-
-  Grid grid_;
-  const SiteOrder& order_;
+  const Grid& grid_;
+  uint32_t site_count_;
   const FieldPlanes& field_;
-  bool may_flip_rows_;
-  GenotypePlanes planes_;
-  int32_t kind_range_ = kUsualKinds;
+  GenotypeBits& bits_;
+  BitMatrix all_flags_;
+  BitMatrix ignored_;
+  /// The current site's. Those of the padding stay 0, which is a missing call.
+  Plane<int16_t> words_;
+  /// Not 0 once a cell has, or lacks, the flag.
+  FlagWords set_flags_{};
+  FlagWords clear_flags_{};
 };
 
-}  // namespace
+BitMatrix split_sites(const Grid& grid, uint32_t site_count, FieldPlanes& field) {
+  return GenotypeSplitter(grid, site_count, field).split_sites();
+}
 
-KindRange split_genotypes(const Grid& grid, const SiteOrder& order, const FieldPlanes& field,
-                          bool may_flip_rows, const GenotypePlanes& planes) {
-  return run_vectorized(
-      [&] { return GenotypeSplitter(grid, order, field, may_flip_rows, planes).split_rows(); });
+}  // namespace
+}  // namespace fidelis::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace fidelis::codec {
+
+BitMatrix split_genotypes(const Grid& grid, uint32_t site_count, FieldPlanes& field) {
+  return FIDELIS_DISPATCH(split_sites)(grid, site_count, field);
 }
 
 }  // namespace fidelis::codec
+#endif

@@ -1,5 +1,6 @@
 #include "codec/field/plane_coder.h"
 
+#include "codec/entropy/bit_row_coder.h"
 #include "codec/entropy/residual.h"
 #include "codec/entropy/site_column.h"
 #include "codec/entropy/symbol_coder.h"
@@ -91,6 +92,13 @@ void PlaneEncoder::code_site_column(int32_t* values, size_t count) {
   write_site_column({values, count}, *streams_.site_stream);
 }
 
+void PlaneEncoder::code_bits(const BitRows& rows) {
+  if (streams_.unit_sample_count == 0) return write_bit_list(rows, streams_.cell_streams[0]);
+  const uint32_t parameter = choose_run_parameter(rows);
+  streams_.site_stream->write_gamma(parameter);
+  write_bit_runs(rows, parameter, streams_.unit_sample_count, streams_.cell_streams);
+}
+
 void PlaneEncoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
                               int16_t* symbols, SymbolUse /*use*/) {
   code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
@@ -104,14 +112,10 @@ void PlaneDecoder::code_site_column(int32_t* values, size_t count) {
   read_site_column(*streams_.site_stream, {values, count});
 }
 
-bool PlaneDecoder::try_decode_rows(unsigned stream, uint32_t row_count, const CodedRows& coded,
-                                   int16_t* symbols) {
-  const Grid& grid = get_grid();
-  const SymbolModel& model = model_.get_model(stream);
-  if (streams_.unit_sample_count != 0 || grid.pitch == 1 || model.has_xor_masks) return false;
-  for_each_lane(grid, row_count, [=](size_t lane) { symbols[lane] = 0; });
-  decode_sparse_rows(model, grid, coded, streams_.cell_streams[0], symbols);
-  return true;
+void PlaneDecoder::code_bits(const BitRows& rows) {
+  if (streams_.unit_sample_count == 0) return read_bit_list(streams_.cell_streams[0], rows);
+  read_bit_runs(streams_.cell_streams, streams_.site_stream->read_gamma(),
+                streams_.unit_sample_count, rows);
 }
 
 bool PlaneDecoder::has_failed() const {

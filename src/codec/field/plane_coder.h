@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "codec/entropy/row_decoder.h"
+#include "codec/entropy/bit_matrix.h"
 #include "codec/entropy/symbol_coder.h"
 #include "codec/entropy/symbol_histogram.h"
 #include "codec/simd/plane.h"
@@ -36,13 +36,8 @@ class PlaneCoder {
   void code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts, int16_t* symbols,
                     SymbolUse use = SymbolUse::kStore);
 
-  /// A faster code_symbols() for decoding rows that have one context each. Fills `row_count` rows
-  /// of `symbols`, with zeros outside `coded`. Returns false, having done nothing, where the layout
-  /// or the model does not allow it.
-  virtual bool try_decode_rows(unsigned /*stream*/, uint32_t /*row_count*/,
-                               const CodedRows& /*coded*/, int16_t* /*symbols*/) {
-    return false;
-  }
+  /// Codes bits that are about equally likely to be set. Decoding needs rows of zeros.
+  virtual void code_bits(const BitRows& rows) = 0;
 
   /// Records that the decoded data is invalid.
   void set_failed() { has_failed_ = true; }
@@ -75,6 +70,7 @@ class PlaneEncoder final : public PlaneCoder {
       : PlaneCoder(grid, false, has_minimal_site_columns), model_(model), streams_(streams) {}
 
   void code_site_column(int32_t* values, size_t count) override;
+  void code_bits(const BitRows& rows) override;
 
  private:
   void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
@@ -90,8 +86,7 @@ class PlaneDecoder final : public PlaneCoder {
       : PlaneCoder(grid, true, false), model_(model), streams_(streams) {}
 
   void code_site_column(int32_t* values, size_t count) override;
-  bool try_decode_rows(unsigned stream, uint32_t row_count, const CodedRows& coded,
-                       int16_t* symbols) override;
+  void code_bits(const BitRows& rows) override;
   bool has_failed() const override;
 
  private:
@@ -109,6 +104,7 @@ class PlaneCounter final : public PlaneCoder {
       : PlaneCoder(grid, false, has_minimal_site_columns), histogram_(histogram) {}
 
   void code_site_column(int32_t* /*values*/, size_t /*count*/) override {}
+  void code_bits(const BitRows& /*rows*/) override {}
 
  private:
   void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,

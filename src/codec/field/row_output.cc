@@ -7,22 +7,6 @@
 namespace fidelis::codec {
 namespace {
 
-bool is_range(std::span<const uint32_t> samples) {
-  return samples.back() - samples.front() + 1 == samples.size();
-}
-
-void store_opaque_row(const FieldPlanes& field, const RowDestination& destination, size_t index) {
-  const size_t cell_size = destination.output_shapes[index].get_cell_size();
-  if (cell_size == 0) return;
-  const std::span<const uint32_t> samples = destination.samples;
-  const size_t run_count = is_range(samples) ? 1 : samples.size();
-  uint8_t* output = destination.output_rows[index] + destination.first_output_sample * cell_size;
-  for (const uint32_t sample : samples.first(run_count)) {
-    output = std::copy_n(field.cells[destination.rows[index]] + sample * cell_size,
-                         samples.size() / run_count * cell_size, output);
-  }
-}
-
 /// Calls `store_row(row, output)` from `index` on while rows and outputs have the given key and
 /// shape, and returns the index after them.
 template <typename RowStore>
@@ -98,6 +82,18 @@ template <typename RowStore>
 }
 
 }  // namespace
+
+void store_opaque_row(const FieldPlanes& field, const RowDestination& destination, size_t index) {
+  const size_t cell_size = destination.output_shapes[index].get_cell_size();
+  if (cell_size == 0) return;
+  const std::span<const uint32_t> samples = destination.samples;
+  const size_t run_count = is_range(samples) ? 1 : samples.size();
+  uint8_t* output = destination.output_rows[index] + destination.first_output_sample * cell_size;
+  for (const uint32_t sample : samples.first(run_count)) {
+    output = std::copy_n(field.cells[destination.rows[index]] + sample * cell_size,
+                         samples.size() / run_count * cell_size, output);
+  }
+}
 
 bool store_rows(const Grid& grid, const FieldPlanes& field, const RowDestination& destination) {
   if (grid.pitch == 1 && !field.values.empty() &&

@@ -17,6 +17,9 @@ struct RowDestination {
   uint32_t first_output_sample;
 };
 
+/// Writes the opaque row at `index` of `destination`, whose shape has been checked.
+void store_opaque_row(const FieldPlanes& field, const RowDestination& destination, size_t index);
+
 /// Writes numeric and opaque rows as BCF. Returns false, at the first such row, if a shape differs.
 bool store_rows(const Grid& grid, const FieldPlanes& field, const RowDestination& destination);
 

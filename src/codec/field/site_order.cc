@@ -1,40 +1,54 @@
 #include "codec/field/site_order.h"
 
-namespace fidelis::codec {
+#include "codec/simd/row_search.h"
 
-SiteOrder::SiteOrder(std::span<const uint16_t> site_allele_counts)
-    : row_count(site_allele_counts.size()),
-      site_of_row(row_count),
-      row_of_site(row_count),
-      allele_counts(row_count) {
-  // A counting sort. Sites with fewer than 3 alleles share one key, as do those with very many.
-  constexpr unsigned kMaxKey = 15;
-  multiallelic_row_count =
-      std::ranges::count_if(site_allele_counts, [](uint16_t count) { return count > 2; });
-  const Plane<uint32_t> multiallelic_sites(multiallelic_row_count);
-  const auto set_row = [rows = row_of_site.data(), sites = site_of_row.data(),
-                        counts = allele_counts.data(),
-                        site_allele_counts](uint32_t site, uint32_t row) {
-    rows[site] = row;
-    sites[row] = site;
-    counts[row] = site_allele_counts[site];
-  };
-  // A multi-allelic site takes the next row only until the next site, or the loop below, corrects
-  // it.
-  for (uint32_t site = 0, count = 0, end = row_count, first_row = multiallelic_row_count;
-       site < end; ++site) {
-    set_row(site, first_row + site - count);
-    multiallelic_sites[count] = site;
-    count += site_allele_counts[site] > 2;
-  }
-  const std::span<const uint32_t> sites(multiallelic_sites.data(), multiallelic_row_count);
-  const auto get_key = [&](uint32_t site) {
-    return std::min<unsigned>(site_allele_counts[site], kMaxKey);
-  };
+namespace fidelis::codec {
+namespace {
+
+/// A counting sort. Sites with fewer than 3 alleles share one key, as do those with very many.
+void sort_sites(const int32_t* site_allele_counts, SiteOrder& order) {
+  constexpr int32_t kMaxKey = 15;
+  const uint32_t site_count = order.row_count;
+  const Plane<int32_t> keys(site_count);
+  for_each_lane<kIntegerLoop>(Grid(1), site_count, [=, keys = keys.data()](size_t site) {
+    keys[site] = std::clamp(site_allele_counts[site], 2, kMaxKey);
+  });
+  const Plane<uint32_t> storage(site_count);
+  const auto multiallelic_sites =
+      list_rows({keys.data(), site_count}, RowMatch::kNotEqual, 2, storage);
   uint32_t first_rows[kMaxKey + 1] = {};
-  for (const uint32_t site : sites) ++first_rows[get_key(site) - 1];
-  for (unsigned key = kMaxKey; key > 0; --key) first_rows[key - 1] += first_rows[key];
-  for (const uint32_t site : sites) set_row(site, first_rows[get_key(site)]++);
+  for (const uint32_t site : multiallelic_sites) ++first_rows[keys[site] - 1];
+  for (int32_t key = kMaxKey; key > 2; --key) first_rows[key - 1] += first_rows[key];
+  uint32_t* sites = order.site_of_row.data();
+  for (const uint32_t site : multiallelic_sites) sites[first_rows[keys[site]]++] = site;
+  std::ranges::copy(list_rows({keys.data(), site_count}, RowMatch::kEqual, 2, storage),
+                    sites + first_rows[2]);
+  uint32_t* rows = order.row_of_site.data();
+  int32_t* counts = order.allele_counts.data();
+  for (uint32_t row = 0; row < site_count; ++row) {
+    const uint32_t site = sites[row];
+    rows[site] = row;
+    counts[row] = site_allele_counts[site];
+  }
+}
+
+}  // namespace
+
+SiteOrder SiteOrder::order_sites(std::span<const int32_t> site_allele_counts, FieldRole role) {
+  const auto count = static_cast<uint32_t>(site_allele_counts.size());
+  SiteOrder order{count, Plane<uint32_t>(count), Plane<uint32_t>(count), Plane<int32_t>(count)};
+  if (role != FieldRole::kGenotype) {
+    sort_sites(site_allele_counts.data(), order);
+    return order;
+  }
+  for_each_lane<kIntegerLoop>(
+      Grid(1), count,
+      [site_counts = site_allele_counts.data(), sites = order.site_of_row.data(),
+       rows = order.row_of_site.data(), counts = order.allele_counts.data()](size_t site) {
+        sites[site] = rows[site] = site;
+        counts[site] = site_counts[site];
+      });
+  return order;
 }
 
 }  // namespace fidelis::codec

@@ -2,17 +2,18 @@
 
 #include <span>
 
+#include "codec/field/field_role.h"
 #include "codec/simd/plane.h"
 
 namespace fidelis::codec {
 
-/// Maps the sites of a block to the rows of its planes: by descending allele count, then by
-/// position. A value that only multi-allelic sites have then needs only the first rows.
+/// Maps the sites of a block to the rows of a field.
 struct SiteOrder {
-  explicit SiteOrder(std::span<const uint16_t> site_allele_counts);
+  /// GT keeps the order of the sites. The other roles order them by descending allele count, then
+  /// by position, so a value that only multi-allelic sites have needs only the first rows.
+  static SiteOrder order_sites(std::span<const int32_t> site_allele_counts, FieldRole role);
 
   uint32_t row_count;
-  uint32_t multiallelic_row_count = 0;
   Plane<uint32_t> site_of_row;
   Plane<uint32_t> row_of_site;
   /// Indexed by row.

@@ -18,12 +18,10 @@ struct Int8Converter {
   }
 };
 
-/// For 16-bit values, and for the words of GT.
-template <typename T>
-struct PlainConverter {
-  using Value = T;
-  static int16_t load_value(T value) { return value; }
-  static T store_value(int16_t value) { return static_cast<T>(value); }
+struct Int16Converter {
+  using Value = int16_t;
+  static int16_t load_value(int16_t value) { return value; }
+  static int16_t store_value(int16_t value) { return value; }
 };
 
 struct Int32Converter {
@@ -137,15 +135,11 @@ template <typename Visitor>
 [[gnu::always_inline]] inline void visit_row_converter(const FieldPlanes& field, size_t row,
                                                        Visitor visit) {
   const size_t count = field.numeric_counts[row];
-  [[clang::always_inline]] if (field.role == FieldRole::kGenotype) {
-    if (count == 2) return visit(RowConverter<PlainConverter<int16_t>, 1>({}, field, 1));
-    return visit(RowConverter<PlainConverter<uint8_t>, 1>({}, field, 1));
-  }
   switch (static_cast<ValueType>(field.types[row])) {
     case ValueType::kInt8:
       return visit_value_count(Int8Converter(), field, count, visit);
     case ValueType::kInt16:
-      return visit_value_count(PlainConverter<int16_t>(), field, count, visit);
+      return visit_value_count(Int16Converter(), field, count, visit);
     case ValueType::kInt32:
       return visit_value_count(Int32Converter(), field, count, visit);
     default:

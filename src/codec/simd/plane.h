@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 #include "codec/simd/dispatch.h"
 #include "codec/simd/scratch_memory.h"
@@ -11,6 +12,11 @@ namespace fidelis::codec {
 
 constexpr size_t round_up(size_t value, size_t multiple) {
   return (value + multiple - 1) / multiple * multiple;
+}
+
+/// Whether ascending `indexes`, of which there is at least one, are consecutive.
+inline bool is_range(std::span<const uint32_t> indexes) {
+  return indexes.back() - indexes.front() + 1 == indexes.size();
 }
 
 /// An uninitialized, cache-line-aligned array. Vector code may read and write kSlackCount
@@ -60,6 +66,7 @@ struct Grid {
 };
 
 /// The lanes per iteration of a vectorized loop, by the size of its widest planes.
+constexpr size_t kIntegerLoop = 16;
 constexpr size_t kWordLoop = 32;
 constexpr size_t kByteLoop = 64;
 

@@ -3,9 +3,10 @@
 
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <random>
 
-#include "codec/entropy/row_decoder.h"
+#include "codec/entropy/bit_row_coder.h"
 #include "codec/entropy/site_column.h"
 #include "codec/entropy/symbol_coder.h"
 #include "codec/entropy/symbol_histogram.h"
@@ -69,43 +70,51 @@ TEST(EntropyStage, AnySymbolsRoundTripUnderAModelOfOtherSymbols) {
   }));
 }
 
-/// Context `c` has level `c % kLevelCount`.
-SymbolModel build_model_with_all_levels() {
-  SymbolCode code;
-  for (unsigned context = 0; context < kContextCount; ++context)
-    code.contexts[context].level = context % kLevelCount;
-  return SymbolModel(code);
+/// Each row has its own density.
+BitMatrix generate_bits(uint32_t seed, uint32_t row_count, uint32_t sample_count) {
+  std::mt19937 random(seed);
+  BitMatrix matrix(row_count, 2, sample_count);
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const uint32_t zero_mask = get_low_mask(seed % 2 == 0 ? random() % 14 : seed % 14);
+    for (uint32_t sample = 0; sample < sample_count; ++sample)
+      matrix.get_words(row, 1)[sample / 64] |= uint64_t{(random() & zero_mask) == 0} << sample % 64;
+  }
+  return matrix;
 }
 
-TEST(EntropyStage, SparseRowsDecodeToTheEncodedPlane) {
-  const SymbolModel model = build_model_with_all_levels();
-  EXPECT_TRUE(rc::check([&](uint32_t seed) {
-    constexpr uint32_t kRowCount = 40;
-    std::mt19937 random(seed);
-    const Grid grid(*rc::gen::inRange(2U, 300U));
-    const Symbols symbols(grid.get_lane_count(kRowCount));
-    std::fill_n(symbols.contexts.data(), symbols.count, kSkippedContext);
-    std::vector<uint32_t> rows;
-    std::vector<int32_t> contexts;
-    for (uint32_t row = random() % 3; row < kRowCount; row += 1 + random() % 3) {
-      rows.push_back(row);
-      contexts.push_back(static_cast<int32_t>(random() % kContextCount));
-      const uint32_t zero_mask = get_low_mask(random() % 10);
-      for (size_t sample = 0; sample < grid.sample_count; ++sample) {
-        const size_t lane = grid.get_lane_count(row) + sample;
-        symbols.contexts[lane] = contexts.back();
-        if ((random() & zero_mask) == 0) symbols.values[lane] = static_cast<int16_t>(random());
-      }
-    }
-    const Buffer bytes = symbols.encode_values(model);
-    for (const SimdLevel level : {SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512}) {
-      limit_simd_level(level);
-      BitReader reader(bytes.get_span());
-      const Plane<int16_t> decoded(symbols.count, 0);
-      decode_sparse_rows(model, grid, {rows, contexts.data()}, reader, decoded.data());
-      RC_ASSERT(!reader.has_failed());
-      RC_ASSERT(std::equal(decoded.data(), decoded.data() + symbols.count, symbols.values.data()));
-    }
+bool has_same_bits(const BitMatrix& expected, const BitMatrix& actual) {
+  return std::equal(expected.get_words(0), expected.get_words(expected.get_row_count()),
+                    actual.get_words(0));
+}
+
+TEST(EntropyStage, BitRowsRoundTripAsAListAndAsRuns) {
+  EXPECT_TRUE(rc::check([](uint32_t seed) {
+    const uint32_t sample_count = *rc::gen::resize(100, rc::gen::inRange(1U, 300U));
+    const uint32_t unit_sample_count = *rc::gen::inRange(1U, sample_count + 1);
+    std::vector<uint32_t> rows(*rc::gen::inRange(1U, 200U));
+    std::iota(rows.begin(), rows.end(), 0);
+    const BitMatrix expected = generate_bits(seed, rows.size(), sample_count);
+    limit_simd_level(static_cast<SimdLevel>(seed % 3));
+
+    BitWriter writer;
+    write_bit_list({expected, 1, rows}, writer);
+    std::vector<Buffer> streams = {Buffer::copy_from(writer.get_bytes())};
+    BitReader reader(streams[0].get_span());
+    const BitMatrix listed(rows.size(), 2, sample_count);
+    read_bit_list(reader, {listed, 1, rows});
+    RC_ASSERT(!reader.has_failed() && has_same_bits(expected, listed));
+
+    const uint32_t parameter = choose_run_parameter({expected, 1, rows});
+    std::vector<BitWriter> writers((sample_count + unit_sample_count - 1) / unit_sample_count);
+    write_bit_runs({expected, 1, rows}, parameter, unit_sample_count, writers);
+    std::vector<BitReader> readers;
+    for (const BitWriter& unit_writer : writers)
+      readers.emplace_back(
+          streams.emplace_back(Buffer::copy_from(unit_writer.get_bytes())).get_span());
+    const BitMatrix from_runs(rows.size(), 2, sample_count);
+    read_bit_runs(readers, parameter, unit_sample_count, {from_runs, 1, rows});
+    RC_ASSERT(std::ranges::none_of(readers, &BitReader::has_failed));
+    RC_ASSERT(has_same_bits(expected, from_runs));
   }));
 }
 

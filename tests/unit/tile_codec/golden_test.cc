@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 
 #include "base/files.h"
 #include "codec/chunk/chunk_index.h"
@@ -58,6 +59,17 @@ TEST_P(GoldenChunk, DecodesAndIsRebuiltOnEverySimdLevel) {
                                    sample_chunk));
   }
   EXPECT_TRUE(std::ranges::equal(encode_test_tile(tile_).sample_major_chunk, sample_chunk));
+}
+
+// Run with --gtest_also_run_disabled_tests, and only for the files of a new format version.
+TEST_P(GoldenChunk, DISABLED_WritesTheFiles) {
+  const EncodedTile encoded = encode_test_tile(tile_);
+  const auto write_chunk = [](std::string_view layout, ByteSpan bytes) {
+    ASSERT_TRUE(std::ofstream(get_path(layout), std::ios::binary) << view_as_text(bytes));
+  };
+  write_chunk("sample-major", encoded.sample_major_chunk.get_span());
+  write_chunk("position-major", transpose_tile(encoded).get_span());
+  write_chunk("cell-digest", encoded.cell_digest.bytes);
 }
 
 INSTANTIATE_TEST_SUITE_P(

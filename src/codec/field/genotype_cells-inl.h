@@ -1,0 +1,73 @@
+// Vectors of GT cells, one byte lane per sample. Included once per Highway target.
+#if defined(FIDELIS_GENOTYPE_CELLS_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef FIDELIS_GENOTYPE_CELLS_INL_H
+#undef FIDELIS_GENOTYPE_CELLS_INL_H
+#else
+#define FIDELIS_GENOTYPE_CELLS_INL_H
+#endif
+
+#include "codec/entropy/lane_operations-inl.h"
+#include "codec/field/genotype_bits.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace fidelis::codec::HWY_NAMESPACE {
+
+/// The first of a vector of samples, a multiple of 8.
+struct AlignedSample {
+  size_t index;
+
+  HWY_INLINE ByteMask load_mask(const uint64_t* words) const {
+    return hn::LoadMaskBits(ByteTag(), reinterpret_cast<const uint8_t*>(words) + index / 8);
+  }
+};
+
+struct UnalignedSample {
+  size_t index;
+
+  HWY_INLINE ByteMask load_mask(const uint64_t* words) const {
+    const uint64_t bits = load_bits(reinterpret_cast<const uint8_t*>(words), index);
+    return AlignedSample{0}.load_mask(&bits);
+  }
+};
+
+/// Returns `get_value(allele)` of each cell's allele in `plane`.
+template <typename Sample, typename ValueGetter>
+HWY_INLINE ByteVector load_alleles(const SiteBits& site, size_t plane, Sample sample,
+                                   ValueGetter get_value) {
+  const ByteTag tag;
+  ByteVector values = hn::IfThenElse(sample.load_mask(site.get_allele_words(1, plane)),
+                                     hn::Set(tag, get_value(1)), hn::Set(tag, get_value(0)));
+#pragma clang loop unroll(disable)
+  for (uint32_t allele = 2; allele <= site.get_alternate_count(); ++allele) [[unlikely]] {
+    values = hn::IfThenElse(sample.load_mask(site.get_allele_words(allele, plane)),
+                            hn::Set(tag, get_value(allele)), values);
+  }
+  return values;
+}
+
+struct CellBytes {
+  ByteVector first;
+  ByteVector second;
+};
+
+/// The flags of regular cells, but kHaploidFlag. A phase is 0 or 1.
+struct CellFlags {
+  ByteMask is_missing;
+  CellBytes phases;
+};
+
+/// Returns the bytes of diploid cells, given the codes of their alleles.
+HWY_INLINE CellBytes join_cells(CellBytes codes, CellFlags flags) {
+  return {hn::IfThenZeroElse(flags.is_missing, codes.first) | flags.phases.first,
+          hn::IfThenZeroElse(flags.is_missing, codes.second) | flags.phases.second};
+}
+
+HWY_INLINE CellBytes end_haploid_cells(CellBytes cells, ByteMask is_haploid) {
+  return {cells.first,
+          hn::IfThenElse(is_haploid, hn::Set(ByteTag(), kEndOfVectorByte), cells.second)};
+}
+
+}  // namespace fidelis::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
