@@ -2,11 +2,13 @@
 // RPC method. Every plan's slots are checked. It needs about 2.5 GB in $TMPDIR at full size.
 
 #include <CLI/CLI.hpp>
+#include <deque>
 #include <fstream>
 
 #include "base/text.h"
 #include "client/catalog_queries.h"
 #include "coordinator/maintenance/cluster_placer.h"
+#include "coordinator/membership/etcd_config.h"
 #include "coordinator/planning/query_service.h"
 #include "coordinator/planning/scan_planner.h"
 #include "tests/support/local_etcd.h"
@@ -283,21 +285,33 @@ Status run_benchmark(const Options& options) {
   Catalog catalog(etcd);
   FIDELIS_TRY(load_catalog(catalog, member));
 
-  const auto server = FIDELIS_TRY(RpcServer::create_server({"127.0.0.1:0", member.get_tls(), 4}));
+  // The voters share one cache, but each has a server and a client of its own.
+  std::vector<std::unique_ptr<RpcServer>> servers;
+  VoterSet voters;
+  for (int index = 0; index < kVoterCount; ++index) {
+    servers.push_back(FIDELIS_TRY(RpcServer::create_server({"127.0.0.1:0", member.get_tls(), 4})));
+    voters.coordinator_addresses.push_back(fmt::format("127.0.0.1:{}", servers.back()->get_port()));
+  }
+  std::deque<RevisionQuorum> quorums;
+  for (const auto& server : servers) {
+    quorums.emplace_back(catalog, *server,
+                         FIDELIS_TRY(RpcClient::create_client({.tls = member.get_tls()})),
+                         [&] { return voters; });
+  }
   const CoordinatorConfig config{
-      .session = {.coordinator_addresses = {fmt::format("127.0.0.1:{}", server->get_port())},
+      .session = {.coordinator_addresses = {voters.coordinator_addresses[0]},
                   .tls = member.get_tls()}};
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
   NodeRegistry registry(catalog, "", config.node_timeout);
-  EventLog event_log(catalog, registry, session->get_rpc_client());
+  EventLog event_log(catalog, quorums[0], registry, session->get_rpc_client());
   auto pool = std::make_unique<ThreadPool>(options.client_count);
-  const CoordinatorContext context{config,  *session, *server,   *pool,
-                                   catalog, registry, event_log, [](const auto&, const auto&) {}};
+  const CoordinatorContext context{config,  *session, *servers[0], *pool,
+                                   catalog, quorums[0], registry, event_log, [](const auto&, const auto&) {}};
   MatrixIndexCache indexes;
   QueryService queries(context, indexes);
-  server->start_serving();
+  for (const auto& server : servers) server->start_serving();
   const Status status = measure_query_classes(*session, catalog, options);
-  server->stop_serving();
+  for (const auto& server : servers) server->stop_serving();
   pool.reset();
   FIDELIS_TRY(status);
   return measure_placement(catalog, options);

@@ -36,6 +36,14 @@ Status check_distinct_machines(const CatalogSnapshot& snapshot, const proto::Str
   return {};
 }
 
+Result<SnapshotPointer> refuse_during_recovery(SnapshotPointer snapshot) {
+  if (const KeyValue* recovery = snapshot->find_value(kRecoveryKey)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{}; run `fidelis admin recover-catalog` to restore it", recovery->value);
+  }
+  return snapshot;
+}
+
 }  // namespace
 
 Catalog::Catalog(EtcdClient& etcd)
@@ -47,12 +55,12 @@ Catalog::Catalog(EtcdClient& etcd)
       }) {}
 
 Result<SnapshotPointer> Catalog::synchronize_snapshot() {
-  SnapshotPointer snapshot = FIDELIS_TRY(synchronize_epoch(FIDELIS_TRY(get_admitted_epoch())));
-  if (const KeyValue* recovery = snapshot->find_value(kRecoveryKey)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{}; run `fidelis admin recover-catalog` to restore it", recovery->value);
-  }
-  return snapshot;
+  return refuse_during_recovery(FIDELIS_TRY(synchronize_epoch(FIDELIS_TRY(get_admitted_epoch()))));
+}
+
+Result<SnapshotPointer> Catalog::wait_for_revision(int64_t revision, Duration timeout) {
+  const uint64_t epoch = FIDELIS_TRY(get_admitted_epoch());
+  return refuse_during_recovery(FIDELIS_TRY(watcher_.wait_for_revision(epoch, revision, timeout)));
 }
 
 Result<int64_t> Catalog::commit_transaction(Transaction transaction) {
@@ -90,6 +98,11 @@ Result<proto::PagedValue> Catalog::write_paged_value(const std::string& key_pref
 Result<SnapshotPointer> Catalog::synchronize_epoch(uint64_t epoch) {
   const int64_t revision = FIDELIS_TRY(revision_reader_.read_revision());
   return watcher_.wait_for_revision(epoch, revision, kWatchTimeout);
+}
+
+bool Catalog::is_serving(uint64_t epoch) const {
+  const Result<uint64_t> admitted_epoch = get_admitted_epoch();
+  return admitted_epoch && *admitted_epoch == epoch;
 }
 
 Result<uint64_t> Catalog::get_admitted_epoch() const {

@@ -32,6 +32,10 @@ class Catalog {
   /// while the catalog awaits recovery.
   Result<SnapshotPointer> synchronize_snapshot();
 
+  /// Returns a snapshot of `revision` or later, without a request to etcd. Errors: those of
+  /// synchronize_snapshot().
+  Result<SnapshotPointer> wait_for_revision(int64_t revision, Duration timeout);
+
   /// Returns the new revision once get_snapshot() reflects it. Errors: kConflict when a guard
   /// does not hold; kUnavailable or kTimeout when the outcome is unknown.
   Result<int64_t> commit_transaction(Transaction transaction);
@@ -59,6 +63,8 @@ class Catalog {
   /// epoch that is refused with kUnavailable until admit_epoch(). Errors: kUnavailable.
   Result<uint64_t> get_epoch() const { return watcher_.get_epoch(); }
   bool is_admitted(uint64_t epoch) const { return admitted_epoch_ == epoch; }
+  /// Whether `epoch` is admitted and has not ended.
+  bool is_serving(uint64_t epoch) const;
   void admit_epoch(uint64_t epoch) { admitted_epoch_ = epoch; }
   bool is_member_corrupt() const { return watcher_.is_member_corrupt(); }
   void revoke_admission() { admitted_epoch_ = 0; }

@@ -17,7 +17,7 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::system::error_code;
 
-constexpr size_t kMaxIdleConnectionCount = 16;
+constexpr size_t kMaxIdleConnectionCount = 64;
 constexpr size_t kReadBufferBytes = 64 << 10;
 constexpr Duration kStopCheckInterval = 250ms;
 

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "coordinator/data_management_service.h"
 #include "coordinator/gene_service.h"
+#include "coordinator/heartbeat_service.h"
 #include "coordinator/ingest/ingest_service.h"
 #include "coordinator/maintenance/maintenance_service.h"
 #include "coordinator/operations/audit_log.h"
@@ -28,24 +29,6 @@ Result<Configs> load_configs(const std::filesystem::path& path) {
   const auto maintenance_config = FIDELIS_TRY(MaintenanceConfig::parse_config(file));
   FIDELIS_TRY(file.check_unknown_keys());
   return Configs{std::move(config), std::move(operations_config), maintenance_config};
-}
-
-void add_heartbeat_method(const CoordinatorContext& context, OperationsService& operations) {
-  context.server.add_async_method<proto::HeartbeatRequest>(
-      Access::kServerOnly, [&](const proto::HeartbeatRequest& request, const auto& call) {
-        if (const Status status = context.registry.record_heartbeat(request); !status) {
-          return call->send_error(status.get_error());
-        }
-        proto::HeartbeatResponse response;
-        response.set_revision(context.catalog.get_snapshot()->get_revision());
-        for (std::string& address : operations.get_supervisor().get_coordinator_addresses()) {
-          response.add_coordinator_addresses(std::move(address));
-        }
-        for (std::string& serial_number : operations.list_revoked_serial_numbers()) {
-          response.add_revoked_serial_numbers(std::move(serial_number));
-        }
-        call->send_response(response);
-      });
 }
 
 void add_recovery_method(const CoordinatorContext& context, EtcdClient& etcd,
@@ -78,24 +61,31 @@ Status run_coordinator(const std::filesystem::path& config_path,
   EtcdClient etcd(operations_config.etcd.client_address, operations_config.etcd.tls);
   Catalog catalog(etcd);
   NodeRegistry registry(catalog, config.cluster_id, config.node_timeout);
-  EventLog event_log(catalog, registry, session->get_rpc_client());
+  const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
+      operations_config.etcd, [&](bool is_running) { catalog.set_active(is_running); }));
+  // With a client of its own, votes do not queue behind the replies of a thousand nodes.
+  RevisionQuorum quorum(catalog, *server,
+                        FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls})),
+                        [&] { return supervisor->get_voter_set(); });
+  EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
   AuditLog audit_log(config.data_directory / "audit");
   const CoordinatorContext context{
-      config,  *session, *server,   *pool,
-      catalog, registry, event_log, std::bind_front(&AuditLog::record_request, &audit_log)};
+      config, *session, *server,   *pool, catalog,
+      quorum, registry, event_log, std::bind_front(&AuditLog::record_request, &audit_log)};
 
-  const auto operations = FIDELIS_TRY(OperationsService::start_service(context, operations_config));
+  const auto operations =
+      FIDELIS_TRY(OperationsService::start_service(context, operations_config, *supervisor));
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
-  MaintenanceService maintenance(context, operations->get_supervisor(), maintenance_config);
-  CatalogGuard guard(context, etcd, operations->get_supervisor(),
+  MaintenanceService maintenance(context, *supervisor, maintenance_config);
+  CatalogGuard guard(context, etcd, *supervisor,
                      [&] { return maintenance.is_leader(); });
   QueryService queries(context, indexes);
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes);
   GeneService genes(context, indexes);
-  add_heartbeat_method(context, *operations);
-  add_recovery_method(context, etcd, operations->get_supervisor());
+  HeartbeatService heartbeats(context, *supervisor, *operations);
+  add_recovery_method(context, etcd, *supervisor);
 
   server->start_serving();
   log_info("coordinator is serving: machine={} address={}", config.machine, config.listen_address);

@@ -44,6 +44,7 @@ struct CoordinatorContext {
   /// Only for handlers that block: it ends before the components do.
   ThreadPool& pool;
   Catalog& catalog;
+  RevisionQuorum& quorum;
   NodeRegistry& registry;
   EventLog& event_log;
   /// Records a scan plan or an administrative request in the audit log. Thread-safe.

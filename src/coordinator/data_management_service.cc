@@ -81,7 +81,7 @@ Result<proto::FreezeSummary> DataManagementService::attempt_freeze(const Catalog
 
 Result<proto::ListFreezesResponse> DataManagementService::list_freezes(
     const proto::ListFreezesRequest&) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   proto::ListFreezesResponse response;
   for (const proto::FreezeRecord& freeze : index->get_freezes()) {

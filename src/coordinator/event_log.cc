@@ -52,6 +52,7 @@ Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transac
 
 Status EventLog::replicate_events() const {
   const SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
+  FIDELIS_TRY(quorum_.confirm_revision(snapshot->get_mod_revision(kHeadKey)));
   return replicate_events(*snapshot, survey_records());
 }
 

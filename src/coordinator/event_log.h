@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/catalog.h"
+#include "catalog/revision_quorum.h"
 #include "coordinator/node_registry.h"
 #include "coordinator/records/record_survey.h"
 
@@ -14,16 +14,16 @@ void convert_to_event(uint64_t sequence, Transaction& transaction);
 /// machines. Thread-safe.
 class EventLog {
  public:
-  EventLog(Catalog& catalog, const NodeRegistry& registry, RpcClient& rpc_client)
-      : catalog_(catalog), registry_(registry), rpc_client_(rpc_client) {}
+  EventLog(Catalog& catalog, RevisionQuorum& quorum, const NodeRegistry& registry, RpcClient& rpc_client)
+      : catalog_(catalog), quorum_(quorum), registry_(registry), rpc_client_(rpc_client) {}
 
   /// Commits `transaction` as the event after the last one in `snapshot`, and returns its
   /// sequence. Recovery replays its puts (at most 120, and 700 KiB), not its deletions.
   /// Errors: those of Catalog::commit_transaction(); kConflict also when `snapshot` is outdated.
   Result<uint64_t> append_event(const CatalogSnapshot& snapshot, Transaction transaction);
 
-  /// Returns once the record of every event so far is on 7 machines, or on all live ones if they
-  /// are at least 4. Acknowledge only after this, also when a request finds its change already
+  /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 7
+  /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a request finds its change already
   /// made. Records are written in order, so a gap among them is a loss. Errors: kUnavailable.
   Status replicate_events() const;
   static Status replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey);
@@ -32,6 +32,7 @@ class EventLog {
 
  private:
   Catalog& catalog_;
+  RevisionQuorum& quorum_;
   const NodeRegistry& registry_;
   RpcClient& rpc_client_;
 };

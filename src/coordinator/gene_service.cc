@@ -65,7 +65,7 @@ Status GeneService::attempt_import(const CatalogSnapshot& snapshot, const std::s
 }
 
 Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto table = FIDELIS_TRY(get_table(*snapshot));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(""));

@@ -48,13 +48,31 @@ Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) 
                       "node_id={} belongs to machine={}, not to machine={}; use a new node_id",
                       heartbeat.node_id(), record->machine(), heartbeat.machine());
   }
-  const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
-  if (!first_contact_time_) first_contact_time_ = now;
+  store_contact(heartbeat);
+  return {};
+}
+
+void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heartbeat) {
+  const std::lock_guard lock(mutex_);
+  const auto known = contacts_.find(heartbeat.node_id());
+  if (known == contacts_.end() ||
+      known->second.heartbeat.incarnation_id() == heartbeat.incarnation_id() ||
+      Clock::now() - known->second.time > liveness_timeout_ / 2) {
+    store_contact(heartbeat);
+  }
+}
+
+void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
   Contact& contact = contacts_[heartbeat.node_id()];
   contact.heartbeat = heartbeat;
-  contact.time = now;
-  return {};
+  contact.time = Clock::now();
+  if (!first_contact_time_) first_contact_time_ = contact.time;
+}
+
+size_t NodeRegistry::count_contacts() const {
+  const std::lock_guard lock(mutex_);
+  return contacts_.size();
 }
 
 std::vector<NodeStatus> NodeRegistry::list_nodes() const {

@@ -35,6 +35,12 @@ class NodeRegistry {
   /// that belongs to another machine.
   Status record_heartbeat(const proto::HeartbeatRequest& heartbeat);
 
+  /// For one that another coordinator has accepted. It may be late, so it never replaces the
+  /// heartbeat of another live process.
+  void record_relayed_heartbeat(const proto::HeartbeatRequest& heartbeat);
+
+  /// Counts the nodes that have ever sent a heartbeat.
+  size_t count_contacts() const;
   /// Returns the registered nodes in ID order.
   std::vector<NodeStatus> list_nodes() const;
   /// Returns the nodes with a recent heartbeat in ID order, registered or not.
@@ -49,6 +55,7 @@ class NodeRegistry {
     TimePoint time;
   };
 
+  void store_contact(const proto::HeartbeatRequest& heartbeat);
   Duration get_silence_duration(uint32_t node_id, TimePoint now) const;
   void register_nodes();
 

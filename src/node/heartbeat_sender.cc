@@ -69,20 +69,45 @@ void HeartbeatSender::send_heartbeats() {
   if (Clock::now() > last_response_time_ + kStandbyDelay + interval_) {
     addresses.insert(addresses.end(), standby_addresses_.begin(), standby_addresses_.end());
   }
-  const proto::HeartbeatRequest request = make_request_();
-  for (const std::string& address : addresses) {
-    std::unique_lock lock(state_->mutex);
-    if (!state_->pending_addresses.insert(address).second) continue;
-    lock.unlock();
-    session_.get_rpc_client().start_call<proto::HeartbeatResponse>(
-        address, request, {.timeout = kCallTimeout}, [state = state_, address](auto reply) {
-          const std::lock_guard callback_lock(state->mutex);
-          state->pending_addresses.erase(address);
-          if (!reply) return;
-          state->responses.push_back(std::move(reply->message));
-          state->condition.notify_all();
-        });
+  relay_address_ = select_relay(addresses);
+  proto::HeartbeatRequest request = make_request_();
+  for (const std::string& address : addresses) send_heartbeat(address, request);
+  if (relay_address_.empty()) return;
+  request.set_needs_relay(true);
+  send_heartbeat(relay_address_, request);
+}
+
+std::string HeartbeatSender::select_relay(std::vector<std::string>& addresses) {
+  const std::lock_guard lock(state_->mutex);
+  std::set<std::string>& relaying_addresses = state_->relaying_addresses;
+  // The last heartbeat may have reached nobody, and the next relay may have failed with that one.
+  if (!relay_address_.empty() && !relaying_addresses.contains(relay_address_)) {
+    relaying_addresses.clear();
   }
+  std::vector<std::string> relays;
+  std::erase_if(addresses, [&](const std::string& address) {
+    if (relaying_addresses.contains(address)) relays.push_back(address);
+    return relaying_addresses.contains(address);
+  });
+  return relays.empty() ? "" : relays[relay_turn_++ % relays.size()];
+}
+
+void HeartbeatSender::send_heartbeat(const std::string& address,
+                                     const proto::HeartbeatRequest& request) {
+  {
+    const std::lock_guard lock(state_->mutex);
+    if (!state_->pending_addresses.insert(address).second) return;
+    state_->relaying_addresses.erase(address);
+  }
+  session_.get_rpc_client().start_call<proto::HeartbeatResponse>(
+      address, request, {.timeout = kCallTimeout}, [state = state_, address](auto reply) {
+        const std::lock_guard lock(state->mutex);
+        state->pending_addresses.erase(address);
+        if (!reply) return;
+        if (reply->message.is_relaying()) state->relaying_addresses.insert(address);
+        state->responses.push_back(std::move(reply->message));
+        state->condition.notify_all();
+      });
 }
 
 void HeartbeatSender::apply_response(const proto::HeartbeatResponse& response) {

@@ -4,14 +4,16 @@
 #include <set>
 #include <thread>
 
+#include "base/random.h"
 #include "client/session.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/revocation_list.h"
 
 namespace fidelis {
 
-/// Sends heartbeats to all coordinators in parallel, so that a dead one delays no other, and
-/// applies the revocations and coordinator addresses in their answers. Thread-safe.
+/// Sends heartbeats to the coordinators in parallel, so that a dead one delays no other, and
+/// applies the revocations and coordinator addresses in their answers. The coordinators that relay
+/// heartbeats to each other take turns in receiving them. Thread-safe.
 class HeartbeatSender {
  public:
   /// `standby_addresses` are tried as well while no voter answers. The first heartbeat is sent at
@@ -32,6 +34,7 @@ class HeartbeatSender {
     std::mutex mutex;
     std::condition_variable condition;
     std::set<std::string> pending_addresses;
+    std::set<std::string> relaying_addresses;
     std::vector<proto::HeartbeatResponse> responses;
     bool has_applied_response = false;
     bool is_triggered = false;
@@ -40,6 +43,9 @@ class HeartbeatSender {
 
   void run_loop();
   void send_heartbeats();
+  /// Removes the relaying ones from `addresses`, and returns the one whose turn it is, or "".
+  std::string select_relay(std::vector<std::string>& addresses);
+  void send_heartbeat(const std::string& address, const proto::HeartbeatRequest& request);
   void apply_response(const proto::HeartbeatResponse& response);
 
   Session& session_;
@@ -48,9 +54,11 @@ class HeartbeatSender {
   const Duration interval_;
   const std::function<proto::HeartbeatRequest()> make_request_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
-  /// These two are used only by `thread_`.
+  /// These are used only by `thread_`.
   TimePoint last_response_time_ = Clock::now();
   uint64_t applied_revision_ = 0;
+  uint64_t relay_turn_ = generate_random_id();
+  std::string relay_address_;
   std::thread thread_;
 };
 

@@ -18,6 +18,7 @@ constexpr std::array kMinScanGaps = {3.5, 2.5, 1.5, 0.5, -1e9};
 }  // namespace
 
 void Rebalancer::update_state(const LoadModel& load) {
+  if (!cursor_ && !std::exchange(is_run_allowed_, false)) return;
   const double mean_bytes = load.compute_mean_stored_bytes();
   double max_deviation_bytes = 0;
   for (const NodeLoad& node : load.get_nodes()) {
@@ -28,7 +29,7 @@ void Rebalancer::update_state(const LoadModel& load) {
       kStartDeviation * mean_bytes, kStartDeviationChunkCount * load.compute_typical_chunk_bytes());
   if (max_deviation_bytes <= kEndDeviation * mean_bytes) {
     cursor_.reset();
-  } else if (!cursor_ && !is_exhausted_ && max_deviation_bytes > start_bytes) {
+  } else if (!cursor_ && max_deviation_bytes > start_bytes) {
     cursor_ = StripeId{};
     pass_index_ = 0;
   }
@@ -36,8 +37,8 @@ void Rebalancer::update_state(const LoadModel& load) {
 
 void Rebalancer::finish_pass() {
   const bool is_last_pass = pass_index_ + 1 == kMinScanGaps.size();
-  is_exhausted_ = !std::exchange(has_moved_in_pass_, false) && is_last_pass;
-  cursor_ = is_exhausted_ ? std::nullopt : std::optional(StripeId{});
+  const bool is_exhausted = !std::exchange(has_moved_in_pass_, false) && is_last_pass;
+  cursor_ = is_exhausted ? std::nullopt : std::optional(StripeId{});
   if (!is_last_pass) ++pass_index_;
 }
 

@@ -10,10 +10,12 @@ namespace fidelis {
 /// times, and makes those moves first that also spread scans the most. Not thread-safe.
 class Rebalancer {
  public:
-  /// Starts a run when a disk is far from the mean, and ends it when all are near.
+  /// Starts a run when one is allowed and a disk is far from the mean, and ends it when all are
+  /// near.
   void update_state(const LoadModel& load);
-  /// A run that ended short of its goal is repeated only after this call.
-  void allow_next_run() { is_exhausted_ = false; }
+  /// Call after a change of the nodes and after a repair. It holds until the disks are next
+  /// examined, so the imbalance that an ingest leaves never moves older chunks.
+  void allow_next_run() { is_run_allowed_ = true; }
   bool is_running() const { return cursor_.has_value(); }
 
   /// The least stripe that the pass has not visited.
@@ -30,7 +32,7 @@ class Rebalancer {
   std::optional<StripeId> cursor_;
   size_t pass_index_ = 0;
   bool has_moved_in_pass_ = false;
-  bool is_exhausted_ = false;
+  bool is_run_allowed_ = false;
 };
 
 }  // namespace fidelis

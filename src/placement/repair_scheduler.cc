@@ -49,7 +49,9 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   const StripeId stripe_id = get_stripe_id(job.stripe);
   for (const Transfer& transfer : job.transfers) {
     limiter_.remove_transfer(transfer);
-    if (transfer.reason != TransferReason::kRebalance) rebalancer_.allow_next_run();
+    if (transfer.reason == TransferReason::kRepair || transfer.reason == TransferReason::kDrain) {
+      rebalancer_.allow_next_run();
+    }
   }
   running_stripe_ids_.erase(stripe_id);
   table_.release_load(stripe_id);

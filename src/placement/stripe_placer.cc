@@ -5,12 +5,6 @@
 #include "placement/node_selection.h"
 
 namespace fidelis {
-namespace {
-
-/// Bounds the load that abandoned ingests leave behind.
-constexpr size_t kMaxUnrecordedStripeCount = 32;
-
-}  // namespace
 
 uint32_t choose_data_slot_count(size_t machine_count) {
   constexpr size_t kSpareMachineCount = 2 * kParitySlotCount;
@@ -55,18 +49,21 @@ Status StripePlacer::place_primaries(proto::Stripe& stripe,
     get_mutable_chunk(placed, position).set_generation(placed.generation());
   }
   stripe = placed;
-  unrecorded_stripes_.push_back(std::move(placed));
-  if (unrecorded_stripes_.size() > kMaxUnrecordedStripeCount) {
-    forget_unrecorded_stripe(get_stripe_id(unrecorded_stripes_.front()));
-  }
+  unrecorded_stripes_[get_stripe_id(stripe)] = std::move(placed);
   return {};
 }
 
+void StripePlacer::forget_unrecorded_stripes(
+    const std::function<bool(uint64_t attempt_id)>& has_ended) {
+  for (auto entry = unrecorded_stripes_.begin(); entry != unrecorded_stripes_.end();) {
+    const StripeId stripe_id = (entry++)->first;
+    if (has_ended(stripe_id.attempt_id)) forget_unrecorded_stripe(stripe_id);
+  }
+}
+
 void StripePlacer::forget_unrecorded_stripe(StripeId stripe_id) {
-  const auto found = std::ranges::find(unrecorded_stripes_, stripe_id, get_stripe_id);
-  if (found == unrecorded_stripes_.end()) return;
-  load_.update_stripe(*found, {});
-  unrecorded_stripes_.erase(found);
+  const auto entry = unrecorded_stripes_.extract(stripe_id);
+  if (entry) load_.update_stripe(entry.mapped(), {});
 }
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <deque>
+#include <functional>
+#include <map>
 #include <span>
 
 #include "placement/load_model.h"
@@ -27,12 +28,16 @@ class StripePlacer {
   /// Errors: kUnavailable with too few machines; kResourceExhausted with too little disk space.
   Status place_primaries(proto::Stripe& stripe, std::span<const uint32_t> failed_node_ids);
 
+  /// Removes the load of the stripes that were placed but not recorded, for each attempt that
+  /// `has_ended`.
+  void forget_unrecorded_stripes(const std::function<bool(uint64_t attempt_id)>& has_ended);
+
  private:
   void forget_unrecorded_stripe(StripeId stripe_id);
 
   LoadModel load_;
-  /// Placed but not yet recorded, oldest first. They keep concurrent stripes apart.
-  std::deque<proto::Stripe> unrecorded_stripes_;
+  /// Placed but not yet recorded. They keep concurrent stripes apart.
+  std::map<StripeId, proto::Stripe> unrecorded_stripes_;
 };
 
 }  // namespace fidelis

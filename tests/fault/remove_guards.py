@@ -54,7 +54,7 @@ GUARDS = {
         [
             Substitution(
                 "src/coordinator/planning/query_service.cc",
-                "FIDELIS_TRY(context_.catalog.synchronize_snapshot())",
+                "FIDELIS_TRY(context_.quorum.read_snapshot())",
                 "context_.catalog.get_snapshot()",
             )
         ],

@@ -149,6 +149,7 @@ Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest
 Result<proto::PlaceStripeResponse> IngestService::place_stripe(
     const proto::PlaceStripeRequest& request) {
   FIDELIS_TRY(check_new_stripe(request.stripe()));
+  if (auto response = forward_placement(context_, request)) return std::move(*response);
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
   FIDELIS_TRY(get_ingesting_batch(*snapshot, request.stripe().attempt_id()));
   proto::PlaceStripeResponse response;

@@ -5,6 +5,12 @@
 #include "coordinator/maintenance/maintenance_keys.h"
 
 namespace fidelis {
+namespace {
+
+constexpr Duration kForwardTimeout = 2s;
+constexpr Duration kMaxLeaderSilence = 500ms;
+
+}  // namespace
 
 PlacementNode make_placement_node(const NodeStatus& node,
                                   const proto::MaintenanceSettings& settings) {
@@ -15,6 +21,22 @@ PlacementNode make_placement_node(const NodeStatus& node,
           .available_bytes = node.heartbeat.available_bytes()};
 }
 
+std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorContext& context,
+                                                            proto::PlaceStripeRequest request) {
+  const std::string address = context.catalog.get_snapshot()
+                                  ->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey)
+                                  .address();
+  RpcClient& rpc_client = context.session.get_rpc_client();
+  if (request.is_forwarded() || address.empty() || address == context.config.advertise_address ||
+      rpc_client.get_silence_duration(address) > kMaxLeaderSilence) {
+    return std::nullopt;
+  }
+  request.set_is_forwarded(true);
+  auto response = rpc_client.call_method<proto::PlaceStripeResponse>(address, request,
+                                                                     {.timeout = kForwardTimeout});
+  return response ? std::optional(response.take_value()) : std::nullopt;
+}
+
 Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
                                       std::span<const uint32_t> failed_node_ids) {
   const std::lock_guard lock(mutex_);
@@ -23,6 +45,10 @@ Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
     const proto::Stripe old_stripe = before != nullptr ? before->parse_stripe() : proto::Stripe();
     const proto::Stripe new_stripe = after != nullptr ? after->parse_stripe() : proto::Stripe();
     placer_.update_stripe(old_stripe, new_stripe);
+  });
+  placer_.forget_unrecorded_stripes([&](uint64_t attempt_id) {
+    const Batch* batch = snapshot_->find_batch(attempt_id);
+    return batch != nullptr && !batch->is_ingesting();
   });
   placer_.update_nodes(list_placement_nodes());
   return placer_.place_primaries(stripe, failed_node_ids);

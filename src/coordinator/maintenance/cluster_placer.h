@@ -1,10 +1,10 @@
 #pragma once
 
 #include <mutex>
+#include <optional>
 #include <span>
 
-#include "catalog/catalog.h"
-#include "coordinator/node_registry.h"
+#include "coordinator/coordinator_context.h"
 #include "placement/stripe_placer.h"
 #include "proto/maintenance.pb.h"
 
@@ -13,6 +13,12 @@ namespace fidelis {
 /// A node accepts chunks if it is live and writable, and its machine is not drained.
 PlacementNode make_placement_node(const NodeStatus& node,
                                   const proto::MaintenanceSettings& settings);
+
+/// Has the maintenance leader answer `request`, so that concurrent ingests see each other's
+/// unrecorded stripes. Returns nothing when this coordinator should answer: it is the leader, or
+/// the leader is slow or refuses.
+std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorContext& context,
+                                                            proto::PlaceStripeRequest request);
 
 /// Places the stripes of ingests, on any coordinator, from the cached catalog and the heartbeats.
 /// Thread-safe.

@@ -15,12 +15,14 @@ constexpr Duration kTransferTimeout = 1h;
 
 class JobExecution {
  public:
-  JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+  JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls, MemoryBudget& write_budget,
                const StripeJob& job)
       : catalog_(context.catalog),
+        quorum_(context.quorum),
         snapshot_(catalog_.get_snapshot()),
         term_(term),
         calls_(calls),
+ write_budget_(write_budget),
         job_(job),
         stripe_(make_started_record(job)),
         revision_(job.revision) {}
@@ -50,6 +52,7 @@ class JobExecution {
   }
 
   Status commit_record() {
+    const MemoryBudget::Reservation write_slot(write_budget_, 1);
     if (calls_.is_cancelled()) return make_error(ErrorCode::kCancelled, "the term has ended");
     revision_ =
         FIDELIS_TRY(catalog_.replace_stripe(stripe_, revision_, term_.make_fenced_transaction()));
@@ -124,6 +127,10 @@ class JobExecution {
 
   void delete_chunks() {
     if (job_.tombstones.empty()) return;
+    // A scan that misses a deleted copy must find the new location at any coordinator.
+    if (const Status status = quorum_.confirm_revision(revision_); !status) {
+      return log_failure("cannot delete chunks", status.get_error());
+    }
     hit_failpoint("maintenance_before_delete");
     std::map<uint32_t, proto::DeleteChunksRequest> requests;
     for (const proto::Tombstone& tombstone : job_.tombstones) {
@@ -162,9 +169,11 @@ class JobExecution {
   }
 
   Catalog& catalog_;
+  RevisionQuorum& quorum_;
   const SnapshotPointer snapshot_;
   const LeaderTerm term_;
   CallGroup& calls_;
+  MemoryBudget& write_budget_;
   const StripeJob& job_;
   /// The next record to commit, and the revision that it replaces.
   proto::Stripe stripe_;
@@ -174,9 +183,9 @@ class JobExecution {
 
 }  // namespace
 
-JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls, MemoryBudget& write_budget,
                       const StripeJob& job) {
-  return JobExecution(context, term, calls, job).run_job();
+  return JobExecution(context, term, calls, write_budget, job).run_job();
 }
 
 void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,

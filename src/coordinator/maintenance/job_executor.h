@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/ingest/memory_budget.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/maintenance/call_group.h"
 #include "coordinator/maintenance/maintenance_keys.h"
@@ -24,7 +25,8 @@ struct JobReport {
 ///     committed tombstone, and no tombstone covers a copy that can still be published.
 ///  2. After the nodes have built and deleted, the second publishes the verified, durable copies.
 /// A crash in between leaves unrecorded copies, which a later job adopts or deletes.
-JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+/// Each compare-and-swap takes one unit of `write_budget`.
+JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls, MemoryBudget& write_budget,
                       const StripeJob& job);
 
 /// Adds the endpoints of the nodes that hold the stripe's chunks.

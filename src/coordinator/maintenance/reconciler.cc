@@ -8,8 +8,12 @@ namespace {
 
 /// Heartbeats and timers are noticed this late at most.
 constexpr Duration kIdleRoundInterval = 200ms;
-/// Lets events accumulate, so that a busy leader does not spend a core on rounds.
+/// Events accumulate between rounds, which therefore take at most a fifth of the time. A round on
+/// an overloaded machine takes longer, so maintenance yields to scans and commits.
+constexpr int kPauseToRoundRatio = 4;
 constexpr Duration kMinRoundInterval = 2ms;
+/// However many jobs run, an ingest's write to etcd queues behind this many at most.
+constexpr size_t kMaxConcurrentWriteCount = 6;
 constexpr Duration kRefreshTimeout = 2s;
 constexpr Duration kSettleTimeout = 1s;
 /// Spans the gap between two requests of a `wait` command.
@@ -27,13 +31,17 @@ Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
       collector_(context.session.get_rpc_client(), events_,
                  scheduler_.get_table().get_inventories(), poller_),
       job_calls_(context.session.get_rpc_client()),
+      write_budget_(kMaxConcurrentWriteCount),
       job_pool_(config.scheduler.get_max_job_count()),
       catalog_subscription_(
           context.catalog.add_listener([this](const SnapshotPointer&) { events_.post_event(); })),
       thread_([this](const std::stop_token& stop_token) {
         for (run_round({}); !stop_token.stop_requested();) {
-          run_round(events_.take_events(kIdleRoundInterval));
-          std::this_thread::sleep_for(kMinRoundInterval);
+          const std::vector<EventQueue::Event> events = events_.take_events(kIdleRoundInterval);
+          const TimePoint start = Clock::now();
+          run_round(events);
+          std::this_thread::sleep_for(std::clamp(kPauseToRoundRatio * (Clock::now() - start),
+                                                 kMinRoundInterval, kIdleRoundInterval));
         }
       }) {}
 
@@ -75,6 +83,10 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   describe_cluster(*snapshot_, nodes_, scheduler_, status);
   *status.mutable_erasure() =
       describe_erasure(*snapshot_, scheduler_.get_table(), collector_.count_remaining_chunks());
+  const int64_t revision = snapshot_->get_revision();
+  lock.unlock();
+  // A scan that follows a fresh status must find the chunks that it reports.
+  if (request.is_fresh()) FIDELIS_TRY(context_.quorum.confirm_revision(revision));
   return status;
 }
 
@@ -174,7 +186,7 @@ void Reconciler::start_due_work(bool is_paused) {
 
 void Reconciler::start_job(StripeJob job) {
   job_pool_.submit_task([this, job = std::make_shared<const StripeJob>(std::move(job))] {
-    events_.post_event([this, job, report = execute_job(context_, term_, job_calls_, *job)] {
+    events_.post_event([this, job, report = execute_job(context_, term_, job_calls_, write_budget_, *job)] {
       finish_job(*job, report);
     });
   });

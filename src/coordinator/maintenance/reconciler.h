@@ -57,6 +57,7 @@ class Reconciler {
   TimePoint erasure_start_time_;
 
   CallGroup job_calls_;
+  MemoryBudget write_budget_;
   ThreadPool job_pool_;
   std::shared_ptr<void> catalog_subscription_;
   std::jthread thread_;

@@ -21,16 +21,6 @@ constexpr Duration kTransitionInterval = 100ms;
 constexpr Duration kResetDelay = 8s;
 constexpr Duration kUrgencyDuration = 3s;
 
-std::vector<std::string> list_voter_fields(const proto::Membership& membership,
-                                           const std::string& (proto::Candidate::*get)() const) {
-  std::vector<std::string> values;
-  for (const auto& member : membership.members()) {
-    const std::string& value = (member.candidate().*get)();
-    if (!member.is_learner() && !value.empty()) values.push_back(value);
-  }
-  return values;
-}
-
 }  // namespace
 
 struct EtcdSupervisor::State {
@@ -115,13 +105,22 @@ EtcdSupervisor::~EtcdSupervisor() {
 }
 
 std::vector<std::string> EtcdSupervisor::get_coordinator_addresses() const {
-  return list_voter_fields(state_->directory->get_membership(),
-                           &proto::Candidate::coordinator_address);
+  std::vector<std::string> addresses = get_voter_set().coordinator_addresses;
+  std::erase(addresses, "");
+  return addresses;
 }
 
 std::vector<std::string> EtcdSupervisor::get_voter_machines() const {
-  return list_voter_fields(state_->directory->get_membership(), &proto::Candidate::machine);
+  const proto::Membership membership = state_->directory->get_membership();
+  std::vector<std::string> machines;
+  for (const auto& member : membership.members()) {
+    const std::string& machine = member.candidate().machine();
+    if (!member.is_learner() && !machine.empty()) machines.push_back(machine);
+  }
+  return machines;
 }
+
+VoterSet EtcdSupervisor::get_voter_set() const { return state_->directory->get_voter_set(); }
 
 uint64_t EtcdSupervisor::get_cold_start_id() const {
   return state_->directory->get_own_report().cold_start_id();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "catalog/revision_quorum.h"
 #include "coordinator/membership/etcd_config.h"
 
 namespace fidelis {
@@ -27,6 +28,7 @@ class EtcdSupervisor {
   /// The `advertise_address` of each voter's coordinator.
   std::vector<std::string> get_coordinator_addresses() const;
   std::vector<std::string> get_voter_machines() const;
+  VoterSet get_voter_set() const;
 
   /// Changes when a member is started without a running quorum, the first start included; all
   /// supervisors converge on one value. The catalog may then lack acknowledged keys, and must be

@@ -5,6 +5,7 @@
 
 #include "base/files.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "coordinator/membership/membership_policy.h"
 #include "rpc/host_port.h"
 
@@ -96,6 +97,29 @@ Report PeerDirectory::get_own_report() const {
   return own_report_;
 }
 
+VoterSet PeerDirectory::get_voter_set() const {
+  const std::lock_guard lock(mutex_);
+  VoterSet voters{.id = mix_bits(own_report_.cold_start_id()) ^ membership_hash_};
+  for (const auto& member : own_report_.membership().members()) {
+    if (member.is_learner()) continue;
+    voters.coordinator_addresses.push_back(member.candidate().coordinator_address());
+  }
+  return voters;
+}
+
+bool PeerDirectory::is_membership_adopted() const {
+  const size_t quorum_count = get_voter_set().get_quorum_count();
+  const std::lock_guard lock(mutex_);
+  const auto precedence = get_precedence(own_report_.membership());
+  const auto has_adopted = [&](const proto::EtcdMember& member) {
+    const auto peer = peers_.find(member.candidate().supervisor_address());
+    return !member.is_learner() && peer != peers_.end() &&
+           get_precedence(peer->second.report.membership()) == precedence;
+  };
+  return std::cmp_greater_equal(
+      std::ranges::count_if(own_report_.membership().members(), has_adopted), quorum_count);
+}
+
 void PeerDirectory::update_own_report(const std::function<void(Report&)>& update) {
   {
     const std::lock_guard lock(mutex_);
@@ -120,6 +144,7 @@ void PeerDirectory::offer_membership(const proto::Membership& membership) {
     own_report_.set_last_index(0);
   }
   *own_report_.mutable_membership() = membership;
+  membership_hash_ = std::hash<std::string>()(membership.SerializeAsString());
 }
 
 std::map<std::string, PeerState> PeerDirectory::list_peers() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "catalog/revision_quorum.h"
 #include "coordinator/membership/etcd_config.h"
 #include "proto/membership.pb.h"
 #include "rpc/rpc_client.h"
@@ -37,6 +38,9 @@ class PeerDirectory {
 
   proto::SupervisorReport get_own_report() const;
   proto::Membership get_membership() const { return get_own_report().membership(); }
+  VoterSet get_voter_set() const;
+  /// Whether a majority of the voters has reported the current membership.
+  bool is_membership_adopted() const;
   /// `update` runs under a lock, and must not change the membership.
   void update_own_report(const std::function<void(proto::SupervisorReport&)>& update);
   /// Does nothing unless `membership` is newer than the current one.
@@ -54,6 +58,8 @@ class PeerDirectory {
   const EtcdConfig& config_;
   mutable std::mutex mutex_;
   proto::SupervisorReport own_report_;
+  /// Zero for the initial membership.
+  uint64_t membership_hash_ = 0;
   std::map<std::string, PeerState> peers_;
   std::once_flag serving_flag_;
   std::mutex file_mutex_;

@@ -30,6 +30,8 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   const Assessment assessment = assess_candidates();
   const auto change = plan_membership_change(assessment.members, assessment.standbys);
   if (!change) return std::ssize(assessment.members) > kVoterCount;
+  // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
+  if (!directory_.is_membership_adopted()) return true;
   FIDELIS_TRY(apply_change(admin, *change));
   FIDELIS_TRY(publish_members(admin));
   return true;

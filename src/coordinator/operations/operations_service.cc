@@ -18,31 +18,31 @@ constexpr Duration kStatusTimeout = 2s;
 }  // namespace
 
 struct OperationsService::State {
-  explicit State(const CoordinatorContext& coordinator_context) : context(coordinator_context) {}
+  State(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor) : context(coordinator_context), supervisor(etcd_supervisor) {}
 
   proto::GetMembershipResponse describe_membership() const {
     proto::GetMembershipResponse response;
-    for (const std::string& machine : supervisor->get_voter_machines()) {
+    for (const std::string& machine : supervisor.get_voter_machines()) {
       response.add_voter_machines(machine);
     }
-    response.set_needs_reset(supervisor->needs_reset());
+    response.set_needs_reset(supervisor.needs_reset());
     return response;
   }
 
   void apply_catalog() const {
-    context.session.set_coordinator_addresses(supervisor->get_coordinator_addresses());
+    context.session.set_coordinator_addresses(supervisor.get_coordinator_addresses());
     const SnapshotPointer snapshot = context.catalog.get_snapshot();
     revocations->add_serial_numbers(collect_revoked_serial_numbers(*snapshot));
     const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
-    supervisor->set_drained_machines(
+    supervisor.set_drained_machines(
         {settings.drained_machines().begin(), settings.drained_machines().end()});
   }
 
   /// A standby or a coordinator without a quorum still serves the metrics of its process.
   void update_metrics() const {
     get_gauge("fidelis_etcd_healthy_voters", "The etcd voters that follow a leader.")
-        .set_value(supervisor->count_healthy_voters());
-    const auto voters = supervisor->get_voter_machines();
+        .set_value(supervisor.count_healthy_voters());
+    const auto voters = supervisor.get_voter_machines();
     const bool is_voter = std::ranges::count(voters, context.config.machine) != 0;
     const auto status = is_voter ? fetch_status() : Error{ErrorCode::kUnavailable};
     export_cluster_metrics(status ? &*status : nullptr);
@@ -54,12 +54,12 @@ struct OperationsService::State {
   }
 
   std::string render_page() {
-    return status_page.render_page(fetch_status(), supervisor->get_voter_machines());
+    return status_page.render_page(fetch_status(), supervisor.get_voter_machines());
   }
 
   const CoordinatorContext& context;
+  EtcdSupervisor& supervisor;
   std::unique_ptr<RevocationList> revocations;
-  std::unique_ptr<EtcdSupervisor> supervisor;
   std::unique_ptr<UserService> users;
   StatusPage status_page;
   std::unique_ptr<HttpServer> http_server;
@@ -73,13 +73,10 @@ Result<OperationsConfig> OperationsConfig::parse_config(const ConfigFile& file) 
 }
 
 Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
-    const CoordinatorContext& context, const OperationsConfig& config) {
-  auto state = std::make_unique<State>(context);
+    const CoordinatorContext& context, const OperationsConfig& config, EtcdSupervisor& supervisor) {
+  auto state = std::make_unique<State>(context, supervisor);
   state->revocations = FIDELIS_TRY(RevocationList::attach_to_server(
       context.server, context.config.data_directory / "revoked_serial_numbers"));
-  state->supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
-      config.etcd,
-      [&catalog = context.catalog](bool is_running) { catalog.set_active(is_running); }));
   state->users = std::make_unique<UserService>(
       context, FIDELIS_TRY(CertificateAuthority::load_files(context.config.session.tls.ca_file,
                                                             config.ca_key_file)));
@@ -104,8 +101,6 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
 OperationsService::OperationsService(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 OperationsService::~OperationsService() = default;
-
-EtcdSupervisor& OperationsService::get_supervisor() { return *state_->supervisor; }
 
 std::vector<std::string> OperationsService::list_revoked_serial_numbers() const {
   return state_->revocations->list_serial_numbers();

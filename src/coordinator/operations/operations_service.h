@@ -17,16 +17,15 @@ struct OperationsConfig {
   static Result<OperationsConfig> parse_config(const ConfigFile& file);
 };
 
-/// Wires a coordinator's etcd supervisor, user administration, revocations, metrics and status
-/// page. It activates the catalog while the local etcd member runs. Thread-safe.
+/// Wires a coordinator's user administration, revocations, metrics and status page, and connects
+/// its etcd supervisor to them. Thread-safe.
 class OperationsService {
  public:
   /// Call before the context's server starts serving.
   static Result<std::unique_ptr<OperationsService>> start_service(const CoordinatorContext& context,
-                                                                  const OperationsConfig& config);
+                                                                  const OperationsConfig& config, EtcdSupervisor& supervisor);
   ~OperationsService();
 
-  EtcdSupervisor& get_supervisor();
   /// Does not block.
   std::vector<std::string> list_revoked_serial_numbers() const;
 

@@ -48,7 +48,7 @@ Result<proto::PlanScanResponse> QueryService::plan_scan(const proto::PlanScanReq
   static Histogram& latency = get_histogram(
       "fidelis_plan_seconds", "Time to plan a scan, including the catalog revision check");
   const TimePoint start = Clock::now();
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   proto::PlanScanResponse response =
       FIDELIS_TRY(fidelis::plan_scan(*snapshot, *index, request, kMaxResponseSlotCount));
@@ -58,14 +58,14 @@ Result<proto::PlanScanResponse> QueryService::plan_scan(const proto::PlanScanReq
 }
 
 Result<proto::BatchPlan> QueryService::get_slots(const proto::GetSlotsRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   return list_slots(*snapshot, *index, request, kMaxResponseSlotCount);
 }
 
 Result<proto::GetStripesResponse> QueryService::get_stripes(
     const proto::GetStripesRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const Batch* batch = snapshot->find_batch(request.attempt_id());
   if (batch != nullptr && batch->record.state() == proto::BATCH_STATE_WITHDRAWN) {
     return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
@@ -91,7 +91,7 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(
 }
 
 Result<proto::ListNodesResponse> QueryService::list_nodes(const proto::ListNodesRequest&) {
-  FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  FIDELIS_TRY(context_.quorum.read_snapshot());
   proto::ListNodesResponse response;
   context_.registry.add_endpoints(*response.mutable_nodes());
   return response;
@@ -99,7 +99,7 @@ Result<proto::ListNodesResponse> QueryService::list_nodes(const proto::ListNodes
 
 Result<proto::ListBatchesResponse> QueryService::list_batches(
     const proto::ListBatchesRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   proto::ListBatchesResponse response;

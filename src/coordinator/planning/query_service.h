@@ -6,7 +6,7 @@
 namespace fidelis {
 
 /// Serves the methods that read the catalog: plans, stripes, nodes and batches. Each answers from
-/// a synchronized snapshot.
+/// RevisionQuorum::read_snapshot().
 class QueryService {
  public:
   QueryService(const CoordinatorContext& context, MatrixIndexCache& indexes);

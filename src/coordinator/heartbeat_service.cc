@@ -1,0 +1,79 @@
+#include "coordinator/heartbeat_service.h"
+
+namespace fidelis {
+namespace {
+
+/// With fewer nodes, the batches would be about as many calls as they save.
+constexpr size_t kMinRelayedNodeCount = 32;
+constexpr Duration kRelayInterval = 250ms;
+constexpr Duration kRelayTimeout = 3s;
+
+}  // namespace
+
+HeartbeatService::HeartbeatService(const CoordinatorContext& context,
+                                   const EtcdSupervisor& supervisor,
+                                   const OperationsService& operations)
+    : context_(context),
+      supervisor_(supervisor),
+      operations_(operations),
+      calls_(context.session.get_rpc_client()),
+      relay_task_(kRelayInterval, [this] { relay_heartbeats(); }) {
+  context.server.add_async_method<proto::HeartbeatRequest>(
+      Access::kServerOnly, [this](proto::HeartbeatRequest request, const auto& call) {
+        const auto response = answer_heartbeat(std::move(request));
+        response ? call->send_response(*response) : call->send_error(response.get_error());
+      });
+  context.server.add_async_method<proto::RelayHeartbeatsRequest>(
+      Access::kServerOnly, [this](const proto::RelayHeartbeatsRequest& request, const auto& call) {
+        for (const proto::HeartbeatRequest& heartbeat : request.heartbeats()) {
+          context_.registry.record_relayed_heartbeat(heartbeat);
+        }
+        call->send_response(proto::Empty());
+      });
+}
+
+Result<proto::HeartbeatResponse> HeartbeatService::answer_heartbeat(
+    proto::HeartbeatRequest request) {
+  FIDELIS_TRY(context_.registry.record_heartbeat(request));
+  proto::HeartbeatResponse response;
+  response.set_revision(context_.catalog.get_snapshot()->get_revision());
+  for (std::string& address : supervisor_.get_coordinator_addresses()) {
+    response.add_coordinator_addresses(std::move(address));
+  }
+  for (std::string& serial_number : operations_.list_revoked_serial_numbers()) {
+    response.add_revoked_serial_numbers(std::move(serial_number));
+  }
+  const std::lock_guard lock(mutex_);
+  response.set_is_relaying(is_relaying_);
+  if (request.needs_relay()) *batch_.add_heartbeats() = std::move(request);
+  return response;
+}
+
+void HeartbeatService::relay_heartbeats() {
+  VoterSet voters = supervisor_.get_voter_set();
+  const size_t quorum_count = voters.get_quorum_count();
+  std::vector<std::string>& peers = voters.coordinator_addresses;
+  const bool is_voter = std::erase(peers, context_.config.advertise_address) != 0;
+  const bool offers_relay = is_voter && context_.registry.count_contacts() >= kMinRelayedNodeCount;
+  std::erase(peers, "");
+
+  std::unique_lock lock(mutex_);
+  const size_t reached_count = std::ranges::count_if(peers, [&](const std::string& address) {
+    const auto delivery = delivery_times_.find(address);
+    return delivery != delivery_times_.end() && Clock::now() < delivery->second + kRelayTimeout;
+  });
+  is_relaying_ = offers_relay && reached_count + 1 >= quorum_count;
+  const proto::RelayHeartbeatsRequest batch = std::exchange(batch_, {});
+  lock.unlock();
+
+  // An empty batch finds out which voters can be reached.
+  if (!offers_relay && batch.heartbeats().empty()) return;
+  for (const std::string& address : peers) {
+    calls_.start_call<proto::Empty>(address, batch, kRelayTimeout, [this, address](auto response) {
+      const std::lock_guard callback_lock(mutex_);
+      if (response) delivery_times_[address] = Clock::now();
+    });
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "coordinator/coordinator_context.h"
+#include "coordinator/maintenance/call_group.h"
+#include "coordinator/operations/operations_service.h"
+
+namespace fidelis {
+
+/// Records the nodes' heartbeats in the registry, and answers them. On a large cluster a node sends
+/// each heartbeat to one voter, which relays it to the others in batches: a call per node and
+/// second took half of a loaded 1-core voter (journal/catalog.md). Thread-safe.
+class HeartbeatService {
+ public:
+  HeartbeatService(const CoordinatorContext& context, const EtcdSupervisor& supervisor,
+                   const OperationsService& operations);
+
+ private:
+  Result<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request);
+  void relay_heartbeats();
+
+  const CoordinatorContext& context_;
+  const EtcdSupervisor& supervisor_;
+  const OperationsService& operations_;
+  std::mutex mutex_;
+  proto::RelayHeartbeatsRequest batch_;
+  /// When each other voter last accepted a batch, by address.
+  std::map<std::string, TimePoint> delivery_times_;
+  /// Whether the cluster is large, and batches reach a majority of the voters.
+  bool is_relaying_ = false;
+  CallGroup calls_;
+  PeriodicTask relay_task_;
+};
+
+}  // namespace fidelis
