@@ -54,10 +54,11 @@ std::vector<StripeId> InventoryIndex::replace_chunks(uint32_t node_id,
   return changed_stripe_ids;
 }
 
-bool InventoryIndex::mark_corrupt(uint32_t node_id, const ChunkKey& key) {
+bool InventoryIndex::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
   const std::vector<InventoryChunk>& chunks = nodes_[node_id].chunks;
   const auto chunk = std::ranges::lower_bound(chunks, key, {}, &InventoryChunk::key);
   if (chunk == chunks.end() || chunk->key != key || chunk->is_corrupt) return false;
+  if (chunk->generation > generation) return false;
   marked_copies_.emplace(node_id, key, chunk->generation);
   replace_chunks(node_id, chunks);
   return true;

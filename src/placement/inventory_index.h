@@ -56,8 +56,8 @@ class InventoryIndex {
   std::vector<StripeId> replace_chunks(uint32_t node_id, std::vector<InventoryChunk> chunks);
 
   /// Treats the node's present copy as corrupt although its checksums are valid. Returns false
-  /// when it is absent or known to be corrupt.
-  bool mark_corrupt(uint32_t node_id, const ChunkKey& key);
+  /// when it is absent, known to be corrupt, or has been rebuilt after `generation`.
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
   /// Includes the copies on unreachable nodes.
   std::span<const ChunkCopy> get_copies(StripeId stripe_id) const;

@@ -87,9 +87,9 @@ void StripeTable::mark_unreachable(uint32_t node_id, TimePoint now) {
     changed_stripe_ids_.merge(waiting.mapped());
 }
 
-bool StripeTable::mark_corrupt(uint32_t node_id, const ChunkKey& key) {
+bool StripeTable::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
   changed_stripe_ids_.insert({key.attempt_id, key.stripe_index});
-  return inventories_.mark_corrupt(node_id, key);
+  return inventories_.mark_corrupt(node_id, key, generation);
 }
 
 void StripeTable::assess_changes() {

@@ -43,7 +43,7 @@ class StripeTable {
                         int64_t revision);
   void mark_unreachable(uint32_t node_id, TimePoint now);
   /// As InventoryIndex::mark_corrupt().
-  bool mark_corrupt(uint32_t node_id, const ChunkKey& key);
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
   /// Brings the getters below up to date.
   void assess_changes();

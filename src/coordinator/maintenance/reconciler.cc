@@ -101,10 +101,10 @@ Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {
                     scheduler_.get_job_count());
 }
 
-bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key) {
+bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
   const std::lock_guard lock(mutex_);
   events_.post_event();
-  return scheduler_.get_table().mark_corrupt(node_id, key);
+  return scheduler_.get_table().mark_corrupt(node_id, key, generation);
 }
 
 void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {

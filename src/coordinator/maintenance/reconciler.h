@@ -24,8 +24,8 @@ class Reconciler {
   Status wait_until_idle(int64_t revision, Duration timeout);
 
   /// Has the node's copy rebuilt, although its checksums are valid. Returns false when that is
-  /// due already.
-  bool mark_corrupt(uint32_t node_id, const ChunkKey& key);
+  /// due already, or has been done after `generation`.
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
  private:
   void run_round(const std::vector<EventQueue::Event>& events);

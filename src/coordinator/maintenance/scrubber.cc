@@ -173,7 +173,8 @@ size_t Scrubber::mark_mismatched_chunks(const proto::Stripe& stripe,
     if (slot_index >= get_slot_count(stripe)) continue;
     const ChunkKey key = make_chunk_key(stripe, slot_index, false);
     log_warning("chunk does not match its stripe: {}", format_chunk_key(key));
-    marked_count += reconciler_.mark_corrupt(get_chunk(stripe, slot_index, false).node_id(), key);
+    const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
+    marked_count += reconciler_.mark_corrupt(chunk.node_id(), key, chunk.generation());
   }
   return marked_count;
 }

@@ -173,6 +173,17 @@ TEST(RepairScheduler, RebuildsACorruptChunkFromItsCounterpart) {
   expect_complete_placement(cluster);
 }
 
+TEST(RepairScheduler, IgnoresAScrubResultThatIsOlderThanTheRepair) {
+  SimulatedCluster cluster = make_settled_cluster(7);
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  const proto::Chunk& chunk = get_chunk(stripe, 0, false);
+  const ChunkKey key = make_chunk_key(stripe, 0, false);
+  cluster.get_mutable_chunks(chunk.node_id()).at(key).generation = chunk.generation() + 1;
+  cluster.poll_nodes();
+  EXPECT_FALSE(cluster.get_table().mark_corrupt(chunk.node_id(), key, chunk.generation()));
+  EXPECT_TRUE(cluster.get_table().mark_corrupt(chunk.node_id(), key, chunk.generation() + 1));
+}
+
 TEST(RepairScheduler, AdoptsAnUnrecordedCopyInsteadOfDeletingIt) {
   SimulatedCluster cluster(7, 1, {}, 1);
   cluster.ingest_batch({.sample_group_count = 1, .site_group_count = 1});
