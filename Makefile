@@ -3,11 +3,15 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 FUZZ_SECONDS ?= 20
 # 0 draws a new seed for each run.
 FUZZ_SEED ?= 0
+# With relative paths, ccache shares objects between checkouts and with the build of the wheel.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := 1
 CTEST := ctest --output-on-failure --no-tests=error --parallel $$(nproc)
 PYTHON := build/venv/bin/python
 PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
 
 .PHONY: build python demo test test-install lint build-asan build-tsan test-asan test-tsan fuzz bench
+.PHONY: run-ctest-asan run-ctest-tsan run-pytest-asan run-pytest-tsan
 
 build:
 	scripts/install-packages build
@@ -41,14 +45,28 @@ build-asan build-tsan: build-%:
 	cmake --build build/$*
 
 # tests/python and test_package.py exercise release builds only: the wheel and the packages.
-tsan_tests := tests/cluster --ignore=tests/cluster/test_package.py
-# The fault tests run under one sanitizer only, to keep .ci/run below 30 minutes with a cold ccache.
-asan_tests := $(tsan_tests) tests/fault
+cluster_tests := tests/cluster --ignore=tests/cluster/test_package.py
+asan_tests := $(cluster_tests) tests/fault
+# One fault test of each kind; all of them would add minutes to .ci/run.
+tsan_tests := $(cluster_tests) $(addprefix tests/fault/, \
+  test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
+  test_crash_points.py::test_former_maintenance_leader_wakes \
+  test_crash_points.py::test_power_fails_at_each_failpoint \
+  test_machine_faults.py::test_killed_machines_with_several_nodes \
+  test_machine_faults.py::test_paused_machines \
+  'test_partitions.py::test_partition[isolate_from_servers]' \
+  'test_random_faults.py::test_random_faults[7-2]')
 # These unit tests start no threads.
 tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
+# Under a sanitizer the slowest unit test takes minutes on one core, so pytest runs beside it.
 test-asan test-tsan: test-%: build-% build/venv/test.stamp
-	scripts/run-sanitized $* $(CTEST) --test-dir build/$* $($*_ctest_options)
-	scripts/run-sanitized $* $(PYTEST) $($*_tests)
+	scripts/run-sanitized $* $(MAKE) --jobs=2 run-ctest-$* run-pytest-$*
+
+run-ctest-asan run-ctest-tsan: run-ctest-%:
+	$(CTEST) --test-dir build/$* $($*_ctest_options)
+
+run-pytest-asan run-pytest-tsan: run-pytest-%:
+	$(PYTEST) $($*_tests)
 
 fuzz:
 	scripts/install-packages build lint
