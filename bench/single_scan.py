@@ -1,21 +1,25 @@
 """T2b: the rate of one scan alone, over the lowest of its disk, network and decode limits.
 
 Every limit is measured in the same run. The decode limit is the rate of the same scans on one
-thread, times the threads. On one machine the nodes and TLS take cores from the same pool.
+thread, times the threads. No machine reaches that if its CPUs share cores, or if the nodes and TLS
+run on them too, so the last column compares with the rate of many scans at once.
 """
 
-import dataclasses
+import argparse
 import os
 import statistics
 import subprocess
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from load_records import LoadResult
+from load_records import QueryRecord
 from loaded_store import LoadedStore, make_parser, open_loaded_store
 
 from harness import run_program
+
+CONCURRENCY = 6
 
 
 def measure_disk_rate(store: LoadedStore, directory: Path) -> float:
@@ -40,43 +44,56 @@ def measure_network_rate(thread_count: int) -> float:
     return rate * thread_count
 
 
-def run_scans(store: LoadedStore, query_class: str, query_count: int, threads: int) -> LoadResult:
-    """Drops the first scan, which opens the connections."""
+def run_scans(
+    store: LoadedStore, query_class: str, query_count: int, threads: int, concurrency: int = 1
+) -> Sequence[QueryRecord]:
+    """Drops the first round of scans, which opens the connections."""
     store.read_node_counters(drops_caches=True)
-    options = (f"--classes={query_class}", f"--queries={query_count + 1}", f"--threads={threads}")
-    result = store.run_load(
-        *options, "--sweep", "--seconds=1e6", "--site-cache=0", f"--memory-limit={4 << 30}"
+    options = [f"--classes={query_class}", f"--queries={query_count + concurrency}", "--sweep"]
+    options += [f"--threads={threads}", f"--concurrency={concurrency}"]
+    return store.run_load(*options, "--seconds=1e6", "--site-cache=0").records[concurrency:]
+
+
+def get_median_rate(records: Sequence[QueryRecord]) -> float:
+    return statistics.median(record.useful_bytes / record.seconds for record in records)
+
+
+def measure_class(
+    store: LoadedStore, query_class: str, arguments: argparse.Namespace, io_limit: float
+) -> str:
+    threads = arguments.threads
+    decode_limit = threads * get_median_rate(run_scans(store, query_class, 2, 1))
+    records = run_scans(store, query_class, arguments.queries, threads)
+    concurrent_rate = CONCURRENCY * get_median_rate(
+        run_scans(store, query_class, 2 * CONCURRENCY, threads, CONCURRENCY)
     )
-    return dataclasses.replace(result, start_time=result.records[1].arrival_time)
+    rate = get_median_rate(records)
+    rates = [record.useful_bytes / record.seconds / 1e6 for record in records]
+    return (
+        f"{query_class:18}{statistics.median(record.seconds for record in records) * 1e3:7.1f}"
+        f"{rate / 1e6:7.0f}{min(rates):7.0f}{max(rates):7.0f}{decode_limit / 1e6:8.0f}"
+        f"{rate / min(io_limit, decode_limit):6.2f}{concurrent_rate / 1e6:9.0f}"
+        f"{rate / concurrent_rate:7.2f}"
+    )
 
 
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--queries", type=int, default=5, help="scans per run")
-    parser.add_argument("--repeats", type=int, default=3, help="runs per class")
+    parser.add_argument("--queries", type=int, default=7, help="timed scans per class")
+    parser.add_argument(
+        "--classes", nargs="+", default=["region/all", "region/gt", "genome/all", "genome/gt"]
+    )
     parser.set_defaults(users=1, disk_rate=0, genes=20)
     arguments = parser.parse_args()
     with open_loaded_store(arguments) as store:
         disk_rate = measure_disk_rate(store, store.cluster.directory)
         network_rate = measure_network_rate(arguments.threads)
-        print("useful MB/s: scan (range), then the limits of disk, network and decoding")
-        for query_class in ("region/all", "region/gt", "genome/all", "genome/gt"):
-            rates, decode_rates = [], []
-            for _ in range(arguments.repeats):
-                serial = run_scans(store, query_class, arguments.queries, 1)
-                decode_rates.append(serial.get_rate("useful_bytes") * arguments.threads)
-                result = run_scans(store, query_class, arguments.queries, arguments.threads)
-                rates.append(result.get_rate("useful_bytes"))
-            rate = statistics.median(rates)
-            limits = (disk_rate, network_rate, statistics.median(decode_rates))
-            print(
-                f"{query_class:11}{rate / 1e6:8.0f} ({min(rates) / 1e6:.0f} to "
-                f"{max(rates) / 1e6:.0f}) "
-                + "".join(f"{limit / 1e6:8.0f}" for limit in limits)
-                + f"  T2b {rate / min(limits):.2f}  {result.format_throughput()}",
-                flush=True,
-            )
+        print(f"limits in MB/s: disk {disk_rate / 1e6:.0f}, network {network_rate / 1e6:.0f}")
+        print(f"{'':23}ms   MB/s    min    max  decode   T2b  {CONCURRENCY} scans  ratio")
+        io_limit = min(disk_rate, network_rate)
+        for query_class in arguments.classes:
+            print(measure_class(store, query_class, arguments, io_limit), flush=True)
 
 
 if __name__ == "__main__":

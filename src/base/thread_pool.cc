@@ -49,7 +49,9 @@ ThreadPool::~ThreadPool() {
   is_stopping_ = true;
   condition_.notify_all();
   // A running task may submit another, which may start a thread.
-  while (!threads_.empty()) {
+  while (true) {
+    condition_.wait(lock, [this] { return unlocked_call_count_ == 0; });
+    if (threads_.empty()) return;
     std::thread thread = std::move(threads_.back());
     threads_.pop_back();
     lock.unlock();
@@ -59,13 +61,30 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   tasks_.emplace_hint(tasks_.end(), Clock::now() + deferral, std::move(task));
-  if (tasks_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-    threads_.emplace_back([this] { run_worker(); });
-  } else {
-    condition_.notify_one();
-  }
+  // Waking a thread takes as long as preparing a task, so the workers wake each other.
+  if (waking_thread_count_ == 0) wake_workers(lock, 1);
+}
+
+void ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) {
+  count = std::min(count, tasks_.size() - std::min(tasks_.size(), waking_thread_count_));
+  const size_t notify_count = std::min(count, idle_thread_count_);
+  const size_t start_count = std::min(count - notify_count, max_thread_count_ - thread_count_);
+  if (notify_count + start_count == 0) return;
+  idle_thread_count_ -= notify_count;
+  notification_count_ += notify_count;
+  thread_count_ += start_count;
+  waking_thread_count_ += notify_count + start_count;
+
+  ++unlocked_call_count_;
+  lock.unlock();
+  for (size_t index = 0; index < notify_count; ++index) condition_.notify_one();
+  std::vector<std::thread> threads;
+  while (threads.size() < start_count) threads.emplace_back([this] { run_worker(); });
+  lock.lock();
+  std::ranges::move(threads, std::back_inserter(threads_));
+  if (--unlocked_call_count_ == 0 && is_stopping_) condition_.notify_all();
 }
 
 Status ThreadPool::run_parallel(size_t count, const std::function<Status(size_t)>& function) {
@@ -84,16 +103,22 @@ Status ThreadPool::run_parallel(size_t count, const std::function<Status(size_t)
 void ThreadPool::run_worker() {
   std::unique_lock lock(mutex_);
   while (true) {
+    --waking_thread_count_;
+    while (!tasks_.empty()) {
+      std::function<void()> task = std::move(tasks_.extract(tasks_.begin()).mapped());
+      wake_workers(lock, 2);
+      lock.unlock();
+      task();
+      task = nullptr;
+      lock.lock();
+    }
     ++idle_thread_count_;
-    condition_.wait(lock, [this] { return is_stopping_ || !tasks_.empty(); });
-    --idle_thread_count_;
-    if (tasks_.empty()) return;
-    std::function<void()> task = std::move(tasks_.extract(tasks_.begin()).mapped());
-    lock.unlock();
-    task();
-    task = nullptr;
-    lock.lock();
+    condition_.wait(lock, [this] { return notification_count_ > 0 || is_stopping_; });
+    if (notification_count_ == 0) break;
+    --notification_count_;
   }
+  --idle_thread_count_;
+  --thread_count_;
 }
 
 }  // namespace fidelis

@@ -32,6 +32,9 @@ class ThreadPool {
   unsigned get_max_thread_count() const { return max_thread_count_; }
 
  private:
+  /// Wakes or starts up to `count` workers, one per task that no waking worker will take. It
+  /// releases `lock` for the system calls.
+  void wake_workers(std::unique_lock<std::mutex>& lock, size_t count);
   void run_worker();
 
   const unsigned max_thread_count_;
@@ -39,7 +42,15 @@ class ThreadPool {
   std::condition_variable condition_;
   std::multimap<TimePoint, std::function<void()>> tasks_;
   std::vector<std::thread> threads_;
+  /// Includes the threads that are not in `threads_` yet.
+  size_t thread_count_ = 0;
   size_t idle_thread_count_ = 0;
+  /// Workers that have been notified or started, and have not looked at the queue yet.
+  size_t waking_thread_count_ = 0;
+  /// Notifications that no worker has taken yet.
+  size_t notification_count_ = 0;
+  /// Calls of wake_workers() that have released the lock.
+  size_t unlocked_call_count_ = 0;
   bool is_stopping_ = false;
 };
 

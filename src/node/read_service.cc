@@ -65,14 +65,16 @@ Result<uint64_t> validate_read_request(const proto::ReadChunksRequest& request) 
 class ReadResponder {
  public:
   ReadResponder(std::shared_ptr<ServerCall> call, const proto::ReadChunksRequest& request,
-                std::shared_ptr<void> reservation)
+                std::shared_ptr<void> reservation, uint64_t request_cost_bytes)
       : call_(std::move(call)),
         reservation_(std::move(reservation)),
         traffic_class_(request.traffic_class()),
+        request_cost_bytes_(request_cost_bytes),
         results_(request.reads_size(), std::vector<Buffer>()) {}
 
   ~ReadResponder() {
     proto::ReadChunksResponse response;
+    response.set_request_cost_bytes(request_cost_bytes_);
     Attachment attachment;
     size_t size_bytes = 0;
     for (PagesResult& result : results_) {
@@ -105,6 +107,7 @@ class ReadResponder {
   const std::shared_ptr<ServerCall> call_;
   const std::shared_ptr<void> reservation_;
   const proto::TrafficClass traffic_class_;
+  const uint64_t request_cost_bytes_;
   const TimePoint start_time_ = Clock::now();
   std::vector<PagesResult> results_;
 };
@@ -115,7 +118,8 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
   const uint64_t size_bytes = FIDELIS_TRY(validate_read_request(request)) * kPageBytes;
   auto reservation = FIDELIS_TRY(quota.reserve_bytes(call->get_connection_id(), size_bytes));
   const DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
-  const auto responder = std::make_shared<ReadResponder>(call, request, std::move(reservation));
+  const auto responder = std::make_shared<ReadResponder>(
+      call, request, std::move(reservation), context.store.get_reader().get_request_cost_bytes());
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
     const proto::ChunkRead& read = request.reads(read_index);
     PageReadRequest page_read{.flow = flow};

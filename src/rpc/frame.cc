@@ -94,7 +94,7 @@ Result<std::optional<Frame>> FrameParser::commit_bytes(size_t size_bytes) {
     FIDELIS_TRY(check_header(header));
     frame_.body = Buffer::allocate(header.method_size + header.message_size);
     if (header.attachment_size > 0) {
-      frame_.attachment = Buffer::allocate(header.attachment_size, kAttachmentAlignment);
+      frame_.attachment = Buffer::allocate_recycled(header.attachment_size, kAttachmentAlignment);
     }
   }
   if (received_bytes_ < kHeaderSize + frame_.body.size() + frame_.attachment.size()) {

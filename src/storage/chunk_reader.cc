@@ -74,8 +74,8 @@ void ChunkReader::wait_for_pending_reads() {
 
 void ChunkReader::start_read(PageReadRequest request) {
   const auto read = std::make_shared<PendingRead>(PendingRead{.request = std::move(request)});
-  const std::vector<PageRange> joined_runs = coalesce_runs(
-      read->request.runs, disk_.get_scheduler().get_request_cost_bytes() / kPageBytes);
+  const std::vector<PageRange> joined_runs =
+      coalesce_runs(read->request.runs, get_request_cost_bytes() / kPageBytes);
 
   std::vector<std::shared_ptr<Extent>> queued_extents;
   std::unique_lock lock(mutex_);

@@ -43,6 +43,7 @@ class ChunkReader {
   void evict_file(uint64_t file_id);
   void clear_cache();
 
+  uint64_t get_request_cost_bytes() const { return disk_.get_scheduler().get_request_cost_bytes(); }
   /// Bytes that were served without a disk request of their own.
   const Metric& get_hit_bytes() const { return hit_bytes_; }
 

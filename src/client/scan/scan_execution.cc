@@ -88,12 +88,13 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
       results_.fail_scan(fetch.get_status().get_error());
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
-    } else if (auto slices = window_.can_add_block()
-                                 ? cut_block(queues, limits_.target_block_size_bytes)
-                                 : std::nullopt) {
-      submit_block(std::move(*slices), process);
     } else {
-      fetch.run_events();
+      auto slices = window_.can_add_block() ? cut_block(queues, limits_.target_block_size_bytes)
+                                            : std::nullopt;
+      const bool has_block = slices.has_value();
+      if (has_block) submit_block(std::move(*slices), process);
+      // Also between blocks, because each response makes room for another request.
+      fetch.run_events(/*waits_for_event=*/!has_block);
     }
   }
   loop_->close_queue();

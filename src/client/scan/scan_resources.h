@@ -5,6 +5,7 @@
 #include "base/lru_cache.h"
 #include "client/scan/fetch/hedge_policy.h"
 #include "client/scan/fetch/node_health.h"
+#include "client/scan/fetch/read_sizer.h"
 #include "client/scan/manifest_cache.h"
 #include "client/scan/scan_client.h"
 
@@ -32,6 +33,7 @@ struct ScanResources {
   LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
+  ReadSizer read_sizer;
   /// One thread per running scan. They are kept, because a new thread's heap starts cold.
   ThreadPool control_pool{std::numeric_limits<unsigned>::max()};
   /// For blocking calls, which must not occupy a decode thread or a scan's control thread.

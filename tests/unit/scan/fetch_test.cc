@@ -1,12 +1,13 @@
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 
 #include "base/byte_io.h"
 #include "client/scan/fetch/hedge_policy.h"
-#include "client/scan/fetch/page_request.h"
 #include "client/scan/fetch/parity_decode.h"
 #include "tests/support/parity.h"
+#include "client/scan/fetch/range_read.h"
 
 namespace fidelis {
 namespace {
@@ -34,12 +35,18 @@ Reply<proto::ReadChunksResponse> serve_part(const RequestPart& part, const Buffe
   return reply;
 }
 
+constexpr uint64_t kRequestPageCount = 256;
+
+std::vector<RequestPart> plan_parts(const ChunkKey& key, std::span<const ByteRange> ranges) {
+  return plan_requests(key, ChunkKind::kSite, coalesce_pages(ranges), {}, kRequestPageCount).parts;
+}
+
 TEST(PageRequest, AdjacentPagesAreOneRunAndALongRangeIsReassembled) {
   const ChunkKey key{.attempt_id = 7};
   const Buffer chunk = make_random_bytes(10'000'000);
   const Buffer pages = seal_pages(key, 0, chunk.get_span());
   const ByteRange ranges[] = {{10, 100}, {5000, 100}, {100'000, 9'000'000}};
-  const std::vector<RequestPart> parts = plan_request_parts(key, ChunkKind::kSampleMajor, ranges);
+  const std::vector<RequestPart> parts = plan_parts(key, ranges);
   EXPECT_EQ(parts.front().runs.front().pages, (PageRange{0, 2}));
 
   ChunkFragments fragments;
@@ -54,12 +61,82 @@ TEST(PageRequest, AdjacentPagesAreOneRunAndALongRangeIsReassembled) {
 
 TEST(PageRequest, FlippedBitAndShortResponseAreCorruption) {
   const ByteRange range{0, 5000};
-  const RequestPart part = plan_request_parts({}, ChunkKind::kSite, {&range, 1}).front();
+  const RequestPart part = plan_parts({}, {&range, 1}).front();
   auto reply = serve_part(part, seal_pages({}, 0, make_random_bytes(5000).get_span()));
   reply.attachment.data()[4500] ^= 1;
   EXPECT_TRUE(extract_parts({{part}}, reply)->front().has_code(ErrorCode::kCorruption));
   reply.attachment = reply.attachment.get_slice(0, kPageBytes);
   EXPECT_TRUE(extract_parts({{part}}, reply).has_code(ErrorCode::kCorruption));
+}
+
+class ConsecutiveReads : public testing::Test {
+ protected:
+  struct Read {
+    std::vector<ByteRange> ranges;
+    std::shared_ptr<RangeRead> range_read;
+    std::vector<RequestPart> parts;
+    std::optional<Result<ChunkFragments>> result;
+  };
+
+  Read& start_read(std::vector<ByteRange> ranges, uint32_t node_id = 1) {
+    const auto predecessor = reads_.empty() ? nullptr : reads_.back().range_read;
+    Read& read = reads_.emplace_back(Read{std::move(ranges)});
+    read.range_read = std::make_shared<RangeRead>(
+        ChunkLocation{.node_id = node_id}, std::make_shared<NodeHealth>(),
+        [&read](Result<ChunkFragments> result) { read.result = std::move(result); });
+    read.parts = read.range_read->plan_parts(read.ranges, kRequestPageCount, predecessor);
+    return read;
+  }
+
+  void serve_read(const Read& read) const {
+    for (const RequestPart& part : read.parts) {
+      read.range_read->finish_part(extract_parts({{part}}, serve_part(part, pages_))->front());
+    }
+  }
+
+  bool has_all_ranges(const Read& read) const {
+    return read.result && *read.result && std::ranges::all_of(read.ranges, [&](ByteRange range) {
+             return holds_range(**read.result, chunk_, range);
+           });
+  }
+
+  const Buffer chunk_ = make_random_bytes(200'000);
+  const Buffer pages_ = seal_pages({}, 0, chunk_.get_span());
+  std::deque<Read> reads_;
+};
+
+TEST_F(ConsecutiveReads, SharedPagesAreRequestedOnceWhateverTheOrderOfTheResponses) {
+  const Read& first = start_read({{0, 10'000}, {100'000, 9000}});
+  const Read& second = start_read({{10'000, 10'000}, {100'000, 9000}});
+  const Read& third = start_read({{19'000, 500}});
+  EXPECT_EQ(second.parts.front().page_count, 2);
+  EXPECT_TRUE(third.parts.empty());
+  serve_read(second);
+  EXPECT_FALSE(second.result);
+  serve_read(first);
+
+  const Read& fourth = start_read({{19'500, 10'000}});
+  EXPECT_EQ(fourth.parts.front().runs.front().pages, (PageRange{5, 3}));
+  serve_read(fourth);
+  for (const Read& read : reads_) EXPECT_TRUE(has_all_ranges(read));
+}
+
+TEST_F(ConsecutiveReads, ReadFailsWithItsPredecessorAndTheNextReusesNothing) {
+  const Read& first = start_read({{0, 10'000}});
+  const Read& second = start_read({{10'000, 10'000}});
+  serve_read(second);
+  first.range_read->finish_part(Error{ErrorCode::kCorruption, "checksum mismatch"});
+  EXPECT_TRUE(second.result && second.result->has_code(ErrorCode::kCorruption));
+  const Read& third = start_read({{20'000, 10'000}});
+  serve_read(third);
+  EXPECT_TRUE(has_all_ranges(third));
+}
+
+TEST_F(ConsecutiveReads, ReadFromAnotherNodeDoesNotWait) {
+  start_read({{0, 10'000}});
+  const Read& second = start_read({{10'000, 10'000}}, 2);
+  serve_read(second);
+  EXPECT_TRUE(has_all_ranges(second));
 }
 
 /// Three data chunks of unequal size, then their parity.
@@ -101,8 +178,16 @@ TEST_F(ParityDecode, SpareSourceDetectsWrongParity) {
 
 TEST(HedgePolicy, TypicalLatencyIgnoresRareStragglers) {
   HedgePolicy policy;
-  for (int i = 0; i < 100; ++i) policy.record_response(i % 20 == 0 ? 5000ms : 40ms, 0);
+  for (int i = 0; i < 100; ++i) policy.record_response({i % 20 == 0 ? 5000ms : 40ms}, 0);
   EXPECT_EQ(policy.get_typical_latency(), 40ms);
+}
+
+TEST(HedgePolicy, SilenceLimitFollowsTheNetworkAndNotTheDisks) {
+  HedgePolicy policy;
+  for (int i = 0; i < 128; ++i) policy.record_response({.latency = 2s, .silence = 40ms}, 0);
+  EXPECT_EQ(policy.get_silence_limit(), 120ms);
+  for (int i = 0; i < 16; ++i) policy.record_response({.latency = 2s, .silence = 500ms}, 0);
+  EXPECT_EQ(policy.get_silence_limit(), 1500ms);
 }
 
 TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {
@@ -115,7 +200,7 @@ TEST(HedgePolicy, HedgesAreASmallShareOfTheBytesRead) {
   HedgePolicy policy;
   int hedge_count = 0;
   for (int i = 0; i < 10'000; ++i) {
-    policy.record_response(1s, 1000);
+    policy.record_response({1s}, 1000);
     hedge_count += policy.take_budget({20s, 1000, 20'000}, 1s);
   }
   EXPECT_NEAR(hedge_count, 10, 1);

@@ -11,16 +11,20 @@ void EventLoop::post_event(std::function<void()> event) {
   condition_.notify_one();
 }
 
-void EventLoop::run_events(std::optional<TimePoint> deadline) {
+void EventLoop::wait_for_event(std::optional<TimePoint> deadline) {
+  std::unique_lock lock(mutex_);
+  const auto has_event = [this] { return !events_.empty(); };
+  if (deadline) {
+    condition_.wait_until(lock, *deadline, has_event);
+  } else {
+    condition_.wait(lock, has_event);
+  }
+}
+
+void EventLoop::run_events() {
   std::vector<std::function<void()>> events;
   {
-    std::unique_lock lock(mutex_);
-    const auto has_event = [this] { return !events_.empty(); };
-    if (deadline) {
-      condition_.wait_until(lock, *deadline, has_event);
-    } else {
-      condition_.wait(lock, has_event);
-    }
+    const std::lock_guard lock(mutex_);
     events.swap(events_);
   }
   for (const auto& event : events) event();

@@ -21,13 +21,14 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// Thread-safe.
   void post_event(std::function<void()> event);
 
-  /// Makes the current or the next run_events() return. Thread-safe.
+  /// Makes the current or the next wait_for_event() return. Thread-safe.
   void wake_thread() {
     post_event([] {});
   }
 
-  /// Runs the queued events, after waiting for the first until `deadline`, if there is one.
-  void run_events(std::optional<TimePoint> deadline);
+  /// Returns when an event is queued, or at `deadline` if there is one.
+  void wait_for_event(std::optional<TimePoint> deadline);
+  void run_events();
 
   /// Drops the queued events and all later ones.
   void close_queue();

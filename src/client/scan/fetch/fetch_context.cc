@@ -19,15 +19,18 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
       next_check_time_(Clock::now() + kCheckInterval) {}
 
-void FetchContext::run_events() {
+void FetchContext::run_events(bool waits_for_event) {
   fetcher.flush_requests();
   directory.flush_requests();
-  loop->run_events(timed_reads_.empty() ? std::nullopt : std::optional(next_check_time_));
+  if (waits_for_event) {
+    loop->wait_for_event(timed_reads_.empty() ? std::nullopt : std::optional(next_check_time_));
+  }
+  loop->run_events();
   const TimePoint now = Clock::now();
   if (now < next_check_time_) return;
   next_check_time_ = now + kCheckInterval;
   typical_latency_ = resources.hedge_policy.get_typical_latency();
-  fetcher.check_requests(HedgePolicy::get_silence_limit(typical_latency_));
+  fetcher.check_requests(resources.hedge_policy.get_silence_limit());
   check_timed_reads(now);
 }
 

@@ -24,8 +24,9 @@ class FetchContext {
 
   void watch_read(std::weak_ptr<TimedRead> read) { timed_reads_.push_back(std::move(read)); }
 
-  /// Sends the queued requests, waits for events or the next timer, and runs them.
-  void run_events();
+  /// Sends the queued requests, and runs the events and the timers. With `waits_for_event` it first
+  /// waits for one.
+  void run_events(bool waits_for_event);
 
   /// Whether `candidate` is overdue on its own, and not because the cluster or the client is busy.
   bool is_straggler(const HedgeCandidate& candidate) const;

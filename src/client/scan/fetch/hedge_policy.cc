@@ -11,8 +11,10 @@ constexpr double kMaxBudgetBytes = 16 << 20;
 constexpr Duration kInitialLatency = 200ms;
 constexpr Duration kMinHedgeDelay = 30ms;
 constexpr Duration kMinUnbudgetedDelay = 1s;
-/// Longer than TCP's shortest retransmission timeout, so that one lost packet is not a failure.
-constexpr Duration kMinSilenceLimit = 250ms;
+/// Three keepalive intervals.
+constexpr Duration kMinSilenceLimit = 120ms;
+/// A new client is busy with its handshakes.
+constexpr Duration kInitialSilenceLimit = 300ms;
 constexpr Duration kMaxSilenceLimit = 3s;
 
 /// A costlier hedge takes longer itself and delays other reads more, so it waits longer.
@@ -23,25 +25,32 @@ double get_delay_factor(const HedgeCandidate& candidate) {
 
 }  // namespace
 
-void HedgePolicy::record_response(Duration latency, uint64_t size_bytes) {
+void HedgePolicy::record_response(ResponseTimes times, uint64_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  latencies_[response_count_++ % latencies_.size()] = latency;
+  recent_times_[response_count_++ % recent_times_.size()] = times;
   budget_bytes_ = std::min(kMaxBudgetBytes, budget_bytes_ + kBudgetFraction * size_bytes);
 }
 
-Duration HedgePolicy::get_typical_latency() const {
+std::optional<Duration> HedgePolicy::get_percentile(Duration ResponseTimes::* member,
+                                                    size_t percent) const {
   std::unique_lock lock(mutex_);
-  auto latencies = latencies_;
-  const size_t count = std::min(response_count_, latencies.size());
+  auto times = recent_times_;
+  const size_t count = std::min(response_count_, times.size());
   lock.unlock();
-  if (count == 0) return kInitialLatency;
-  const auto percentile = latencies.begin() + (count - 1) * 9 / 10;
-  std::nth_element(latencies.begin(), percentile, latencies.begin() + count);
-  return *percentile;
+  if (count == 0) return std::nullopt;
+  const auto percentile = times.begin() + (count - 1) * percent / 100;
+  std::ranges::nth_element(times.begin(), percentile, times.begin() + count, {}, member);
+  return (*percentile).*member;
 }
 
-Duration HedgePolicy::get_silence_limit(Duration typical_latency) {
-  return std::clamp(3 * typical_latency, kMinSilenceLimit, kMaxSilenceLimit);
+Duration HedgePolicy::get_typical_latency() const {
+  return get_percentile(&ResponseTimes::latency, 90).value_or(kInitialLatency);
+}
+
+Duration HedgePolicy::get_silence_limit() const {
+  const std::optional<Duration> silence = get_percentile(&ResponseTimes::silence, 95);
+  return silence ? std::clamp(3 * *silence, kMinSilenceLimit, kMaxSilenceLimit)
+                 : kInitialSilenceLimit;
 }
 
 bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration typical_latency) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
 #include "base/time.h"
 
@@ -16,19 +17,26 @@ struct HedgeCandidate {
   double hedge_bytes = 0;
 };
 
+struct ResponseTimes {
+  Duration latency{};
+  /// The longest time without a byte from the node. Keepalives keep it short on a busy disk.
+  Duration silence{};
+};
+
 /// Decides how long a client waits for a node before it reads elsewhere. Every delay scales with
 /// the client's recent latencies, and hedges have a budget, because the other sources cost up to
 /// 100 times the bytes: on saturated disks they would make all reads slower still
 /// (journal/hedging.md). Thread-safe.
 class HedgePolicy {
  public:
-  void record_response(Duration latency, uint64_t size_bytes);
+  void record_response(ResponseTimes times, uint64_t size_bytes);
 
   /// The 90th percentile of the recent requests.
   Duration get_typical_latency() const;
 
-  /// Returns the silence after which a node that owes a response counts as failed.
-  static Duration get_silence_limit(Duration typical_latency);
+  /// Returns the silence after which a node that owes a response counts as failed. It follows the
+  /// recent silences, which grow with the load on the network and not with that on the disks.
+  Duration get_silence_limit() const;
 
   /// Whether `candidate` has waited long enough for its cost.
   static bool is_overdue(const HedgeCandidate& candidate, Duration typical_latency);
@@ -38,8 +46,11 @@ class HedgePolicy {
   bool take_budget(const HedgeCandidate& candidate, Duration typical_latency);
 
  private:
+  /// Returns nothing before the first response.
+  std::optional<Duration> get_percentile(Duration ResponseTimes::* member, size_t percent) const;
+
   mutable std::mutex mutex_;
-  std::array<Duration, 128> latencies_{};
+  std::array<ResponseTimes, 128> recent_times_{};
   size_t response_count_ = 0;
   /// Negative after a hedge that cost more than had been earned.
   double budget_bytes_ = 0;

@@ -5,18 +5,12 @@
 namespace fidelis {
 namespace {
 
-std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges) {
-  std::vector<PageRange> runs;
-  for (const ByteRange& range : ranges) {
-    const PageRange pages = get_page_range(range);
-    if (pages.page_count == 0) continue;
-    if (!runs.empty() && pages.first_page <= runs.back().get_end_page()) {
-      runs.back().page_count = pages.get_end_page() - runs.back().first_page;
-    } else {
-      runs.push_back(pages);
-    }
-  }
-  return runs;
+/// Returns how many pages from the start of `run` lie inside one of `reusable_runs`.
+uint64_t count_reusable_pages(PageRange run, std::span<const PageRange> reusable_runs) {
+  const auto found =
+      std::ranges::upper_bound(reusable_runs, run.first_page, {}, &PageRange::get_end_page);
+  if (found == reusable_runs.end() || found->first_page > run.first_page) return 0;
+  return std::min(found->get_end_page(), run.get_end_page()) - run.first_page;
 }
 
 Result<Fragment> extract_run(const ChunkKey& chunk, const PageRun& run, const Buffer& pages) {
@@ -52,23 +46,43 @@ uint64_t sum_range_sizes(std::span<const ByteRange> ranges) {
   return size_bytes;
 }
 
-std::vector<RequestPart> plan_request_parts(const ChunkKey& chunk, ChunkKind kind,
-                                            std::span<const ByteRange> ranges) {
-  std::vector<RequestPart> parts;
-  for (const PageRange& run : coalesce_pages(ranges)) {
-    const Buffer whole_payload = run.page_count > kRequestPageCount
-                                     ? Buffer::allocate(run.get_payload_range().size)
+std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges) {
+  std::vector<PageRange> runs;
+  for (const ByteRange& range : ranges) {
+    const PageRange pages = get_page_range(range);
+    if (pages.page_count == 0) continue;
+    if (!runs.empty() && pages.first_page <= runs.back().get_end_page()) {
+      runs.back().page_count = pages.get_end_page() - runs.back().first_page;
+    } else {
+      runs.push_back(pages);
+    }
+  }
+  return runs;
+}
+
+RequestPlan plan_requests(const ChunkKey& chunk, ChunkKind kind, std::span<const PageRange> runs,
+                          std::span<const PageRange> reusable_runs, uint64_t max_page_count) {
+  RequestPlan plan;
+  std::vector<RequestPart>& parts = plan.parts;
+  for (const PageRange& run : runs) {
+    const uint64_t reused_count = count_reusable_pages(run, reusable_runs);
+    const Buffer whole_payload = reused_count > 0 || run.page_count > max_page_count
+                                     ? Buffer::allocate_recycled(run.get_payload_range().size)
                                      : Buffer();
-    for (uint64_t page = run.first_page; page < run.get_end_page(); page += kRequestPageCount) {
-      const uint64_t page_count = std::min(kRequestPageCount, run.get_end_page() - page);
-      if (parts.empty() || parts.back().page_count + page_count > kRequestPageCount) {
+    if (reused_count > 0) {
+      plan.reused_runs.push_back({{run.first_page, reused_count}, whole_payload, run.first_page});
+    }
+    for (uint64_t page = run.first_page + reused_count; page < run.get_end_page();
+         page += max_page_count) {
+      const uint64_t page_count = std::min(max_page_count, run.get_end_page() - page);
+      if (parts.empty() || parts.back().page_count + page_count > max_page_count) {
         parts.push_back({chunk, kind});
       }
       parts.back().runs.push_back({{page, page_count}, whole_payload, run.first_page});
       parts.back().page_count += page_count;
     }
   }
-  return parts;
+  return plan;
 }
 
 proto::ReadChunksRequest make_read_message(const PageRequest& request) {

@@ -10,13 +10,10 @@
 /// Turns byte ranges into ReadChunksRequests, and responses into verified payload. No I/O.
 namespace fidelis {
 
-/// Smaller than the protocol's limit, so that a node's disk, its TLS and ours overlap.
-inline constexpr uint64_t kRequestPageCount = 1024;
-
 struct PageRun {
   PageRange pages;
-  /// For a piece of a run that exceeds one request: the payload of the whole run, which starts at
-  /// `whole_first_page`. Otherwise empty, and the payload stays in the response's buffer.
+  /// For a piece of a run that no single request holds: the payload of the whole run, which starts
+  /// at `whole_first_page`. Otherwise empty, and the payload stays in the response's buffer.
   Buffer whole_payload;
   uint64_t whole_first_page = 0;
 };
@@ -34,6 +31,12 @@ struct PageRequest {
   uint64_t page_count = 0;
 };
 
+struct RequestPlan {
+  std::vector<RequestPart> parts;
+  /// The starts of the runs that begin with reusable pages. No part requests them.
+  std::vector<PageRun> reused_runs;
+};
+
 struct Fragment {
   uint64_t offset = 0;
   Buffer bytes;
@@ -44,10 +47,14 @@ using PartResults = std::vector<Result<std::vector<Fragment>>>;
 
 uint64_t sum_range_sizes(std::span<const ByteRange> ranges);
 
-/// Covers the sorted, disjoint `ranges` with parts of at most kRequestPageCount pages. Gaps are
-/// not requested: the node knows its disk, and reads across those that are cheaper than a seek.
-std::vector<RequestPart> plan_request_parts(const ChunkKey& chunk, ChunkKind kind,
-                                            std::span<const ByteRange> ranges);
+/// Returns the runs of pages that hold the sorted, disjoint `ranges`. Gaps are left out: the node
+/// knows its disk, and reads across those that are cheaper than a seek.
+std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges);
+
+/// Covers `runs` with parts of at most `max_page_count` pages, except where a run begins inside one
+/// of `reusable_runs`. Both lists come from coalesce_pages().
+RequestPlan plan_requests(const ChunkKey& chunk, ChunkKind kind, std::span<const PageRange> runs,
+                          std::span<const PageRange> reusable_runs, uint64_t max_page_count);
 
 proto::ReadChunksRequest make_read_message(const PageRequest& request);
 

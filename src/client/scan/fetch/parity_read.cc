@@ -46,8 +46,9 @@ ParityRead::~ParityRead() { context_.free_parity_bytes += reserved_bytes_; }
 
 bool ParityRead::check_progress(TimePoint now) {
   for (Member& member : members_) {
-    const HedgeCandidate candidate{now - member.start_time, size_bytes_, 1.0 * size_bytes_};
-    if (!member.read || member.is_hedged || !context_.is_straggler(candidate)) continue;
+    if (!member.read || member.is_hedged) continue;
+    const HedgeCandidate candidate{member.read->get_age(now), size_bytes_, 1.0 * size_bytes_};
+    if (!context_.is_straggler(candidate)) continue;
     Member* const spare = find_next_member(false);
     if (spare == nullptr) {
       // The check is not worth a straggler, because the records have checksums of their own.
@@ -124,7 +125,6 @@ void ParityRead::start_members(size_t source_count, bool accepts_suspect_node) {
 void ParityRead::start_member(Member& member) {
   const proto::Chunk& chunk = get_chunk(record_->stripe, member.location.chunk.slot_index, false);
   member.is_started = true;
-  member.start_time = Clock::now();
   member.read = context_.fetcher.start_read(
       member.location, clip_ranges(ranges_, chunk.size_bytes()),
       bind_weakly(*this, [member_index = &member - members_.data()](

@@ -34,7 +34,6 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   struct Member {
     ChunkLocation location;
     bool is_started = false;
-    TimePoint start_time;
     /// Null unless pending.
     std::shared_ptr<RangeRead> read;
     bool is_hedged = false;

@@ -34,9 +34,7 @@ RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> 
       stats_(stats) {}
 
 RangeFetcher::~RangeFetcher() {
-  for (const Call& call : calls_) {
-    if (call.cancel) call.cancel();
-  }
+  for (const Call& call : calls_) call.cancel();
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
@@ -69,60 +67,77 @@ bool RangeFetcher::is_node_healthy(uint32_t node_id) {
 
 std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& location,
                                                     std::span<const ByteRange> ranges,
-                                                    FragmentsCallback callback) {
-  auto read = std::make_shared<RangeRead>();
-  read->callback_ = std::move(callback);
+                                                    FragmentsCallback callback, ReadOrder order) {
+  const auto found = nodes_.find(location.node_id);
+  auto read = std::make_shared<RangeRead>(
+      location, found != nodes_.end() ? found->second.health : std::make_shared<NodeHealth>(),
+      std::move(callback));
   const auto finish_later = [&](Result<std::vector<Fragment>> result) {
-    read->health_ = std::make_shared<NodeHealth>();
-    read->pending_part_count_ = 1;
-    loop_->post_event([weak_read = std::weak_ptr(read), result = std::move(result)] {
-      if (const auto locked = weak_read.lock()) finish_part(*locked, result);
-    });
+    loop_->post_event(
+        std::bind_front(bind_weakly(*read, &RangeRead::finish_part), std::move(result)));
     return read;
   };
 
-  std::vector<RequestPart> parts = plan_request_parts(location.chunk, location.kind, ranges);
-  if (parts.empty()) return finish_later(std::vector<Fragment>());
-  const auto found = nodes_.find(location.node_id);
+  std::vector<RequestPart> parts = read->plan_parts(
+      ranges, resources_.read_sizer.get_request_page_count(), std::move(order.predecessor));
+  if (read->is_complete()) return finish_later(std::vector<Fragment>());
   if (found == nodes_.end()) {
     return finish_later(
         make_error(ErrorCode::kUnavailable, "no address for node_id={}", location.node_id));
   }
-
-  Node& node = found->second;
-  read->health_ = node.health;
-  read->pending_part_count_ = parts.size();
   for (RequestPart& part : parts) {
-    if (node.queued_request.page_count + part.page_count > kRequestPageCount) queue_call(node);
-    if (node.queued_reads.empty()) queued_nodes_.push_back(&node);
-    node.queued_request.page_count += part.page_count;
-    node.queued_request.parts.push_back(std::move(part));
-    node.queued_reads.emplace_back(read);
+    queue_part(found->second, std::move(part), read, order.output_fraction);
   }
   return read;
 }
 
-void RangeFetcher::flush_requests() {
+void RangeFetcher::queue_part(Node& node, RequestPart part, const std::shared_ptr<RangeRead>& read,
+                              double output_fraction) {
+  if (node.queued_request.page_count + part.page_count >
+      resources_.read_sizer.get_request_page_count()) {
+    queue_call(node);
+  }
+  if (node.queued_reads.empty()) {
+    queued_nodes_.push_back(&node);
+    node.queued_output_fraction = output_fraction;
+  }
+  node.queued_output_fraction = std::min(node.queued_output_fraction, output_fraction);
+  node.queued_request.page_count += part.page_count;
+  node.queued_request.parts.push_back(std::move(part));
+  node.queued_reads.emplace_back(read);
+}
+
+void RangeFetcher::close_requests() {
   for (Node* node : queued_nodes_) {
     if (!node->queued_reads.empty()) queue_call(*node);
   }
   queued_nodes_.clear();
-  link_share_.set_active(!calls_.empty());
-  while (!unsent_calls_.empty() &&
-         pending_bytes_ < link_share_.get_limit_bytes() + stalled_bytes_) {
-    const auto call = unsent_calls_.front();
-    unsent_calls_.pop_front();
-    call->reads.empty() ? static_cast<void>(calls_.erase(call)) : send_call(call);
+}
+
+void RangeFetcher::flush_requests() {
+  close_requests();
+  link_share_.set_active(!calls_.empty() || !unsent_calls_.empty());
+  if (unsent_calls_.empty()) return;
+  const uint64_t limit_bytes = link_share_.get_limit_bytes(
+      calls_.empty() ? Duration::zero() : Clock::now() - calls_.front().start_time);
+  while (!unsent_calls_.empty() && pending_bytes_ < limit_bytes + stalled_bytes_) {
+    Call call = std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped());
+    if (call.has_waiting_read()) send_call(std::move(call));
   }
 }
 
 void RangeFetcher::queue_call(Node& node) {
   auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
-  unsent_calls_.push_back(calls_.insert(calls_.end(), {&node, std::exchange(node.queued_reads, {}),
-                                                       std::move(request), Clock::now()}));
+  unsent_calls_.emplace(node.queued_output_fraction,
+                        Call{&node, std::exchange(node.queued_reads, {}), std::move(request)});
 }
 
-void RangeFetcher::send_call(std::list<Call>::iterator call) {
+void RangeFetcher::send_call(Call unsent_call) {
+  const auto call = calls_.insert(calls_.end(), std::move(unsent_call));
+  call->start_time = Clock::now();
+  for (const std::weak_ptr<RangeRead>& weak_read : call->reads) {
+    if (const auto read = weak_read.lock()) read->record_send(call->start_time);
+  }
   Node& node = *call->node;
   const std::shared_ptr<const PageRequest> request = call->request;
   node.pending_bytes += call->get_size_bytes();
@@ -132,18 +147,19 @@ void RangeFetcher::send_call(std::list<Call>::iterator call) {
   call->cancel = rpc_client_.start_call<proto::ReadChunksResponse>(
       node.endpoint.address(), message, {.timeout = kRequestTimeout},
       [this, call, request, loop = loop_,
-       start_time = Clock::now()](const Result<Reply<proto::ReadChunksResponse>>& reply) {
+       start_time = call->start_time](const Result<Reply<proto::ReadChunksResponse>>& reply) {
         const Duration latency = Clock::now() - start_time;
         // Verified here, while the decrypted bytes are still in this core's cache.
         auto results = reply ? extract_parts(*request, *reply) : reply.get_error();
-        loop->post_event([this, call, latency, results = std::move(results)]() mutable {
-          finish_call(call, latency, std::move(results));
+        const uint64_t cost_bytes = reply ? reply->message.request_cost_bytes() : 0;
+        loop->post_event([this, call, latency, cost_bytes, results = std::move(results)]() mutable {
+          finish_call(call, latency, cost_bytes, std::move(results));
         });
       });
 }
 
 void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration latency,
-                               Result<PartResults> results) {
+                               uint64_t request_cost_bytes, Result<PartResults> results) {
   const Call call = std::move(*call_iterator);
   calls_.erase(call_iterator);
   Node& node = *call.node;
@@ -157,7 +173,9 @@ void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration
   record_stats(call, latency, results);
   if (results) {
     node.health->record_response();
-    resources_.hedge_policy.record_response(latency, call.get_size_bytes());
+    resources_.hedge_policy.record_response({latency, call.longest_silence}, call.get_size_bytes());
+    resources_.read_sizer.record_request_cost(request_cost_bytes);
+    link_share_.record_response(call.get_size_bytes());
   } else if (results.get_error().is_retryable()) {
     node.health->record_failure();
   }
@@ -172,7 +190,7 @@ void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration
       result = result.get_error().add_context(
           fmt::format("node_id={} machine={}", node.endpoint.node_id(), node.endpoint.machine()));
     }
-    if (const auto read = call.reads[i].lock()) finish_part(*read, result);
+    if (const auto read = call.reads[i].lock()) read->finish_part(result);
   }
 }
 
@@ -194,23 +212,13 @@ void RangeFetcher::record_stats(const Call& call, Duration latency,
   }
 }
 
-void RangeFetcher::finish_part(RangeRead& read, const Result<std::vector<Fragment>>& fragments) {
-  if (!read.callback_) return;
-  if (!fragments) return std::exchange(read.callback_, {})(fragments.get_error());
-  for (const Fragment& fragment : *fragments) {
-    read.fragments_.add_fragment(fragment.offset, fragment.bytes);
-  }
-  if (--read.pending_part_count_ == 0)
-    std::exchange(read.callback_, {})(std::move(read.fragments_));
-}
-
 void RangeFetcher::check_requests(Duration silence_limit) {
   detect_silent_nodes(silence_limit);
   for (Call& call : calls_) {
-    if (!call.reads.empty() &&
-        std::ranges::all_of(call.reads, &std::weak_ptr<RangeRead>::expired)) {
+    call.longest_silence = std::max(call.longest_silence, call.node->silence);
+    if (!call.reads.empty() && !call.has_waiting_read()) {
       call.reads.clear();
-      if (call.cancel) call.cancel();
+      call.cancel();
     }
   }
 }
@@ -229,10 +237,12 @@ void RangeFetcher::detect_silent_nodes(Duration silence_limit) {
   std::vector<NodeHealth*> silent_nodes;
   std::set<std::string_view> failed_machines;
   stalled_bytes_ = 0;
-  for (const auto& [node_id, node] : nodes_) {
+  for (auto& [node_id, node] : nodes_) {
     if (node.health->is_suspect()) stalled_bytes_ += node.pending_bytes;
-    const bool is_silent = node.pending_bytes > 0 && rpc_client_.get_silence_duration(
-                                                         node.endpoint.address()) >= silence_limit;
+    node.silence = node.pending_bytes > 0
+                       ? rpc_client_.get_silence_duration(node.endpoint.address())
+                       : Duration::zero();
+    const bool is_silent = node.silence >= silence_limit;
     if (is_silent) silent_nodes.push_back(node.health.get());
     if (is_silent || (node.was_avoided && node.health->is_suspect())) {
       failed_machines.insert(node.endpoint.machine());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <algorithm>
 #include <list>
 #include <map>
 #include <memory>
@@ -9,33 +9,17 @@
 #include "client/chunk_transfer.h"
 #include "client/scan/fetch/event_loop.h"
 #include "client/scan/fetch/link_share.h"
-#include "client/scan/fetch/page_request.h"
+#include "client/scan/fetch/range_read.h"
 #include "client/scan/scan_resources.h"
 
 namespace fidelis {
 
-struct ChunkLocation {
-  ChunkKey chunk;
-  ChunkKind kind = ChunkKind::kSampleMajor;
-  uint32_t node_id = 0;
-};
-
-using FragmentsCallback = std::function<void(Result<ChunkFragments>)>;
-
-/// A pending read of one chunk. Destroying it cancels the callback.
-class RangeRead {
- public:
-  /// Whether the node has failed or gone silent, so that the read may never finish.
-  bool is_stalled() const { return health_->is_suspect(); }
-
- private:
-  friend class RangeFetcher;
-
-  std::shared_ptr<NodeHealth> health_;
-  /// Empty once it has run.
-  FragmentsCallback callback_;
-  ChunkFragments fragments_;
-  size_t pending_part_count_ = 0;
+struct ReadOrder {
+  /// The fraction of its batch that the output passes before it needs the read. Reads that exceed
+  /// the scan's share of the link are sent in this order.
+  double output_fraction = 0;
+  /// An earlier read whose pages are not requested again, or null.
+  std::shared_ptr<RangeRead> predecessor;
 };
 
 /// Reads verified byte ranges from nodes, with one request per node for all the reads between two
@@ -57,9 +41,12 @@ class RangeFetcher {
   /// range inside one fragment. Errors: kCorruption; kNotFound; those of the RPC.
   std::shared_ptr<RangeRead> start_read(const ChunkLocation& location,
                                         std::span<const ByteRange> ranges,
-                                        FragmentsCallback callback);
+                                        FragmentsCallback callback, ReadOrder order = {});
 
-  /// Sends the queued reads, oldest first, as far as this scan's share of the link allows.
+  /// Keeps later reads out of the requests of the queued ones, which then do not wait for them.
+  void close_requests();
+
+  /// Sends the queued reads, as far as this scan's share of the link allows.
   void flush_requests();
 
   /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
@@ -76,8 +63,12 @@ class RangeFetcher {
     PageRequest queued_request;
     /// One per part of `queued_request`.
     std::vector<std::weak_ptr<RangeRead>> queued_reads;
+    /// The least of its parts'.
+    double queued_output_fraction = 0;
     /// Of the calls that have been sent and not finished.
     uint64_t pending_bytes = 0;
+    /// As of the latest check.
+    Duration silence{};
     /// Whether this scan has chosen another source because the node was suspect.
     bool was_avoided = false;
   };
@@ -86,18 +77,25 @@ class RangeFetcher {
     /// Emptied when the call is cancelled.
     std::vector<std::weak_ptr<RangeRead>> reads;
     std::shared_ptr<const PageRequest> request;
+    /// These are set when the call is sent.
     TimePoint start_time;
-    /// Empty until the call is sent.
     CancelFunction cancel;
+    /// Of the node while this call was pending, as far as the checks saw it.
+    Duration longest_silence{};
 
     uint64_t get_size_bytes() const { return request->page_count * kPageBytes; }
+    bool has_waiting_read() const {
+      return !std::ranges::all_of(reads, &std::weak_ptr<RangeRead>::expired);
+    }
   };
 
+  void queue_part(Node& node, RequestPart part, const std::shared_ptr<RangeRead>& read,
+                  double output_fraction);
   void queue_call(Node& node);
-  void send_call(std::list<Call>::iterator call);
-  void finish_call(std::list<Call>::iterator call, Duration latency, Result<PartResults> results);
+  void send_call(Call unsent_call);
+  void finish_call(std::list<Call>::iterator call, Duration latency, uint64_t request_cost_bytes,
+                   Result<PartResults> results);
   void record_stats(const Call& call, Duration latency, const Result<PartResults>& results);
-  static void finish_part(RangeRead& read, const Result<std::vector<Fragment>>& fragments);
   void detect_silent_nodes(Duration silence_limit);
 
   ScanResources& resources_;
@@ -107,9 +105,10 @@ class RangeFetcher {
   ScanStats& stats_;
   std::map<uint32_t, Node> nodes_;
   std::vector<Node*> queued_nodes_;
-  /// Oldest first.
+  /// By ReadOrder::output_fraction.
+  std::multimap<double, Call> unsent_calls_;
+  /// Those that have been sent, oldest first.
   std::list<Call> calls_;
-  std::deque<std::list<Call>::iterator> unsent_calls_;
   uint64_t pending_bytes_ = 0;
   /// The part of `pending_bytes_` that suspect nodes owed at the last check; it loads no link.
   uint64_t stalled_bytes_ = 0;

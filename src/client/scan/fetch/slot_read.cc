@@ -36,19 +36,18 @@ ChunkPlacements get_placements(const proto::Slot& slot) {
 
 std::shared_ptr<SlotRead> SlotRead::start_read(FetchContext& context,
                                                std::shared_ptr<const SlotSources> sources,
-                                               PlanFunction plan_ranges) {
-  auto read = std::make_shared<SlotRead>(context, std::move(sources), std::move(plan_ranges));
+                                               ReadPlan plan) {
+  auto read = std::make_shared<SlotRead>(context, std::move(sources), std::move(plan));
   context.watch_read(read);
   read->advance_read();
   return read;
 }
 
-SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sources,
-                   PlanFunction plan_ranges)
+SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sources, ReadPlan plan)
     : context_(context),
       sources_(std::move(sources)),
       state_(*sources_->state),
-      plan_ranges_(std::move(plan_ranges)),
+      plan_(std::move(plan)),
       tried_source_mask_(state_.failed_source_mask),
       tried_placements_(get_placements(state_.slot)) {}
 
@@ -92,7 +91,7 @@ bool SlotRead::check_progress(TimePoint now) {
 void SlotRead::hedge_straggler(TimePoint now) {
   const SourceRead& attempt = *attempts_.front();
   // A parity read replaces its own stragglers.
-  if (!is_direct(attempt.get_source())) return;
+  if (!attempt.get_range_read()) return;
   const RankedSource* next = find_next_source(false);
   if (next == nullptr) return;
   const RankedSource& current =
@@ -101,7 +100,7 @@ void SlotRead::hedge_straggler(TimePoint now) {
   const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
   const double index_bytes = has_index ? 0 : chunk.index_size_bytes();
   const HedgeCandidate candidate{
-      now - attempt.get_start_time(), attempt.get_pending_bytes(),
+      attempt.get_range_read()->get_age(now), attempt.get_pending_bytes(),
       attempt.get_pending_bytes() * std::max(1.0, next->cost_bytes / current.cost_bytes) +
           index_bytes * (is_direct(next->source) ? 1 : kParityCostFactor)};
   if (!context_.is_straggler(candidate)) return;
@@ -114,7 +113,7 @@ void SlotRead::start_source(Source source) {
   if (!is_direct(source) && !state_.record) return request_record(TimePoint::min());
   tried_source_mask_ |= get_source_bit(source);
   const auto attempt = std::make_shared<SourceRead>(
-      context_, state_, source, plan_ranges_,
+      context_, state_, source, plan_,
       bind_weakly(*this, [source](SlotRead& read, Result<SlotData> data) {
         read.finish_source(source, std::move(data));
       }));
@@ -125,8 +124,10 @@ void SlotRead::start_source(Source source) {
 void SlotRead::finish_source(Source source, Result<SlotData> data) {
   if (has_ended_) return;
   if (data) {
+    const auto attempt = std::ranges::find(attempts_, source, &SourceRead::get_source);
+    if (attempt != attempts_.end()) range_read_ = (*attempt)->get_range_read();
     attempts_.clear();
-    if (plan_ranges_) {
+    if (plan_.plan_ranges) {
       context_.stats.degraded_read_count += source != sources_->ranking.front().source;
       context_.stats.parity_read_count += !is_direct(source);
     }

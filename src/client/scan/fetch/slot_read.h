@@ -25,13 +25,11 @@ using ChunkPlacements = std::array<uint64_t, 6>;
 /// locations between rounds. When no source is left it fails the scan. Destroying it cancels it.
 class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead> {
  public:
-  /// An empty `plan_ranges` reads only the index.
   static std::shared_ptr<SlotRead> start_read(FetchContext& context,
                                               std::shared_ptr<const SlotSources> sources,
-                                              PlanFunction plan_ranges = {});
+                                              ReadPlan plan = {});
 
-  SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sources,
-           PlanFunction plan_ranges);
+  SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sources, ReadPlan plan);
 
   /// Null until the read has succeeded.
   const std::shared_ptr<const SlotData>& get_data() const { return data_; }
@@ -57,8 +55,10 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   FetchContext& context_;
   const std::shared_ptr<const SlotSources> sources_;
   SlotState& state_;
-  const PlanFunction plan_ranges_;
+  const ReadPlan plan_;
   std::shared_ptr<const SlotData> data_;
+  /// The read that gave `data_`, whose last pages the next read of the slot reuses.
+  std::shared_ptr<RangeRead> range_read_;
   bool has_ended_ = false;
   /// Oldest first.
   std::vector<std::shared_ptr<SourceRead>> attempts_;

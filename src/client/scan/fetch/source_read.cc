@@ -2,11 +2,11 @@
 
 namespace fidelis {
 
-SourceRead::SourceRead(FetchContext& context, SlotState& state, Source source,
-                       const PlanFunction& plan_ranges, Callback callback)
+SourceRead::SourceRead(FetchContext& context, SlotState& state, Source source, const ReadPlan& plan,
+                       Callback callback)
     : context_(context),
       state_(state),
-      plan_ranges_(plan_ranges),
+      plan_(plan),
       callback_(std::move(callback)),
       record_(state.record),
       chunk_(get_chunk(state.slot, source == Source::kSecondary)),
@@ -32,7 +32,7 @@ void SourceRead::start_read() {
   fetch_planned_ranges();
 }
 
-void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step) {
+void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order) {
   pending_bytes_ = sum_range_sizes(ranges);
   auto callback = bind_weakly(*this, next_step);
   if (data_.source == Source::kRecovery) {
@@ -43,7 +43,7 @@ void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step) {
     parity_read_ =
         ParityRead::start_read(context_, record_, state_.slot_index, std::move(ranges), callback);
   } else {
-    range_read_ = context_.fetcher.start_read(location_, ranges, callback);
+    range_read_ = context_.fetcher.start_read(location_, ranges, callback, std::move(order));
   }
 }
 
@@ -107,7 +107,7 @@ void SourceRead::open_index(Result<ChunkFragments> fragments) {
 
 void SourceRead::fetch_planned_ranges() {
   state_.indexes.try_emplace(data_.digest, data_.index);
-  auto ranges = plan_ranges_ ? plan_ranges_(data_.index) : std::vector<ByteRange>();
+  auto ranges = plan_.plan_ranges ? plan_.plan_ranges(data_.index) : std::vector<ByteRange>();
   if (ranges && !ranges->empty() && ranges->back().get_end() > chunk_.size_bytes()) {
     ranges =
         make_error(ErrorCode::kCorruption, "the index gives end={} in a chunk of size_bytes={}",
@@ -117,7 +117,11 @@ void SourceRead::fetch_planned_ranges() {
     return context_.loop->post_event(
         std::bind_front(bind_weakly(*this, &SourceRead::finish_read), ranges.get_error()));
   }
-  fetch_ranges(ranges.take_value(), &SourceRead::finish_read);
+  std::weak_ptr<RangeRead>& latest_read = state_.latest_reads[location_.chunk.is_secondary];
+  range_read_.reset();
+  fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
+               {plan_.output_fraction, latest_read.lock()});
+  if (range_read_) latest_read = range_read_;
   data_.planned_bytes = pending_bytes_;
 }
 

@@ -25,6 +25,8 @@ struct SlotState {
   std::map<Digest, OpenedIndex> indexes;
   /// By the source that they try first.
   std::map<Source, std::weak_ptr<SlotRead>> index_reads;
+  /// Of the planned ranges of the primary and of the secondary. A SlotRead keeps one alive.
+  std::array<std::weak_ptr<RangeRead>, 2> latest_reads;
   /// The primary that `slot` describes, once Source::kRecovery has rebuilt it.
   Buffer recovered_chunk;
   /// Bit i is set once Source i has failed permanently at the current locations.
@@ -44,6 +46,13 @@ struct SlotData {
 /// Returns the sorted, disjoint ranges to read from the chunk that has the given index.
 using PlanFunction = std::function<Result<std::vector<ByteRange>>(const OpenedIndex&)>;
 
+struct ReadPlan {
+  /// Empty to read only the index.
+  PlanFunction plan_ranges;
+  /// As in ReadOrder.
+  double output_fraction = 0;
+};
+
 /// One attempt to read a slot from one source: the index unless it is cached, then the planned
 /// ranges. It keeps the slot's version from its start, so the two always match. Destroying it
 /// cancels it.
@@ -52,15 +61,16 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   using Callback = std::function<void(Result<SlotData>)>;
 
   /// Source::kParity and Source::kRecovery need `state.record`. The references must outlive it.
-  SourceRead(FetchContext& context, SlotState& state, Source source,
-             const PlanFunction& plan_ranges, Callback callback);
+  SourceRead(FetchContext& context, SlotState& state, Source source, const ReadPlan& plan,
+             Callback callback);
   ~SourceRead() { *is_cancelled_ = true; }
 
   /// The callback runs as a later event.
   void start_read();
 
   Source get_source() const { return data_.source; }
-  TimePoint get_start_time() const { return start_time_; }
+  /// The pending or finished read of a direct source, else null.
+  const std::shared_ptr<RangeRead>& get_range_read() const { return range_read_; }
   /// Of the index or of the planned ranges, whichever is being read.
   uint64_t get_pending_bytes() const { return pending_bytes_; }
   /// Whether it waits for a node that has failed or gone silent.
@@ -69,7 +79,7 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
  private:
   using Step = void (SourceRead::*)(Result<ChunkFragments>);
 
-  void fetch_ranges(std::vector<ByteRange> ranges, Step next_step);
+  void fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order = {});
   void start_recovery();
   void finish_recovery(Result<RecoveredChunk> recovered);
   void open_index(Result<ChunkFragments> fragments);
@@ -78,9 +88,8 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
 
   FetchContext& context_;
   SlotState& state_;
-  const PlanFunction& plan_ranges_;
+  const ReadPlan& plan_;
   const Callback callback_;
-  const TimePoint start_time_ = Clock::now();
   const std::shared_ptr<const LocatedStripe> record_;
   const proto::Chunk chunk_;
   const ChunkLocation location_;

@@ -27,6 +27,7 @@ class BatchStream {
  private:
   bool open_groups();
   bool request_windows();
+  void request_window(GroupReader& group, uint64_t max_size_bytes);
   bool produce_segments();
   RowPosition find_frontier() const;
 
@@ -42,6 +43,9 @@ class BatchStream {
   size_t next_group_index_ = 0;
   uint64_t buffered_bytes_ = 0;
   uint64_t estimated_site_count_ = 0;
+  /// Of all the windows so far.
+  uint64_t requested_bytes_ = 0;
+  uint64_t requested_site_count_ = 0;
 };
 
 }  // namespace fidelis

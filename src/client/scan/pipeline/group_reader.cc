@@ -117,12 +117,11 @@ double GroupReader::estimate_site_size() const {
   return (cell_bytes + site_column_bytes + 1) / get_site_count();
 }
 
-uint32_t GroupReader::choose_window_end() const {
+uint32_t GroupReader::choose_window_end(uint64_t max_size_bytes) const {
   // The remaining sites are divided evenly, so that the last window is not a sliver.
   const double remaining_count = get_site_count() - requested_rank_;
   const double window_count = std::clamp(
-      std::ceil(remaining_count * site_size_bytes_ / (context_.limits.window_size_bytes + 1)), 1.0,
-      remaining_count);
+      std::ceil(remaining_count * site_size_bytes_ / (max_size_bytes + 1)), 1.0, remaining_count);
   const auto last_rank =
       requested_rank_ + static_cast<uint32_t>(remaining_count / window_count) - 1;
   uint32_t end_rank = selection_.find_unit_end(last_rank, unit_site_count_);
@@ -135,24 +134,26 @@ uint32_t GroupReader::choose_window_end() const {
   return end_rank;
 }
 
-uint64_t GroupReader::request_window() {
-  const RankRange ranks{requested_rank_, choose_window_end()};
+uint64_t GroupReader::request_window(uint64_t max_size_bytes, double output_fraction) {
+  const RankRange ranks{requested_rank_, choose_window_end(max_size_bytes)};
   requested_rank_ = ranks.end;
-  request_pages(ranks.end);
+  request_pages(ranks.end, output_fraction);
   Window& window = windows_.emplace_back(
       Window{ranks.end, static_cast<uint64_t>((ranks.end - ranks.first) * site_size_bytes_) + 1});
-  for (TileStream& tile : tiles_) window.tile_reads.push_back(tile.request_sites(ranks));
+  for (TileStream& tile : tiles_) {
+    window.tile_reads.push_back(tile.request_sites(ranks, output_fraction));
+  }
   return window.size_bytes;
 }
 
-void GroupReader::request_pages(uint32_t end_rank) {
+void GroupReader::request_pages(uint32_t end_rank, double output_fraction) {
   std::vector<SitePageLoad*> loads;
   while (requested_page_rank_ < end_rank) {
     loads.push_back(&page_loads_[requested_page_count_++]);
     requested_page_rank_ += loads.back()->count_selected_sites();
   }
   start_page_loads(context_.fetch, locator_->get_sources(), locator_->get_index_data(),
-                   context_.request.site_columns, loads);
+                   context_.request.site_columns, loads, output_fraction);
   for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), description_);
 }
 

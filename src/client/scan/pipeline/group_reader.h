@@ -29,8 +29,10 @@ class GroupReader {
   /// The shortest unit of the tiles.
   uint32_t get_unit_site_count() const { return unit_site_count_; }
 
-  /// Requests the next window's cells and site pages. Returns its estimated size in bytes.
-  uint64_t request_window();
+  uint32_t get_requested_site_count() const { return requested_rank_; }
+  /// Requests the cells and site pages of a window of up to about `max_size_bytes`. Returns its
+  /// estimated size in bytes. `output_fraction` is as in ReadOrder.
+  uint64_t request_window(uint64_t max_size_bytes, double output_fraction);
 
   /// Appends the next segment's rows to `rows`; returns false when its input has not arrived.
   /// Subtracts the size of a window that this finishes from `buffered_bytes`.
@@ -49,8 +51,8 @@ class GroupReader {
   void finish_opening();
   void update_unit_site_count();
   double estimate_site_size() const;
-  uint32_t choose_window_end() const;
-  void request_pages(uint32_t end_rank);
+  uint32_t choose_window_end(uint64_t max_size_bytes) const;
+  void request_pages(uint32_t end_rank, double output_fraction);
   bool check_arrival(Window& window);
   uint32_t choose_segment_end(const Window& window) const;
   std::vector<SegmentTile> make_segment_tiles(const Window& window, RankRange ranks,

@@ -11,11 +11,14 @@ constexpr uint64_t kTargetBlockBytes = 1 << 20;
 constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
 /// Prefetch per disk, and per tile when there are more tiles than disks.
 constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
-constexpr uint64_t kMaxWindowBytesPerTile = 4 << 20;
+/// A window is at most this fraction of the bytes before it, or this multiple of the shortest one.
+constexpr uint64_t kWindowGrowthDivisor = 16;
+constexpr uint64_t kMaxWindowFactor = 4;
 constexpr size_t kMaxOpenGroupCount = 32;
 
 uint64_t estimate_site_size(const BatchPlan& plan) {
-  constexpr uint64_t kSiteColumnBytes = 64;
+  // Decoded and formatted.
+  constexpr uint64_t kSiteColumnBytes = 192;
   return kSiteColumnBytes + plan.batch->field_ids.size() * (sizeof(FieldShape) + sizeof(void*));
 }
 
@@ -36,6 +39,18 @@ uint64_t weigh_long_units(const BatchPlan& plan) {
 
 }  // namespace
 
+uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
+  const uint64_t source_bytes = std::max(kPrefetchBytesPerSource, 2 * min_read_bytes);
+  return std::min<uint64_t>(max_prefetch_size_bytes, prefetch_source_count * source_bytes);
+}
+
+uint64_t BatchLimits::get_window_size(uint64_t min_read_bytes, uint64_t requested_bytes) const {
+  const uint64_t min_size_bytes = source_count * min_read_bytes;
+  return std::min(get_prefetch_size(min_read_bytes) / 2,
+                  std::clamp(requested_bytes / kWindowGrowthDivisor, min_size_bytes,
+                             kMaxWindowFactor * min_size_bytes));
+}
+
 ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,
                               size_t node_count, size_t thread_count) {
   ScanLimits limits;
@@ -53,8 +68,6 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
   // Four stages take half of the limit. The rest covers a segment's successor, which is allocated
   // before it is freed, and the memory that the allocators retain.
   const uint64_t stage_bytes = memory_limit_bytes / 8;
-  const uint64_t prefetch_bytes =
-      std::min(stage_bytes, kPrefetchBytesPerSource * std::max<uint64_t>(node_count, source_count));
   limits.target_block_size_bytes =
       std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
   limits.max_running_block_count = 2 * thread_count + 3;
@@ -69,12 +82,12 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     const double share = std::min(1.0, 1.0 * sources / std::max<uint64_t>(source_count, 1));
     const auto take_share = [&](uint64_t total) { return static_cast<uint64_t>(total * share); };
     limits.batches.push_back({
-        .window_size_bytes =
-            std::min(take_share(prefetch_bytes) / 2, kMaxWindowBytesPerTile * sources),
-        .prefetch_size_bytes = take_share(prefetch_bytes),
+        .max_prefetch_size_bytes = take_share(stage_bytes),
+        .source_count = sources,
+        .prefetch_source_count = share * std::max<uint64_t>(node_count, source_count),
         .open_group_count =
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
-        .decoded_page_count = 2 + take_share(4 * thread_count),
+        .decoded_page_count = 2 + take_share(2 * thread_count),
         .target_segment_size_bytes = take_share(limits.target_block_size_bytes),
         .max_segment_size_bytes = take_share(stage_bytes),
         .max_stage_size_bytes =

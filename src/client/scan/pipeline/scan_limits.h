@@ -11,9 +11,11 @@
 namespace fidelis {
 
 struct BatchLimits {
-  /// Compressed bytes of one window, and of all the windows that are requested or buffered.
-  uint64_t window_size_bytes = 0;
-  uint64_t prefetch_size_bytes = 0;
+  /// Caps the compressed bytes of all the windows that are requested or buffered.
+  uint64_t max_prefetch_size_bytes = 0;
+  /// The chunks that one window reads, and this batch's share of the disks or chunks to keep busy.
+  uint64_t source_count = 0;
+  double prefetch_source_count = 0;
   /// Site groups whose indexes are read ahead of the windows.
   size_t open_group_count = 0;
   /// Site pages that are decoded ahead of the segments.
@@ -25,6 +27,12 @@ struct BatchLimits {
   uint64_t max_stage_size_bytes = 0;
   /// Sizes this batch's part of a row.
   RowSizeModel row_model;
+
+  /// `min_read_bytes` is ReadSizer::get_min_tile_read_bytes().
+  uint64_t get_prefetch_size(uint64_t min_read_bytes) const;
+  /// Windows grow with the `requested_bytes` before them: short ones let decoding overlap the reads
+  /// of a short scan, and long ones cost fewer requests.
+  uint64_t get_window_size(uint64_t min_read_bytes, uint64_t requested_bytes) const;
 };
 
 struct ScanLimits {

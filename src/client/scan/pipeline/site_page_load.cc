@@ -10,7 +10,7 @@ uint32_t SitePageLoad::count_selected_sites() const {
 
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
                       const SlotData& index_data, SiteColumnMask columns,
-                      std::span<SitePageLoad* const> pages) {
+                      std::span<SitePageLoad* const> pages, double output_fraction) {
   std::vector<uint32_t> page_indexes;
   for (SitePageLoad* load : pages) {
     if (load->sites) continue;
@@ -21,15 +21,15 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
   }
   if (page_indexes.empty()) return;
 
-  const auto read = SlotRead::start_read(
-      context, sources,
-      [page_indexes, columns](const OpenedIndex& index) -> Result<std::vector<ByteRange>> {
-        // A withdrawal may have replaced the chunk since the pages were chosen.
-        if (page_indexes.back() >= index.site->get_pages().size()) {
-          return make_error(ErrorCode::kCorruption, "no page_index={}", page_indexes.back());
-        }
-        return index.site->plan_ranges(page_indexes, columns);
-      });
+  const auto plan_ranges = [page_indexes,
+                            columns](const OpenedIndex& index) -> Result<std::vector<ByteRange>> {
+    // A withdrawal may have replaced the chunk since the pages were chosen.
+    if (page_indexes.back() >= index.site->get_pages().size()) {
+      return make_error(ErrorCode::kCorruption, "no page_index={}", page_indexes.back());
+    }
+    return index.site->plan_ranges(page_indexes, columns);
+  };
+  const auto read = SlotRead::start_read(context, sources, {plan_ranges, output_fraction});
   for (SitePageLoad* load : pages) {
     if (!load->sites) load->read = read;
   }

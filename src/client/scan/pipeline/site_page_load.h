@@ -27,7 +27,7 @@ struct SitePageLoad {
 /// Takes `columns` of `pages` from the client's cache, and starts one read for the others.
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
                       const SlotData& index_data, SiteColumnMask columns,
-                      std::span<SitePageLoad* const> pages);
+                      std::span<SitePageLoad* const> pages, double output_fraction = 0);
 
 /// What a worker needs to decode a page that has arrived. It may outlive the scan.
 struct SitePageTask {

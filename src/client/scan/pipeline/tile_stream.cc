@@ -35,13 +35,14 @@ uint64_t TileStream::measure_selection() const {
   return ranges ? sum_range_sizes(*ranges) : 0;
 }
 
-std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks) {
+std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks, double output_fraction) {
   if (ranks.end <= get_requested_end()) return latest_read_;
   ranks.end = selection_.find_unit_end(ranks.end - 1, get_unit_site_count());
   latest_read_ = std::make_shared<TileRead>(TileRead{
       SlotRead::start_read(
           context_.fetch, sources_,
-          [this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); }),
+          {[this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); },
+           output_fraction}),
       ranks});
   return latest_read_;
 }

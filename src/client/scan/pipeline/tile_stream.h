@@ -42,7 +42,7 @@ class TileStream {
   /// Returns the end of the ranks that the reads so far cover.
   uint32_t get_requested_end() const { return latest_read_ ? latest_read_->ranks.end : 0; }
   /// Returns a read that covers `ranks`, which follow those of the previous call.
-  std::shared_ptr<TileRead> request_sites(RankRange ranks);
+  std::shared_ptr<TileRead> request_sites(RankRange ranks, double output_fraction);
 
   /// Returns whether `read` has arrived; if not, the scan is waiting for it.
   bool check_arrival(TileRead& read);
