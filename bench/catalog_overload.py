@@ -109,7 +109,9 @@ def main() -> None:
             before = {name: read_cpu_seconds(cluster, voters, name) for name in ("coord*", "etcd")}
             measure_overload(cluster, paths, arguments.timeout)
             for program, initial_seconds in before.items():
-                pairs = zip(read_cpu_seconds(cluster, voters, program), initial_seconds, strict=True)
+                pairs = zip(
+                    read_cpu_seconds(cluster, voters, program), initial_seconds, strict=True
+                )
                 print(f"{program} CPU seconds:", *(f"{end - start:.1f}" for end, start in pairs))
 
 

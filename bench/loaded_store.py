@@ -30,6 +30,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--samples", type=int, default=1024, help="samples per batch")
     parser.add_argument("--sites", type=int, default=2_200_000, help="distinct sites")
     parser.add_argument("--genes", type=int, default=0, help="0 for one per 4,000 sites")
+    parser.add_argument("--profile", choices=["all", "gt"], default="all", help="stored fields")
     parser.add_argument("--seed", type=int, default=1, help="seed of the cohort and the trace")
     parser.add_argument("--users", type=int, default=120, help="users with a certificate each")
     parser.add_argument("--seconds", type=float, default=30, help="duration of each run")
@@ -64,6 +65,14 @@ class LoadedStore:
         path = self.write_batch(batch_index)
         self.cluster.run_command("ingest", "--batch", path.stem, path, timeout=None)
         path.unlink()
+
+    def get_peer_path(self, batch_index: int) -> Path:
+        """Returns the indexed BCF of a batch of a store that was opened `for_peers`."""
+        return self.cluster.directory.parent / "peers" / f"batch-{batch_index}.bcf"
+
+    def ingest_peer_batch(self, batch_index: int) -> None:
+        path = self.cohort.write_batch(self.get_peer_path(batch_index).parent, batch_index)
+        self.cluster.run_command("ingest", "--batch", path.stem, path, timeout=None)
 
     def add_users(self, user_count: int) -> None:
         for index in range(user_count):
@@ -126,17 +135,30 @@ def finish_load(process: subprocess.Popen[str]) -> LoadResult:
 
 
 @contextlib.contextmanager
-def open_loaded_store(arguments: argparse.Namespace) -> Iterator[LoadedStore]:
-    cohort = Cohort(arguments.samples, arguments.sites, "all", arguments.genes, arguments.seed)
+def open_loaded_store(
+    arguments: argparse.Namespace, *, for_peers: bool = False
+) -> Iterator[LoadedStore]:
+    """`for_peers` keeps the input files, and lets the nodes cache all that is read.
+
+    The kernel's cache does the same for a peer's files.
+    """
+    cohort = Cohort(
+        arguments.samples, arguments.sites, arguments.profile, arguments.genes, arguments.seed
+    )
     with contextlib.ExitStack() as stack:
         directory = arguments.store or stack.enter_context(
             tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory)
         )
-        cluster = stack.enter_context(Cluster(Path(directory) / "cluster", arguments.machines))
+        node_options = {"cache_size_bytes": 4 << 30} if for_peers else {}
+        cluster = stack.enter_context(
+            Cluster(Path(directory) / "cluster", arguments.machines, node_options=node_options)
+        )
         store = LoadedStore(cluster, cohort, arguments)
+        ingest_batch = store.ingest_peer_batch if for_peers else store.ingest_batch
         for batch_index in range(int(cluster.get_status()["batch_count"]), arguments.batches):
-            store.ingest_batch(batch_index)
+            ingest_batch(batch_index)
         cluster.wait_for_chunks(timeout=3600)
         store.add_users(arguments.users)
-        store.restart_nodes()
+        if not for_peers:
+            store.restart_nodes()
         yield store

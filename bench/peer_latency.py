@@ -26,12 +26,11 @@ def time_commands(commands: list[Command]) -> float:
     return time.monotonic() - start_time
 
 
-def make_tools(store: LoadedStore) -> dict[str, Callable[[QueryRecord], list[Command]]]:
+def make_tools(
+    store: LoadedStore, has_vcztools: bool
+) -> dict[str, Callable[[QueryRecord], list[Command]]]:
     cohort = store.cohort
-    directory = store.cluster.directory.parent / "peers"
-    paths = [cohort.write_batch(directory, index) for index in range(store.batch_count)]
-    for path in paths:
-        run_program("vcf2zarr", "convert", "-p", 16, path, path.with_suffix(".vcz"), timeout=None)
+    paths = [store.get_peer_path(index) for index in range(store.batch_count)]
 
     def get_selection(record: QueryRecord) -> Command:
         if record.regions:
@@ -45,27 +44,41 @@ def make_tools(store: LoadedStore) -> dict[str, Callable[[QueryRecord], list[Com
         return [paths[record.sample_indexes[0] // cohort.samples_per_batch]]
 
     view: Command = [get_program_path(), "view", f"--config={store.cluster.config_path}", "-Ou"]
-    return {
+    tools: dict[str, Callable[[QueryRecord], list[Command]]] = {
         "fidelis": lambda record: [[*view, *get_selection(record)]],
         "bcftools": lambda record: [
             ["bcftools", "view", "-Ou", "--threads=6", *get_selection(record), path]
             for path in get_paths(record)
         ],
-        "vcztools": lambda record: [
+    }
+    if has_vcztools:
+        for path in paths:
+            conversion = (
+                "vcf2zarr",
+                "convert",
+                "--force",
+                "-p",
+                16,
+                path,
+                path.with_suffix(".vcz"),
+            )
+            run_program(*conversion, timeout=None)
+        tools["vcztools"] = lambda record: [
             ["vcztools", "view", *get_selection(record), path.with_suffix(".vcz")]
             for path in get_paths(record)
-        ],
-    }
+        ]
+    return tools
 
 
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--region-queries", type=int, default=100, help="region scans per tool")
     parser.add_argument("--genome-queries", type=int, default=5, help="sample scans per tool")
+    parser.add_argument("--no-vcztools", action="store_true", help="its conversion takes longest")
     parser.set_defaults(users=1, disk_rate=0)
     arguments = parser.parse_args()
-    with open_loaded_store(arguments) as store:
-        tools = make_tools(store)
+    with open_loaded_store(arguments, for_peers=True) as store:
+        tools = make_tools(store, not arguments.no_vcztools)
         counts = {"region/all": arguments.region_queries, "genome/all": arguments.genome_queries}
         for query_class, count in counts.items():
             # This run draws the trace, and checks the store's answer to each of its queries.
@@ -81,7 +94,8 @@ def main() -> None:
                 p50, p99 = get_percentile(values, 50), get_percentile(values, 99)
                 print(
                     f"{query_class:11}{name:9} p50 {p50:8.3f} s  p99 {p99:8.3f} s  "
-                    f"max {max(values):8.3f} s  fidelis p99 / p99 = {own_p99 / p99:.4f}"
+                    f"max {max(values):8.3f} s  fidelis p99 / p99 = {own_p99 / p99:.4f}",
+                    flush=True,
                 )
 
 

@@ -1,7 +1,8 @@
 #include "bench/load/answer.h"
 
-#include <cstring>
+#include <bit>
 
+#include "base/byte_io.h"
 #include "base/digest.h"
 
 namespace fidelis::bench {
@@ -11,19 +12,17 @@ constexpr uint32_t kTaskSiteCount = 256;
 /// No record of the cohort is longer, and no two start at one position.
 constexpr uint32_t kMaxRecordLength = 10;
 
-uint64_t make_site_seed(uint32_t batch_index, uint32_t contig_index, int64_t position) {
-  return mix_bits(uint64_t{batch_index} << 40 | uint64_t{contig_index} << 32 | position);
+uint64_t make_site_key(uint32_t batch_index, uint32_t contig_index, uint64_t position) {
+  return uint64_t{batch_index} << 40 | uint64_t{contig_index} << 32 | position;
 }
 
-uint64_t hash_row(uint64_t site_seed, size_t field_index, ByteSpan row) {
-  uint64_t word = 0;
+/// Returns the hash of a site after one more of its rows. The 8 bytes at `row` are readable.
+uint64_t hash_row(uint64_t site_hash, const uint8_t* row, size_t size_bytes) {
   // A sample scan has rows of a few bytes, for which a call to the CRC would dominate the scan.
-  if (row.size() <= sizeof(word)) {
-    for (const uint8_t byte : row) word = word << 8 | byte;
-  } else {
-    word = compute_crc32c(row);
-  }
-  return mix_bits((site_seed + field_index) * (2 * row.size() + 1) ^ word);
+  const uint64_t word = size_bytes < sizeof(uint64_t)
+                            ? load_unaligned<uint64_t>(row) & ((uint64_t{1} << 8 * size_bytes) - 1)
+                            : compute_crc32c({row, size_bytes});
+  return (site_hash * 0x9e3779b97f4a7c15) + word + std::rotr(uint64_t{size_bytes}, 8);
 }
 
 uint32_t parse_trailing_number(const std::string& name) {
@@ -79,15 +78,18 @@ Answer BlockSummarizer::summarize_block(const RowBlock& block) const {
   Answer answer{.row_count = block.row_count};
   for (size_t batch = 0; batch < block.batches.size(); ++batch) {
     const BatchRows& rows = block.batches[batch];
-    for (uint32_t site = 0; site < rows.sites->get_site_count(); ++site) {
-      const uint64_t seed = make_site_seed(
-          batch_indexes_[batch], contig_indexes_[block.contig_index], rows.sites->positions[site]);
-      for (size_t field = 0; field < rows.cells.columns.size(); ++field) {
-        const FieldColumn& column = rows.cells.columns[field];
-        const size_t size_bytes = column.shapes[site].get_cell_size() * rows.cells.sample_count;
-        answer.checksum += hash_row(seed, field, {column.rows[site], size_bytes});
-      }
+    std::vector<uint64_t> hashes(rows.sites->positions.begin(), rows.sites->positions.end());
+    for (uint64_t& hash : hashes) {
+      hash = make_site_key(batch_indexes_[batch], contig_indexes_[block.contig_index], hash);
     }
+    const size_t sample_count = rows.cells.sample_count;
+    for (const FieldColumn& column : rows.cells.columns) {
+      const FieldShape* shape = column.shapes.data();
+      const uint8_t* const* row = column.rows.data();
+      for (uint64_t& hash : hashes)
+        hash = hash_row(hash, *row++, (shape++)->get_cell_size() * sample_count);
+    }
+    for (const uint64_t hash : hashes) answer.checksum += mix_bits(hash);
   }
   return answer;
 }
@@ -119,10 +121,13 @@ Answer compute_expected_answer(const Cohort& cohort, uint32_t batch_count, const
         if (!cohort.is_site_listed(site, batch_index)) continue;
         is_listed = true;
         cohort.generate_rows(site, sample_indexes, query.genotypes_only, rows);
-        const uint64_t seed = make_site_seed(batch_index, site.contig_index, site.position);
-        for (size_t field = 0; field < rows.size(); ++field) {
-          part.checksum += hash_row(seed, field, rows[field].values);
+        uint64_t hash = make_site_key(batch_index, site.contig_index, site.position);
+        for (FieldRow& row : rows) {
+          const size_t size_bytes = row.values.size();
+          row.values.resize(size_bytes + sizeof(uint64_t));
+          hash = hash_row(hash, row.values.data(), size_bytes);
         }
+        part.checksum += mix_bits(hash);
       }
       part.row_count += is_listed;
     }

@@ -30,6 +30,8 @@ struct Options {
   size_t memory_limit_bytes = ScanRequest().memory_limit_bytes;
   size_t site_cache_bytes = size_t{256} << 20;
   bool disables_hedging = false;
+  bool reads_all_site_columns = false;
+  bool skips_check = false;
 };
 
 struct QueryRecord {
@@ -94,7 +96,7 @@ class LoadDriver {
     size_t bad_count = 0;
     for (const QueryRecord& record : records_) {
       std::string error = record.status ? "" : record.status.get_error().message;
-      if (record.status) {
+      if (record.status && !options_.skips_check) {
         const auto [entry, is_new] = expected_answers.try_emplace(record.query);
         if (is_new) {
           entry->second =
@@ -151,10 +153,13 @@ class LoadDriver {
   Status run_scan(ScanClient& client, QueryRecord& record) {
     ScanRequest request = make_scan_request(cohort_, options_.batch_count, record.query);
     request.memory_limit_bytes = options_.memory_limit_bytes;
+    if (options_.reads_all_site_columns) request.site_columns = kAllSiteColumns;
     const auto scan = FIDELIS_TRY(client.open_scan(std::move(request)));
     const BlockSummarizer summarizer(scan->get_snapshot());
     Status status = scan->run_scan<Answer>(
-        [&](RowBlock& block) -> Result<Answer> { return summarizer.summarize_block(block); },
+        [&](RowBlock& block) -> Result<Answer> {
+          return options_.skips_check ? Answer() : summarizer.summarize_block(block);
+        },
         [&](Answer part) -> Status {
           record.answer.add_answer(part);
           return {};
@@ -242,6 +247,10 @@ void add_options(CLI::App& application, Options& options) {
   application.add_option("--memory-limit", options.memory_limit_bytes, "Bytes per scan");
   application.add_option("--site-cache", options.site_cache_bytes, "Bytes per user");
   application.add_flag("--no-hedging", options.disables_hedging, "Never hedge a slow read");
+  application.add_flag("--all-site-columns", options.reads_all_site_columns,
+                       "Read ID, QUAL, FILTER and INFO too");
+  application.add_flag("--no-check", options.skips_check,
+                       "Compute no checksum, to time queries that another run has checked");
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "codec/site_chunk.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "codec/site_page.h"

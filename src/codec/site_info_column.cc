@@ -1,7 +1,8 @@
+#include <algorithm>
 #include <unordered_map>
 
 #include "codec/site_chunk.h"
-#include "codec/site_streams.h"
+#include "codec/site_values.h"
 #include "codec/typed_value.h"
 
 namespace fidelis {
@@ -23,11 +24,18 @@ void visit_keys(ByteSpan keys, Function function) {
 /// Returns how many pairs each key has in the page.
 std::vector<size_t> count_pairs(const DictionaryColumn& key_lists) {
   if (key_lists.size_bytes == 0) return {};
-  std::vector<size_t> site_counts(key_lists.entries.offsets.size() - 1);
-  for (const uint32_t entry_index : key_lists.entry_indexes) ++site_counts[entry_index];
+  std::vector<size_t> site_counts(key_lists.get_entry_count());
+  // Counted in runs, because most sites have one list, whose increments would wait for each other.
+  const std::span<const uint32_t> indexes = key_lists.entry_indexes;
+  for (auto run = indexes.begin(); run != indexes.end();) {
+    const auto run_end =
+        std::find_if(run, indexes.end(), [&](uint32_t index) { return index != *run; });
+    site_counts[*run] += run_end - run;
+    run = run_end;
+  }
   std::vector<size_t> pair_counts;
   for (uint32_t entry_index = 0; entry_index < site_counts.size(); ++entry_index) {
-    visit_keys(key_lists.entries.get_value(entry_index), [&](size_t key) {
+    visit_keys(key_lists.get_entry(entry_index), [&](size_t key) {
       if (key >= pair_counts.size()) pair_counts.resize(key + 1);
       pair_counts[key] += site_counts[entry_index];
     });

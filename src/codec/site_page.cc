@@ -1,6 +1,8 @@
 #include "codec/site_page.h"
 
-#include "codec/site_streams.h"
+#include <algorithm>
+
+#include "codec/site_values.h"
 #include "codec/typed_value.h"
 
 namespace fidelis {
@@ -22,7 +24,8 @@ void append_formats(Bytes& output, const std::vector<RecordFormat>& formats) {
 }
 
 Result<std::vector<RecordFormat>> read_formats(ByteReader& page_reader) {
-  const Buffer table = FIDELIS_TRY(read_stream(page_reader, kMaxPageColumnSizeBytes));
+  const ScratchArray<uint8_t> table =
+      FIDELIS_TRY(read_stream(page_reader, kMaxPageColumnSizeBytes));
   ByteReader reader(table);
   std::vector<RecordFormat> formats;
   while (!reader.get_remaining().empty()) {
@@ -52,25 +55,31 @@ void append_core(Bytes& output, const SiteBlock& sites) {
   append_integers(output, sites.format_indexes);
 }
 
+template <typename T>
+Status read_integer_column(ByteReader& reader, size_t site_count, std::vector<T>& column) {
+  const ScratchArray<T> values = FIDELIS_TRY(read_integers<T>(reader, site_count));
+  column.assign(values.begin(), values.end());
+  return {};
+}
+
 Status read_core(ByteReader& reader, const SitePage& page, SiteBlock& sites) {
   const auto gaps = FIDELIS_TRY(read_integers<uint64_t>(reader, page.site_count));
   sites.contig_index = page.contig_index;
-  sites.positions.resize(page.site_count);
   auto position = static_cast<uint64_t>(page.first_position);
   uint64_t all_gap_bits = 0;
-  for (size_t site = 0; site < gaps.size(); ++site) {
-    all_gap_bits |= gaps[site];
-    position += gaps[site];
-    sites.positions[site] = static_cast<int64_t>(position);
+  for (uint64_t& gap : gaps) {
+    all_gap_bits |= gap;
+    gap = position += gap;
   }
+  sites.positions.assign(gaps.begin(), gaps.end());
   // With gaps below 2^47, the sum over a page cannot wrap around.
   if (all_gap_bits >> 47 != 0 || sites.positions.back() != page.last_position) {
     return make_site_corruption_error("positions");
   }
-  sites.reference_lengths = FIDELIS_TRY(read_integers<uint32_t>(reader, page.site_count));
-  sites.allele_counts = FIDELIS_TRY(read_integers<uint16_t>(reader, page.site_count));
+  FIDELIS_TRY(read_integer_column(reader, page.site_count, sites.reference_lengths));
+  FIDELIS_TRY(read_integer_column(reader, page.site_count, sites.allele_counts));
   sites.formats = FIDELIS_TRY(read_formats(reader));
-  sites.format_indexes = FIDELIS_TRY(read_integers<uint32_t>(reader, page.site_count));
+  FIDELIS_TRY(read_integer_column(reader, page.site_count, sites.format_indexes));
   if (std::ranges::max(sites.format_indexes) >= sites.formats.size()) {
     return make_site_corruption_error("format index");
   }
@@ -130,6 +139,7 @@ SitePage describe_page(const SiteBlock& sites) {
 
 Status decode_site_column(const SitePage& page, SiteColumn column, ByteSpan bytes,
                           SiteBlock& sites) {
+  const codec::ScratchScope scratch_scope;
   ByteReader reader(bytes);
   switch (column) {
     case kSiteCore:
@@ -142,7 +152,7 @@ Status decode_site_column(const SitePage& page, SiteColumn column, ByteSpan byte
       sites.ids = FIDELIS_TRY(read_byte_column(reader, page.site_count));
       break;
     case kSiteQualities:
-      sites.quality_bits = FIDELIS_TRY(read_integers<uint32_t>(reader, page.site_count));
+      FIDELIS_TRY(read_integer_column(reader, page.site_count, sites.quality_bits));
       break;
     case kSiteFilters:
       sites.filters = FIDELIS_TRY(read_byte_column(reader, page.site_count));

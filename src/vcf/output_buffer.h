@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstring>
 #include <string_view>
 #include <vector>
@@ -17,8 +18,10 @@ inline uint8_t* copy_bytes(ByteSpan bytes, uint8_t* output) {
     std::memcpy(output, bytes.data(), sizeof(word));
     std::memcpy(output + size - sizeof(word), bytes.data() + size - sizeof(word), sizeof(word));
   };
-  if (size > 16) {
+  if (size > 32) {
     std::memcpy(output, bytes.data(), size);
+  } else if (size > 16) {
+    copy_ends(std::array<uint64_t, 2>{});
   } else if (size >= 8) {
     copy_ends(uint64_t{});
   } else if (size >= 4) {
@@ -62,6 +65,7 @@ class OutputBuffer {
   }
   void retain_buffer(Buffer buffer) { retained_buffers_.push_back(std::move(buffer)); }
 
+  bool has_references() const { return !references_.empty(); }
   size_t get_copied_size() const { return copied_size_; }
   /// Returns the sequence as non-empty pieces, valid until the next change.
   std::vector<ByteSpan> list_segments() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "codec/typed_value.h"
@@ -26,6 +27,10 @@ inline size_t get_typed_index_size(uint32_t value) {
 }
 
 inline uint8_t* write_typed_index(uint8_t* output, uint32_t value) {
+  if (value <= 127) [[likely]] {
+    store_unaligned(output, static_cast<uint16_t>(0x11 | (value << 8)));
+    return output + 2;
+  }
   output[0] = 0x10 | static_cast<uint8_t>(choose_integer_type(value));
   store_unaligned(output + 1, value);
   return output + get_typed_index_size(value);
@@ -42,6 +47,8 @@ inline uint8_t* write_type_descriptor(uint8_t* output, FieldShape shape) {
 
 /// Writes a typed vector of the narrowest type that holds `values`.
 inline uint8_t* write_typed_indexes(uint8_t* output, std::span<const uint32_t> values) {
+  if (values.size() == 1) [[likely]]
+    return write_typed_index(output, values[0]);
   uint32_t all_bits = 0;
 #pragma clang loop vectorize(disable) unroll(disable)
   for (const uint32_t value : values) all_bits |= value;
@@ -55,6 +62,15 @@ inline uint8_t* write_typed_indexes(uint8_t* output, std::span<const uint32_t> v
   return output;
 }
 
+/// By one-byte type descriptor, the size of the value's elements.
+inline constexpr auto kShortValueSizes = [] {
+  std::array<uint8_t, 0xf0> sizes{};
+  for (size_t descriptor = 0; descriptor < sizes.size(); ++descriptor) {
+    sizes[descriptor] = get_value_size(static_cast<ValueType>(descriptor & 7)) * (descriptor >> 4);
+  }
+  return sizes;
+}();
+
 /// Calls `visit_pair` with each InfoPair of `info`, and returns false when the bytes are invalid.
 template <typename Visitor>
 bool visit_info_pairs(ByteSpan info, const Visitor& visit_pair) {
@@ -64,7 +80,7 @@ bool visit_info_pairs(ByteSpan info, const Visitor& visit_pair) {
     if (info.size() >= 3 && info[0] == 0x11 && info[2] < 0xf0) [[likely]] {
       const FieldShape shape{static_cast<ValueType>(info[2] & 7),
                              static_cast<uint32_t>(info[2] >> 4)};
-      const size_t size_bytes = shape.get_cell_size();
+      const size_t size_bytes = kShortValueSizes[info[2]];
       if (size_bytes > info.size() - 3) return false;
       pair = {info[1], {shape, info.subspan(3, size_bytes)}, info.first(3 + size_bytes)};
     } else {
@@ -84,7 +100,7 @@ inline TypedValue take_typed_value(ByteSpan& bytes) {
   if (!bytes.empty() && bytes[0] < 0xf0) [[likely]] {
     const FieldShape shape{static_cast<ValueType>(bytes[0] & 7),
                            static_cast<uint32_t>(bytes[0] >> 4)};
-    if (const size_t size_bytes = shape.get_cell_size(); size_bytes < bytes.size()) {
+    if (const size_t size_bytes = kShortValueSizes[bytes[0]]; size_bytes < bytes.size()) {
       return {shape, std::exchange(bytes, bytes.subspan(1 + size_bytes)).subspan(1, size_bytes)};
     }
   }

@@ -152,6 +152,23 @@ def test_every_output_type_has_the_same_records(store, tmp_path, selection):
             assert content.endswith(BGZF_EOF_BLOCK) and gzip.decompress(content).startswith(magic)
 
 
+@pytest.mark.parametrize(
+    "selection",
+    [
+        ["--batch=batch0"],
+        ["--batch=batch0", "-G"],
+        ["--batch=batch0", "-s", "^a7"],
+        ["-s", "a5"],
+        ["-s", "a5", "--no-info"],
+        ["-s", "a5,a6", "--fields=DP"],
+        ["-s", "a5,a6", "--fields=DP", "--non-reference"],
+    ],
+)
+def test_bcf_of_one_batch_has_the_records_of_its_vcf(store, tmp_path, selection):
+    store.run_command("view", "-Ou", "-o", tmp_path / "output", *selection)
+    assert read_bcftools_records(tmp_path / "output") == store.view_records(*selection)
+
+
 def test_layouts_give_identical_bytes_from_their_own_chunks(store, tmp_path):
     outputs = []
     for layout, other in (("position", "sample"), ("sample", "position")):

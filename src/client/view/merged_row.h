@@ -33,6 +33,10 @@ struct FieldCells {
   TypedValue get_cell(size_t sample_index) const {
     return {shape, {data + (sample_index * shape.get_cell_size()), shape.get_cell_size()}};
   }
+  /// The values of the first `sample_count` cells.
+  TypedValue get_cells(size_t sample_count) const {
+    return {shape, {data, sample_count * shape.get_cell_size()}};
+  }
 };
 
 inline FieldCells get_field_cells(const RowBlock& block, const SiteSource& source,

@@ -66,15 +66,10 @@ class RecordBuilder {
     return {};
   }
 
-  bool has_alternate_call() const {
-    return allele_counts_.size() > 1 &&
-           std::any_of(allele_counts_.begin() + 1, allele_counts_.end(), std::identity());
-  }
-
   Status visit_row(const MergedRow& row) {
     if (plan_.counts_alleles || plan_.options.is_non_reference_only) {
       count_row_alleles(plan_, block_, row, allele_counts_);
-      if (plan_.options.is_non_reference_only && !has_alternate_call()) return {};
+      if (plan_.options.is_non_reference_only && !has_alternate_call(allele_counts_)) return {};
     }
     site_merger_.merge_site(row, allele_counts_, record_.site);
     if (const Status status = cell_merger_.merge_cells(row, record_); !status) {
@@ -97,10 +92,7 @@ class RecordBuilder {
 
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
                            const std::function<Status(const OutputRecord&)>& visit_record) {
-  if (plan.contig_indexes[block.contig_index] == kNoKey) {
-    return make_error(ErrorCode::kCorruption, "no batch header defines contig_index={}",
-                      block.contig_index);
-  }
+  FIDELIS_TRY(plan.map_contig_index(block.contig_index));
   RecordBuilder builder(plan, block, visit_record);
   const bool merges_alleles = plan.options.merges_alleles && plan.batches.size() > 1;
   return merges_alleles ? builder.visit_rows_with_merged_alleles() : builder.visit_stored_rows();

@@ -1,9 +1,9 @@
 #include "client/view/site_merger.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/text.h"
+#include "client/view/computed_info.h"
 
 namespace fidelis {
 namespace {
@@ -14,35 +14,6 @@ constexpr uint32_t kPassKeyIndex = 0;
 uint8_t* reserve_bytes(Bytes& buffer, size_t size_bytes) {
   if (buffer.size() < size_bytes) buffer.resize(size_bytes);
   return buffer.data();
-}
-
-size_t get_max_pair_size(size_t value_count) { return kMaxKeyPrefixBytes + (4 * value_count); }
-
-/// Writes AC, AN or AF at `output` and advances it. Returns the number of pairs written: none where
-/// the value is undefined.
-uint32_t write_computed_pair(uint8_t*& output, int32_t key_index, InfoAction action,
-                             std::span<const uint32_t> allele_counts) {
-  if (allele_counts.size() < (action == InfoAction::kAlleleNumber ? 1 : 2)) return 0;
-  const std::span<const uint32_t> alternate_counts = allele_counts.subspan(1);
-  output = write_typed_index(output, key_index);
-  if (action == InfoAction::kAlleleCounts) {
-    output = write_typed_indexes(output, alternate_counts);
-    return 1;
-  }
-  const uint32_t total = std::accumulate(allele_counts.begin(), allele_counts.end(), 0U);
-  if (action == InfoAction::kAlleleNumber) {
-    output = write_typed_index(output, total);
-    return 1;
-  }
-  output = write_type_descriptor(
-      output, {ValueType::kFloat, static_cast<uint32_t>(alternate_counts.size())});
-  for (const double count : alternate_counts) {
-    store_unaligned(output, total == 0
-                                ? kMissingFloatBits
-                                : std::bit_cast<uint32_t>(static_cast<float>(count / total)));
-    output += sizeof(float);
-  }
-  return 1;
 }
 
 }  // namespace
@@ -72,27 +43,16 @@ void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> alle
 }
 
 const InfoColumn& SiteMerger::get_info_column(const SiteSource& source) const {
-  const SiteBlock& sites = get_sites(block_, source);
-  return plan_.options.includes_info ? sites.info : sites.structural_info;
+  return plan_.options.get_info_column(get_sites(block_, source));
 }
 
 void SiteMerger::recompute_info(std::span<const uint32_t> allele_counts, OutputSite& site) {
   uint8_t* const start = reserve_bytes(
-      info_, site.info.size() + (site.info_pair_count * get_max_pair_size(allele_counts.size())));
+      info_,
+      get_max_subset_info_size(site.info.size(), site.info_pair_count, allele_counts.size()));
   uint8_t* end = start;
-  uint32_t pair_count = 0;
-  visit_info_pairs(site.info, [&](const InfoPair& pair) {
-    // A single batch keeps its dictionary indexes.
-    const InfoAction action = plan_.get_info_action(pair.key_index);
-    if (action == InfoAction::kCopy) {
-      end = copy_bytes(pair.bytes, end);
-      ++pair_count;
-    } else if (action != InfoAction::kDrop) {
-      pair_count += write_computed_pair(end, pair.key_index, action, allele_counts);
-    }
-  });
+  site.info_pair_count = write_subset_info(end, plan_.info_actions, site.info, allele_counts);
   site.info = {start, end};
-  site.info_pair_count = pair_count;
 }
 
 void SiteMerger::merge_ids(const MergedRow& row, OutputSite& site) {

@@ -2,9 +2,9 @@
 
 #include <atomic>
 
+#include "client/view/bcf_block.h"
 #include "client/view/output_file.h"
 #include "client/view/record_builder.h"
-#include "vcf/bcf_encoder.h"
 #include "vcf/bgzf_compressor.h"
 #include "vcf/vcf_formatter.h"
 
@@ -31,12 +31,7 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
   OutputBuffer buffer;
   buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
   if (format.is_bcf) {
-    FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) {
-      return append_bcf_record(plan.header, record, buffer);
-    }));
-    for (const BatchRows& batch : block.batches) {
-      for (const Buffer& storage : batch.cell_storage) buffer.retain_buffer(storage);
-    }
+    FIDELIS_TRY(append_bcf_block(plan, block, buffer));
   } else {
     VcfFormatter formatter(plan.header, buffer);
     FIDELIS_TRY(visit_block_records(

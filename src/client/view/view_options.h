@@ -20,6 +20,9 @@ struct ViewOptions {
   bool merges_alleles = false;
 
   bool includes_field(std::string_view name) const;
+  const InfoColumn& get_info_column(const SiteBlock& sites) const {
+    return includes_info ? sites.info : sites.structural_info;
+  }
   /// Sets the fields and site columns that `request` must read.
   void configure_request(ScanRequest& request) const;
 };

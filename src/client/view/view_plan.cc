@@ -139,6 +139,12 @@ void build_header(ViewPlan& plan, const ScanSnapshot& snapshot, const HeaderMerg
 
 }  // namespace
 
+Result<int32_t> ViewPlan::map_contig_index(uint32_t snapshot_index) const {
+  if (contig_indexes[snapshot_index] != kNoKey) return contig_indexes[snapshot_index];
+  return make_error(ErrorCode::kCorruption, "no batch header defines contig_index={}",
+                    snapshot_index);
+}
+
 ViewPlan make_view_plan(const ScanSnapshot& snapshot, const ViewOptions& options,
                         const std::vector<std::string>& sample_names) {
   ViewPlan plan{.options = options, .site_mode = choose_site_mode(snapshot, options)};

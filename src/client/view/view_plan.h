@@ -1,7 +1,9 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "client/scan/scan_snapshot.h"
 #include "client/view/view_options.h"
 #include "vcf/output_header.h"
@@ -29,6 +31,11 @@ enum class InfoAction : uint8_t {
   kAlleleNumber,
   kAlleleFrequencies,
 };
+
+/// `actions` is by output key index.
+inline InfoAction find_info_action(std::span<const InfoAction> actions, int32_t key_index) {
+  return static_cast<size_t>(key_index) < actions.size() ? actions[key_index] : InfoAction::kDrop;
+}
 
 /// How the values of a FORMAT field depend on the allele list.
 enum class AlleleDependence : uint8_t {
@@ -90,9 +97,10 @@ struct ViewPlan {
   int32_t allele_number_key_index = kNoKey;
   int32_t unlisted_count_key_index = kNoKey;
 
+  /// Errors: kCorruption when no batch header defines the contig.
+  Result<int32_t> map_contig_index(uint32_t snapshot_index) const;
   InfoAction get_info_action(int32_t key_index) const {
-    return static_cast<size_t>(key_index) < info_actions.size() ? info_actions[key_index]
-                                                                : InfoAction::kDrop;
+    return find_info_action(info_actions, key_index);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "base/files.h"
 #include "base/random.h"
@@ -92,6 +93,18 @@ TEST(SiteChunk, RoundTripsEveryColumn) {
     EXPECT_EQ(encoded.summary.digest, compute_digest(encoded.chunk));
     EXPECT_EQ(decode_site_chunk(encoded.chunk).take_value(), pages) << "seed=" << seed;
   }
+}
+
+TEST(SiteChunk, NearlyConstantColumnsCostUnderABitPerSite) {
+  SiteBlock sites = generate_pages(1, {4096})[0];
+  for (size_t site = 0; site < 4096; ++site) {
+    // Exceptions at both ends, and with a gap that needs two bytes.
+    const bool is_exception =
+        site == 0 || site == 4095 || (site > 1000 && mix_bits(site) % 50 == 0);
+    sites.quality_bits[site] = is_exception ? mix_bits(site) % 3 : 0x7f800001;
+  }
+  const EncodedSitePage page = encode_site_page(sites).take_value();
+  EXPECT_LT(page.columns[std::countr_zero<unsigned>(kSiteQualities)].size(), 256);
 }
 
 TEST(SiteChunk, IndexDescribesThePages) {

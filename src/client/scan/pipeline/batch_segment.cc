@@ -1,6 +1,8 @@
 #include "client/scan/pipeline/batch_segment.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 namespace fidelis {
 namespace {
@@ -11,13 +13,19 @@ uint8_t* lay_out_column(FieldColumn& column, size_t column_index, std::span<cons
                         size_t sample_count, uint8_t* next_row) {
   FieldShape* shape = column.shapes.data();
   uint8_t** row = column.rows.data();
+  std::vector<size_t> row_sizes;
   for (const auto& [page, range] : slices) {
-    const FieldShape* shapes = &page->format_shapes[column_index * page->sites->formats.size()];
+    const size_t format_count = page->sites->formats.size();
+    const auto shapes =
+        std::span(page->format_shapes).subspan(column_index * format_count, format_count);
+    row_sizes.clear();
+    for (const FieldShape& format_shape : shapes)
+      row_sizes.push_back(format_shape.get_cell_size() * sample_count);
     for (const uint32_t format :
          std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
-      *shape++ = shapes[format];
-      *row++ = next_row;
-      next_row += shapes[format].get_cell_size() * sample_count;
+      // Unlike an assignment, this copies the padding too, in one move.
+      std::memcpy(shape++, &shapes[format], sizeof(FieldShape));
+      *row++ = std::exchange(next_row, next_row + row_sizes[format]);
     }
   }
   return next_row;

@@ -1,0 +1,131 @@
+"""The peers of decode_speed.py. Each converts a batch once, and returns a function for queries."""
+
+import subprocess
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy
+import pgenlib
+import zarr
+
+from harness import run_program
+
+
+@dataclass(frozen=True)
+class Query:
+    """A gene across all samples, or one sample's genome."""
+
+    region: str = ""
+    sample_name: str = ""
+
+
+Reader = Callable[[Query], object]
+
+
+def run_silently(*command: object) -> None:
+    run_program(*command, stdout=subprocess.DEVNULL, timeout=None)
+
+
+def write_bcf(*arguments: object, path: Path) -> Path:
+    run_silently("bcftools", *arguments, "--threads=8", "-Ob", "--output", path)
+    run_silently("bcftools", "index", "--force", "--threads=8", path)
+    return path
+
+
+def get_sample_path(bcf_path: Path, query: Query) -> Path:
+    return bcf_path.with_suffix(f".{query.sample_name}.bcf")
+
+
+def get_bcftools_command(bcf_path: Path, query: Query) -> list[object]:
+    if query.region:
+        return ["bcftools", "view", "-Ou", "-r", query.region, bcf_path]
+    return ["bcftools", "view", "-Ou", get_sample_path(bcf_path, query)]
+
+
+def find_site_ranges(bcf_path: Path, queries: list[Query]) -> dict[Query, range]:
+    """Returns the record indexes of each region, for the libraries that select by index."""
+    lines = run_program("bcftools", "query", "-f", "%CHROM %POS\n", bcf_path).stdout.splitlines()
+    sites = [(contig, int(position)) for contig, position in map(str.split, lines)]
+    ranges = {}
+    for query in set(queries):
+        contig, start, end = query.region.replace("-", ":").split(":")
+        first_site, last_site = (contig, int(start)), (contig, int(end))
+        indexes = [index for index, site in enumerate(sites) if first_site <= site <= last_site]
+        ranges[query] = range(indexes[0], indexes[-1] + 1)
+    return ranges
+
+
+def open_bcftools(bcf_path: Path, queries: list[Query]) -> Reader:
+    """Reads a genome from a file of that sample alone."""
+    for query in set(queries):
+        if query.sample_name:
+            write_bcf(
+                "view", "-s", query.sample_name, bcf_path, path=get_sample_path(bcf_path, query)
+            )
+    return lambda query: run_silently(*get_bcftools_command(bcf_path, query))
+
+
+def open_savvy(bcf_path: Path, _: list[Query]) -> Reader:
+    path = bcf_path.with_suffix(".sav")
+    run_silently("sav", "import", "--phasing=none", bcf_path, path)
+    return lambda query: run_silently("sav", "export", "-Obcf", "-0", "-r", query.region, path)
+
+
+def open_zarr(bcf_path: Path, queries: list[Query]) -> Reader:
+    path = bcf_path.with_suffix(".vcz")
+    run_silently("vcf2zarr", "convert", "--force", "-p", 16, bcf_path, path)
+    derived_names = ("call_genotype_mask", "call_genotype_phased")
+    arrays = [
+        array
+        for name, array in zarr.open_group(path, mode="r").arrays()
+        if name.startswith("call_") and name not in derived_names
+    ]
+    ranges = find_site_ranges(bcf_path, queries)
+    return lambda query: [array[ranges[query].start : ranges[query].stop] for array in arrays]
+
+
+def write_pgen(bcf_path: Path) -> Path:
+    prefix = bcf_path.with_suffix("")
+    run_silently("plink2", "--bcf", bcf_path, "--allow-extra-chr", "--make-pgen", "--out", prefix)
+    return prefix
+
+
+def open_plink2(bcf_path: Path, _: list[Query]) -> Reader:
+    paths = ("--pfile", write_pgen(bcf_path), "--out", bcf_path.with_suffix(".export"))
+    options = ("--threads", 1, "--allow-extra-chr", "--max-alleles", 2, "--make-bed")
+
+    def read_region(query: Query) -> None:
+        contig, start, end = query.region.replace("-", ":").split(":")
+        run_silently(
+            "plink2", *options, "--chr", contig, "--from-bp", start, "--to-bp", end, *paths
+        )
+
+    return read_region
+
+
+def open_pgenlib(bcf_path: Path, queries: list[Query]) -> Reader:
+    """Reads ALT counts, its fastest form, into one buffer that stays in the core's cache."""
+    prefix = write_pgen(bcf_path)
+    variants = pgenlib.PvarReader(f"{prefix}.pvar".encode())
+    reader = pgenlib.PgenReader(f"{prefix}.pgen".encode(), pvar=variants)
+    sample_count = reader.get_raw_sample_ct()
+    counts = numpy.empty((max(1, 2**19 // sample_count), sample_count), numpy.int8)
+    ranges = find_site_ranges(bcf_path, queries)
+
+    def read_region(query: Query) -> None:
+        sites = ranges[query]
+        for first_index in sites[:: len(counts)]:
+            reader.read_range(first_index, min(first_index + len(counts), sites.stop), counts)
+
+    return read_region
+
+
+PEERS: dict[str, Callable[[Path, list[Query]], Reader]] = {
+    "bcftools": open_bcftools,
+    "sav": open_savvy,
+    "zarr-python": open_zarr,
+    "plink2": open_plink2,
+    "pgenlib": open_pgenlib,
+}
+GENOTYPE_ONLY_PEERS = ("plink2", "pgenlib")

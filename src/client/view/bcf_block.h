@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/result.h"
+#include "client/scan/row_block.h"
+#include "client/view/view_plan.h"
+#include "vcf/output_buffer.h"
+
+namespace fidelis {
+
+/// Appends the output rows of `block` as uncompressed BCF. `output` retains the cell storage that
+/// it refers to. Thread-safe. Errors: those of visit_block_records() and append_bcf_record().
+Status append_bcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output);
+
+}  // namespace fidelis
