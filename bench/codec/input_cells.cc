@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "codec/site_chunk.h"
 
 namespace fidelis::bench {
@@ -40,14 +42,12 @@ bool copy_records(htsFile* input, htsFile* output) {
 
 }  // namespace
 
-Result<InputCells> read_input_cells(const std::string& path, uint32_t samples_per_tile) {
+Result<InputCells> read_input_cells(const std::string& path) {
   ThreadPool thread_pool(4);
   const auto reader = FIDELIS_TRY(BatchReader::open_files({path}, thread_pool));
   InputCells input;
   input.sample_count = reader->get_sample_names().size();
-  input.schema.block_site_count =
-      choose_block_site_count(std::min(samples_per_tile, input.sample_count));
-  BlockAssembler assembler(input.schema.block_site_count);
+  BlockAssembler assembler(kSegmentSiteCount);
   std::vector<SiteBlock> pages;
   for (bool is_at_end = false; !is_at_end;) {
     const RecordBlocks records = FIDELIS_TRY(reader->read_blocks(kReadSizeBytes));
@@ -65,6 +65,11 @@ Result<InputCells> read_input_cells(const std::string& path, uint32_t samples_pe
   }
   for (const HeaderKey& key : reader->get_header().get_format_keys())
     input.schema.fields.push_back({key.name});
+  std::set<FieldId> field_ids;
+  for (const CellBlock& cells : input.blocks) {
+    for (const FieldColumn& column : cells.columns) field_ids.insert(column.field_id);
+  }
+  input.schema.field_ids.assign(field_ids.begin(), field_ids.end());
   input.site_chunk_size_bytes = FIDELIS_TRY(encode_site_chunk(pages)).summary.size_bytes;
   return input;
 }

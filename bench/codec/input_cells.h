@@ -8,7 +8,7 @@
 
 namespace fidelis::bench {
 
-/// A whole VCF or BCF file in memory, in the blocks that ingest would encode.
+/// A whole VCF or BCF file in memory, in the segments that ingest would encode.
 struct InputCells {
   TileSchema schema;
   uint32_t site_count = 0;
@@ -19,7 +19,7 @@ struct InputCells {
   uint64_t site_chunk_size_bytes = 0;
 };
 
-Result<InputCells> read_input_cells(const std::string& path, uint32_t samples_per_tile);
+Result<InputCells> read_input_cells(const std::string& path);
 
 /// Returns the size of `path` as `bcftools view -Ob` writes it.
 Result<uint64_t> measure_bcf_size(const std::string& path);

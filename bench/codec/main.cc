@@ -36,6 +36,7 @@ struct Tile {
   uint32_t first_sample;
   uint32_t sample_count;
   EncodedTile encoded;
+  ChunkSummary position_major;
   /// Indexed by Layout.
   std::array<Chunk, 2> chunks;
 };
@@ -80,7 +81,8 @@ class CodecBenchmark {
     fmt::print("{:8}{:>15}{:>15}{:>14}{:>14}{:>14}\n", "field", "sample-major", "position-major",
                "region", "one sample", "all samples");
     std::vector<FieldId> field_ids;
-    const ChunkIndex index = FIDELIS_TRY(ChunkIndex::parse_chunk(tiles_[0].chunks[0].bytes));
+    const ChunkIndex index =
+        FIDELIS_TRY(ChunkIndex::load_index(ByteSource(tiles_[0].chunks[0].bytes)));
     for (const ChunkField& field : index.get_header().fields) field_ids.push_back(field.id);
     std::ranges::sort(field_ids);
     for (const FieldId field_id : field_ids)
@@ -109,12 +111,15 @@ class CodecBenchmark {
 
   Status encode_tiles() {
     for (Tile& tile : tiles_) {
-      std::vector<Buffer> blocks;
-      for (const CellBlock& cells : input_.blocks) {
-        blocks.push_back(FIDELIS_TRY(
-            encode_tile_block(input_.schema, cells, tile.first_sample, tile.sample_count)));
-      }
-      tile.encoded = FIDELIS_TRY(build_tile(input_.schema, blocks));
+      const auto slice_tile = [&](const CellBlock& cells) {
+        return slice_samples(cells, tile.first_sample, tile.sample_count);
+      };
+      const TileEncoder encoder =
+          FIDELIS_TRY(TileEncoder::create_encoder(input_.schema, slice_tile(input_.blocks[0])));
+      std::vector<ByteSource> segments;
+      for (const CellBlock& cells : input_.blocks)
+        segments.emplace_back(FIDELIS_TRY(encoder.encode_segment(slice_tile(cells))));
+      tile.encoded = FIDELIS_TRY(encoder.build_tile(std::move(segments)));
       tile.chunks[0] =
           FIDELIS_TRY(open_chunk(tile.encoded.sample_major_chunk, tile.encoded.sample_major));
     }
@@ -123,9 +128,10 @@ class CodecBenchmark {
 
   Status transpose_tiles() {
     for (Tile& tile : tiles_) {
-      const Buffer chunk =
-          FIDELIS_TRY(transpose_chunk(tile.chunks[0].bytes, tile.encoded.cell_digest));
-      tile.chunks[1] = FIDELIS_TRY(open_chunk(chunk, tile.encoded.position_major));
+      const EncodedChunk chunk =
+          FIDELIS_TRY(transpose_chunk(ByteSource(tile.chunks[0].bytes), tile.encoded.cell_digest));
+      tile.position_major = chunk.summary;
+      tile.chunks[1] = FIDELIS_TRY(open_chunk(FIDELIS_TRY(chunk.bytes.load_all()), chunk.summary));
     }
     return {};
   }
@@ -143,8 +149,8 @@ class CodecBenchmark {
   Result<double> measure_field_size(Layout layout, std::span<const FieldId> field_ids) const {
     uint64_t size_bytes = 0;
     for (const Tile& tile : tiles_) {
-      const ChunkIndex index =
-          FIDELIS_TRY(ChunkIndex::parse_chunk(tile.chunks[static_cast<size_t>(layout)].bytes));
+      const ChunkIndex index = FIDELIS_TRY(
+          ChunkIndex::load_index(ByteSource(tile.chunks[static_cast<size_t>(layout)].bytes)));
       const ChunkHeader& header = index.get_header();
       const ChunkFragments fragments(tile.chunks[static_cast<size_t>(layout)].bytes);
       for (size_t field = 0; field < header.fields.size(); ++field) {
@@ -168,9 +174,8 @@ class CodecBenchmark {
   Status check_cells(const CellBlock& cells, uint32_t first_site, uint32_t first_sample) const {
     for (const FieldColumn& column : cells.columns) {
       for (uint32_t site = 0; site < cells.site_count; ++site) {
-        const CellBlock& block =
-            input_.blocks[(first_site + site) / input_.schema.block_site_count];
-        const uint32_t block_site = (first_site + site) % input_.schema.block_site_count;
+        const CellBlock& block = input_.blocks[(first_site + site) / kSegmentSiteCount];
+        const uint32_t block_site = (first_site + site) % kSegmentSiteCount;
         const auto expected =
             std::ranges::find(block.columns, column.field_id, &FieldColumn::field_id);
         const FieldShape shape =
@@ -276,8 +281,8 @@ class CodecBenchmark {
     for (const Tile& tile : tiles_) {
       sample_major.size_bytes += tile.encoded.sample_major.size_bytes;
       sample_major.index_size_bytes += tile.encoded.sample_major.index_size_bytes;
-      position_major.size_bytes += tile.encoded.position_major.size_bytes;
-      position_major.index_size_bytes += tile.encoded.position_major.index_size_bytes;
+      position_major.size_bytes += tile.position_major.size_bytes;
+      position_major.index_size_bytes += tile.position_major.index_size_bytes;
     }
     const auto per_cell = [&](uint64_t size_bytes) {
       return static_cast<double>(size_bytes) / cell_count_;
@@ -306,8 +311,7 @@ Status run_benchmark(const Options& options) {
   const uint64_t bcf_size_bytes = options.is_bcf_input
                                       ? std::filesystem::file_size(options.path)
                                       : FIDELIS_TRY(measure_bcf_size(options.path));
-  return CodecBenchmark(options,
-                        FIDELIS_TRY(read_input_cells(options.path, options.samples_per_tile)))
+  return CodecBenchmark(options, FIDELIS_TRY(read_input_cells(options.path)))
       .run_benchmark(bcf_size_bytes);
 }
 

@@ -28,7 +28,9 @@ class ChunkDirectory {
     proto::Chunk& chunk = get_mutable_chunk(stripe, 0, false);
     chunk.set_size_bytes(payload.size());
     chunk.set_digest(compute_digest(payload).serialize_bytes());
-    open_store({})->store_chunk(stripe, 0, false, 1, payload).take_value();
+    open_store({})
+        ->store_chunk(stripe, 0, false, 1, ByteSource(Buffer::copy_from(payload)))
+        .take_value();
   }
   ~ChunkDirectory() { std::filesystem::remove_all(path_); }
 

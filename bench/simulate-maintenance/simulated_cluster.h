@@ -107,7 +107,7 @@ class SimulatedCluster {
       if (std::bernoulli_distribution(failure_rate)(random_)) {
         outcome.has_failed = true;
       } else {
-        publish_transfer(transfer, stripe);
+        publish_transfer(transfer, get_chunk(stripe, transfer.position), stripe);
       }
       ++transfer_counts[transfer.reason];
     }

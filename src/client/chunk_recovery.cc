@@ -10,7 +10,6 @@
 #include "base/digest.h"
 #include "base/failpoint.h"
 #include "base/thread_pool.h"
-#include "codec/tile_encoder.h"
 
 namespace fidelis {
 namespace {
@@ -20,11 +19,12 @@ constexpr int kBackgroundNiceValue = 10;
 
 /// Uses a thread of its own because a nice value cannot be lowered again, and is inherited by
 /// each pool thread that the caller happens to start.
-Result<Buffer> transpose_at_low_priority(const Buffer& chunk, const Digest& cell_digest) {
+Result<EncodedChunk> transpose_at_low_priority(const ByteSource& chunk, const Digest& cell_digest,
+                                               const ByteStorage& storage) {
   return std::async(std::launch::async,
                     [&] {
                       setpriority(PRIO_PROCESS, gettid(), kBackgroundNiceValue);
-                      return transpose_chunk(chunk, cell_digest);
+                      return transpose_chunk(chunk, cell_digest, storage);
                     })
       .get();
 }
@@ -36,14 +36,16 @@ class ChunkRecovery {
       : rpc_client_(rpc_client), nodes_(nodes), stripe_(stripe), options_(options) {}
 
   Result<RecoveredChunk> recover_chunk(uint32_t slot_index, bool is_secondary) {
-    std::optional<Buffer> payload = load_from_slot(slot_index, is_secondary);
-    if (!payload) {
-      payload = decode_primary(slot_index);
-      if (payload && is_secondary) payload = convert_to_counterpart(slot_index, *payload, true);
+    std::optional<EncodedChunk> chunk = load_from_slot(slot_index, is_secondary);
+    if (!chunk) {
+      chunk = decode_primary(slot_index);
+      if (chunk && is_secondary) chunk = convert_to_counterpart(slot_index, *chunk, true);
     }
-    if (!payload) return describe_failure(make_chunk_key(stripe_, slot_index, is_secondary));
-    return RecoveredChunk{
-        *payload, bytes_read_, {source_node_ids_.begin(), source_node_ids_.end()}};
+    if (!chunk) return describe_failure(make_chunk_key(stripe_, slot_index, is_secondary));
+    return RecoveredChunk{chunk->bytes,
+                          chunk->summary,
+                          bytes_read_,
+                          {source_node_ids_.begin(), source_node_ids_.end()}};
   }
 
  private:
@@ -53,7 +55,8 @@ class ChunkRecovery {
 
   bool is_readable(uint32_t slot_index, bool is_secondary) const {
     const std::lock_guard lock(mutex_);
-    return get_chunk(stripe_, slot_index, is_secondary).node_id() != 0 &&
+    const proto::Chunk& chunk = get_chunk(stripe_, slot_index, is_secondary);
+    return chunk.node_id() != 0 && has_digest(chunk) &&
            !failures_.contains({slot_index, is_secondary});
   }
 
@@ -62,12 +65,11 @@ class ChunkRecovery {
            is_readable(slot_index, !is_secondary);
   }
 
-  bool has_recorded_digest(uint32_t slot_index, bool is_secondary, const Buffer& payload) const {
-    return compute_digest(payload.get_span()) ==
-           Digest::parse_bytes(get_chunk(stripe_, slot_index, is_secondary).digest());
+  ChunkSummary get_summary(uint32_t slot_index, bool is_secondary) const {
+    return get_content(get_chunk(stripe_, slot_index, is_secondary));
   }
 
-  std::optional<Buffer> read_stored_chunk(uint32_t slot_index, bool is_secondary) {
+  std::optional<EncodedChunk> read_stored_chunk(uint32_t slot_index, bool is_secondary) {
     if (!is_readable(slot_index, is_secondary)) return std::nullopt;
     auto payload = read_chunk(rpc_client_, nodes_, stripe_, slot_index, is_secondary, options_);
     const std::lock_guard lock(mutex_);
@@ -75,33 +77,38 @@ class ChunkRecovery {
       failures_.emplace(std::pair(slot_index, is_secondary), payload.get_error());
       return std::nullopt;
     }
-    bytes_read_ += payload->size();
+    bytes_read_ += payload->get_size();
     source_node_ids_.insert(get_chunk(stripe_, slot_index, is_secondary).node_id());
-    return *payload;
+    return EncodedChunk{payload.take_value(), get_summary(slot_index, is_secondary)};
   }
 
   /// Returns the chunk `is_secondary` of the slot, given the other one.
-  std::optional<Buffer> convert_to_counterpart(uint32_t slot_index, const Buffer& source,
-                                               bool is_secondary) {
+  std::optional<EncodedChunk> convert_to_counterpart(uint32_t slot_index,
+                                                     const EncodedChunk& source,
+                                                     bool is_secondary) {
     const proto::Slot& slot = get_slot(slot_index);
-    Result<Buffer> payload = source;
+    Result<EncodedChunk> chunk = source;
     if (slot.kind() == proto::SLOT_KIND_TILE) {
       const Digest cell_digest = Digest::parse_bytes(slot.cell_digest());
-      payload = options_.traffic_class == proto::TRAFFIC_CLASS_SCAN
-                    ? transpose_chunk(source, cell_digest)
-                    : transpose_at_low_priority(source, cell_digest);
+      chunk = options_.traffic_class == proto::TRAFFIC_CLASS_SCAN
+                  ? transpose_chunk(source.bytes, cell_digest, options_.storage)
+                  : transpose_at_low_priority(source.bytes, cell_digest, options_.storage);
       hit_failpoint("build_after_transposition");
     }
-    if (payload && has_recorded_digest(slot_index, is_secondary, *payload)) return *payload;
+    const bool is_first_build = is_secondary && !has_digest(slot.secondary());
+    if (chunk &&
+        (is_first_build || chunk->summary.digest == get_summary(slot_index, is_secondary).digest)) {
+      return *chunk;
+    }
     const std::lock_guard lock(mutex_);
     failures_.emplace(std::pair(slot_index, !is_secondary),
-                      payload ? make_error(ErrorCode::kCorruption, "digest mismatch of counterpart")
-                              : payload.get_error());
+                      chunk ? make_error(ErrorCode::kCorruption, "digest mismatch of counterpart")
+                            : chunk.get_error());
     return std::nullopt;
   }
 
-  std::optional<Buffer> load_from_slot(uint32_t slot_index, bool is_secondary) {
-    if (auto payload = read_stored_chunk(slot_index, is_secondary)) return payload;
+  std::optional<EncodedChunk> load_from_slot(uint32_t slot_index, bool is_secondary) {
+    if (auto chunk = read_stored_chunk(slot_index, is_secondary)) return chunk;
     if (!has_usable_counterpart(slot_index, is_secondary)) return std::nullopt;
     const auto counterpart = read_stored_chunk(slot_index, !is_secondary);
     if (!counterpart) return std::nullopt;
@@ -142,8 +149,14 @@ class ChunkRecovery {
     const auto add_source = [&](size_t index) -> Status {
       const auto primary = load_from_slot(sources[index], false);
       if (!primary) return Error{ErrorCode::kUnavailable, "a source has failed"};
+      const Result<Buffer> bytes = primary->bytes.load_all();
       const std::lock_guard lock(mutex_);
-      decoder.add_source(sources[index], primary->get_span());
+      if (!bytes) {
+        for (const bool is_secondary : {false, true})
+          failures_.emplace(std::pair(sources[index], is_secondary), bytes.get_error());
+        return bytes.get_error();
+      }
+      decoder.add_source(sources[index], bytes->get_span());
       return {};
     };
     if (!ThreadPool(options_.source_concurrency).run_parallel(sources.size(), add_source)) {
@@ -155,14 +168,16 @@ class ChunkRecovery {
 
   /// Each source matches its digest, so a wrong result means that a parity chunk was computed
   /// wrongly. The masks try each subset of the parity chunks.
-  std::optional<Buffer> decode_primary(uint32_t slot_index) {
+  std::optional<EncodedChunk> decode_primary(uint32_t slot_index) {
     std::set<std::vector<uint32_t>> mismatched_sources;
     for (uint32_t mask = 0; mask < 1U << kParitySlotCount;) {
       const std::vector<uint32_t> sources = choose_sources(slot_index, mask);
       if (sources.size() < get_data_slot_count(stripe_) || mismatched_sources.contains(sources)) {
         ++mask;
       } else if (auto payload = decode_from_sources(slot_index, sources)) {
-        if (has_recorded_digest(slot_index, false, *payload)) return payload;
+        const ChunkSummary summary = get_summary(slot_index, false);
+        if (compute_digest(*payload) == summary.digest)
+          return EncodedChunk{ByteSource(*payload), summary};
         mismatched_sources.insert(sources);
         has_decoded_mismatch_ = true;
       }

@@ -87,14 +87,10 @@ Status write_chunk(RpcClient& rpc_client, const std::string& address, const prot
   return {};
 }
 
-Result<Buffer> read_chunk_range(RpcClient& rpc_client, const std::string& address,
-                                const ChunkKey& chunk, ByteRange payload_range,
-                                const TransferOptions& options) {
-  if (payload_range.size == 0) return Buffer::allocate(0);
-  const PageRange pages = get_page_range(payload_range);
-  const ByteRange covered_range = pages.get_payload_range();
-  const Buffer payload = Buffer::allocate(covered_range.size);
-
+Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk,
+                        ByteRange payload_range, const TransferOptions& options,
+                        const ByteSink& write) {
+  if (payload_range.size == 0) return {};
   const auto start_part = [&](PageRange part) {
     proto::ReadChunksRequest request;
     request.set_traffic_class(options.traffic_class);
@@ -105,31 +101,40 @@ Result<Buffer> read_chunk_range(RpcClient& rpc_client, const std::string& addres
     return rpc_client.submit_call<proto::ReadChunksResponse>(address, request,
                                                              {.timeout = kPartTimeout});
   };
+  Bytes payload;
   const auto finish_part = [&](PageRange part, const auto& reply) -> Status {
     FIDELIS_TRY(check_read_outcome(reply.message));
     const ByteRange range = part.get_payload_range();
-    Status status = extract_payload(
-        chunk, part.first_page, reply.attachment.get_span(),
-        payload.get_span().subspan(range.offset - covered_range.offset, range.size));
+    payload.resize(range.size);
+    const Status status =
+        extract_payload(chunk, part.first_page, reply.attachment.get_span(), payload);
     if (!status) report_corruption(rpc_client, address, chunk);
-    return status;
+    FIDELIS_TRY(status);
+    const uint64_t start = std::max(range.offset, payload_range.offset);
+    const uint64_t end = std::min(range.get_end(), payload_range.get_end());
+    return write(ByteSpan(payload).subspan(start - range.offset, end - start));
   };
-  FIDELIS_TRY(transfer_parts(pages, options, start_part, finish_part));
-  return payload.get_slice(payload_range.offset - covered_range.offset, payload_range.size);
+  return transfer_parts(get_page_range(payload_range), options, start_part, finish_part);
 }
 
-Result<Buffer> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
-                          const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
-                          const TransferOptions& options) {
+Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                              const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
+                              const TransferOptions& options) {
   const proto::Chunk& record = get_chunk(stripe, slot_index, is_secondary);
   const ChunkKey chunk = make_chunk_key(stripe, slot_index, is_secondary);
   if (record.node_id() == 0) {
     return make_error(ErrorCode::kUnavailable, "no location: {}", format_chunk_key(chunk));
   }
   const std::string address = FIDELIS_TRY(find_node_address(nodes, record.node_id()));
-  Buffer payload =
-      FIDELIS_TRY(read_chunk_range(rpc_client, address, chunk, {0, record.size_bytes()}, options));
-  if (compute_digest(payload.get_span()) != Digest::parse_bytes(record.digest())) {
+  DigestBuilder digest;
+  ByteSource payload = FIDELIS_TRY(options.storage(record.size_bytes(), [&](const ByteSink& write) {
+    return read_chunk_range(rpc_client, address, chunk, {0, record.size_bytes()}, options,
+                            [&](ByteSpan part) {
+                              digest.add_bytes(part);
+                              return write(part);
+                            });
+  }));
+  if (digest.get_digest() != Digest::parse_bytes(record.digest())) {
     report_corruption(rpc_client, address, chunk);
     return make_error(ErrorCode::kCorruption, "digest mismatch: {} node_id={}",
                       format_chunk_key(chunk), record.node_id());

@@ -3,6 +3,7 @@
 #include <functional>
 #include <string>
 
+#include "codec/byte_source.h"
 #include "proto/node.pb.h"
 #include "rpc/rpc_client.h"
 #include "storage/page_format.h"
@@ -19,6 +20,8 @@ struct TransferOptions {
   std::function<bool()> is_cancelled;
   /// How many sources a parity decode reads at once; at least 1.
   unsigned source_concurrency = 1;
+  /// Holds the whole chunks that are read or built.
+  ByteStorage storage = store_in_memory;
 };
 
 /// Errors: kUnavailable when `nodes` lacks `node_id`.
@@ -32,17 +35,18 @@ Status write_chunk(RpcClient& rpc_client, const std::string& address, const prot
                    uint32_t slot_index, bool is_secondary, ByteSpan payload,
                    const TransferOptions& options);
 
-/// Returns `payload_range` of a chunk after verifying its page checksums. A mismatch is reported
-/// to the node. Errors: kNotFound; kCorruption; the RPC's.
-Result<Buffer> read_chunk_range(RpcClient& rpc_client, const std::string& address,
-                                const ChunkKey& chunk, ByteRange payload_range,
-                                const TransferOptions& options);
+/// Passes `payload_range` of a chunk to `write`, each part after verifying its page checksums. A
+/// mismatch is reported to the node. Errors: kNotFound; kCorruption; the RPC's; those of `write`.
+Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk,
+                        ByteRange payload_range, const TransferOptions& options,
+                        const ByteSink& write);
 
 /// Reads a whole chunk from its location in `stripe`, and verifies its digest too.
-/// Errors: as read_chunk_range(); kUnavailable when the chunk has no location.
-Result<Buffer> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
-                          const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
-                          const TransferOptions& options);
+/// Errors: as read_chunk_range(); kUnavailable when the chunk has no location; those of the
+/// storage.
+Result<ByteSource> read_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                              const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
+                              const TransferOptions& options);
 
 /// Asks the node to verify `chunk`, and does not wait. May be called on an I/O thread.
 void report_corruption(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk);

@@ -18,4 +18,14 @@ void CellBlock::allocate_rows() {
   }
 }
 
+CellBlock slice_samples(CellBlock cells, uint32_t first_sample, uint32_t sample_count) {
+  cells.sample_count = sample_count;
+  for (FieldColumn& column : cells.columns) {
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      column.rows[site] += column.shapes[site].get_cell_size() * first_sample;
+    }
+  }
+  return cells;
+}
+
 }  // namespace fidelis

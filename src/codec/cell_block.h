@@ -60,4 +60,7 @@ struct CellBlock {
   void allocate_rows();
 };
 
+/// Returns a view of some samples of `cells`.
+CellBlock slice_samples(CellBlock cells, uint32_t first_sample, uint32_t sample_count);
+
 }  // namespace fidelis

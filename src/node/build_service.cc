@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "client/chunk_recovery.h"
+#include "client/spill_store.h"
 
 namespace fidelis {
 namespace {
@@ -12,20 +13,24 @@ constexpr unsigned kVerifySourceCount = 4;
 Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const proto::BuildChunkRequest& request,
                                               const ServerCall& call) {
-  const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE,
-                                [&] { return call.is_cancelled(); },
-                                std::max(1U, request.source_concurrency())};
+  SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
+  const TransferOptions options{
+      proto::TRAFFIC_CLASS_MAINTENANCE, [&] { return call.is_cancelled(); },
+      std::max(1U, request.source_concurrency()), spill_store.get_storage()};
   const RecoveredChunk chunk =
       FIDELIS_TRY(recover_chunk(context.rpc_client, request.nodes(), request.stripe(),
                                 request.slot_index(), request.is_secondary(), options));
-  FIDELIS_TRY(context.store.store_chunk(request.stripe(), request.slot_index(),
-                                        request.is_secondary(), request.generation(),
-                                        chunk.payload.get_span()));
+  proto::Stripe stripe = request.stripe();
+  set_content(chunk.summary,
+              get_mutable_chunk(stripe, request.slot_index(), request.is_secondary()));
+  FIDELIS_TRY(context.store.store_chunk(stripe, request.slot_index(), request.is_secondary(),
+                                        request.generation(), chunk.payload));
   hit_failpoint("build_before_response");
   get_counter("fidelis_node_built_chunks_total", "Chunks transposed, rebuilt or moved here.")
       .add_value();
 
   proto::BuildChunkResponse response;
+  set_content(chunk.summary, *response.mutable_content());
   response.set_bytes_read(chunk.bytes_read);
   response.mutable_source_node_ids()->Add(chunk.source_node_ids.begin(),
                                           chunk.source_node_ids.end());
@@ -56,8 +61,9 @@ Result<std::vector<bool>> read_primaries(const NodeContext& context,
       return make_error(ErrorCode::kUnavailable, "cannot read slot_index={}: {}", slot,
                         payload.get_error().message);
     }
+    const Buffer bytes = FIDELIS_TRY(payload->load_all());
     const std::lock_guard lock(mutex);
-    if (is_data_slot) encoder.add_source(slot, payload->get_span());
+    if (is_data_slot) encoder.add_source(slot, bytes.get_span());
     return {};
   };
   FIDELIS_TRY(ThreadPool(kVerifySourceCount).run_parallel(is_corrupt.size(), read_primary));

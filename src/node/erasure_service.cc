@@ -46,15 +46,13 @@ class StripeErasure {
   Result<Buffer> read_old_primary(uint32_t slot_index) const {
     return FIDELIS_TRY(recover_chunk(context_.rpc_client, request_.nodes(), request_.stripe(),
                                      slot_index, false, options_))
-        .payload;
+        .payload.load_all();
   }
 
   /// A primary stays on its node; a secondary is left for the reconciler to build.
   void replace_chunk(uint32_t slot_index, bool is_secondary, const ChunkSummary& summary) {
     proto::Chunk& chunk = get_mutable_chunk(stripe_, slot_index, is_secondary);
-    chunk.set_size_bytes(summary.size_bytes);
-    chunk.set_index_size_bytes(summary.index_size_bytes);
-    chunk.set_digest(summary.digest.serialize_bytes());
+    set_content(summary, chunk);
     chunk.set_version(stripe_.version());
     chunk.set_generation(is_secondary ? 0 : stripe_.generation());
     if (is_secondary) chunk.set_node_id(0);
@@ -84,7 +82,9 @@ class StripeErasure {
     const EncodedTile tile =
         FIDELIS_TRY(erase_samples(chunk, Digest::parse_bytes(slot.cell_digest()), sample_indexes));
     slot.set_cell_digest(tile.cell_digest.serialize_bytes());
-    replace_slot(slot_index, tile.sample_major_chunk, tile.sample_major, tile.position_major);
+    replace_slot(slot_index, tile.sample_major_chunk, tile.sample_major,
+                 {.size_bytes = tile.estimated_position_major_bytes});
+    slot.mutable_secondary()->clear_digest();
     return {};
   }
 

@@ -67,6 +67,7 @@ Result<NodeConfig> NodeConfig::load_file(const std::filesystem::path& path) {
   FIDELIS_TRY(read_store_options(file, config.store));
   FIDELIS_TRY(read_number(file, "io_thread_count", config.io_thread_count, 1, 256));
   FIDELIS_TRY(read_number(file, "build_thread_count", config.build_thread_count, 1, 256));
+  FIDELIS_TRY(read_number(file, "build_memory_bytes", config.build_memory_bytes, 0));
   FIDELIS_TRY(read_interval(file, "heartbeat_interval_seconds", config.heartbeat_interval));
   FIDELIS_TRY(read_interval(file, "file_check_interval_seconds", config.file_check_interval));
   FIDELIS_TRY(file.check_unknown_keys());

@@ -18,8 +18,10 @@ struct NodeConfig {
   ChunkStoreOptions store;
   /// Each decrypts and encrypts about 1 GB/s.
   uint64_t io_thread_count = 2;
-  /// Chunks that are rebuilt or transposed at once; each takes one core and up to 3 chunks of RAM.
+  /// Chunks that are rebuilt or transposed at once; each takes one core.
   uint64_t build_thread_count = 2;
+  /// The compressed bytes that one build keeps in RAM. The others go to temporary files.
+  uint64_t build_memory_bytes = 16 << 20;
   Duration heartbeat_interval = 1s;
   Duration file_check_interval = 10s;
 

@@ -27,6 +27,7 @@ struct NodeContext {
   uint32_t node_id;
   /// Changes when the process starts.
   uint64_t incarnation_id;
+  uint64_t build_memory_bytes;
 };
 
 /// Returns the flow that the disk requests of `call` are charged to.

@@ -68,12 +68,12 @@ Status StorageNode::start_components() {
   scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
                                               [this] { heartbeat_sender_->trigger_heartbeat(); });
 
-  const NodeContext context{*server_,       session_->get_rpc_client(),
-                            *store_,        *scrubber_,
-                            records_,       control_pool_,
-                            build_pool_,    verify_pool_,
-                            compute_pool_,  config_.node_id,
-                            incarnation_id_};
+  const NodeContext context{*server_,        session_->get_rpc_client(),
+                            *store_,         *scrubber_,
+                            records_,        control_pool_,
+                            build_pool_,     verify_pool_,
+                            compute_pool_,   config_.node_id,
+                            incarnation_id_, config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context);
   add_build_methods(context);

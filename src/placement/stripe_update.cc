@@ -17,8 +17,10 @@ proto::Stripe make_started_record(const StripeJob& job) {
   return stripe;
 }
 
-void publish_transfer(const Transfer& transfer, proto::Stripe& stripe) {
+void publish_transfer(const Transfer& transfer, const proto::Chunk& content,
+                      proto::Stripe& stripe) {
   proto::Chunk& chunk = get_mutable_chunk(stripe, transfer.position);
+  if (!has_digest(chunk)) set_content(get_content(content), chunk);
   chunk.set_node_id(transfer.target_node_id);
   chunk.set_generation(stripe.generation());
   if (transfer.displaces_secondary) {

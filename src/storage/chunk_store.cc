@@ -107,7 +107,7 @@ Result<std::unique_ptr<ChunkFileWriter>> ChunkStore::create_writer(const ChunkKe
 }
 
 Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
-                               uint64_t generation, ByteSpan payload) {
+                               uint64_t generation, const ByteSource& payload) {
   FIDELIS_TRY(validate_stripe_chunk(stripe, slot_index, is_secondary));
   const ChunkKey key = make_chunk_key(stripe, slot_index, is_secondary);
   proto::ChunkDescriptor descriptor;
@@ -116,14 +116,18 @@ Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index,
   *descriptor.mutable_stripe() = stripe;
 
   return record_write_status([&]() -> Status {
-    FIDELIS_TRY(check_free_space(payload.size()));
+    FIDELIS_TRY(check_free_space(payload.get_size()));
     const auto writer = FIDELIS_TRY(create_writer(key, {}));
-    for (; payload.size() > kStorePartBytes; payload = payload.subspan(kStorePartBytes)) {
-      FIDELIS_TRY(writer->append_pages(
-          seal_pages(key, writer->get_page_count(), payload.first(kStorePartBytes)).get_span()));
-    }
-    return publish_chunk(*writer, seal_pages(key, writer->get_page_count(), payload).get_span(),
-                         descriptor, Overwrite::kReplaceExisting);
+    const auto seal_part = [&](uint64_t offset) -> Result<Buffer> {
+      const uint64_t size_bytes = std::min<uint64_t>(kStorePartBytes, payload.get_size() - offset);
+      return seal_pages(key, writer->get_page_count(),
+                        FIDELIS_TRY(payload.load_range({offset, size_bytes})).get_span());
+    };
+    uint64_t offset = 0;
+    for (; payload.get_size() - offset > kStorePartBytes; offset += kStorePartBytes)
+      FIDELIS_TRY(writer->append_pages(FIDELIS_TRY(seal_part(offset)).get_span()));
+    return publish_chunk(*writer, FIDELIS_TRY(seal_part(offset)).get_span(), descriptor,
+                         Overwrite::kReplaceExisting);
   }());
 }
 

@@ -57,7 +57,7 @@ class ChunkStore {
                        const proto::ChunkDescriptor& descriptor, Overwrite overwrite);
   /// Writes and publishes a chunk of `stripe` in the maintenance class, replacing any other copy.
   Status store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
-                     uint64_t generation, ByteSpan payload);
+                     uint64_t generation, const ByteSource& payload);
 
   /// Deletes the covered chunks and their cached pages, and refuses them from now on. Durable on
   /// success.

@@ -66,6 +66,16 @@ proto::Chunk& get_mutable_chunk(proto::Stripe& stripe, uint32_t slot_index, bool
   return is_secondary ? *slot.mutable_secondary() : *slot.mutable_primary();
 }
 
+void set_content(const ChunkSummary& content, proto::Chunk& chunk) {
+  chunk.set_size_bytes(content.size_bytes);
+  chunk.set_index_size_bytes(content.index_size_bytes);
+  chunk.set_digest(content.digest.serialize_bytes());
+}
+
+ChunkSummary get_content(const proto::Chunk& chunk) {
+  return {chunk.size_bytes(), chunk.index_size_bytes(), Digest::parse_bytes(chunk.digest())};
+}
+
 Status validate_stripe(const proto::Stripe& stripe) {
   const uint32_t slot_count = get_slot_count(stripe);
   if (slot_count <= kParitySlotCount || slot_count > kMaxDataSlotCount + kParitySlotCount) {

@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "base/result.h"
+#include "codec/tile_encoder.h"
 #include "erasure/reed_solomon.h"
 #include "proto/stripe.pb.h"
 
@@ -53,6 +54,11 @@ inline uint32_t get_data_slot_count(const proto::Stripe& stripe) {
 inline bool has_secondary(const proto::Slot& slot) {
   return slot.kind() != proto::SLOT_KIND_PARITY && slot.secondary().size_bytes() != 0;
 }
+/// False for a position-major chunk that has never been published; its size is then an estimate.
+inline bool has_digest(const proto::Chunk& chunk) { return !chunk.digest().empty(); }
+/// The content of a chunk record is its size, its index size and its digest.
+ChunkSummary get_content(const proto::Chunk& chunk);
+void set_content(const ChunkSummary& content, proto::Chunk& chunk);
 /// Whether the slot's primary can be rebuilt from its secondary alone.
 inline bool has_complete_secondary(const proto::Slot& slot) {
   return has_secondary(slot) && !slot.is_secondary_partial();

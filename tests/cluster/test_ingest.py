@@ -273,16 +273,40 @@ def test_position_fields_store_less_and_return_the_same(store, cohort_path):
     assert_both_layouts_return(store, genotypes, "--fields=GT")
 
 
+def test_field_that_first_occurs_late_starts_a_site_group(store, tmp_path):
+    path = tmp_path / "late.vcf"
+    header = (
+        "##fileformat=VCFv4.2\n##contig=<ID=chr1>\n"
+        '##FORMAT=<ID=GT,Number=1,Type=String,Description="">\n'
+        '##FORMAT=<ID=DP,Number=1,Type=Integer,Description="">\n'
+        '##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="">\n'
+        "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\tB\n"
+    )
+    # DP occurs within the first segment of 4,096 sites, and GQ after it.
+    calls = {2000: "GT:DP\t0/1:7\t0/0:9", 6000: "GT:GQ\t1/1:30\t0/1:40"}
+    default_call = "GT\t0/0\t0/1"
+    path.write_text(
+        header
+        + "".join(
+            f"chr1\t{position}\t.\tA\tC\t.\t.\t.\t{calls.get(position, default_call)}\n"
+            for position in range(1, 7000)
+        )
+    )
+    assert ingest_with_stats(store, "a", path)["site_group_count"] == 2
+    assert_both_layouts_return(store, read_bcftools_records(path))
+
+
 def test_spilled_ingest_writes_each_primary_chunk_once(store, tmp_path):
-    path = Cohort(400, 30000).write_batch(tmp_path, index=False)
+    # A segment of these records exceeds its share of the limit, so cells are spilled too.
+    path = Cohort(1200, 10000).write_batch(tmp_path, index=False)
     stats = ingest_with_stats(
         store, "a", path, "--memory-limit=256M", "--spill-directory", tmp_path
     )
     sizes = stats["stored_bytes"]
-    assert stats["spilled_bytes"] > 0
+    assert stats["spilled_bytes"] > 2 * sizes["sample_major"]
     assert stats["written_bytes"] == sizes["sample_major"] + sizes["site"] // 2 + sizes["parity"]
     assert list(tmp_path.iterdir()) == [path]
-    selection = ("-I", "-s", "S0000000,S0000399")
+    selection = ("-I", "-s", "S0000000,S0001199")
     expected = [line.split("\t")[8:] for line in read_bcftools_records(*selection, path)]
     assert [line.split("\t")[8:] for line in store.view_records(*selection[1:])] == expected
 

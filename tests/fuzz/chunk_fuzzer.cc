@@ -20,10 +20,10 @@ bool is_small_tile(const ChunkHeader& header) {
 }
 
 void decode_chunk(const Buffer& chunk) {
-  const size_t index_size = ChunkIndex::get_index_size(chunk.get_span());
+  const size_t index_size = ChunkIndex::get_index_size(ByteSource(chunk));
   if (index_size == 0) return;
   ChunkIndex::seal_index(chunk.get_span().first(index_size));
-  Result<ChunkIndex> index = ChunkIndex::parse_chunk(chunk);
+  Result<ChunkIndex> index = ChunkIndex::load_index(ByteSource(chunk));
   if (!index.is_ok() || !is_small_tile(index->get_header())) return;
   const ChunkReader reader(index.take_value());
   std::vector<uint32_t> indexes(std::max(reader.get_site_count(), reader.get_sample_count()));

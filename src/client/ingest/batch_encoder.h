@@ -1,36 +1,22 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
-#include <variant>
 #include <vector>
 
 #include "client/ingest/geometry.h"
-#include "client/ingest/ingest_options.h"
-#include "client/ingest/memory_budget.h"
-#include "client/ingest/site_group_builder.h"
-#include "client/ingest/stripe_packer.h"
-#include "client/ingest/task_window.h"
+#include "client/ingest/size_estimator.h"
+#include "client/ingest/tile_pipeline.h"
 
 namespace fidelis {
 
-struct BatchEncoderOptions {
-  GeometryParameters geometry;
-  MemoryPlan memory;
-  /// These run on the thread that calls the encoder. Each site group is followed by its tiles; the
-  /// slots have no interval.
-  std::function<Status(FinishedSiteGroup)> consume_site_group;
-  std::function<Status(PendingChunk)> consume_tile;
-};
-
-/// Turns records into tiles and site groups in two parallel stages: blocks of sites are compressed
-/// as they arrive, and a tile is built from its blocks once its site group has ended. The output
+/// Cuts records into site groups and segments, and has a TilePipeline encode them. The output
 /// does not depend on thread timing. Not thread-safe.
 class BatchEncoder {
  public:
-  /// `store` holds the blocks and the tiles, and must outlive the encoder.
-  BatchEncoder(BatchEncoderOptions options, SpillStore& store);
-  ~BatchEncoder();
+  /// `store` holds the encoded segments and the tiles, and `cell_store` the cells that exceed the
+  /// memory plan. Both must outlive the encoder.
+  BatchEncoder(const GeometryParameters& geometry, const MemoryPlan& memory, TileConsumer consumer,
+               SpillStore& store, SpillStore& cell_store);
 
   const std::vector<uint32_t>& get_sample_group_starts() const { return sample_group_starts_; }
 
@@ -39,43 +25,24 @@ class BatchEncoder {
   Status add_records(const RecordBlocks& records, std::vector<FieldSpec> fields);
 
  private:
-  struct EncodedBlock {
-    AssembledBlock records;
-    /// By sample group.
-    std::vector<StoredBytes> parts;
-  };
-  using GroupOutput = std::variant<FinishedSiteGroup, PendingChunk>;
-
-  size_t get_sample_group_count() const { return sample_group_starts_.size() - 1; }
-  Result<EncodedBlock> encode_block(const TileSchema& schema, AssembledBlock records);
-  Status add_to_site_group(EncodedBlock block);
+  Status add_block(AssembledBlock records);
+  Status add_new_fields(const CellBlock& cells);
+  Status submit_segment();
   Status end_site_group();
-  Result<GroupOutput> encode_tile(const TileSchema& schema, proto::Slot slot,
-                                  std::vector<StoredBytes> parts);
-  Status consume_output(GroupOutput output) const;
 
-  const BatchEncoderOptions options_;
-  SpillStore& store_;
   const std::vector<uint32_t> sample_group_starts_;
-  std::shared_ptr<const TileSchema> schema_;
+  const size_t max_segment_memory_bytes_;
+  SpillStore& cell_store_;
+  /// Has the fields that any record has had so far.
+  TileSchema schema_;
   BlockAssembler assembler_;
+  SizeEstimator estimator_;
   SiteGroupCutter cutter_;
+  TilePipeline pipeline_;
 
-  // The current site group; `sites_` is null while it is empty.
-  uint32_t site_group_index_ = 0;
+  // The current site group and segment; null while they are empty.
   std::shared_ptr<SiteGroupBuilder> sites_;
-  std::vector<std::vector<StoredBytes>> tile_parts_;
-
-  std::atomic<bool> is_stopping_ = false;
-  MemoryBudget tile_budget_;
-  /// Separate pools, because tile tasks wait for memory and for pages.
-  ThreadPool block_pool_;
-  ThreadPool tile_pool_;
-  TaskWindow<EncodedBlock> block_tasks_;
-  TaskWindow<GroupOutput> tile_tasks_;
+  std::shared_ptr<CellSegment> segment_;
 };
-
-/// Returns the record of a chunk without a location.
-proto::Chunk describe_chunk(const ChunkSummary& summary);
 
 }  // namespace fidelis

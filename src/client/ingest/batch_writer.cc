@@ -38,6 +38,7 @@ BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader
       attempt_(attempt),
       scan_client_(scan_client),
       chunk_store_(options.spill_directory, memory_plan_.chunk_store_bytes),
+      cell_store_(options.spill_directory, 0),
       reference_store_(options.spill_directory, memory_plan_.reference_store_bytes),
       reference_index_(reference_store_),
       stripe_writer_(attempt, cluster.max_data_slot_count(), options.write_window,
@@ -50,11 +51,10 @@ void BatchWriter::start_encoder(const RecordBlocks& first_blocks) {
                                 block.cells.site_count / block.cells.sample_count;
   }
   encoder_.emplace(
-      BatchEncoderOptions{.geometry = geometry_,
-                          .memory = memory_plan_,
-                          .consume_site_group = std::bind_front(&BatchWriter::add_site_group, this),
-                          .consume_tile = std::bind_front(&BatchWriter::add_chunk, this)},
-      chunk_store_);
+      geometry_, memory_plan_,
+      TileConsumer{.consume_site_group = std::bind_front(&BatchWriter::add_site_group, this),
+                   .consume_tile = std::bind_front(&BatchWriter::add_chunk, this)},
+      chunk_store_, cell_store_);
 }
 
 Status BatchWriter::add_records(const PrefetchedRecords& records) {
@@ -79,7 +79,7 @@ Status BatchWriter::add_site_group(FinishedSiteGroup group) {
   proto::Slot slot;
   slot.set_kind(proto::SLOT_KIND_SITE);
   slot.set_site_group_index(static_cast<uint32_t>(site_groups_.size()));
-  *slot.mutable_primary() = describe_chunk(encoded.summary);
+  set_content(encoded.summary, *slot.mutable_primary());
   *slot.mutable_secondary() = slot.primary();
   site_groups_.push_back(std::move(group.description));
   return add_chunk({slot, FIDELIS_TRY(chunk_store_.store_bytes(std::move(encoded.chunk)))});
@@ -120,7 +120,8 @@ Status BatchWriter::commit_batch(proto::Manifest& manifest, Duration timeout) {
 }
 
 uint64_t BatchWriter::get_spilled_bytes() const {
-  return chunk_store_.get_spilled_bytes() + reference_store_.get_spilled_bytes();
+  return chunk_store_.get_spilled_bytes() + cell_store_.get_spilled_bytes() +
+         reference_store_.get_spilled_bytes();
 }
 
 }  // namespace fidelis

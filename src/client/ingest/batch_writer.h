@@ -43,6 +43,7 @@ class BatchWriter {
   StripeTotals stripe_totals_;
 
   SpillStore chunk_store_;
+  SpillStore cell_store_;
   SpillStore reference_store_;
   ReferenceIndex reference_index_;
   StripeWriter stripe_writer_;

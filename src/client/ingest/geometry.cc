@@ -121,10 +121,14 @@ bool SiteGroupCutter::add_block(uint32_t site_count, uint64_t encoded_size_bytes
   if (parameters_.input_size_bytes && !planned_group_size_bytes_) {
     planned_group_size_bytes_ = choose_group_size(estimate_batch_size());
   }
+  end_group();
+  return true;
+}
+
+void SiteGroupCutter::end_group() {
   finished_size_bytes_ += group_size_bytes_;
   group_size_bytes_ = 0;
   group_site_count_ = 0;
-  return true;
 }
 
 }  // namespace fidelis

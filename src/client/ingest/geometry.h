@@ -39,6 +39,8 @@ class SiteGroupCutter {
 
   /// Adds a block of sites for all samples. Returns whether the site group ends after it.
   bool add_block(uint32_t site_count, uint64_t encoded_size_bytes, double input_size_bytes);
+  /// Ends the site group before its target size.
+  void end_group();
 
  private:
   /// Returns the size of a site group in a batch of `batch_size_bytes`.

@@ -17,8 +17,7 @@ constexpr uint64_t kMinMemoryLimitBytes = 256 * kMebibyte;
 constexpr uint64_t kMaxDefaultMemoryLimitBytes = 64 * 1024 * kMebibyte;
 constexpr uint64_t kMaxTileSizeBytes = 2048 * kMebibyte;
 /// The working memory of one thread with GT:AD:DP:GQ:PL, which does not depend on the tile size.
-constexpr uint64_t kBlockThreadBytes = 8 * kMebibyte;
-constexpr uint64_t kTileThreadBytes = 96 * kMebibyte;
+constexpr uint64_t kThreadBytes = 96 * kMebibyte;
 constexpr unsigned kDefaultWriteWindow = 2;
 constexpr unsigned kMaxWriteWindow = 64;
 constexpr unsigned kMaxThreadCount = 1024;
@@ -69,16 +68,14 @@ Result<IngestOptions> complete_options(IngestOptions options) {
 MemoryPlan plan_memory(const IngestOptions& options) {
   const uint64_t limit = options.memory_limit_bytes;
   const uint64_t thread_count = options.thread_count;
-  const auto fit_thread_count = [&](uint64_t share_bytes, uint64_t thread_bytes) {
-    return static_cast<unsigned>(std::clamp<uint64_t>(share_bytes / thread_bytes, 1, thread_count));
-  };
-  return {.block_thread_count = fit_thread_count(limit / 16, kBlockThreadBytes),
-          .tile_thread_count = fit_thread_count(limit / 4, kTileThreadBytes),
+  return {.thread_count = static_cast<unsigned>(
+              std::clamp<uint64_t>(limit / 3 / kThreadBytes, 1, thread_count)),
           .read_size_bytes = std::min(limit / 128, std::max<uint64_t>(thread_count, 4) * kMebibyte),
-          .record_bytes = std::min(limit / 16, thread_count * 8 * kMebibyte),
-          .chunk_store_bytes = std::min(limit / 16, 1024 * kMebibyte),
+          .block_bytes = limit / 64,
+          .segment_bytes = limit / 8,
+          .chunk_store_bytes = std::min(limit / 32, 256 * kMebibyte),
           .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
-          .tile_build_bytes = limit / 4,
+          .tile_build_bytes = limit / 8,
           .stripe_bytes = limit / 5,
           .max_tile_size_bytes = limit / 48};
 }

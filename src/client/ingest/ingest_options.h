@@ -40,13 +40,14 @@ Result<IngestOptions> complete_options(IngestOptions options);
 
 /// How an ingest divides its memory limit. The rest is for the allocator.
 struct MemoryPlan {
-  /// Fewer than `thread_count` when the limit cannot hold the codec's buffers of each thread.
-  unsigned block_thread_count = 1;
-  unsigned tile_thread_count = 1;
+  /// Fewer than the option's when the limit cannot hold the codec's buffers of each thread.
+  unsigned thread_count = 1;
   /// Of decompressed input, at one time.
   size_t read_size_bytes = 0;
-  size_t record_bytes = 0;
-  /// Encoded blocks and chunks that are kept out of the spill files.
+  /// Of records: in one block; in the segment that is being read, and in those being encoded.
+  size_t block_bytes = 0;
+  size_t segment_bytes = 0;
+  /// Encoded segments and chunks that are kept out of the spill files.
   size_t chunk_store_bytes = 0;
   size_t reference_store_bytes = 0;
   size_t tile_build_bytes = 0;

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "client/ingest/spill_store.h"
 #include "client/scan/scan_client.h"
+#include "client/spill_store.h"
 #include "codec/site_chunk.h"
 
 namespace fidelis {

@@ -7,7 +7,8 @@
 namespace fidelis {
 namespace {
 
-/// A lookup decodes one page per batch, and a page has about 100 bytes of fixed cost.
+/// A lookup decodes one page per batch, and a page has about 100 bytes of fixed cost. Pages end
+/// at its multiples, as the units of sample-major chunks do.
 constexpr uint32_t kPageSiteCount = 4096;
 constexpr size_t kMaxPageMemoryBytes = size_t{4} << 20;
 
@@ -36,11 +37,11 @@ void SiteGroupBuilder::add_run(const RecordRun& run) {
   }
   for (uint32_t added_count = 0; added_count < run.site_count;) {
     const uint32_t site_count =
-        std::min(run.site_count - added_count, kPageSiteCount - open_page_.get_site_count());
+        std::min(run.site_count - added_count, kPageSiteCount - site_count_ % kPageSiteCount);
     open_page_.append_sites(run.block->sites, run.first_site + added_count, site_count);
     added_count += site_count;
-    if (open_page_.get_site_count() == kPageSiteCount ||
-        open_page_.get_memory_size() >= kMaxPageMemoryBytes) {
+    site_count_ += site_count;
+    if (site_count_ % kPageSiteCount == 0 || open_page_.get_memory_size() >= kMaxPageMemoryBytes) {
       close_page();
     }
   }

@@ -23,7 +23,7 @@ class SiteGroupBuilder {
   void add_run(const RecordRun& run);
   /// Starts encoding the last page. Call it once, after the last run.
   void close_page();
-  /// Waits for the pages, so it must not run on the builder's pool.
+  /// Waits for the pages, so on the builder's pool it must be submitted after close_page().
   Result<FinishedSiteGroup> finish_group();
 
  private:
@@ -34,6 +34,7 @@ class SiteGroupBuilder {
 
   ThreadPool& thread_pool_;
   std::vector<PendingPage> pages_;
+  uint32_t site_count_ = 0;
   SiteBlock open_page_;
   bool starts_span_ = true;
   /// The file and the contig of the latest run.

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/ingest/spill_store.h"
+#include "client/spill_store.h"
 #include "proto/stripe.pb.h"
 
 namespace fidelis {

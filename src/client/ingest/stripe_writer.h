@@ -14,7 +14,8 @@ namespace fidelis {
 
 struct StripeTotals {
   uint32_t stripe_count = 0;
-  /// Payload bytes, by ChunkKind. Secondary chunks count, although maintenance writes them.
+  /// Payload bytes, by ChunkKind. Secondary chunks count, although maintenance writes them; the
+  /// size of position-major ones is an estimate.
   std::array<uint64_t, kChunkKindCount> stored_bytes{};
   /// Payload bytes sent to nodes, those of failed writes included.
   uint64_t written_bytes = 0;

@@ -11,14 +11,17 @@
 namespace fidelis {
 
 template <typename T>
-std::future<T> start_task(ThreadPool& thread_pool, std::function<T()> function) {
+std::future<T> start_task(ThreadPool& thread_pool, std::function<T()> function,
+                          Duration deferral = {}) {
   auto promise = std::make_shared<std::promise<T>>();
   std::future<T> future = promise->get_future();
-  thread_pool.submit_task([promise, function = std::move(function)]() mutable {
-    // The function's captures are released before a waiter can continue.
-    T result = std::exchange(function, nullptr)();
-    promise->set_value(std::move(result));
-  });
+  thread_pool.submit_task(
+      [promise, function = std::move(function)]() mutable {
+        // The function's captures are released before a waiter can continue.
+        T result = std::exchange(function, nullptr)();
+        promise->set_value(std::move(result));
+      },
+      deferral);
   return future;
 }
 
@@ -28,9 +31,14 @@ std::future<T> start_task(ThreadPool& thread_pool, std::function<T()> function) 
 template <typename T>
 class TaskWindow {
  public:
-  /// Two tasks are admitted whatever their cost, so that they can overlap.
-  TaskWindow(ThreadPool& thread_pool, size_t max_cost, std::function<Status(T)> consume)
-      : thread_pool_(thread_pool), max_cost_(max_cost), consume_(std::move(consume)) {}
+  /// Two tasks are admitted whatever their cost, so that they can overlap. `deferral` is that of
+  /// ThreadPool::submit_task().
+  TaskWindow(ThreadPool& thread_pool, size_t max_cost, std::function<Status(T)> consume,
+             Duration deferral = {})
+      : thread_pool_(thread_pool),
+        max_cost_(max_cost),
+        consume_(std::move(consume)),
+        deferral_(deferral) {}
   ~TaskWindow() {
     for (const Task& task : tasks_) task.future.wait();
   }
@@ -38,9 +46,16 @@ class TaskWindow {
   /// Each method returns the first error of a task or of `consume`.
   Status submit_task(size_t cost, std::function<Result<T>()> function) {
     while (tasks_.size() >= 2 && total_cost_ + cost > max_cost_) FIDELIS_TRY(consume_oldest());
-    tasks_.push_back({start_task(thread_pool_, std::move(function)), cost});
+    tasks_.push_back({start_task(thread_pool_, std::move(function), deferral_), cost});
     total_cost_ += cost;
     return {};
+  }
+
+  /// Queues a result that needs no task.
+  void add_result(T result) {
+    std::promise<Result<T>> promise;
+    promise.set_value(std::move(result));
+    tasks_.push_back({promise.get_future()});
   }
 
   Status consume_finished() {
@@ -71,6 +86,7 @@ class TaskWindow {
   ThreadPool& thread_pool_;
   const size_t max_cost_;
   const std::function<Status(T)> consume_;
+  const Duration deferral_;
   std::deque<Task> tasks_;
   size_t total_cost_ = 0;
 };

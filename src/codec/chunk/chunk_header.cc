@@ -5,7 +5,7 @@
 namespace fidelis::codec {
 namespace {
 
-uint32_t fit_site_count(uint32_t cell_count, uint32_t sample_count, uint32_t min_site_count) {
+uint32_t choose_site_count(uint32_t cell_count, uint32_t sample_count, uint32_t min_site_count) {
   return std::clamp(std::bit_floor(cell_count / sample_count), min_site_count, kMaxUnitSiteCount);
 }
 
@@ -32,7 +32,7 @@ bool has_valid_first_field(const ChunkHeader& header) {
 void ChunkHeader::complete_geometry() {
   if (fields.empty()) fields.emplace_back();
   if (is_sample_major()) {
-    unit_site_count = fit_site_count(1U << 20, sample_count, 256);
+    unit_site_count = choose_site_count(1U << 20, sample_count, 256);
     // Reads are in pages, so the samples of a very short tile share units and their overhead.
     unit_sample_count = std::clamp(1024 / std::max(site_count, 1U), 1U, sample_count);
     first_field_site_count = unit_site_count;
@@ -41,11 +41,11 @@ void ChunkHeader::complete_geometry() {
   // GT decodes 50 times faster than all fields, and gains from a longer search for linkage.
   constexpr uint32_t kBlockCellCount = 1U << 14;
   const uint32_t genotype_cell_count = is_genotype_only() ? 1U << 17 : 1U << 16;
-  first_field_site_count =
-      fit_site_count(fields[0].role == FieldRole::kGenotype ? genotype_cell_count : kBlockCellCount,
-                     sample_count, 32);
+  first_field_site_count = choose_site_count(
+      fields[0].role == FieldRole::kGenotype ? genotype_cell_count : kBlockCellCount, sample_count,
+      32);
   unit_site_count = is_genotype_only() ? first_field_site_count
-                                       : fit_site_count(kBlockCellCount, sample_count, 32);
+                                       : choose_site_count(kBlockCellCount, sample_count, 32);
   unit_sample_count = sample_count;
 }
 
@@ -83,6 +83,7 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
   header.has_all_fields = read_count(reader, 0, 1, is_valid) != 0;
   const uint32_t field_count = read_count(reader, 1, UINT16_MAX, is_valid);
   header.index_extent_count = read_count(reader, 0, field_count, is_valid);
+  header.fit_site_count = read_count(reader, 0, header.site_count, is_valid);
   while (header.fields.size() < field_count && is_valid && !reader.has_failed()) {
     const uint32_t min_role =
         header.fields.empty() ? 0 : static_cast<uint32_t>(header.fields.back().role);
@@ -108,10 +109,10 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
 }
 
 void ChunkHeader::append_header(Bytes& output) const {
-  for (const uint64_t value :
-       std::initializer_list<uint64_t>{static_cast<uint8_t>(layout), site_count, sample_count,
-                                       unit_site_count, unit_sample_count, first_field_site_count,
-                                       has_all_fields, fields.size(), index_extent_count}) {
+  for (const uint64_t value : std::initializer_list<uint64_t>{
+           static_cast<uint8_t>(layout), site_count, sample_count, unit_site_count,
+           unit_sample_count, first_field_site_count, has_all_fields, fields.size(),
+           index_extent_count, fit_site_count}) {
     append_varint(output, value);
   }
   for (const ChunkField& field : fields) {

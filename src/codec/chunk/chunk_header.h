@@ -48,6 +48,8 @@ struct ChunkHeader {
   bool has_all_fields = true;
   /// This many first extents are part of the index.
   uint32_t index_extent_count = 0;
+  /// The models of both layouts are fitted within this many first sites.
+  uint32_t fit_site_count = 0;
   /// Ascending by role, then by id.
   std::vector<ChunkField> fields;
 

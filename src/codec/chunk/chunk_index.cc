@@ -100,14 +100,14 @@ Result<ChunkIndex> ChunkIndex::parse_index(Buffer bytes) {
   return index;
 }
 
-Result<ChunkIndex> ChunkIndex::parse_chunk(const Buffer& chunk) {
-  return parse_index(chunk.get_slice(0, get_index_size(chunk.get_span())));
+Result<ChunkIndex> ChunkIndex::load_index(const ByteSource& chunk) {
+  return parse_index(FIDELIS_TRY(chunk.load_range({0, get_index_size(chunk)})));
 }
 
-size_t ChunkIndex::get_index_size(ByteSpan chunk) {
-  const size_t size =
-      chunk.size() < kPreambleSize ? 0 : load_unaligned<uint32_t>(&chunk[kIndexSizeOffset]);
-  return size >= kPreambleSize && size <= chunk.size() ? size : 0;
+size_t ChunkIndex::get_index_size(const ByteSource& chunk) {
+  const Result<Buffer> preamble = chunk.load_range({0, kPreambleSize});
+  const size_t size = preamble ? load_unaligned<uint32_t>(preamble->data() + kIndexSizeOffset) : 0;
+  return size >= kPreambleSize && size <= chunk.get_size() ? size : 0;
 }
 
 Bytes ChunkIndex::build_prefix(const ChunkHeader& header, std::span<const uint64_t> record_sizes) {
@@ -139,10 +139,10 @@ void ChunkIndex::seal_index(MutableByteSpan index) {
 }
 
 uint64_t ChunkIndex::compute_record_size(const ChunkHeader& header,
-                                         std::span<const ByteSpan> streams) {
-  uint64_t payload_size = streams.back().size();
-  for (const ByteSpan stream : streams.first(streams.size() - 1))
-    payload_size += (std::bit_width(stream.size() | 1) + 6) / 7 + stream.size();
+                                         std::span<const uint64_t> stream_sizes) {
+  uint64_t payload_size = stream_sizes.back();
+  for (const uint64_t size : stream_sizes.first(stream_sizes.size() - 1))
+    payload_size += (std::bit_width(size | 1) + 6) / 7 + size;
   return payload_size +
          (has_record_checksum(header, payload_size) ? get_record_checksum_size(payload_size) : 0);
 }

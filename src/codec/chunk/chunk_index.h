@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "codec/byte_source.h"
 #include "codec/chunk/chunk_header.h"
 
 namespace fidelis::codec {
@@ -23,17 +24,18 @@ class ChunkIndex {
 
   /// Errors: kCorruption; kUnsupported for a later format version.
   static Result<ChunkIndex> parse_index(Buffer bytes);
-  /// As parse_index(), given the whole chunk.
-  static Result<ChunkIndex> parse_chunk(const Buffer& chunk);
+  /// As parse_index(), given the whole chunk. Loads only the index.
+  static Result<ChunkIndex> load_index(const ByteSource& chunk);
 
   /// Returns the size that the start of `chunk` states, or 0 if that is impossible.
-  static size_t get_index_size(ByteSpan chunk);
+  static size_t get_index_size(const ByteSource& chunk);
 
   /// Appends record number `record` of a chunk with `header`.
   static void append_record(const ChunkHeader& header, uint64_t record,
                             std::span<const ByteSpan> streams, Bytes& output);
   /// Returns the number of bytes that append_record() appends.
-  static uint64_t compute_record_size(const ChunkHeader& header, std::span<const ByteSpan> streams);
+  static uint64_t compute_record_size(const ChunkHeader& header,
+                                      std::span<const uint64_t> stream_sizes);
   /// Returns the bytes that precede the records. seal_index() completes them.
   static Bytes build_prefix(const ChunkHeader& header, std::span<const uint64_t> record_sizes);
   /// Writes the size and the checksum of `index` into it.

@@ -2,17 +2,10 @@
 
 #include <numeric>
 
-#include "codec/chunk/block_encoder.h"
 #include "codec/chunk/chunk_index.h"
 
 namespace fidelis::codec {
 namespace {
-
-uint64_t sum_sizes(std::span<const ByteSpan> streams) {
-  uint64_t size_bytes = 0;
-  for (const ByteSpan stream : streams) size_bytes += stream.size();
-  return size_bytes;
-}
 
 // Clients cache the index, and it saves a seek. Every read needs the first field's site columns;
 // the others join them while they are short.
@@ -31,52 +24,68 @@ uint32_t choose_index_extent_count(const ChunkHeader& header,
 }  // namespace
 
 ChunkWriter::ChunkWriter(ChunkHeader header)
-    : header_(std::move(header)),
-      extents_(header_.get_extent_count()),
-      cell_writers_(header_.get_group_count()) {}
-
-void ChunkWriter::add_cells(const CellBlock& cells) {
-  const bool is_sample_major = header_.is_sample_major();
-  const FieldStreams<BitWriter> streams{is_sample_major ? &site_writer_ : cell_writers_.data(),
-                                        cell_writers_,
-                                        is_sample_major ? header_.unit_sample_count : 0};
-  visit_field_encoders(
-      header_, cells, 0, cells.site_count, [&](size_t field, const FieldEncoder& encode) {
-        PlaneEncoder encoder(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
-                             header_.fields[field].model, streams);
-        encode(encoder);
-        if (is_sample_major) add_stream(field, site_writer_);
-        for (uint32_t group = 0; group < cell_writers_.size(); ++group) {
-          add_stream(header_.get_cell_extent(group, field), cell_writers_[group]);
-        }
-      });
+    : header_(std::move(header)), extents_(header_.get_extent_count()) {
+  header_.site_count = 0;
+  for (ChunkField& field : header_.fields) field.max_cell_size = 0;
 }
 
-ChunkWriter ChunkWriter::join_writers(std::vector<ChunkWriter> writers) {
-  ChunkWriter joined = std::move(writers[0]);
-  for (const ChunkWriter& writer : std::span(writers).subspan(1)) {
-    joined.slabs_.insert(joined.slabs_.end(), writer.slabs_.begin(), writer.slabs_.end());
-    for (size_t index = 0; index < joined.extents_.size(); ++index) {
-      std::ranges::copy(writer.extents_[index], std::back_inserter(joined.extents_[index]));
+Status ChunkWriter::add_segment(ByteSource segment) {
+  const SegmentTable table = FIDELIS_TRY(SegmentTable::load_table(segment));
+  const auto make_mismatch_error = [&] {
+    return make_error(ErrorCode::kCorruption,
+                      "segment does not fit its chunk: segment_index={} site_count={}",
+                      segments_.size(), table.site_count);
+  };
+  if (header_.site_count % kSegmentSiteCount != 0 || table.site_count > kSegmentSiteCount ||
+      table.site_count > INT32_MAX - header_.site_count ||
+      table.max_cell_sizes.size() != header_.fields.size()) {
+    return make_mismatch_error();
+  }
+  uint64_t offset = 0;
+  for (const auto [extent, size_bytes] : table.streams) {
+    if (extent >= extents_.size()) return make_mismatch_error();
+    extents_[extent].push_back({static_cast<uint32_t>(segments_.size()), {offset, size_bytes}});
+    offset += size_bytes;
+  }
+  header_.site_count += table.site_count;
+  if (!has_expected_stream_counts()) return make_mismatch_error();
+  for (size_t index = 0; index < header_.fields.size(); ++index) {
+    uint32_t& max_cell_size = header_.fields[index].max_cell_size;
+    max_cell_size = std::max(max_cell_size, table.max_cell_sizes[index]);
+  }
+  cell_digest_.add_digest({table.cell_digest, table.site_count});
+  segments_.push_back(std::move(segment));
+  return {};
+}
+
+bool ChunkWriter::has_expected_stream_counts() const {
+  for (size_t extent = 0; extent < extents_.size(); ++extent) {
+    const size_t count = size_t{header_.get_block_count()} * header_.get_block_stream_count(extent);
+    if (extents_[extent].size() != count) return false;
+  }
+  return true;
+}
+
+uint64_t ChunkWriter::sum_sizes(const Extent& streams) {
+  uint64_t size_bytes = 0;
+  for (const Stream& stream : streams) size_bytes += stream.range.size;
+  return size_bytes;
+}
+
+uint64_t ChunkWriter::get_position_field_bytes() const {
+  uint64_t size_bytes = 0;
+  for (size_t field = 0; field < header_.fields.size(); ++field) {
+    if (!header_.fields[field].is_position_major) continue;
+    for (uint32_t group = 0; group < header_.get_group_count(); ++group) {
+      const size_t extent = header_.get_cell_extent(group, field);
+      const size_t step = header_.get_block_stream_count(extent);
+      for (size_t index = header_.get_cell_stream(field); index < extents_[extent].size();
+           index += step) {
+        size_bytes += extents_[extent][index].range.size;
+      }
     }
   }
-  return joined;
-}
-
-void ChunkWriter::add_stream(size_t extent, BitWriter& writer) {
-  constexpr size_t kMinSlabSize = size_t{64} << 10;
-  constexpr size_t kMaxSlabSize = (size_t{8} << 20) - Buffer::kPaddingBytes;
-  const ByteSpan stream = writer.get_bytes();
-  if (stream.size() > unused_slab_bytes_.size()) {
-    const size_t size_bytes =
-        slabs_.empty() ? kMinSlabSize : std::min(slabs_.back().size() * 4, kMaxSlabSize);
-    unused_slab_bytes_ =
-        slabs_.emplace_back(Buffer::allocate(std::max(size_bytes, stream.size()))).get_span();
-  }
-  std::ranges::copy(stream, unused_slab_bytes_.begin());
-  extents_[extent].push_back(unused_slab_bytes_.first(stream.size()));
-  unused_slab_bytes_ = unused_slab_bytes_.subspan(stream.size());
-  writer.clear_bits();
+  return size_bytes;
 }
 
 // Reads are in pages, so locating less than one or two would only enlarge the index.
@@ -100,36 +109,49 @@ void ChunkWriter::choose_record_sizes() {
   }
 }
 
-template <typename Visitor>
-void ChunkWriter::visit_records(size_t extent, Visitor visit) const {
-  const std::span<const ByteSpan> streams = extents_[extent];
-  const size_t block_stream_count = header_.get_block_stream_count(extent);
-  FIDELIS_CHECK(streams.size() == header_.get_block_count() * block_stream_count);
-  const size_t record_stream_count = header_.get_record_block_count(extent) * block_stream_count;
+std::vector<std::span<const ChunkWriter::Stream>> ChunkWriter::list_records(size_t extent) const {
+  const std::span<const Stream> streams = extents_[extent];
+  const size_t record_stream_count =
+      size_t{header_.get_record_block_count(extent)} * header_.get_block_stream_count(extent);
+  std::vector<std::span<const Stream>> records;
   for (size_t first = 0; first < streams.size(); first += record_stream_count)
-    visit(streams.subspan(first, std::min(record_stream_count, streams.size() - first)));
+    records.push_back(
+        streams.subspan(first, std::min(record_stream_count, streams.size() - first)));
+  return records;
 }
 
-void ChunkWriter::frame_records(size_t end_extent, const std::function<void(ByteSpan)>& write) {
+Status ChunkWriter::frame_records(size_t end_extent, const ByteSink& write) {
   Bytes record;
+  std::vector<Buffer> owners;
+  std::vector<ByteSpan> streams;
   for (; framed_extent_count_ < end_extent; ++framed_extent_count_) {
-    visit_records(framed_extent_count_, [&](std::span<const ByteSpan> streams) {
+    for (const std::span<const Stream> locations : list_records(framed_extent_count_)) {
+      owners.clear();
+      streams.clear();
+      for (const auto& [segment_index, range] : locations) {
+        owners.push_back(FIDELIS_TRY(segments_[segment_index].load_range(range)));
+        streams.emplace_back(owners.back().get_span());
+      }
       record.clear();
       ChunkIndex::append_record(header_, framed_record_count_++, streams, record);
-      write(record);
-    });
+      FIDELIS_TRY(write(record));
+    }
   }
+  return {};
 }
 
 Result<ChunkWriter::FramedIndex> ChunkWriter::build_index() {
   choose_record_sizes();
   std::vector<uint64_t> record_sizes;
   std::vector<uint64_t> extent_sizes(extents_.size());
+  std::vector<uint64_t> stream_sizes;
   for (size_t extent = 0; extent < extents_.size(); ++extent) {
-    visit_records(extent, [&](std::span<const ByteSpan> streams) {
+    for (const std::span<const Stream> streams : list_records(extent)) {
+      stream_sizes.clear();
+      for (const Stream& stream : streams) stream_sizes.push_back(stream.range.size);
       extent_sizes[extent] +=
-          record_sizes.emplace_back(ChunkIndex::compute_record_size(header_, streams));
-    });
+          record_sizes.emplace_back(ChunkIndex::compute_record_size(header_, stream_sizes));
+    }
   }
   if (!record_sizes.empty() && std::ranges::max(record_sizes) > INT32_MAX) {
     return make_error(ErrorCode::kResourceExhausted,
@@ -139,7 +161,10 @@ Result<ChunkWriter::FramedIndex> ChunkWriter::build_index() {
   header_.index_extent_count = choose_index_extent_count(header_, extent_sizes);
   Bytes index = ChunkIndex::build_prefix(header_, record_sizes);
   const uint64_t chunk_size = index.size() + std::reduce(extent_sizes.begin(), extent_sizes.end());
-  frame_records(header_.index_extent_count, [&](ByteSpan record) { append_bytes(index, record); });
+  FIDELIS_TRY(frame_records(header_.index_extent_count, [&](ByteSpan record) {
+    append_bytes(index, record);
+    return Status();
+  }));
   if (index.size() > INT32_MAX) {
     return make_error(ErrorCode::kResourceExhausted,
                       "tile index is too large: index_size_bytes={} max={}", index.size(),
@@ -149,44 +174,22 @@ Result<ChunkWriter::FramedIndex> ChunkWriter::build_index() {
   return FramedIndex{std::move(index), chunk_size};
 }
 
-void ChunkWriter::write_chunk(const FramedIndex& index,
-                              const std::function<void(ByteSpan)>& write) {
-  write(index.bytes);
-  frame_records(extents_.size(), write);
-  extents_.clear();
-  slabs_.clear();
-}
-
-Result<EncodedChunk> ChunkWriter::finish_chunk() {
-  const FramedIndex index = FIDELIS_TRY(build_index());
-  const Buffer chunk = Buffer::allocate(index.chunk_size_bytes);
-  uint8_t* end = chunk.data();
-  write_chunk(index, [&](ByteSpan bytes) { end = std::ranges::copy(bytes, end).out; });
-  FIDELIS_CHECK(end == chunk.data() + chunk.size());
-  return EncodedChunk{chunk, static_cast<uint32_t>(index.bytes.size())};
-}
-
-Result<ChunkSummary> ChunkWriter::summarize_chunk() {
+Result<EncodedChunk> ChunkWriter::finish_chunk(const ByteStorage& storage) && {
   const FramedIndex index = FIDELIS_TRY(build_index());
   DigestBuilder digest;
-  write_chunk(index, [&](ByteSpan bytes) { digest.add_bytes(bytes); });
-  return ChunkSummary{index.chunk_size_bytes, static_cast<uint32_t>(index.bytes.size()),
-                      digest.get_digest()};
-}
-
-void ModelFitter::add_cells(const CellBlock& cells, uint32_t site_count) {
-  visit_field_encoders(
-      header_, cells, 0, site_count, [&](size_t field, const FieldEncoder& encode) {
-        PlaneCounter counter(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
-                             histograms_[field]);
-        encode(counter);
-      });
-}
-
-void ModelFitter::fit_models(FitEffort effort) {
-  for (size_t field = 0; field < histograms_.size(); ++field) {
-    header_.fields[field].model = histograms_[field].fit_model(effort);
-  }
+  ByteSource bytes =
+      FIDELIS_TRY(storage(index.chunk_size_bytes, [&](const ByteSink& write) -> Status {
+        const ByteSink digest_and_write = [&](ByteSpan part) {
+          digest.add_bytes(part);
+          return write(part);
+        };
+        FIDELIS_TRY(digest_and_write(index.bytes));
+        return frame_records(extents_.size(), digest_and_write);
+      }));
+  segments_.clear();
+  return EncodedChunk{
+      std::move(bytes),
+      {index.chunk_size_bytes, static_cast<uint32_t>(index.bytes.size()), digest.get_digest()}};
 }
 
 }  // namespace fidelis::codec

@@ -15,14 +15,14 @@ constexpr Duration kTransferTimeout = 1h;
 
 class JobExecution {
  public:
-  JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls, MemoryBudget& write_budget,
-               const StripeJob& job)
+  JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+               MemoryBudget& write_budget, const StripeJob& job)
       : catalog_(context.catalog),
         quorum_(context.quorum),
         snapshot_(catalog_.get_snapshot()),
         term_(term),
         calls_(calls),
- write_budget_(write_budget),
+        write_budget_(write_budget),
         job_(job),
         stripe_(make_started_record(job)),
         revision_(job.revision) {}
@@ -94,7 +94,7 @@ class JobExecution {
         add_failed_transfer(transfer, response.get_error());
         continue;
       }
-      publish_transfer(transfer, stripe_);
+      publish_transfer(transfer, response->content(), stripe_);
       report_.published_transfers.push_back({transfer, response.take_value()});
     }
   }
@@ -183,8 +183,8 @@ class JobExecution {
 
 }  // namespace
 
-JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls, MemoryBudget& write_budget,
-                      const StripeJob& job) {
+JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+                      MemoryBudget& write_budget, const StripeJob& job) {
   return JobExecution(context, term, calls, write_budget, job).run_job();
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "storage/stripe_record.h"
+#include "storage/chunk_file.h"
 
 namespace fidelis {
 namespace {
@@ -43,6 +43,7 @@ RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedC
         neighbor != slots_by_primary_machine.end() &&
         (!chunk_id.is_secondary() || neighbor->second == chunk_id.slot_index());
     if (chunk.node_id() != 0 || shares_machine) continue;
+    if (!has_digest(chunk)) set_content(get_content(get_described_chunk(copy.descriptor)), chunk);
     chunk.set_node_id(copy.node_id);
     chunk.set_generation(copy.descriptor.generation());
     if (!chunk_id.is_secondary()) slots_by_primary_machine[copy.machine] = chunk_id.slot_index();

@@ -4,6 +4,29 @@
 #include <utility>
 
 namespace fidelis {
+namespace {
+
+template <typename T>
+double sum_run_shares(const std::vector<RecordRun>& runs, T RecordBlock::* quantity) {
+  double sum = 0;
+  for (const RecordRun& run : runs) {
+    sum += static_cast<double>(*run.block.*quantity) * run.site_count / run.block->cells.site_count;
+  }
+  return sum;
+}
+
+}  // namespace
+
+size_t AssembledBlock::get_memory_size() const {
+  // The decoded site columns, the row addresses and the digest.
+  constexpr size_t kSiteOverheadBytes = 256;
+  return static_cast<size_t>(sum_run_shares(runs, &RecordBlock::record_size_bytes)) +
+         site_count * kSiteOverheadBytes;
+}
+
+double AssembledBlock::get_input_size() const {
+  return sum_run_shares(runs, &RecordBlock::input_size_bytes);
+}
 
 CellBlock AssembledBlock::join_cells() const {
   CellBlock cells{.site_count = site_count, .sample_count = runs.front().block->cells.sample_count};

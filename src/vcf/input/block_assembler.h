@@ -22,6 +22,10 @@ struct AssembledBlock {
 
   /// Returns the cells of all runs, without copying any.
   CellBlock join_cells() const;
+  /// Returns about the bytes that the runs keep alive.
+  size_t get_memory_size() const;
+  /// Returns the block's share of the input files.
+  double get_input_size() const;
 };
 
 /// Regroups records into blocks with a fixed number of sites.

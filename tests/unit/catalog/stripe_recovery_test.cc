@@ -50,6 +50,20 @@ TEST_F(StripeRecoveryTest, LocationsComeFromTheNewestCopies) {
   EXPECT_EQ(recovered.stripe.tombstones(0).node_id(), 103U);
 }
 
+TEST_F(StripeRecoveryTest, SecondaryTakesItsContentFromItsOwnDescriptor) {
+  proto::Stripe ingested = stripe_;
+  get_mutable_chunk(ingested, 1, true).clear_digest();
+  proto::Stripe built = ingested;
+  const ChunkSummary content{12345, 67, compute_digest({})};
+  set_content(content, get_mutable_chunk(built, 1, true));
+  add_primaries(ingested, 7, 101);
+  add_copy(built, 1, true, 200);
+  const ChunkSummary recovered = get_content(get_chunk(recover_stripe(copies_).stripe, 1, true));
+  EXPECT_EQ(recovered.size_bytes, content.size_bytes);
+  EXPECT_EQ(recovered.index_size_bytes, content.index_size_bytes);
+  EXPECT_EQ(recovered.digest, content.digest);
+}
+
 TEST_F(StripeRecoveryTest, MachinesStayDistinct) {
   add_primaries(stripe_, 7, 101);
   add_copy(stripe_, 1, false, 101, 2);

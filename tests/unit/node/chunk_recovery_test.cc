@@ -21,7 +21,7 @@ class ChunkRecoveryTest : public NodeFixture {
   Result<RecoveredChunk> recover_primary(uint32_t slot_index) {
     auto chunk = recover_chunk(get_client(), endpoints_, stripe_.record, slot_index, false,
                                {.source_concurrency = 2});
-    if (chunk) EXPECT_TRUE(copy_bytes(chunk->payload) == stripe_.payloads[slot_index]);
+    if (chunk) EXPECT_TRUE(copy_bytes(*chunk->payload.load_all()) == stripe_.payloads[slot_index]);
     return chunk;
   }
 

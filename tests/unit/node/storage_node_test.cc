@@ -1,3 +1,4 @@
+#include "base/byte_io.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace fidelis {
@@ -8,7 +9,9 @@ class StorageNodeTest : public NodeFixture {
   StorageNodeTest() { start_nodes(1); }
 
   Result<Buffer> read_slot(uint32_t slot_index) {
-    return read_chunk(get_client(Role::kReader), endpoints_, stripe_.record, slot_index, false, {});
+    return FIDELIS_TRY(read_chunk(get_client(Role::kReader), endpoints_, stripe_.record, slot_index,
+                                  false, {}))
+        .load_all();
   }
 
   Result<proto::Empty> call_node(Role role, const google::protobuf::MessageLite& request) {
@@ -23,9 +26,14 @@ TEST_F(StorageNodeTest, ChunksAndRangesRoundTrip) {
     ASSERT_TRUE(place_chunk(stripe_, slot, false, 1));
     EXPECT_TRUE(copy_bytes(*read_slot(slot)) == stripe_.payloads[slot]);
   }
-  const auto range = read_chunk_range(get_client(Role::kReader), get_address(1),
-                                      make_chunk_key(stripe_.record, 0, false), {4090, 5}, {});
-  EXPECT_EQ(copy_bytes(*range), Bytes(&stripe_.payloads[0][4090], &stripe_.payloads[0][4095]));
+  Bytes range;
+  ASSERT_TRUE(read_chunk_range(get_client(Role::kReader), get_address(1),
+                               make_chunk_key(stripe_.record, 0, false), {4090, 5}, {},
+                               [&](ByteSpan part) {
+                                 append_bytes(range, part);
+                                 return Status();
+                               }));
+  EXPECT_EQ(range, Bytes(&stripe_.payloads[0][4090], &stripe_.payloads[0][4095]));
 }
 
 TEST_F(StorageNodeTest, CorruptChunkIsRefusedReportedAndReplaceable) {

@@ -39,7 +39,9 @@ TEST_F(ChunkStoreTest, InventoryAndDescriptorSurviveARestart) {
 
 TEST_F(ChunkStoreTest, PayloadThatDiffersFromItsRecordLeavesNothing) {
   for (const size_t size_bytes : {10'000, 20'000}) {
-    EXPECT_TRUE(store_->store_chunk(stripe_.record, 1, false, 1, make_random_bytes(size_bytes, 9))
+    EXPECT_TRUE(store_
+                    ->store_chunk(stripe_.record, 1, false, 1,
+                                  ByteSource(Buffer::copy_from(make_random_bytes(size_bytes, 9))))
                     .has_code(ErrorCode::kCorruption));
   }
   EXPECT_EQ(count_files(), 0);

@@ -20,7 +20,7 @@ class StoreFixture : public testing::Test {
 
   Status store_slot(uint32_t slot_index, uint64_t generation = 1) {
     return store_->store_chunk(stripe_.record, slot_index, false, generation,
-                               stripe_.payloads[slot_index]);
+                               ByteSource(Buffer::copy_from(stripe_.payloads[slot_index])));
   }
 
   StoredChunkPointer add_chunk(uint32_t slot_index) {

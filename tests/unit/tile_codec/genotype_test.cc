@@ -103,7 +103,7 @@ TEST(Genotypes, EveryKindOfCellDecodesAsBcfAndAsAlternateCounts) {
           *rc::gen::element(SimdLevel::kBaseline, SimdLevel::kAvx2, SimdLevel::kAvx512));
     };
     pick_level();
-    const EncodedTile encoded = encode_test_tile(tile);
+    const EncodedTestTile encoded = encode_test_tile(tile);
     pick_level();
     for (const auto& [chunk, summary] :
          {std::pair(encoded.sample_major_chunk, encoded.sample_major),
@@ -125,7 +125,7 @@ TEST(Genotypes, EveryKindOfCellDecodesAsBcfAndAsAlternateCounts) {
 }
 
 TEST(Genotypes, AlternateCountsOfAnAbsentFieldAreMissingAndAnotherFieldIsRefused) {
-  const EncodedTile encoded = encode_test_tile(generate_genotype_tile(1, 2, 2));
+  const EncodedTestTile encoded = encode_test_tile(generate_genotype_tile(1, 2, 2));
   const auto reader = open_reader(encoded.sample_major_chunk, encoded.sample_major);
   const ChunkFragments fragments(encoded.sample_major_chunk);
   int8_t count = 0;

@@ -50,12 +50,13 @@ TEST_P(GoldenChunk, DecodesAndIsRebuiltOnEverySimdLevel) {
     limit_simd_level(level);
     for (const Buffer& chunk : {sample_chunk, position_chunk}) {
       const ChunkSummary summary{
-          chunk.size(), static_cast<uint32_t>(codec::ChunkIndex::get_index_size(chunk.get_span()))};
+          chunk.size(),
+          static_cast<uint32_t>(codec::ChunkIndex::get_index_size(ByteSource(chunk)))};
       EXPECT_TRUE(has_same_cells(tile_.cells, read_cells(chunk, summary, select_all(tile_.cells))));
     }
-    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_chunk(sample_chunk, cell_digest)),
+    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(sample_chunk, cell_digest)),
                                    position_chunk));
-    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_chunk(position_chunk, cell_digest)),
+    EXPECT_TRUE(std::ranges::equal(expect_value(transpose_buffer(position_chunk, cell_digest)),
                                    sample_chunk));
   }
   EXPECT_TRUE(std::ranges::equal(encode_test_tile(tile_).sample_major_chunk, sample_chunk));

@@ -40,7 +40,7 @@ OwnedSelection pick_selection(const CellBlock& cells) {
 TEST(TileCodec, BothLayoutsDecodeAnySelectionToTheInputCells) {
   EXPECT_TRUE(rc::check([] {
     const TestTile tile = pick_tile();
-    const EncodedTile encoded = encode_test_tile(tile);
+    const EncodedTestTile encoded = encode_test_tile(tile);
     const Buffer position_chunk = transpose_tile(encoded);
     for (const OwnedSelection& selection :
          {select_all(tile.cells), pick_selection(tile.cells), pick_selection(tile.cells)}) {
@@ -58,12 +58,12 @@ TEST(TileCodec, EachLayoutReencodesTheOtherOnEverySimdLevel) {
     const TestTile tile = pick_tile();
     const auto pick_level = [] { limit_simd_level(*rc::gen::elementOf(kSimdLevels)); };
     pick_level();
-    const EncodedTile encoded = encode_test_tile(tile);
+    const EncodedTestTile encoded = encode_test_tile(tile);
     pick_level();
     const Buffer position_chunk = transpose_tile(encoded);
     RC_ASSERT(compute_digest(position_chunk.get_span()) == encoded.position_major.digest);
     pick_level();
-    const Buffer sample_chunk = expect_value(transpose_chunk(position_chunk, encoded.cell_digest));
+    const Buffer sample_chunk = expect_value(transpose_buffer(position_chunk, encoded.cell_digest));
     RC_ASSERT(compute_digest(sample_chunk.get_span()) == encoded.sample_major.digest);
   }));
 }
@@ -72,7 +72,7 @@ TEST(TileCodec, EachLayoutReencodesTheOtherOnEverySimdLevel) {
 TEST(TileCodec, TileOfSeveralSampleMajorUnitsRoundTripsOnEverySimdLevel) {
   for (const TestTile& tile :
        {generate_realistic_tile(1, 4200, 17), generate_irregular_tile(1, 4200, 3)}) {
-    const EncodedTile encoded = encode_test_tile(tile);
+    const EncodedTestTile encoded = encode_test_tile(tile);
     ASSERT_LT(open_reader(encoded.sample_major_chunk, encoded.sample_major)->get_unit_site_count(),
               tile.cells.site_count);
     OwnedSelection one_sample = select_all(tile.cells);

@@ -42,21 +42,34 @@ CellBlock select_cells(const CellBlock& cells, const OwnedSelection& selection) 
   return result;
 }
 
-EncodedTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool) {
-  std::vector<Buffer> blocks;
-  OwnedSelection selection = select_all(tile.cells);
-  for (uint32_t site = 0; site < tile.cells.site_count; site += tile.schema.block_site_count) {
-    selection.site_indexes.resize(
-        std::min(tile.schema.block_site_count, tile.cells.site_count - site));
-    std::iota(selection.site_indexes.begin(), selection.site_indexes.end(), site);
-    blocks.push_back(expect_value(encode_tile_block(
-        tile.schema, select_cells(tile.cells, selection), 0, tile.cells.sample_count)));
-  }
-  return expect_value(build_tile(tile.schema, blocks, thread_pool));
+CellBlock select_segment(const CellBlock& cells, uint32_t first_site) {
+  OwnedSelection selection = select_all(cells);
+  selection.site_indexes.resize(std::min(kSegmentSiteCount, cells.site_count - first_site));
+  std::iota(selection.site_indexes.begin(), selection.site_indexes.end(), first_site);
+  return select_cells(cells, selection);
+}
+
+TileSchema complete_schema(const TestTile& tile) {
+  return {tile.schema.fields, select_all(tile.cells).field_ids};
+}
+
+EncodedTestTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool) {
+  const TileEncoder encoder = expect_value(
+      TileEncoder::create_encoder(complete_schema(tile), select_segment(tile.cells, 0)));
+  std::vector<ByteSource> segments;
+  for (uint32_t site = 0; site < tile.cells.site_count; site += kSegmentSiteCount)
+    segments.emplace_back(expect_value(encoder.encode_segment(select_segment(tile.cells, site))));
+  const EncodedTile encoded = expect_value(encoder.build_tile(std::move(segments), thread_pool));
+  const ByteSource chunk(encoded.sample_major_chunk);
+  return {encoded, expect_value(transpose_chunk(chunk, encoded.cell_digest)).summary};
+}
+
+Result<Buffer> transpose_buffer(const Buffer& chunk, const Digest& cell_digest) {
+  return FIDELIS_TRY(transpose_chunk(ByteSource(chunk), cell_digest)).bytes.load_all();
 }
 
 Buffer transpose_tile(const EncodedTile& tile) {
-  return expect_value(transpose_chunk(tile.sample_major_chunk, tile.cell_digest));
+  return expect_value(transpose_buffer(tile.sample_major_chunk, tile.cell_digest));
 }
 
 std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary) {

@@ -40,8 +40,17 @@ OwnedSelection select_all(const CellBlock& cells);
 /// Returns a copy of the selected cells.
 CellBlock select_cells(const CellBlock& cells, const OwnedSelection& selection);
 
-/// Encodes `tile` in blocks of `schema.block_site_count` sites.
-EncodedTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool = nullptr);
+/// Returns a copy of up to kSegmentSiteCount sites.
+CellBlock select_segment(const CellBlock& cells, uint32_t first_site);
+/// Returns the schema with the fields that `tile.cells` has columns for.
+TileSchema complete_schema(const TestTile& tile);
+
+struct EncodedTestTile : EncodedTile {
+  ChunkSummary position_major;
+};
+
+EncodedTestTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool = nullptr);
+Result<Buffer> transpose_buffer(const Buffer& chunk, const Digest& cell_digest);
 Buffer transpose_tile(const EncodedTile& tile);
 std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary);
 /// Decodes from copies of just the planned ranges.

@@ -4,7 +4,7 @@
 
 #include "base/byte_io.h"
 #include "base/thread_pool.h"
-#include "codec/chunk/chunk_header.h"
+#include "codec/chunk/chunk_index.h"
 #include "tests/unit/tile_codec/test_tile.h"
 
 namespace fidelis {
@@ -27,8 +27,8 @@ Bytes get_cell_prefix(const CellBlock& cells, FieldId field_id, uint32_t site, u
 TEST(TileEncoder, ParallelBuildGivesTheSameChunks) {
   ThreadPool thread_pool(3);
   const TestTile tile = generate_realistic_tile(1, 3 * codec::kMaxUnitSiteCount + 5, 3);
-  const EncodedTile expected = encode_test_tile(tile);
-  const EncodedTile actual = encode_test_tile(tile, &thread_pool);
+  const EncodedTestTile expected = encode_test_tile(tile);
+  const EncodedTestTile actual = encode_test_tile(tile, &thread_pool);
   EXPECT_EQ(actual.sample_major.digest, expected.sample_major.digest);
   EXPECT_EQ(actual.position_major.digest, expected.position_major.digest);
 }
@@ -50,21 +50,20 @@ TEST(TileEncoder, ErasedTileDoesNotDependOnTheErasedValues) {
       return expect_value(
           erase_samples(encoded.sample_major_chunk, encoded.cell_digest, erased_samples));
     };
-    const EncodedTile original = encode_test_tile(tile);
-    const EncodedTile altered_original = encode_test_tile(altered);
+    const EncodedTestTile original = encode_test_tile(tile);
+    const EncodedTestTile altered_original = encode_test_tile(altered);
     ASSERT_NE(original.cell_digest, altered_original.cell_digest);
     const EncodedTile erased = erase(original);
     const EncodedTile altered_erased = erase(altered_original);
     EXPECT_EQ(erased.sample_major.digest, altered_erased.sample_major.digest);
-    EXPECT_EQ(erased.position_major.digest, altered_erased.position_major.digest);
     EXPECT_EQ(erased.cell_digest, altered_erased.cell_digest);
-    EXPECT_EQ(compute_digest(transpose_tile(erased).get_span()), erased.position_major.digest);
+    EXPECT_TRUE(std::ranges::equal(transpose_tile(erased), transpose_tile(altered_erased)));
   }
 }
 
 TEST(TileEncoder, ErasureMakesItsSamplesMissingAndKeepsTheOthers) {
   const TestTile tile = generate_realistic_tile(3, 100, 4);
-  const EncodedTile original = encode_test_tile(tile);
+  const EncodedTestTile original = encode_test_tile(tile);
   const std::vector<uint32_t> erased_samples = {2};
   const EncodedTile erased = expect_value(
       erase_samples(original.sample_major_chunk, original.cell_digest, erased_samples));
@@ -80,50 +79,86 @@ TEST(TileEncoder, ErasureMakesItsSamplesMissingAndKeepsTheOthers) {
 }
 
 TEST(TileEncoder, WrongCellDigestOrSampleIsRefused) {
-  const EncodedTile encoded = encode_test_tile(generate_realistic_tile(4, 20, 4));
+  const EncodedTestTile encoded = encode_test_tile(generate_realistic_tile(4, 20, 4));
   const std::vector<uint32_t> samples = {3, 4};
   EXPECT_TRUE(
-      transpose_chunk(encoded.sample_major_chunk, Digest()).has_code(ErrorCode::kCorruption));
+      transpose_buffer(encoded.sample_major_chunk, Digest()).has_code(ErrorCode::kCorruption));
   EXPECT_TRUE(
       erase_samples(encoded.sample_major_chunk, Digest(), {}).has_code(ErrorCode::kCorruption));
   EXPECT_TRUE(erase_samples(encoded.sample_major_chunk, encoded.cell_digest, samples)
                   .has_code(ErrorCode::kInvalidArgument));
 }
 
-TEST(TileEncoder, ChunksAndCellDigestDoNotDependOnTheBlockSize) {
-  TestTile tile = generate_realistic_tile(5, 500, 9);
-  const EncodedTile expected = encode_test_tile(tile);
-  tile.schema.block_site_count = 37;
-  const EncodedTile actual = encode_test_tile(tile);
-  EXPECT_EQ(actual.cell_digest, expected.cell_digest);
-  EXPECT_EQ(actual.sample_major.digest, expected.sample_major.digest);
+TEST(TileEncoder, SegmentOfASampleRangeEqualsThatOfACopy) {
+  for (const TestTile& tile :
+       {generate_irregular_tile(6, 50, 9), generate_realistic_tile(6, 2100, 9)}) {
+    OwnedSelection selection = select_all(tile.cells);
+    selection.sample_indexes = {4, 5, 6};
+    const auto encode = [&](const CellBlock& cells) {
+      return expect_value(expect_value(TileEncoder::create_encoder(complete_schema(tile), cells))
+                              .encode_segment(cells));
+    };
+    EXPECT_TRUE(std::ranges::equal(encode(slice_samples(tile.cells, 4, 3)),
+                                   encode(select_cells(tile.cells, selection))));
+  }
 }
 
-TEST(TileEncoder, BlockOfASampleRangeEqualsThatOfACopy) {
-  const TestTile tile = generate_irregular_tile(6, 50, 9);
-  OwnedSelection selection = select_all(tile.cells);
-  selection.sample_indexes = {4, 5, 6};
-  const Buffer expected =
-      expect_value(encode_tile_block(tile.schema, select_cells(tile.cells, selection), 0, 3));
+TEST(TileEncoder, SegmentThatDoesNotFitItsTileIsRefused) {
+  const TestTile tile = generate_realistic_tile(5, 20, 4);
+  CellBlock genotypes = tile.cells;
+  genotypes.columns.resize(1);
+  const TileEncoder encoder =
+      expect_value(TileEncoder::create_encoder({tile.schema.fields, {kGenotypeField}}, genotypes));
+  EXPECT_TRUE(encoder.encode_segment(tile.cells).has_code(ErrorCode::kInvalidArgument));
   EXPECT_TRUE(
-      std::ranges::equal(expect_value(encode_tile_block(tile.schema, tile.cells, 4, 3)), expected));
-  EXPECT_TRUE(
-      encode_tile_block(tile.schema, tile.cells, 7, 3).has_code(ErrorCode::kInvalidArgument));
+      encoder.encode_segment(slice_samples(genotypes, 0, 3)).has_code(ErrorCode::kInvalidArgument));
+  const ByteSource short_segment(expect_value(encoder.encode_segment(genotypes)));
+  EXPECT_TRUE(encoder.build_tile({short_segment, short_segment}).has_code(ErrorCode::kCorruption));
 }
 
-TEST(TileEncoder, DamagedBlockIsRefusedOrChangesNothing) {
+TEST(TileEncoder, DamagedSegmentIsRefusedOrChangesNoCell) {
   const TestTile tile = generate_realistic_tile(7, 40, 8);
-  const Buffer block = expect_value(encode_tile_block(tile.schema, tile.cells, 0, 8));
-  const Digest expected = expect_value(build_tile(tile.schema, {&block, 1})).sample_major.digest;
+  const TileEncoder encoder =
+      expect_value(TileEncoder::create_encoder(complete_schema(tile), tile.cells));
+  const Buffer segment = expect_value(encoder.encode_segment(tile.cells));
   size_t refused_count = 0;
-  for (size_t offset = 0; offset < block.size(); offset += 23) {
-    const Buffer damaged = Buffer::copy_from(block.get_span());
+  for (size_t offset = 0; offset < segment.size(); offset += 23) {
+    const Buffer damaged = Buffer::copy_from(segment.get_span());
     damaged.data()[offset] ^= 0x10;
-    const Result<EncodedTile> result = build_tile(tile.schema, {&damaged, 1});
+    const Result<EncodedTile> result = encoder.build_tile({ByteSource(damaged)});
     refused_count += !result.is_ok();
-    if (result.is_ok()) EXPECT_EQ(result->sample_major.digest, expected) << "offset=" << offset;
+    if (!result.is_ok()) continue;
+    EXPECT_TRUE(has_same_cells(
+        tile.cells,
+        read_cells(result->sample_major_chunk, result->sample_major, select_all(tile.cells))))
+        << "offset=" << offset;
   }
   EXPECT_GT(refused_count, 0);
+}
+
+TEST(TileEncoder, TileIsRefittedOnlyWhenItsFirstSegmentIsAtypical) {
+  TestTile tile = generate_realistic_tile(11, 2048, 16);
+  OwnedSelection repetitions = select_all(tile.cells);
+  repetitions.field_ids = {kGenotypeField, kAlleleDepthField};
+  for (uint32_t site = tile.cells.site_count; site < 3 * kSegmentSiteCount; ++site)
+    repetitions.site_indexes.push_back(site % tile.cells.site_count);
+  tile.cells = select_cells(tile.cells, repetitions);
+  const auto get_fit_site_count = [](const EncodedTile& encoded) {
+    return expect_value(codec::ChunkIndex::load_index(ByteSource(encoded.sample_major_chunk)))
+        .get_header()
+        .fit_site_count;
+  };
+  EXPECT_EQ(get_fit_site_count(encode_test_tile(tile)), kSegmentSiteCount);
+
+  const FieldColumn& depths = tile.cells.columns[kAlleleDepthField];
+  for (uint32_t site = 0; site < kSegmentSiteCount; ++site)
+    std::fill_n(depths.rows[site], depths.shapes[site].get_cell_size() * tile.cells.sample_count,
+                0);
+  const EncodedTestTile refitted = encode_test_tile(tile);
+  EXPECT_EQ(get_fit_site_count(refitted), tile.cells.site_count);
+  EXPECT_TRUE(std::ranges::equal(
+      expect_value(transpose_buffer(transpose_tile(refitted), refitted.cell_digest)),
+      refitted.sample_major_chunk));
 }
 
 TEST(TileEncoder, PositionMajorChunkHoldsOnlyItsFields) {
@@ -135,36 +170,38 @@ TEST(TileEncoder, PositionMajorChunkHoldsOnlyItsFields) {
     for (size_t id = 0; id < tile.schema.fields.size(); ++id) {
       tile.schema.fields[id].is_position_major = std::ranges::count(field_ids, id) != 0;
     }
-    const EncodedTile encoded = encode_test_tile(tile);
+    const EncodedTestTile encoded = encode_test_tile(tile);
     const Buffer chunk = transpose_tile(encoded);
-    EXPECT_EQ(compute_digest(chunk.get_span()), encoded.position_major.digest);
+    EXPECT_GT(encoded.estimated_position_major_bytes, 0);
+    EXPECT_LT(encoded.estimated_position_major_bytes, full_size);
     EXPECT_LT(chunk.size(), full_size);
     OwnedSelection selection = select_all(tile.cells);
     selection.field_ids = field_ids;
     EXPECT_TRUE(has_same_cells(select_cells(tile.cells, selection),
                                read_cells(chunk, encoded.position_major, selection)));
     EXPECT_TRUE(
-        transpose_chunk(chunk, encoded.cell_digest).has_code(ErrorCode::kFailedPrecondition));
+        transpose_buffer(chunk, encoded.cell_digest).has_code(ErrorCode::kFailedPrecondition));
   }
 }
 
 TEST(TileEncoder, TileWithoutFieldsKeepsItsAlleleCounts) {
   TestTile tile = generate_realistic_tile(9, 30, 1);
   tile.cells.columns.clear();
-  const EncodedTile encoded = encode_test_tile(tile);
+  const EncodedTestTile encoded = encode_test_tile(tile);
   const Buffer position_chunk = transpose_tile(encoded);
   EXPECT_TRUE(has_same_cells(
       tile.cells, read_cells(position_chunk, encoded.position_major, select_all(tile.cells))));
-  EXPECT_TRUE(std::ranges::equal(expect_value(transpose_chunk(position_chunk, encoded.cell_digest)),
-                                 encoded.sample_major_chunk));
+  EXPECT_TRUE(
+      std::ranges::equal(expect_value(transpose_buffer(position_chunk, encoded.cell_digest)),
+                         encoded.sample_major_chunk));
 }
 
 TEST(TileEncoder, PredictionShrinksNamedFields) {
   TestTile tile = generate_realistic_tile(10, 1000, 64);
   tile.cells.columns.resize(kStringField);
-  const EncodedTile predicted = encode_test_tile(tile);
+  const EncodedTestTile predicted = encode_test_tile(tile);
   for (FieldSpec& field : std::span(tile.schema.fields).subspan(1)) field.name += "_UNKNOWN";
-  const EncodedTile generic = encode_test_tile(tile);
+  const EncodedTestTile generic = encode_test_tile(tile);
   EXPECT_EQ(generic.cell_digest, predicted.cell_digest);
   EXPECT_LT(predicted.position_major.size_bytes * 2, generic.position_major.size_bytes);
 }

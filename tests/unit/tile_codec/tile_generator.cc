@@ -52,7 +52,6 @@ class TileBuilder {
  public:
   explicit TileBuilder(uint32_t sample_count) {
     tile_.cells.sample_count = sample_count;
-    tile_.schema.block_site_count = choose_block_site_count(sample_count);
     for (FieldId field = 0; field < kFieldCount; ++field) {
       tile_.schema.fields.push_back({kFieldNames[field]});
       tile_.cells.columns.push_back({field});

@@ -15,7 +15,7 @@ struct TestChunk {
 };
 
 std::vector<TestChunk> encode_both_layouts(const TestTile& tile) {
-  const EncodedTile encoded = encode_test_tile(tile);
+  const EncodedTestTile encoded = encode_test_tile(tile);
   return {{encoded.sample_major_chunk, encoded.sample_major},
           {transpose_tile(encoded), encoded.position_major}};
 }

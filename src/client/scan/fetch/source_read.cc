@@ -75,7 +75,7 @@ void SourceRead::start_recovery() {
 void SourceRead::finish_recovery(Result<RecoveredChunk> recovered) {
   if (!recovered) return callback_(recovered.get_error());
   context_.stats.recovery_bytes_read += recovered->bytes_read;
-  recovered_chunk_ = recovered->payload;
+  recovered_chunk_ = recovered->payload.load_all().take_value();
   if (state_.slot.primary().digest() == chunk_.digest()) state_.recovered_chunk = recovered_chunk_;
   start_read();
 }

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/files.h"
+#include "codec/byte_source.h"
 
 namespace fidelis {
 
@@ -15,6 +16,8 @@ class StoredBytes {
   size_t get_size() const { return size_bytes_; }
   /// Errors: kIoError; kCorruption when the file returns other bytes than were written.
   Result<Buffer> load_bytes() const;
+  /// For a reader that verifies the bytes itself: ranges are loaded without a checksum.
+  ByteSource get_source() const;
 
  private:
   friend class SpillStore;
@@ -36,11 +39,19 @@ class SpillStore {
 
   /// Errors: those of File, with the directory named.
   Result<StoredBytes> store_bytes(Buffer bytes);
+  /// Returns a storage that never holds all of a spilled output in memory. See get_source().
+  ByteStorage get_storage();
 
   uint64_t get_spilled_bytes() const { return spilled_bytes_; }
 
  private:
-  Status write_to_file(ByteSpan bytes, StoredBytes& stored);
+  bool try_reserve_memory(size_t size_bytes);
+  /// Takes over the reservation of `bytes`.
+  StoredBytes keep_in_memory(Buffer bytes);
+  Result<StoredBytes> store_output(uint64_t size_bytes, const ByteProducer& produce);
+  Result<StoredBytes> reserve_file_range(uint64_t size_bytes);
+  Result<StoredBytes> spill_output(uint64_t size_bytes, const ByteProducer& produce);
+  Error describe_failure(const Error& error) const;
 
   const std::filesystem::path directory_;
   const size_t memory_limit_bytes_;

@@ -1,0 +1,99 @@
+#include "client/ingest/cell_segment.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+Buffer copy_rows(const CellBlock& cells) {
+  const Buffer bytes = Buffer::allocate(sum_cell_sizes(cells) * cells.sample_count);
+  uint8_t* end = bytes.data();
+  for (const FieldColumn& column : cells.columns) {
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      end = std::copy_n(column.rows[site], column.shapes[site].get_cell_size() * cells.sample_count,
+                        end);
+    }
+  }
+  return bytes;
+}
+
+/// Points the rows of `cells` at a result of copy_rows().
+void assign_rows(uint8_t* row, CellBlock& cells) {
+  for (FieldColumn& column : cells.columns) {
+    for (const FieldShape& shape : column.shapes) {
+      column.rows.push_back(row);
+      row += shape.get_cell_size() * cells.sample_count;
+    }
+  }
+}
+
+/// `cells` already has the site count of all parts.
+void append_sites(const CellBlock& part, CellBlock& cells) {
+  const size_t first_site = cells.allele_counts.size();
+  std::ranges::copy(part.allele_counts, std::back_inserter(cells.allele_counts));
+  for (const FieldColumn& source : part.columns) {
+    FieldColumn& column = find_or_add_column(cells, source.field_id);
+    column.shapes.resize(cells.site_count);
+    column.rows.resize(cells.site_count);
+    std::ranges::copy(source.shapes, column.shapes.begin() + first_site);
+    std::ranges::copy(source.rows, column.rows.begin() + first_site);
+  }
+}
+
+}  // namespace
+
+void CellSegment::add_block(AssembledBlock records, CellBlock cells) {
+  site_count_ += cells.site_count;
+  memory_size_bytes_ += records.get_memory_size();
+  blocks_.push_back({std::move(cells), std::move(records)});
+}
+
+Status CellSegment::spill_block(CellBlock cells, SpillStore& store, ThreadPool& thread_pool) {
+  std::vector<StoredBytes> parts(sample_group_starts_.size() - 1);
+  FIDELIS_TRY(thread_pool.run_parallel(parts.size(), [&](size_t group) -> Status {
+    parts[group] = FIDELIS_TRY(store.store_bytes(
+        copy_rows(slice_samples(cells, sample_group_starts_[group], get_sample_count(group)))));
+    return {};
+  }));
+  for (FieldColumn& column : cells.columns) column.rows.clear();
+  site_count_ += cells.site_count;
+  blocks_.push_back({.cells = std::move(cells), .spilled_rows = std::move(parts)});
+  return {};
+}
+
+Result<CellBlock> CellSegment::load_cells(size_t sample_group) const {
+  CellBlock cells{.site_count = site_count_, .sample_count = get_sample_count(sample_group)};
+  size_t spilled_size_bytes = 0;
+  for (const Block& block : blocks_) {
+    if (!block.spilled_rows.empty())
+      spilled_size_bytes += block.spilled_rows[sample_group].get_size();
+  }
+  cells.storage = Buffer::allocate(spilled_size_bytes);
+  uint8_t* unused = cells.storage.data();
+  for (const Block& block : blocks_) {
+    if (block.spilled_rows.empty()) {
+      append_sites(
+          slice_samples(block.cells, sample_group_starts_[sample_group], cells.sample_count),
+          cells);
+      continue;
+    }
+    CellBlock part = block.cells;
+    part.sample_count = cells.sample_count;
+    assign_rows(unused, part);
+    append_sites(part, cells);
+    unused = std::ranges::copy(
+                 FIDELIS_TRY(block.spilled_rows[sample_group].load_bytes()).get_span(), unused)
+                 .out;
+  }
+  return cells;
+}
+
+size_t sum_cell_sizes(const CellBlock& cells) {
+  size_t size_bytes = 0;
+  for (const FieldColumn& column : cells.columns) {
+    for (const FieldShape& shape : column.shapes) size_bytes += shape.get_cell_size();
+  }
+  return size_bytes;
+}
+
+}  // namespace fidelis

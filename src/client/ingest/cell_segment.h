@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "client/spill_store.h"
+#include "vcf/input/block_assembler.h"
+
+namespace fidelis {
+
+/// The uncompressed cells of consecutive sites for all samples, until every sample group has
+/// encoded them. They stay in the input records, or are spilled by sample group. The const methods
+/// are thread-safe.
+class CellSegment {
+ public:
+  /// `sample_group_starts` must outlive this.
+  explicit CellSegment(const std::vector<uint32_t>& sample_group_starts)
+      : sample_group_starts_(sample_group_starts) {}
+
+  /// `cells` is `records.join_cells()`.
+  void add_block(AssembledBlock records, CellBlock cells);
+  /// Copies the rows to `store`, so that the records can be freed. Errors: those of `store`.
+  Status spill_block(CellBlock cells, SpillStore& store, ThreadPool& thread_pool);
+
+  uint32_t get_site_count() const { return site_count_; }
+  /// Of the records that are held.
+  size_t get_memory_size() const { return memory_size_bytes_; }
+
+  /// Returns the cells of one sample group, which may point into this segment.
+  /// Errors: those of StoredBytes.
+  Result<CellBlock> load_cells(size_t sample_group) const;
+
+ private:
+  struct Block {
+    /// Without rows when they are spilled.
+    CellBlock cells;
+    AssembledBlock records;
+    /// By sample group: the rows, ordered by field and then by site.
+    std::vector<StoredBytes> spilled_rows;
+  };
+
+  uint32_t get_sample_count(size_t sample_group) const {
+    return sample_group_starts_[sample_group + 1] - sample_group_starts_[sample_group];
+  }
+
+  const std::vector<uint32_t>& sample_group_starts_;
+  std::vector<Block> blocks_;
+  uint32_t site_count_ = 0;
+  size_t memory_size_bytes_ = 0;
+};
+
+/// Returns the bytes of one sample's cells.
+size_t sum_cell_sizes(const CellBlock& cells);
+
+}  // namespace fidelis
