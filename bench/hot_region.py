@@ -2,7 +2,8 @@
 
 import time
 
-from loaded_store import LoadedStore, finish_load, make_parser, open_loaded_store
+from concurrent_ingest import add_ingest_option, open_concurrently_loaded_store
+from loaded_store import LoadedStore, finish_load, make_parser
 
 HOT_SCAN_COUNT = 80
 # So steep that every query draws the most popular gene.
@@ -46,10 +47,14 @@ def measure_hot_region(store: LoadedStore) -> None:
 
 
 def main() -> None:
-    with open_loaded_store(make_parser(__doc__).parse_args()) as store:
-        for share_reads in (False, True):
-            print(f"share_reads={share_reads}")
-            store.restart_nodes({"share_reads": share_reads})
+    parser = make_parser(__doc__)
+    parser.add_argument("--sharing", nargs="+", choices=("off", "on"), default=["off", "on"])
+    add_ingest_option(parser)
+    arguments = parser.parse_args()
+    with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
+        for sharing in arguments.sharing:
+            print(f"read sharing {sharing}", flush=True)
+            store.restart_nodes({"share_reads": sharing == "on"})
             measure_hot_region(store)
 
 

@@ -1,12 +1,12 @@
 """T5 and T7: the traffic of an ingest and of a repair, with the transfer limits off and on."""
 
-import argparse
 import json
 import time
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
-from loaded_store import LoadedStore, make_parser, open_loaded_store
+from concurrent_ingest import add_ingest_option, open_concurrently_loaded_store
+from loaded_store import LoadedStore, make_parser
 
 from harness import Cluster, get_program_path, run_program
 
@@ -142,31 +142,14 @@ def restore_cluster(store: LoadedStore) -> None:
     store.restart_nodes()
 
 
-def ingest_batches(store: LoadedStore, batch_count: int, ingest_options: list[str]) -> None:
-    store.restart_nodes({"disk_bytes_per_second": 0})
-    for batch_index in range(batch_count):
-        path = store.write_batch(batch_index)
-        store.cluster.run_command(
-            "ingest", "--batch", path.stem, *ingest_options, path, timeout=None
-        )
-        path.unlink()
-    store.batch_count = batch_count
-
-
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--limits", nargs="+", choices=SETTINGS, default=list(SETTINGS))
-    parser.add_argument(
-        "--ingest-option",
-        action="append",
-        default=[],
-        help="such as --ingest-option=--samples-per-tile=16, for many chunks from a small store",
-    )
+    add_ingest_option(parser)
     arguments = parser.parse_args()
     if arguments.disk_rate <= 0:
         parser.error("--disk-rate must be positive: the figures are relative to it")
-    with open_loaded_store(argparse.Namespace(**vars(arguments) | {"batches": 0})) as store:
-        ingest_batches(store, arguments.batches, arguments.ingest_option)
+    with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
         for name in arguments.limits:
             print(f"transfer limits {name}", flush=True)
             store.cluster.coordinator_options, ingest_options = SETTINGS[name]

@@ -6,18 +6,30 @@
 namespace fidelis {
 namespace {
 
+using Bounds = LoadModel::Bounds;
+
+/// A region scan ends when its busiest node does, so a node's densest position in an interval
+/// counts for more than its mean there (journal/placement.md).
+constexpr double kPeakWeight = 0.75;
+
 std::pair<uint64_t, uint32_t> make_group_key(const proto::Stripe& stripe, const proto::Slot& slot) {
   return {stripe.attempt_id(),
           slot.kind() == proto::SLOT_KIND_SITE ? UINT32_MAX : slot.sample_group_index()};
 }
 
 /// Returns the start and end of `interval`, which is never empty.
-std::pair<uint64_t, uint64_t> get_bounds(const proto::Interval& interval) {
+Bounds get_bounds(const proto::Interval& interval) {
   return {interval.start(), std::max(interval.end(), interval.start() + 1)};
 }
 
-double get_length(std::pair<uint64_t, uint64_t> bounds) {
+double get_length(Bounds bounds) {
   return static_cast<double>(bounds.second - bounds.first);
+}
+
+double sum_interval_lengths(const proto::Slot& slot) {
+  double length = 0;
+  for (const proto::Interval& interval : slot.intervals()) length += get_length(get_bounds(interval));
+  return length;
 }
 
 bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
@@ -29,6 +41,11 @@ bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
 }
 
 }  // namespace
+
+ChunkClass get_chunk_class(const proto::Stripe& stripe, ChunkPosition position) {
+  if (get_slot(stripe, position).kind() != proto::SLOT_KIND_TILE) return kOtherClass;
+  return position.is_secondary ? kPositionMajorClass : kSampleMajorClass;
+}
 
 void LoadModel::update_nodes(std::span<const PlacementNode> nodes) {
   for (NodeLoad& load : nodes_) load.accepts_chunks = false;
@@ -58,43 +75,69 @@ void LoadModel::move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32
 
 std::vector<double> LoadModel::compute_scan_bytes(const proto::Stripe& stripe,
                                                   ChunkPosition position) const {
-  std::vector<double> scan_bytes(nodes_.size());
-  const auto add_shares = [&](const Shares& shares, double fraction) {
-    for (const Share& share : shares) scan_bytes[share.node_index] += fraction * share.size_bytes;
-  };
   const proto::Slot& slot = get_slot(stripe, position);
-  if (slot.kind() == proto::SLOT_KIND_PARITY) return scan_bytes;
-  if (!position.is_secondary) {
-    const auto group = groups_.find(make_group_key(stripe, slot));
-    if (group != groups_.end()) add_shares(group->second, 1);
-    return scan_bytes;
-  }
-  for (const proto::Interval& interval : slot.intervals()) {
-    const auto contig = contigs_.find(make_contig_key(stripe, interval));
-    if (contig == contigs_.end()) continue;
-    const auto& [intervals, max_length] = contig->second;
-    const auto [start, end] = get_bounds(interval);
-    for (auto entry = intervals.lower_bound({start - std::min(start, max_length), 0});
-         entry != intervals.end() && entry->first.first < end; ++entry) {
-      const auto [other_start, other_end] = entry->first;
-      if (other_end <= start) continue;
-      add_shares(entry->second,
-                 get_length({std::max(start, other_start), std::min(end, other_end)}) /
-                     get_length(entry->first));
-    }
-  }
+  if (position.is_secondary) return compute_region_bytes(stripe, slot);
+  std::vector<double> scan_bytes(nodes_.size());
+  const auto group = groups_.find(make_group_key(stripe, slot));
+  if (slot.kind() == proto::SLOT_KIND_PARITY || group == groups_.end()) return scan_bytes;
+  for (const Share& share : group->second) scan_bytes[share.node_index] += share.size_bytes;
   return scan_bytes;
 }
 
-double LoadModel::compute_mean_stored_bytes() const {
-  uint64_t stored_bytes = 0;
+std::vector<double> LoadModel::compute_region_bytes(const proto::Stripe& stripe,
+                                                    const proto::Slot& slot) const {
+  std::vector<double> overlap_bytes(nodes_.size());
+  std::vector<double> peak_densities(nodes_.size());
+  for (const proto::Interval& interval : slot.intervals()) {
+    const auto contig = contigs_.find(make_contig_key(stripe, interval));
+    if (contig == contigs_.end()) continue;
+    sweep_interval(contig->second, get_bounds(interval), overlap_bytes, peak_densities);
+  }
+  const double length = sum_interval_lengths(slot);
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    overlap_bytes[index] =
+        std::lerp(overlap_bytes[index], peak_densities[index] * length, kPeakWeight);
+  }
+  return overlap_bytes;
+}
+
+void LoadModel::sweep_interval(const ContigLoad& contig, Bounds bounds,
+                               std::span<double> overlap_bytes, std::span<double> peak_densities) {
+  const auto [start, end] = bounds;
+  std::vector<double> densities(peak_densities.size());
+  // The intervals that cover the sweep's position, by their end.
+  std::multimap<uint64_t, const std::pair<const Bounds, Shares>*> open_intervals;
+  for (auto entry = contig.intervals.lower_bound({start - std::min(start, contig.max_length), 0});
+       entry != contig.intervals.end() && entry->first.first < end; ++entry) {
+    const auto [other_start, other_end] = entry->first;
+    if (other_end <= start) continue;
+    while (!open_intervals.empty() && open_intervals.begin()->first <= other_start) {
+      const auto& [closed_bounds, shares] = *open_intervals.extract(open_intervals.begin()).mapped();
+      const double scale = 1 / get_length(closed_bounds);
+      for (const Share& share : shares) densities[share.node_index] -= scale * share.size_bytes;
+    }
+    open_intervals.emplace(other_end, &*entry);
+    const double scale = 1 / get_length(entry->first);
+    const double overlap = get_length({std::max(start, other_start), std::min(end, other_end)});
+    for (const auto& [node_index, size_bytes] : entry->second) {
+      overlap_bytes[node_index] += overlap * scale * size_bytes;
+      densities[node_index] += scale * size_bytes;
+      peak_densities[node_index] = std::max(peak_densities[node_index], densities[node_index]);
+    }
+  }
+}
+
+double LoadModel::compute_mean_stored_bytes() const { return compute_mean(&NodeLoad::stored_bytes); }
+
+double LoadModel::compute_mean(const std::function<uint64_t(const NodeLoad&)>& get_bytes) const {
+  uint64_t size_bytes = 0;
   size_t node_count = 0;
   for (const NodeLoad& node : nodes_) {
     if (!node.accepts_chunks) continue;
-    stored_bytes += node.stored_bytes;
+    size_bytes += get_bytes(node);
     ++node_count;
   }
-  return node_count == 0 ? 0 : static_cast<double>(stored_bytes) / static_cast<double>(node_count);
+  return node_count == 0 ? 0 : static_cast<double>(size_bytes) / static_cast<double>(node_count);
 }
 
 double LoadModel::compute_typical_chunk_bytes() const {
@@ -131,8 +174,7 @@ void LoadModel::visit_shares(const proto::Stripe& stripe, ChunkPosition position
   };
   if (slot.kind() == proto::SLOT_KIND_PARITY) return;
   if (!position.is_secondary) return visit(groups_[make_group_key(stripe, slot)], make_share(1));
-  double total_length = 0;
-  for (const auto& interval : slot.intervals()) total_length += get_length(get_bounds(interval));
+  const double total_length = sum_interval_lengths(slot);
   for (const proto::Interval& interval : slot.intervals()) {
     ContigLoad& contig = contigs_[make_contig_key(stripe, interval)];
     const auto bounds = get_bounds(interval);
@@ -148,9 +190,7 @@ void LoadModel::add_chunk(const proto::Stripe& stripe, ChunkPosition position) {
   node.stored_bytes += chunk.size_bytes();
   ++node.chunk_count;
   squared_size_sum_ += std::pow(chunk.size_bytes(), 2);
-  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE) {
-    node.layout_bytes[position.is_secondary] += chunk.size_bytes();
-  }
+  node.class_bytes[get_chunk_class(stripe, position)] += chunk.size_bytes();
   visit_shares(stripe, position, [](Shares& shares, Share share) { shares.push_back(share); });
 }
 
@@ -161,9 +201,7 @@ void LoadModel::remove_chunk(const proto::Stripe& stripe, ChunkPosition position
   node.stored_bytes -= chunk.size_bytes();
   --node.chunk_count;
   squared_size_sum_ -= std::pow(chunk.size_bytes(), 2);
-  if (get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE) {
-    node.layout_bytes[position.is_secondary] -= chunk.size_bytes();
-  }
+  node.class_bytes[get_chunk_class(stripe, position)] -= chunk.size_bytes();
   visit_shares(stripe, position, [](Shares& shares, Share share) {
     const auto found = std::ranges::find(shares, share);
     if (found == shares.end()) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -19,6 +20,12 @@ struct PlacementNode {
   uint64_t available_bytes = 0;
 };
 
+/// Concurrent scans in one direction read one layout, and are as fast as the node with the most
+/// of it. So each class is balanced by itself. kOtherClass is the site and parity chunks.
+enum ChunkClass : uint8_t { kSampleMajorClass, kPositionMajorClass, kOtherClass, kChunkClassCount };
+
+ChunkClass get_chunk_class(const proto::Stripe& stripe, ChunkPosition position);
+
 struct NodeLoad {
   uint32_t node_id = 0;
   /// Below get_machine_count(). A node that is not registered counts as a machine of its own.
@@ -27,14 +34,16 @@ struct NodeLoad {
   uint64_t available_bytes = 0;
   uint64_t stored_bytes = 0;
   uint64_t chunk_count = 0;
-  /// The bytes of sample-major and of position-major chunks; indexed by `is_secondary`.
-  std::array<uint64_t, 2> layout_bytes{};
+  std::array<uint64_t, kChunkClassCount> class_bytes{};
 };
 
 /// The bytes on each node: in total, by sample group and by genomic interval. An update costs time
 /// in proportion to the chunks that it moves. Not thread-safe.
 class LoadModel {
  public:
+  /// The start and the exclusive end of an interval.
+  using Bounds = std::pair<uint64_t, uint64_t>;
+
   /// Without `spreads_across_batches`, secondaries are balanced within each batch only.
   explicit LoadModel(bool spreads_across_batches = true)
       : spreads_across_batches_(spreads_across_batches) {}
@@ -47,8 +56,9 @@ class LoadModel {
   void move_chunk(proto::Stripe& stripe, ChunkPosition position, uint32_t node_id);
 
   /// Returns, for each element of get_nodes(), the bytes that a scan reads from that node when it
-  /// reads this chunk: those of the sample group for a primary, and those of its intervals, in all
-  /// batches, for a secondary. Zeros for parity.
+  /// reads this chunk: those of the sample group for a primary, and for a secondary those of its
+  /// intervals in all batches, mostly as if they were all as dense as at the node's densest
+  /// position. Zeros for parity.
   std::vector<double> compute_scan_bytes(const proto::Stripe& stripe, ChunkPosition position) const;
 
   std::span<const NodeLoad> get_nodes() const { return nodes_; }
@@ -56,7 +66,8 @@ class LoadModel {
   uint32_t get_node_index(uint32_t node_id) const { return node_indexes_.at(node_id); }
   const NodeLoad& get_node(uint32_t node_id) const { return nodes_[get_node_index(node_id)]; }
   size_t get_machine_count() const { return machine_indexes_.size(); }
-  /// Over the nodes that accept chunks.
+  /// These two are over the nodes that accept chunks.
+  double compute_mean(const std::function<uint64_t(const NodeLoad&)>& get_bytes) const;
   double compute_mean_stored_bytes() const;
   /// The mean size of the chunk that a stored byte is in, so small chunks hardly count.
   double compute_typical_chunk_bytes() const;
@@ -75,11 +86,15 @@ class LoadModel {
   /// The attempt, or 0 for all batches, and the contig.
   using ContigKey = std::pair<uint64_t, std::string>;
   struct ContigLoad {
-    /// Keyed by start and end.
-    std::map<std::pair<uint64_t, uint64_t>, Shares> intervals;
+    std::map<Bounds, Shares> intervals;
     uint64_t max_length = 0;
   };
 
+  std::vector<double> compute_region_bytes(const proto::Stripe& stripe,
+                                           const proto::Slot& slot) const;
+  /// Adds each node's bytes within `bounds`, and raises its peak to its most bytes per base there.
+  static void sweep_interval(const ContigLoad& contig, Bounds bounds,
+                             std::span<double> overlap_bytes, std::span<double> peak_densities);
   uint32_t register_node(uint32_t node_id);
   uint32_t register_machine(const std::string& machine);
   ContigKey make_contig_key(const proto::Stripe& stripe, const proto::Interval& interval) const;

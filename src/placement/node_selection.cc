@@ -9,10 +9,14 @@ namespace {
 
 /// Placement leaves this much free on a disk, for records and for writes in flight.
 constexpr uint64_t kReservedBytes = 16 << 20;
-/// A disk that is this fraction of the mean fuller, or this many chunks if that is more, costs as
-/// much as one more chunk in the same scan (journal/placement.md).
+/// Bytes on a disk count in units of this fraction of the mean, or of this many chunks if that is
+/// more.
 constexpr double kDiskCostFraction = 0.03;
 constexpr double kDiskCostChunkCount = 2;
+/// The cost of such a unit, where one more chunk in the same scan costs 1 (journal/placement.md).
+constexpr double kTileLayoutWeight = 0.6;
+constexpr double kTileDiskWeight = 0.2;
+constexpr double kOtherDiskWeight = 2;
 
 /// Lower is better.
 enum class MachineRank : uint8_t { kPreferred, kAcceptable, kWeak, kColocated, kForbidden };
@@ -107,6 +111,14 @@ MachineRanks rank_for_secondary(const LoadModel& load, const StripeMachines& mac
   return ranks;
 }
 
+/// Tiles mostly even out their layout. The other chunks then even out the disks.
+double compute_disk_cost(const NodeLoad& node, ChunkClass chunk_class) {
+  const auto stored_bytes = static_cast<double>(node.stored_bytes);
+  if (chunk_class == kOtherClass) return kOtherDiskWeight * stored_bytes;
+  return (kTileDiskWeight * stored_bytes) +
+         (kTileLayoutWeight * static_cast<double>(node.class_bytes[chunk_class]));
+}
+
 Error make_placement_error(const LoadModel& load, const proto::Stripe& stripe, uint64_t size_bytes,
                            size_t full_node_count) {
   if (full_node_count > 0) {
@@ -134,7 +146,7 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
   const double chunk_bytes = std::max(1.0, static_cast<double>(size_bytes));
   const double disk_unit_bytes = std::max(kDiskCostFraction * load.compute_mean_stored_bytes(),
                                           kDiskCostChunkCount * chunk_bytes);
-  const bool is_tile = get_slot(stripe, position).kind() == proto::SLOT_KIND_TILE;
+  const ChunkClass chunk_class = get_chunk_class(stripe, position);
   // The hash breaks ties differently for each chunk, so that coordinators with equal views of the
   // load do not send concurrent ingests to the same nodes.
   const uint64_t seed = std::hash<ChunkKey>()(make_chunk_key(stripe, position));
@@ -148,12 +160,8 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
       ++full_node_count;
       continue;
     }
-    // Concurrent scans in one direction are as fast as the node with the most of that layout.
-    // Without the total, evening out a layout could unbalance the disks and start a rebalancing.
-    const uint64_t held_bytes =
-        node.stored_bytes + (is_tile ? node.layout_bytes[position.is_secondary] : 0);
     const double cost = scan_bytes[node_index] / chunk_bytes +
-                        static_cast<double>(held_bytes) / disk_unit_bytes + penalty(node);
+                        compute_disk_cost(node, chunk_class) / disk_unit_bytes + penalty(node);
     if (cost == kExcludedPenalty) continue;
     const std::tuple candidate(ranks.get_rank(node), cost, mix_bits(seed + node.node_id),
                                node.node_id);

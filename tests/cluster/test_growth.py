@@ -6,7 +6,7 @@ import statistics
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cohort, read_bcftools_records
+from harness import Cohort, read_bcftools_records, wait_until
 from harness.deployment import end_servers
 
 COHORT = Cohort(samples_per_batch=600, site_count=3000)
@@ -78,3 +78,18 @@ def test_growth_drains_and_a_rolling_restart_fail_no_scan(start_cluster, tmp_pat
     ratios = sorted(size / mean_bytes for size in stored_bytes.values())
     print(f"stored bytes / mean: {ratios[0]:.3f} to {ratios[-1]:.3f}")
     assert ratios[0] >= 0.9 and ratios[-1] <= 1.1
+
+
+def test_relayed_heartbeats_keep_every_node_live_at_every_voter(start_cluster):
+    """From 32 nodes on, a voter receives a node's heartbeat directly less often than it expires."""
+    cluster = start_cluster(machine_count=33)
+
+    def count_expired_nodes():
+        paths = (cluster.directory / "logs").glob("*.coordinator.log")
+        return sum(path.read_text().count("node is unreachable") for path in paths)
+
+    initial_count = count_expired_nodes()
+    cluster.kill_machines(["machine-32"])
+    wait_until(lambda: count_expired_nodes() > initial_count)
+    # It returns once each voter has a recent heartbeat of every node.
+    cluster.start_cluster()

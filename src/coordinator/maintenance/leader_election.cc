@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kProbeTimeout = 2s;
+/// A successor has to connect to every node and assess every stripe, so replacing a leader that is
+/// only slow adds to the overload.
+constexpr Duration kMaxQuorumSilence = 5s;
 constexpr unsigned kMaxFailedProbeCount = 3;
 /// For a former leader that has reached none of its successors. Coordinators that reach etcd but
 /// not each other would otherwise replace each other endlessly. If a successor has really failed,
@@ -23,12 +26,17 @@ LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener l
       incarnation_id_(generate_random_id()),
       task_(kProbeInterval, [this] { run_election(); }) {}
 
+bool LeaderElection::is_leader_healthy() const {
+  return context_.catalog.get_epoch() && Clock::now() < quorum_time_.load() + kMaxQuorumSilence;
+}
+
 void LeaderElection::run_election() {
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   auto leader = snapshot->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
   const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
   if (term_revision_ != 0) has_reached_successor_ = false;
   set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
+  if (term_revision_ != 0 && context_.catalog.synchronize_snapshot()) quorum_time_ = Clock::now();
   if (term_revision_ != 0 || snapshot->get_revision() == 0) return;
   if (!has_leader_failed(leader, leader_revision)) return;
 
@@ -60,6 +68,7 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
 void LeaderElection::set_term(int64_t revision) {
   const int64_t previous_revision = std::exchange(term_revision_, revision);
   if (previous_revision == revision) return;
+  quorum_time_ = revision != 0 ? Clock::now() : TimePoint::min();
   if (previous_revision != 0) {
     log_info("no longer the maintenance leader: term_revision={}", previous_revision);
     listener_(std::nullopt);

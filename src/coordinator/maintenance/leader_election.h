@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <optional>
 
@@ -20,6 +21,10 @@ class LeaderElection {
 
   LeaderElection(const CoordinatorContext& context, TermListener listener);
 
+  /// Whether this process leads and has recently reached etcd's quorum. Does not block, so an
+  /// overloaded leader still answers its probes. Thread-safe.
+  bool is_leader_healthy() const;
+
  private:
   void run_election();
   bool has_leader_failed(const proto::MaintenanceLeader& leader, int64_t leader_revision);
@@ -34,6 +39,8 @@ class LeaderElection {
   bool has_reached_successor_ = true;
   int64_t probed_revision_ = 0;
   unsigned failed_probe_count_ = 0;
+  /// When this process, as the leader, last reached etcd's quorum.
+  std::atomic<TimePoint> quorum_time_ = TimePoint::min();
   PeriodicTask task_;
 };
 

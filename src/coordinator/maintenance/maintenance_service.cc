@@ -70,11 +70,10 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
       config_(config),
       pool_(kHandlerThreadCount),
       election_(context, [this](std::optional<LeaderTerm> term) { set_term(term); }) {
-  context.server.add_method<proto::ProbeLeaderRequest>(
-      Access::kServerOnly, context.pool, [this](const auto&, ServerCall&) -> Result<proto::Empty> {
-        FIDELIS_TRY(context_.catalog.synchronize_snapshot());
-        if (!is_leader()) return make_no_leader_error();
-        return proto::Empty();
+  context.server.add_async_method<proto::ProbeLeaderRequest>(
+      Access::kServerOnly, [this](const auto&, const auto& call) {
+        if (!election_.is_leader_healthy()) return call->send_error(make_no_leader_error());
+        call->send_response(proto::Empty());
       });
   add_leader_method(Access::kAnyRole, &Leader::get_status);
   add_leader_method(Access::kAdminOrServer, &Leader::set_paused);

@@ -256,6 +256,29 @@ TEST(Placement, SpreadsEachSampleGroupAndFillsDisksEvenly) {
   EXPECT_EQ(cluster.transfer_counts[TransferReason::kRebalance], 0);
 }
 
+TEST(Rebalancing, AnIngestMovesNoOlderChunkHoweverUnevenItIs) {
+  SimulatedCluster cluster = make_settled_cluster(48);
+  std::vector<PlacementNode> preferred_nodes;
+  for (uint32_t node_id = 1; node_id <= 24; ++node_id) {
+    preferred_nodes.push_back({node_id, std::to_string(node_id - 1), true, UINT64_MAX});
+  }
+  cluster.get_table().get_mutable_load().update_nodes(preferred_nodes);
+  cluster.ingest_batch({.site_group_count = 100});
+  cluster.run_until_idle();
+  ASSERT_GT(measure_balance(cluster).disk_deviation, 0.2);
+  EXPECT_EQ(cluster.transfer_counts[TransferReason::kRebalance], 0);
+  expect_complete_placement(cluster);
+}
+
+TEST(Rebalancing, GrowthKeepsEachLayoutEven) {
+  SimulatedCluster cluster = make_settled_cluster(40);
+  cluster.add_machines(2);
+  cluster.run_until_idle();
+  const Balance balance = measure_balance(cluster);
+  EXPECT_LT(balance.position_layout_imbalance, 1.12);
+  EXPECT_LT(balance.sample_layout_imbalance, 1.12);
+}
+
 TEST(Rebalancing, GrowthAndDrainEndWithinTenPercentOfTheMean) {
   SimulatedCluster cluster = make_settled_cluster(24);
   const int64_t chunk_count = cluster.get_table().get_totals()[Total::kChunkCount];

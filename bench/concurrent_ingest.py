@@ -1,0 +1,49 @@
+"""Fills a LoadedStore of many machines with small batches, several at a time."""
+
+import argparse
+import contextlib
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from loaded_store import LoadedStore, open_loaded_store
+
+CONCURRENT_INGEST_COUNT = 25
+WAIT_TIMEOUT = 3600
+
+
+def add_ingest_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--ingest-option",
+        action="append",
+        default=[],
+        help="such as --ingest-option=--samples-per-tile=16, for many chunks from a small store",
+    )
+
+
+def ingest_batches(store: LoadedStore, batch_count: int, options: Sequence[str]) -> None:
+    """Adds `batch_count` batches, and waits for their second layout."""
+
+    def ingest_batch(batch_index: int) -> None:
+        path = store.write_batch(batch_index)
+        arguments = ["--batch", path.stem, "--threads=4", *options, path]
+        store.cluster.run_command("ingest", *arguments, timeout=None)
+        path.unlink()
+
+    with ThreadPoolExecutor(CONCURRENT_INGEST_COUNT) as pool:
+        list(pool.map(ingest_batch, range(store.batch_count, store.batch_count + batch_count)))
+    store.batch_count += batch_count
+    store.cluster.wait_for_chunks(WAIT_TIMEOUT)
+
+
+@contextlib.contextmanager
+def open_concurrently_loaded_store(
+    arguments: argparse.Namespace, ingest_options: Sequence[str]
+) -> Iterator[LoadedStore]:
+    """As open_loaded_store, but the disks have no cap until LoadedStore.restart_nodes."""
+    empty = argparse.Namespace(**vars(arguments) | {"batches": 0, "disk_rate": 0})
+    with open_loaded_store(empty) as store:
+        ingest_batches(store, arguments.batches, ingest_options)
+        moved = store.cluster.get_status()["repair"]["moved"]
+        print(f"{arguments.batches} batches ingested; older chunks moved: {moved['chunk_count']}")
+        store.disk_bytes_per_second = int(arguments.disk_rate * 2**20)
+        yield store

@@ -1,0 +1,124 @@
+// One real coordinator's cache and quorum, with two scripted voters.
+
+#include "catalog/revision_quorum.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <csignal>
+
+#include "catalog/catalog_keys.h"
+#include "proto/coordinator.pb.h"
+#include "tests/support/local_etcd.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr int64_t kRefusal = -1;
+
+class RevisionQuorumTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    catalog_.set_active(true);
+    ASSERT_TRUE(wait_until([&] { return catalog_.get_epoch().is_ok(); }));
+    catalog_.admit_epoch(*catalog_.get_epoch());
+    for (auto& server : servers_) {
+      server = RpcServer::create_server({"127.0.0.1:0", member_.get_tls()}).take_value();
+      addresses_.push_back(fmt::format("127.0.0.1:{}", server->get_port()));
+    }
+    quorum_.emplace(catalog_, *servers_[0], make_client(),
+                    [this] { return VoterSet{voter_set_id_, addresses_}; });
+    for (const auto& server : std::span(servers_).subspan(1)) {
+      server->add_async_method<proto::GetRevisionRequest>(
+          Access::kServerOnly, [this](const auto&, const auto& call) {
+            proto::GetRevisionResponse response;
+            response.set_revision(peer_revision_);
+            if (response.revision() != kRefusal) call->send_response(response);
+          });
+    }
+    for (const auto& server : servers_) server->start_serving();
+    ASSERT_TRUE(wait_until([&] { return request_vote(voter_set_id_).is_ok(); }));
+  }
+
+  void TearDown() override {
+    for (const auto& server : servers_) server->stop_serving();
+  }
+
+  std::unique_ptr<RpcClient> make_client() const {
+    return RpcClient::create_client({.tls = member_.get_tls()}).take_value();
+  }
+
+  Result<proto::GetRevisionResponse> request_vote(uint64_t voter_set_id) const {
+    proto::GetRevisionRequest request;
+    request.set_voter_set_id(voter_set_id);
+    return make_client()->call_method<proto::GetRevisionResponse>(addresses_[0], request);
+  }
+
+  int64_t commit_head() {
+    return catalog_.commit_transaction(Transaction().put_value(kHeadKey, "")).take_value();
+  }
+
+  /// A loaded machine can make a voter seem silent, so this retries as a client does.
+  bool wait_for_read(int64_t revision) {
+    return wait_until([&] {
+      const Result<SnapshotPointer> snapshot = quorum_->read_snapshot();
+      return snapshot && (*snapshot)->get_revision() == revision;
+    });
+  }
+
+  LocalEtcd member_;
+  EtcdClient etcd_{member_.get_address(), member_.get_tls()};
+  Catalog catalog_{etcd_};
+  std::array<std::unique_ptr<RpcServer>, 3> servers_;
+  std::vector<std::string> addresses_;
+  std::atomic<uint64_t> voter_set_id_ = 1;
+  std::atomic<int64_t> peer_revision_ = 1;
+  std::optional<RevisionQuorum> quorum_;
+};
+
+TEST_F(RevisionQuorumTest, ReadsWhileEtcdIsPaused) {
+  peer_revision_ = commit_head();
+  kill(member_.get_process_id(), SIGSTOP);
+  EXPECT_TRUE(wait_for_read(peer_revision_));
+  kill(member_.get_process_id(), SIGCONT);
+}
+
+TEST_F(RevisionQuorumTest, RefusesAReadWhileTheCacheIsBehindAnotherVoter) {
+  peer_revision_ = commit_head() + 1;
+  EXPECT_TRUE(quorum_->read_snapshot().has_code(ErrorCode::kUnavailable));
+  commit_head();
+  EXPECT_TRUE(wait_for_read(peer_revision_));
+}
+
+TEST_F(RevisionQuorumTest, ShowsNoEventThatOnlyAMinorityHas) {
+  const int64_t revision = commit_head();
+  EXPECT_TRUE(quorum_->read_snapshot().has_code(ErrorCode::kUnavailable));
+  peer_revision_ = revision;
+  EXPECT_TRUE(wait_for_read(revision));
+}
+
+TEST_F(RevisionQuorumTest, ReadsFromEtcdWhileVotersRefuseButConfirmsNothingNew) {
+  peer_revision_ = commit_head();
+  ASSERT_TRUE(wait_for_read(peer_revision_));
+  peer_revision_ = kRefusal;
+  const int64_t revision = etcd_.commit_transaction(Transaction().put_value("a", "")).take_value();
+  EXPECT_TRUE(wait_for_read(revision));
+  const Status status = quorum_->confirm_revision(revision);
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.get_error().message, HasSubstr("is not confirmed"));
+}
+
+TEST_F(RevisionQuorumTest, VotesForANewVoterSetOnlyAfterALinearizableRead) {
+  kill(member_.get_process_id(), SIGSTOP);
+  ASSERT_TRUE(wait_until([&] { return !catalog_.synchronize_snapshot(); }));
+  voter_set_id_ = 2;
+  EXPECT_FALSE(request_vote(1));
+  EXPECT_FALSE(request_vote(2));
+  kill(member_.get_process_id(), SIGCONT);
+  EXPECT_TRUE(wait_until([&] { return request_vote(2).is_ok(); }));
+}
+
+}  // namespace
+}  // namespace fidelis
