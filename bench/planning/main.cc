@@ -144,6 +144,7 @@ Status measure_plans(Session& session, const Options& options, const QueryClass&
   std::vector<double> received_seconds(options.plan_count);
   std::vector<double> parsed_seconds(options.plan_count);
   std::atomic<uint64_t> size_bytes = 0;
+  ThreadPool parser_pool(get_cpu_count());
   FIDELIS_TRY(ThreadPool(options.client_count - 1)
                   .run_parallel(options.plan_count, [&](size_t index) -> Status {
                     const Query query = make_query(options, query_class, index, cached_digests);
@@ -155,10 +156,11 @@ Status measure_plans(Session& session, const Options& options, const QueryClass&
                     Reply<Buffer> reply = FIDELIS_TRY(promise.get_future().get());
                     received_seconds[index] = get_elapsed_seconds(start);
                     size_bytes += reply.message.size();
-                    const auto plan =
-                        FIDELIS_TRY(RpcClient::parse_reply<proto::PlanScanResponse>(reply));
+                    const auto plan = FIDELIS_TRY(parse_scan_plan(
+                        FIDELIS_TRY(RpcClient::parse_reply<proto::SerializedPlan>(reply)).message,
+                        &parser_pool));
                     parsed_seconds[index] = get_elapsed_seconds(start);
-                    check_plan(options, query, plan.message);
+                    check_plan(options, query, plan);
                     return {};
                   }));
   fmt::print("{}, {} manifests, {} a plan\n", query_class.name,
@@ -305,8 +307,9 @@ Status run_benchmark(const Options& options) {
   NodeRegistry registry(catalog, "", config.node_timeout);
   EventLog event_log(catalog, quorums[0], registry, session->get_rpc_client());
   auto pool = std::make_unique<ThreadPool>(options.client_count);
-  const CoordinatorContext context{config,  *session, *servers[0], *pool,
-                                   catalog, quorums[0], registry, event_log, [](const auto&, const auto&) {}};
+  const CoordinatorContext context{config,   *session,  *servers[0],
+                                   *pool,    catalog,   quorums[0],
+                                   registry, event_log, [](const auto&, const auto&) {}};
   MatrixIndexCache indexes;
   QueryService queries(context, indexes);
   for (const auto& server : servers) server->start_serving();

@@ -3,6 +3,9 @@
 namespace fidelis {
 namespace {
 
+/// About half a millisecond of parsing; less is not worth waking a thread for.
+constexpr size_t kParseTaskBytes = 128 << 10;
+
 Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan_request,
                             proto::BatchPlan& plan) {
   proto::GetSlotsRequest request;
@@ -21,8 +24,11 @@ Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan
 }
 
 Result<proto::PlanScanResponse> fetch_whole_plan(Session& session,
-                                                 const proto::PlanScanRequest& request) {
-  auto response = FIDELIS_TRY(session.call_coordinator<proto::PlanScanResponse>(request));
+                                                 const proto::PlanScanRequest& request,
+                                                 ThreadPool* thread_pool) {
+  const auto serialized_plan =
+      FIDELIS_TRY(session.call_coordinator<proto::SerializedPlan>(request));
+  auto response = FIDELIS_TRY(parse_scan_plan(serialized_plan, thread_pool));
   for (proto::BatchPlan& plan : *response.mutable_batches()) {
     if (plan.has_deferred_slots()) FIDELIS_TRY(fetch_deferred_slots(session, request, plan));
   }
@@ -31,11 +37,36 @@ Result<proto::PlanScanResponse> fetch_whole_plan(Session& session,
 
 }  // namespace
 
+Result<proto::PlanScanResponse> parse_scan_plan(const proto::SerializedPlan& serialized_plan,
+                                                ThreadPool* thread_pool) {
+  proto::PlanScanResponse plan;
+  const auto& serialized_batches = serialized_plan.batches();
+  std::vector<proto::BatchPlan> batches(serialized_batches.size());
+  const size_t task_count =
+      thread_pool != nullptr ? 1 + (serialized_plan.ByteSizeLong() / kParseTaskBytes) : 1;
+  const auto parse_share = [&](size_t task_index) -> Status {
+    bool is_valid = true;
+    if (task_index == 0) {
+      for (const std::string& part : serialized_plan.parts())
+        is_valid &= plan.MergeFromString(part);
+    }
+    // Counting from the last task spares the first, which has the parts, an odd batch.
+    for (size_t index = task_count - 1 - task_index; index < batches.size(); index += task_count) {
+      is_valid &= batches[index].ParseFromString(serialized_batches[static_cast<int>(index)]);
+    }
+    return is_valid ? Status() : make_error(ErrorCode::kCorruption, "invalid scan plan");
+  };
+  FIDELIS_TRY(task_count > 1 ? thread_pool->run_parallel(task_count, parse_share) : parse_share(0));
+  for (proto::BatchPlan& batch : batches) *plan.add_batches() = std::move(batch);
+  return plan;
+}
+
 Result<proto::PlanScanResponse> request_scan_plan(Session& session,
-                                                  const proto::PlanScanRequest& request) {
+                                                  const proto::PlanScanRequest& request,
+                                                  ThreadPool* thread_pool) {
   // Each repetition follows a withdrawal between two pages.
   while (true) {
-    Result<proto::PlanScanResponse> response = fetch_whole_plan(session, request);
+    Result<proto::PlanScanResponse> response = fetch_whole_plan(session, request, thread_pool);
     if (!response.has_code(ErrorCode::kConflict)) return response;
   }
 }

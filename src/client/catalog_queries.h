@@ -3,14 +3,20 @@
 #include <string>
 #include <vector>
 
+#include "base/thread_pool.h"
 #include "client/session.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
 
+/// With `thread_pool`, parses the batches in parallel. Errors: kCorruption.
+Result<proto::PlanScanResponse> parse_scan_plan(const proto::SerializedPlan& serialized_plan,
+                                                ThreadPool* thread_pool = nullptr);
+
 /// Returns the plan with all of its slots, however many responses they take.
 Result<proto::PlanScanResponse> request_scan_plan(Session& session,
-                                                  const proto::PlanScanRequest& request);
+                                                  const proto::PlanScanRequest& request,
+                                                  ThreadPool* thread_pool = nullptr);
 
 /// Returns the committed batches of the store, or of a freeze, in commit order.
 Result<std::vector<proto::BatchSummary>> list_batches(Session& session,

@@ -95,11 +95,13 @@ Result<ScanBatch> make_scan_batch(const ScanRequest& request, proto::BatchPlan& 
 Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request) {
   const ManifestCache::Manifests cached_manifests = resources.manifests.copy_manifests();
   proto::PlanScanResponse response = FIDELIS_TRY(
-      request_scan_plan(*resources.session, make_plan_request(request, cached_manifests)));
+      request_scan_plan(*resources.session, make_plan_request(request, cached_manifests),
+                        resources.options.thread_pool.get()));
   ScanSnapshot snapshot{
       .revision = response.revision(),
       .batches = std::vector<ScanBatch>(response.batches_size()),
-      .contigs = {response.contigs().begin(), response.contigs().end()},
+      .contigs = {std::make_move_iterator(response.mutable_contigs()->begin()),
+                  std::make_move_iterator(response.mutable_contigs()->end())},
       .format_keys = {response.format_keys().begin(), response.format_keys().end()},
       .nodes = std::move(*response.mutable_nodes())};
   FIDELIS_TRY(check_field_names(request, snapshot.format_keys));

@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
+#include "proto/coordinator.pb.h"
 
 namespace fidelis {
 namespace {
@@ -45,6 +46,10 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
     merge_keys(manifest.format_keys(), set.format_keys);
     merge_keys(manifest.info_keys(), set.info_keys);
   }
+  proto::PlanScanResponse definitions;
+  definitions.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
+  definitions.mutable_format_keys()->Assign(set.format_keys.begin(), set.format_keys.end());
+  set.serialized_definitions = definitions.SerializeAsString();
   return set;
 }
 
@@ -74,7 +79,6 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
                         batch->record.batch_name(), status.get_error().message);
     }
   }
-  index->add_samples();
   for (const KeyValue* entry : snapshot.list_values(kFreezePrefix)) {
     index->freezes_.push_back(snapshot.parse_value<proto::FreezeRecord>(entry->key));
   }
@@ -101,7 +105,7 @@ Status MatrixIndex::add_batch(const Batch& batch, const MatrixIndex* previous) {
   return {};
 }
 
-void MatrixIndex::add_samples() {
+void MatrixIndex::build_sample_table() const {
   size_t sample_count = 0;
   for (const IndexedBatch& batch : batches_) sample_count += batch.sample_indexes.size();
   sample_table_.resize(std::bit_ceil(2 * sample_count + 1));
@@ -142,6 +146,7 @@ const IndexedBatch* MatrixIndex::find_batch(uint64_t attempt_id) const {
 }
 
 std::optional<SampleLocation> MatrixIndex::find_sample(std::string_view sample_name) const {
+  std::call_once(sample_table_flag_, [this] { build_sample_table(); });
   for (size_t position = std::hash<std::string_view>()(sample_name);; ++position) {
     const SampleEntry& entry = sample_table_[position & (sample_table_.size() - 1)];
     if (entry.batch_number == 0) return std::nullopt;

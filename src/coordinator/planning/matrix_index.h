@@ -30,6 +30,8 @@ struct BatchSet {
   std::vector<proto::KeyDefinition> format_keys;
   std::vector<proto::KeyDefinition> info_keys;
   std::unordered_set<std::string_view> contig_names;
+  /// A PlanScanResponse with `contigs` and `format_keys`.
+  std::string serialized_definitions;
 
   /// Returns the named batches in commit order, or all without a name. Errors: kNotFound.
   Result<std::vector<const IndexedBatch*>> select_batches(
@@ -69,11 +71,13 @@ class MatrixIndex {
   };
 
   Status add_batch(const Batch& batch, const MatrixIndex* previous);
-  void add_samples();
+  void build_sample_table() const;
 
   std::vector<IndexedBatch> batches_;
   std::vector<proto::FreezeRecord> freezes_;
-  std::vector<SampleEntry> sample_table_;
+  /// Built on first use, so that plans of all samples do not wait for it after an event.
+  mutable std::vector<SampleEntry> sample_table_;
+  mutable std::once_flag sample_table_flag_;
   mutable std::mutex mutex_;
   mutable std::map<std::string, BatchSet> batch_sets_;
 };

@@ -44,15 +44,18 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_batches);
 }
 
-Result<proto::PlanScanResponse> QueryService::plan_scan(const proto::PlanScanRequest& request) {
+Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanRequest& request) {
   static Histogram& latency = get_histogram(
       "fidelis_plan_seconds", "Time to plan a scan, including the catalog revision check");
   const TimePoint start = Clock::now();
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  proto::PlanScanResponse response =
+  proto::SerializedPlan response =
       FIDELIS_TRY(fidelis::plan_scan(*snapshot, *index, request, kMaxResponseSlotCount));
-  context_.registry.add_endpoints(*response.mutable_nodes());
+  proto::PlanScanResponse part;
+  part.set_revision(snapshot->get_revision());
+  context_.registry.add_endpoints(*part.mutable_nodes());
+  response.add_parts(part.SerializeAsString());
   latency.record_seconds(get_elapsed_seconds(start));
   return response;
 }

@@ -12,7 +12,7 @@ class QueryService {
   QueryService(const CoordinatorContext& context, MatrixIndexCache& indexes);
 
  private:
-  Result<proto::PlanScanResponse> plan_scan(const proto::PlanScanRequest& request);
+  Result<proto::SerializedPlan> plan_scan(const proto::PlanScanRequest& request);
   Result<proto::BatchPlan> get_slots(const proto::GetSlotsRequest& request);
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request);
   Result<proto::ListNodesResponse> list_nodes(const proto::ListNodesRequest& request);

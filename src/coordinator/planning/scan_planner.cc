@@ -2,7 +2,6 @@
 
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-#include <google/protobuf/unknown_field_set.h>
 
 #include <algorithm>
 #include <numeric>
@@ -180,9 +179,9 @@ void describe_batch(const Batch& batch, std::span<const uint32_t> sample_indexes
 
 }  // namespace
 
-Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
-                                          const proto::PlanScanRequest& request,
-                                          size_t max_slot_count) {
+Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
+                                        const proto::PlanScanRequest& request,
+                                        size_t max_slot_count) {
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
   const RegionSet regions = parse_regions(request.regions());
@@ -191,10 +190,8 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
   const std::unordered_set<std::string_view> cached_digests(
       request.cached_manifest_digests().begin(), request.cached_manifest_digests().end());
 
-  proto::PlanScanResponse response;
-  response.set_revision(snapshot.get_revision());
-  response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
-  response.mutable_format_keys()->Assign(set.format_keys.begin(), set.format_keys.end());
+  proto::SerializedPlan response;
+  response.add_parts(set.serialized_definitions);
   size_t slot_count = 0;
   for (const IndexedBatch* indexed : batches) {
     const auto sample_indexes = select_samples(*indexed, request, named_samples[indexed]);
@@ -207,9 +204,7 @@ Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const
     plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));
     slot_count += groups.get_slot_count();
     plan.set_has_deferred_slots(slot_count > max_slot_count);
-    std::string& serialized_plan =
-        *response.GetReflection()->MutableUnknownFields(&response)->AddLengthDelimited(
-            proto::PlanScanResponse::kBatchesFieldNumber);
+    std::string& serialized_plan = *response.add_batches();
     plan.SerializeToString(&serialized_plan);
     if (!plan.has_deferred_slots())
       append_slots(gather_slots(batch, *indexed->index, groups), serialized_plan);

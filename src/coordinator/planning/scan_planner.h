@@ -5,15 +5,12 @@
 
 namespace fidelis {
 
-/// Plans a scan from a snapshot and its index, and leaves `nodes` empty. A batch whose slots would
-/// exceed `max_slot_count` in total gets `has_deferred_slots`.
-///
-/// Slots are copied from the stripe records as bytes, so the response holds `batches` among its
-/// unknown fields: they appear once it is serialized and parsed.
-/// Errors: kNotFound for a contig, sample, batch or freeze.
-Result<proto::PlanScanResponse> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
-                                          const proto::PlanScanRequest& request,
-                                          size_t max_slot_count);
+/// Plans a scan from a snapshot and its index, and leaves out `revision` and `nodes`. A batch whose
+/// slots would exceed `max_slot_count` in total gets `has_deferred_slots`. Errors: kNotFound for a
+/// contig, sample, batch or freeze.
+Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
+                                        const proto::PlanScanRequest& request,
+                                        size_t max_slot_count);
 
 /// Returns the slots of whole site groups, about `max_slot_count` at most.
 /// Errors: kNotFound for a batch that is not committed; kInvalidArgument for a sample index;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/snapshot_builder.h"
+#include "client/catalog_queries.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/planning/scan_planner.h"
 #include "tests/support/synthetic_batch.h"
@@ -14,13 +15,6 @@ using ::testing::HasSubstr;
 
 /// The site group, and the sample group or -1 for the site slot.
 using Group = std::pair<int, int>;
-
-template <typename Message>
-Message transmit_message(const Message& message) {
-  Message received;
-  EXPECT_TRUE(received.ParseFromString(message.SerializeAsString()));
-  return received;
-}
 
 std::vector<Group> list_groups(const proto::BatchPlan& plan) {
   std::vector<Group> groups;
@@ -57,7 +51,7 @@ class PlanningTest : public ::testing::Test {
   }
 
   proto::PlanScanResponse get_plan(size_t max_slot_count = 1000) const {
-    return transmit_message(*plan_scan(*snapshot_, *index_, request_, max_slot_count));
+    return *parse_scan_plan(*plan_scan(*snapshot_, *index_, request_, max_slot_count));
   }
   std::string get_refusal() const {
     return plan_scan(*snapshot_, *index_, request_, 1000).get_error().message;
@@ -73,6 +67,18 @@ class PlanningTest : public ::testing::Test {
   std::shared_ptr<const MatrixIndex> index_;
   proto::PlanScanRequest request_;
 };
+
+TEST_F(PlanningTest, ParallelParsingKeepsTheOrderOfTheBatches) {
+  proto::SerializedPlan serialized_plan = *plan_scan(*snapshot_, *index_, request_, 1000);
+  for (int index = 0; serialized_plan.ByteSizeLong() < (1 << 20); ++index) {
+    serialized_plan.add_batches(std::string(serialized_plan.batches(index % 3 == 0 ? 1 : 0)));
+  }
+  ThreadPool pool(3);
+  EXPECT_EQ(parse_scan_plan(serialized_plan, &pool)->SerializeAsString(),
+            parse_scan_plan(serialized_plan)->SerializeAsString());
+  serialized_plan.add_batches("\xff");
+  EXPECT_TRUE(parse_scan_plan(serialized_plan, &pool).has_code(ErrorCode::kCorruption));
+}
 
 TEST_F(PlanningTest, PlannedSlotsEqualTheStripeRecords) {
   const std::vector<proto::Stripe> stripes = second_.make_stripes();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/catalog_queries.h"
+
 namespace fidelis {
 namespace {
 
@@ -14,9 +16,9 @@ Result<std::optional<proto::BatchPlan>> fetch_batch_plan(Session& session,
   proto::PlanScanRequest request;
   request.add_batch_names(manifest.batch_name());
   request.set_omits_tiles(true);
-  auto response = session.call_coordinator<proto::PlanScanResponse>(request, kCallTimeout);
+  auto response = session.call_coordinator<proto::SerializedPlan>(request, kCallTimeout);
   if (response.has_code(ErrorCode::kNotFound)) return std::optional<proto::BatchPlan>();
-  const proto::PlanScanResponse plan = FIDELIS_TRY(response);
+  const proto::PlanScanResponse plan = FIDELIS_TRY(parse_scan_plan(FIDELIS_TRY(response)));
   for (const proto::BatchPlan& batch : plan.batches()) {
     if (batch.attempt_id() == manifest.attempt_id()) return std::optional(batch);
   }
