@@ -101,7 +101,7 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
           [block = std::move(block)](uint8_t*) mutable { pool->release_block(std::move(block)); }};
 }
 
-void configure_heap_for_scans() {
+void configure_heap_for_throughput() {
   if (mi_option_set == nullptr) return;
   mi_option_set(mi_option_large_os_pages, 1);
   mi_option_set(mi_option_eager_commit_delay, 0);

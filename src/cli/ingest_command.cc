@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/large_allocator.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/output_paths.h"
@@ -15,6 +16,8 @@ namespace fidelis {
 namespace {
 
 constexpr int kInterruptedExitCode = 130;
+/// A heap that keeps freed memory takes about 500 MB more with 32 threads.
+constexpr uint64_t kMinRetainingLimitBytes = uint64_t{8} << 30;
 
 struct IngestArguments {
   IngestOptions options;
@@ -88,6 +91,8 @@ Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
 }
 
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
+  const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
+  if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   if (!arguments.position_fields.empty()) {
     arguments.options.position_fields = std::move(arguments.position_fields);

@@ -45,7 +45,7 @@ void exit_on_closed_pipe() {
 }
 
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
-  configure_heap_for_scans();
+  configure_heap_for_throughput();
   FIDELIS_TRY(complete_arguments(arguments));
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
