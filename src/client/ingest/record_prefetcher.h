@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "client/ingest/task_window.h"
+#include "base/task_future.h"
 #include "vcf/input/batch_reader.h"
 
 namespace fidelis {

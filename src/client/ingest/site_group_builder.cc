@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/ingest/task_window.h"
+#include "base/task_future.h"
 
 namespace fidelis {
 namespace {

@@ -5,25 +5,9 @@
 #include <future>
 #include <memory>
 
-#include "base/thread_pool.h"
-#include "base/time.h"
+#include "base/task_future.h"
 
 namespace fidelis {
-
-template <typename T>
-std::future<T> start_task(ThreadPool& thread_pool, std::function<T()> function,
-                          Duration deferral = {}) {
-  auto promise = std::make_shared<std::promise<T>>();
-  std::future<T> future = promise->get_future();
-  thread_pool.submit_task(
-      [promise, function = std::move(function)]() mutable {
-        // The function's captures are released before a waiter can continue.
-        T result = std::exchange(function, nullptr)();
-        promise->set_value(std::move(result));
-      },
-      deferral);
-  return future;
-}
 
 /// Runs tasks on a pool and hands their results to `consume` in submission order, on the thread
 /// that calls the methods, so the outcome does not depend on timing. The total cost of the

@@ -14,7 +14,8 @@ namespace fidelis {
 /// their content. Not thread-safe. Errors do not name the input; the caller adds that.
 class InputStream {
  public:
-  /// "-" is stdin. BGZF blocks are decompressed on `thread_pool`, which must outlive the stream.
+  /// "-" is stdin. BGZF blocks are decompressed on `thread_pool`, which must outlive the stream
+  /// and must not run its reader.
   static Result<std::unique_ptr<InputStream>> open_input(const std::string& path,
                                                          ThreadPool& thread_pool);
   virtual ~InputStream() = default;

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+#include <future>
+#include <memory>
+#include <utility>
+
+#include "base/thread_pool.h"
+
+namespace fidelis {
+
+/// Runs `function` on `thread_pool`. Destroying the future does not wait for it.
+template <typename T>
+std::future<T> start_task(ThreadPool& thread_pool, std::function<T()> function,
+                          Duration deferral = {}) {
+  auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> future = promise->get_future();
+  thread_pool.submit_task(
+      [promise, function = std::move(function)]() mutable {
+        // The function's captures are released before a waiter can continue.
+        T result = std::exchange(function, nullptr)();
+        promise->set_value(std::move(result));
+      },
+      deferral);
+  return future;
+}
+
+}  // namespace fidelis

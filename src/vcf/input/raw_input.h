@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/files.h"
+
+namespace fidelis {
+
+/// Reads a file or pipe sequentially, and keeps the bytes that are not consumed yet. Not
+/// thread-safe.
+class RawInput {
+ public:
+  /// Without `file` it reads stdin.
+  RawInput(std::string path, std::optional<File> file);
+
+  /// Makes `size_bytes` pending, or fewer at the end of the input. It may move the pending bytes.
+  Status fill_pending(size_t size_bytes);
+  /// Consumes bytes into `destination` until it is full or the input ends. Returns their count.
+  Result<size_t> read_into(MutableByteSpan destination);
+
+  ByteSpan get_pending() const { return {storage_.data() + start_, end_ - start_}; }
+  void consume_pending(size_t size_bytes) {
+    start_ += size_bytes;
+    consumed_bytes_ += size_bytes;
+  }
+  /// Consumes and returns `size_bytes` without copying them.
+  Buffer take_pending(size_t size_bytes);
+  /// Moves the pending bytes to the front, so that the storage does not grow.
+  void compact_pending();
+
+  uint64_t get_consumed_bytes() const { return consumed_bytes_; }
+  /// Set for a regular file.
+  std::optional<uint64_t> get_file_size() const { return file_size_; }
+
+ private:
+  int get_descriptor() const;
+  void replace_storage(size_t size_bytes);
+  Result<size_t> read_once(MutableByteSpan destination);
+
+  std::string path_;
+  std::optional<File> file_;
+  std::optional<uint64_t> file_size_;
+  Buffer storage_;
+  size_t start_ = 0;
+  size_t end_ = 0;
+  uint64_t consumed_bytes_ = 0;
+  bool is_at_end_ = false;
+};
+
+}  // namespace fidelis
