@@ -33,6 +33,34 @@ using IntegerTag = hn::Repartition<uint32_t, ByteTag>;
 using Integers = hn::Vec<IntegerTag>;
 constexpr size_t kIntegerLaneCount = kByteLaneCount / 4;
 
+HWY_INLINE Words widen_half(hn::Vec<ByteTag> bytes, size_t half) {
+  const hn::Half<ByteTag> tag;
+  return hn::PromoteTo(WordTag(),
+                       half == 0 ? hn::LowerHalf(tag, bytes) : hn::UpperHalf(tag, bytes));
+}
+
+using WordPair = std::array<Words, 2>;
+
+/// Returns the words that have these bytes, in the order of the lanes.
+HWY_INLINE WordPair join_bytes(ByteVector low_bytes, ByteVector high_bytes) {
+#if FIDELIS_HAS_AVX512
+  const Words selectors =
+      hn::Iota(WordTag(), 0) * hn::Set(WordTag(), 0x0101) + hn::Set(WordTag(), 0x4000);
+  const Words upper_selectors = selectors + hn::Set(WordTag(), 0x2020);
+  return {Words{_mm512_permutex2var_epi8(low_bytes.raw, selectors.raw, high_bytes.raw)},
+          Words{_mm512_permutex2var_epi8(low_bytes.raw, upper_selectors.raw, high_bytes.raw)}};
+#else
+  const Words lower = hn::ZipLower(WordTag(), low_bytes, high_bytes);
+  const Words upper = hn::ZipUpper(WordTag(), low_bytes, high_bytes);
+#if FIDELIS_HAS_BMI2
+  return {hn::ConcatLowerLower(WordTag(), upper, lower),
+          hn::ConcatUpperUpper(WordTag(), upper, lower)};
+#else
+  return {lower, upper};
+#endif
+#endif
+}
+
 /// Moves the low bits of `bits` to the set positions of `mask`.
 HWY_INLINE uint64_t deposit_bits(uint64_t bits, uint64_t mask) {
 #if FIDELIS_HAS_BMI2
@@ -192,27 +220,39 @@ HWY_INLINE void expand_lanes(const int16_t* packed, uint64_t mask, int16_t* lane
 #endif
 }
 
-/// Writes `first_position` plus the index of each set bit of `bits`, modulo 256. `first_position`
-/// is a multiple of 64. May overwrite 64 bytes.
-HWY_INLINE void list_bit_positions(uint64_t bits, uint8_t first_position, uint8_t* positions) {
+/// Lists the positions of the set bits of consecutive words, modulo 256.
+class BitPositionLister {
+ public:
 #if FIDELIS_HAS_AVX512
-  const auto indexes = hn::Iota(ByteTag(), 0) + hn::Set(ByteTag(), first_position);
-  _mm512_storeu_si512(positions, _mm512_maskz_compress_epi8(bits, indexes.raw));
-#else
-  constexpr uint64_t kEachByte = 0x0101010101010101;
-  uint64_t offsets = first_position * kEachByte;
-#pragma unroll
-  for (unsigned shift = 0; shift < 64; shift += 8) {
-    const auto byte = static_cast<uint8_t>(bits >> shift);
-    const auto indexes = load_unaligned<uint64_t>(kLaneShuffles<uint8_t, false>[byte].data());
-    store_unaligned(positions, indexes | offsets);
-    offsets += 8 * kEachByte;
-    positions += std::popcount(byte);
-  }
-#endif
-}
+  HWY_INLINE BitPositionLister() : positions_(hn::Iota(ByteTag(), 0)) {}
 
-/// As list_bit_positions(), in 32 bits and for any `first_position`. May overwrite 64 elements.
+  /// May overwrite 64 bytes.
+  HWY_INLINE void list_positions(uint64_t bits, uint8_t* output) {
+    _mm512_storeu_si512(output, _mm512_maskz_compress_epi8(bits, positions_.raw));
+    positions_ = positions_ + hn::Set(ByteTag(), 64);
+  }
+
+ private:
+  ByteVector positions_;
+#else
+  HWY_INLINE void list_positions(uint64_t bits, uint8_t* output) {
+    constexpr uint64_t kEachByte = 0x0101010101010101;
+#pragma unroll
+    for (unsigned shift = 0; shift < 64; shift += 8) {
+      const auto byte = static_cast<uint8_t>(bits >> shift);
+      const auto indexes = load_unaligned<uint64_t>(kLaneShuffles<uint8_t, false>[byte].data());
+      store_unaligned(output, indexes | offsets_ | shift * kEachByte);
+      output += std::popcount(byte);
+    }
+    offsets_ = static_cast<uint8_t>(offsets_ + 64) * kEachByte;
+  }
+
+ private:
+  uint64_t offsets_ = 0;
+#endif
+};
+
+/// Writes `first_position` plus the index of each set bit of `bits`. May overwrite 64 elements.
 HWY_INLINE void list_wide_bit_positions(uint64_t bits, uint32_t first_position,
                                         uint32_t* positions) {
 #if FIDELIS_HAS_AVX512
@@ -242,9 +282,20 @@ HWY_INLINE void list_wide_bit_positions(uint64_t bits, uint32_t first_position,
 #endif
 }
 
-/// Replaces each symbol below 256 with its entry in `table`. May overwrite 32 more symbols.
-HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t count) {
+/// Replaces each symbol below `kLimit` with its entry in `table`. May overwrite 32 more symbols.
+template <size_t kLimit>
+HWY_INLINE void translate_symbols_below(const uint8_t* table, int16_t* symbols, size_t count) {
 #if FIDELIS_HAS_AVX512
+  if constexpr (kLimit == kWordLaneCount) {
+    const __m512i entries = _mm512_cvtepu8_epi16(_mm256_loadu_epi8(table));
+    for (size_t lane = 0; lane < count; lane += kWordLaneCount) {
+      const __m512i input = _mm512_loadu_si512(symbols + lane);
+      const __mmask32 is_listed = _mm512_cmplt_epu16_mask(input, _mm512_set1_epi16(kLimit));
+      _mm512_storeu_si512(symbols + lane,
+                          _mm512_mask_permutexvar_epi16(input, is_listed, input, entries));
+    }
+    return;
+  }
   __m512i parts[4];
   for (size_t part = 0; part < 4; ++part) parts[part] = _mm512_loadu_si512(table + 64 * part);
   for (size_t lane = 0; lane < count; lane += 32) {
@@ -270,7 +321,7 @@ HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t
         hn::BitCast(byte_tag, (first & hn::Set(tag, 0xff)) | hn::ShiftLeft<8>(second));
     auto entries = hn::Zero(byte_tag);
 #pragma unroll
-    for (size_t row = 0; row < kRankedSymbolCount; row += 16) {
+    for (size_t row = 0; row < kLimit; row += 16) {
       if (row == 64 &&
           hn::AllTrue(byte_tag, hn::Eq(indexes & hn::Set(byte_tag, 0xc0), hn::Zero(byte_tag))))
         break;
@@ -280,7 +331,7 @@ HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t
       entries = entries | hn::TableLookupBytesOr0(hn::LoadDup128(byte_tag, table + row), selectors);
     }
     const auto store_entries = [=](auto input, auto translated, int16_t* output) HWY_ATTR {
-      hn::StoreU(hn::IfThenElse(hn::Eq(hn::ShiftRight<8>(input), hn::Zero(tag)),
+      hn::StoreU(hn::IfThenElse(hn::Eq(input & hn::Set(tag, -int{kLimit}), hn::Zero(tag)),
                                 translated & hn::Set(tag, 0xff), input),
                  tag, output);
     };
@@ -288,6 +339,14 @@ HWY_INLINE void translate_symbols(const uint8_t* table, int16_t* symbols, size_t
     store_entries(second, hn::ShiftRight<8>(hn::BitCast(tag, entries)), part + kHalfCount);
   }
 #endif
+}
+
+/// `limit` is SymbolModel::ranked_symbol_limit.
+HWY_INLINE void translate_symbols(const uint8_t* table, size_t limit, int16_t* symbols,
+                                  size_t count) {
+  if (limit == kFewRankedSymbolCount)
+    return translate_symbols_below<kFewRankedSymbolCount>(table, symbols, count);
+  translate_symbols_below<kRankedSymbolCount>(table, symbols, count);
 }
 
 }  // namespace fidelis::codec::HWY_NAMESPACE

@@ -170,12 +170,13 @@ uint64_t fit_contexts(const ContextBins& counts, FitEffort effort, SymbolCode& c
   return cost;
 }
 
-/// Orders the non-zero symbols that are frequent enough to pay for their entry in the code.
-std::vector<uint8_t> rank_symbols(const ContextBins& counts) {
+/// Orders the non-zero symbols below `limit` that are frequent enough to pay for their entry in the
+/// code.
+std::vector<uint8_t> rank_symbols(const ContextBins& counts, unsigned limit) {
   constexpr uint64_t kMinCount = 16;
   std::array<uint64_t, kRankedSymbolCount> totals{};
   std::vector<uint8_t> symbols;
-  for (unsigned symbol = 1; symbol < kRankedSymbolCount; ++symbol) {
+  for (unsigned symbol = 1; symbol < limit; ++symbol) {
     for (const Bins& bins : counts) totals[symbol] += bins[symbol];
     if (totals[symbol] >= kMinCount) symbols.push_back(symbol);
   }
@@ -224,16 +225,20 @@ SymbolCode SymbolHistogram::fit_code(FitEffort effort) const {
     std::copy_n(&counts_[size_t{context} * kBinCount], kBinCount, counts[context].begin());
     code.contexts[context].xor_mask = apply_xor_mask(counts[context]);
   }
-  const uint64_t cost = fit_contexts(counts, effort, code);
+  uint64_t cost = fit_contexts(counts, effort, code);
   if (effort == FitEffort::kFast) return code;
-
-  SymbolCode ranked_code = code;
-  ranked_code.ranked_symbols = rank_symbols(counts);
-  if (ranked_code.ranked_symbols.empty()) return code;
-  const uint64_t ranked_cost =
-      fit_contexts(renumber_symbols(counts, SymbolModel(ranked_code)), effort, ranked_code);
-  // Ranks cost a lookup per symbol when decoding, so they have to save 1.5%.
-  return ranked_cost + cost / 64 < cost ? ranked_code : code;
+  for (const unsigned limit : {kFewRankedSymbolCount, kRankedSymbolCount}) {
+    SymbolCode ranked_code = code;
+    ranked_code.ranked_symbols = rank_symbols(counts, limit);
+    if (ranked_code.ranked_symbols.size() == code.ranked_symbols.size()) continue;
+    const uint64_t ranked_cost =
+        fit_contexts(renumber_symbols(counts, SymbolModel(ranked_code)), effort, ranked_code);
+    // Ranks slow decoding, so they have to save 1.5%, and ranking all symbols 3% more.
+    if (ranked_cost + cost / (limit == kRankedSymbolCount ? 32 : 64) >= cost) continue;
+    code = std::move(ranked_code);
+    cost = ranked_cost;
+  }
+  return code;
 }
 
 SymbolHistogram& FieldHistogram::get_histogram(unsigned stream) {

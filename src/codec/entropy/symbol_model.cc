@@ -61,10 +61,15 @@ SymbolModel::SymbolModel(SymbolCode symbol_code) : code(std::move(symbol_code)) 
       bases[entry] = std::min<uint32_t>(base, UINT16_MAX);
       base_low_bytes[entry] = bases[entry] & 0xff;
       base_high_bytes[entry] = bases[entry] >> 8;
+      const bool is_narrow = width <= kMaxNarrowWidth && base_high_bytes[entry] * 16 < kWideEntry;
+      narrow_entries[entry] = is_narrow ? width + base_high_bytes[entry] * 16 : kWideEntry;
       base += 1U << width;
     }
   }
   if (code.ranked_symbols.empty()) return;
+  ranked_symbol_limit = std::ranges::max(code.ranked_symbols) < kFewRankedSymbolCount
+                            ? kFewRankedSymbolCount
+                            : kRankedSymbolCount;
   unsigned rank = 0;
   const auto add_symbol = [&](uint8_t symbol) {
     if (rank_of_symbol[symbol] != 0) return;

@@ -20,6 +20,11 @@ constexpr unsigned kLevelCount = 8;
 constexpr std::array<uint8_t, kLevelCount> kGapLowBitCounts = {0, 1, 2, 3, 4, 6, 8, 11};
 /// Symbols below this can be renumbered by frequency.
 constexpr unsigned kRankedSymbolCount = 256;
+/// Renumbering only the symbols below this is several times faster.
+constexpr unsigned kFewRankedSymbolCount = 32;
+/// Classes of up to this width decode in byte lanes.
+constexpr unsigned kMaxNarrowWidth = 7;
+constexpr uint8_t kWideEntry = 0x80;
 
 struct ContextCode {
   uint8_t level = 0;
@@ -54,6 +59,10 @@ struct SymbolModel {
   std::array<uint16_t, kClassCount * kContextCount> bases{};
   std::array<uint8_t, kClassCount * kContextCount> base_low_bytes{};
   std::array<uint8_t, kClassCount * kContextCount> base_high_bytes{};
+  /// The width plus 16 times the base's high byte, or kWideEntry if they do not fit.
+  std::array<uint8_t, kClassCount * kContextCount> narrow_entries{};
+  /// kFewRankedSymbolCount or kRankedSymbolCount. Higher symbols are their own rank.
+  unsigned ranked_symbol_limit = 0;
   std::array<uint8_t, kRankedSymbolCount> rank_of_symbol{};
   std::array<uint8_t, kRankedSymbolCount> symbol_of_rank{};
 };

@@ -41,6 +41,29 @@ bool has_valid_shapes(const SiteOrder& order, const FieldPlanes& field, uint32_t
   });
 }
 
+void code_value_planes(const FieldContext& context) {
+  switch (context.field.role) {
+    case FieldRole::kAlleleDepths:
+    case FieldRole::kLocalAlleleDepths:
+      return code_allele_depths(context);
+    case FieldRole::kDepth:
+      return code_depths(context);
+    case FieldRole::kLikelihoods:
+    case FieldRole::kLocalLikelihoods:
+      return code_likelihoods(context);
+    case FieldRole::kGenotypeQuality:
+      return code_genotype_qualities(context);
+    case FieldRole::kLocalAlleles:
+      return code_local_alleles(context);
+    case FieldRole::kDosages:
+      return code_dosages(context);
+    case FieldRole::kProbabilities:
+      return code_probabilities(context);
+    default:
+      return code_generic_values(context);
+  }
+}
+
 }  // namespace
 
 FieldPlanes& BlockCodec::create_field(size_t field_index) {
@@ -141,33 +164,14 @@ void BlockCodec::code_numeric_cells(size_t field_index, uint32_t max_value_count
   allocate_value_planes(grid_, order_.row_count, max_value_count, field);
   if (coder.is_encoding()) load_value_planes(grid_, field);
   if (!calls_) calls_ = summarize_calls(grid_, order_, {first_field_, site_offset_});
-  const bool is_local =
-      field.role == FieldRole::kLocalAlleleDepths || field.role == FieldRole::kLocalLikelihoods;
+  const bool is_local = has_local_alleles(field.role);
   const CallPlanes local_calls =
       is_local ? localize_calls(grid_, order_.row_count, *calls_) : CallPlanes();
   const FieldContext context{coder, grid_, is_local ? local_calls : *calls_,
                              find_source(field.role), field};
   code_cell_ends(coder, context.calls, context.source, field);
-  switch (field.role) {
-    case FieldRole::kAlleleDepths:
-    case FieldRole::kLocalAlleleDepths:
-      return code_allele_depths(context);
-    case FieldRole::kDepth:
-      return code_depths(context);
-    case FieldRole::kLikelihoods:
-    case FieldRole::kLocalLikelihoods:
-      return code_likelihoods(context);
-    case FieldRole::kGenotypeQuality:
-      return code_genotype_qualities(context);
-    case FieldRole::kLocalAlleles:
-      return code_local_alleles(context);
-    case FieldRole::kDosages:
-      return code_dosages(context);
-    case FieldRole::kProbabilities:
-      return code_probabilities(context);
-    default:
-      return code_generic_values(context);
-  }
+  code_value_planes(context);
+  if (coder.is_decoding()) pad_value_planes(grid_, field);
 }
 
 }  // namespace fidelis::codec

@@ -64,32 +64,64 @@ int32_t find_rule(const Grid& grid, const CallPlanes& calls, const FieldPlanes& 
 }
 
 /// A symbol is 0 for a complete cell, 1 for ".", and otherwise counts the end from the back.
-void code_end_plane(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
-                    const FieldPlanes& field) {
-  const Grid& grid = coder.get_grid();
-  const uint32_t row_count = field.row_counts[0];
-  const Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(row_count);
-  const Plane<int16_t> symbol_plane = grid.allocate_plane<int16_t>(row_count);
-  const int32_t* counts = field.numeric_counts.data();
+struct TrailingEndCode {
+  [[gnu::always_inline]] static uint8_t encode_end(size_t /*lane*/, uint8_t complete_end,
+                                                   uint8_t end) {
+    return end == 0 ? 1 : complete_end - (end & ~1) + (end & 1);
+  }
+  [[gnu::always_inline]] static uint8_t decode_end(size_t /*lane*/, uint8_t complete_end,
+                                                   uint8_t symbol) {
+    return symbol == 1 ? 0 : complete_end - (symbol & ~1) + (symbol & 1);
+  }
+};
+
+/// A symbol is 0 for a cell of LAD or LPL that has the values of just REF and the called alleles.
+struct LocalEndCode {
+  [[gnu::always_inline]] uint8_t encode_end(size_t lane, uint8_t /*complete_end*/,
+                                            uint8_t end) const {
+    const uint8_t allele_count = high_alleles[lane] + 1;
+    return end ^ static_cast<uint8_t>(allele_count * (has_genotype_values ? allele_count + 1 : 2));
+  }
+  [[gnu::always_inline]] uint8_t decode_end(size_t lane, uint8_t complete_end,
+                                            uint8_t symbol) const {
+    return encode_end(lane, complete_end, symbol);
+  }
+
+  const uint8_t* high_alleles;
+  bool has_genotype_values;
+};
+
+Plane<uint8_t> find_end_contexts(const Grid& grid, const CallPlanes& calls,
+                                 const FieldPlanes* source, const FieldPlanes& field) {
+  Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(field.row_counts[0]);
   const uint8_t* states = calls.states.data();
-  uint8_t* ends = field.ends.data();
-  int16_t* symbols = symbol_plane.data();
   for_each_cell<kByteLoop>(
-      grid, row_count,
-      [=, source_ends = source != nullptr ? source->ends.data() : states,
+      grid, field.row_counts[0],
+      [states, source_ends = source != nullptr ? source->ends.data() : states,
        max_class = static_cast<uint8_t>(source != nullptr ? 3 : 0),
        contexts = contexts.data()](size_t lane, int16_t count) {
         const auto context =
             static_cast<uint8_t>(states[lane] + std::min(source_ends[lane], max_class) * 4);
         contexts[lane] = count != 0 ? context : kSkippedContext;
       },
-      counts);
+      field.numeric_counts.data());
+  return contexts;
+}
+
+template <typename EndCode>
+void code_end_plane(PlaneCoder& coder, const Plane<uint8_t>& contexts, EndCode code,
+                    const FieldPlanes& field) {
+  const Grid& grid = coder.get_grid();
+  const uint32_t row_count = field.row_counts[0];
+  const Plane<int16_t> symbol_plane = grid.allocate_plane<int16_t>(row_count);
+  const int32_t* counts = field.numeric_counts.data();
+  uint8_t* ends = field.ends.data();
+  int16_t* symbols = symbol_plane.data();
   if (coder.is_encoding()) {
-    for_each_cell(
+    for_each_cell<kByteLoop>(
         grid, row_count,
         [=](size_t lane, int16_t count) {
-          const uint8_t end = ends[lane];
-          symbols[lane] = static_cast<uint8_t>(end == 0 ? 1 : count * 2 - (end & ~1) + (end & 1));
+          symbols[lane] = code.encode_end(lane, count * 2, ends[lane]);
         },
         counts);
   }
@@ -99,9 +131,7 @@ void code_end_plane(PlaneCoder& coder, const CallPlanes& calls, const FieldPlane
       grid, row_count,
       [=](size_t lane, int16_t count) {
         const auto complete_end = static_cast<uint8_t>(count * 2);
-        const auto symbol = static_cast<uint8_t>(symbols[lane]);
-        const auto end = static_cast<uint8_t>(complete_end - (symbol & ~1) + (symbol & 1));
-        ends[lane] = symbol == 1 ? 0 : std::min(end, complete_end);
+        ends[lane] = std::min(code.decode_end(lane, complete_end, symbols[lane]), complete_end);
       },
       counts);
 }
@@ -118,7 +148,13 @@ void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlane
     rule = find_rule(grid, calls, field);
   }
   coder.code_site_column(&rule, 1);
-  if (rule == kNoRule) return code_end_plane(coder, calls, source, field);
+  if (rule == kNoRule) {
+    const Plane<uint8_t> contexts = find_end_contexts(grid, calls, source, field);
+    if (!has_local_alleles(field.role))
+      return code_end_plane(coder, contexts, TrailingEndCode(), field);
+    const LocalEndCode code{calls.high_alleles.data(), field.role == FieldRole::kLocalLikelihoods};
+    return code_end_plane(coder, contexts, code, field);
+  }
   if (coder.is_encoding()) return;
   for_each_cell<kByteLoop>(
       grid, field.row_counts[0],

@@ -1,47 +1,108 @@
 #include "codec/field/genome_predictor.h"
+#include "codec/field/numeric_rows.h"
 #include "codec/field/predictors.h"
+#include "codec/simd/highway_targets.h"
 
-namespace fidelis::codec {
+// NOLINTBEGIN(bugprone-suspicious-include)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/field/depth_predictors.cc"
+#include <hwy/foreach_target.h>
+// NOLINTEND(bugprone-suspicious-include)
+
+#include "codec/field/prediction-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace fidelis::codec::HWY_NAMESPACE {
 namespace {
 
-/// Sets `sums` to `input` plus `sign` times the ALT depths, among which a sentinel counts as 0.
-void add_alternate_depths(const FieldContext& context, const int16_t* input, int16_t sign,
-                          int16_t* sums) {
+/// Sets `sums` to `input` plus `kSign` times the ALT depths, among which a sentinel counts as 0.
+template <int16_t kSign>
+HWY_INLINE void add_alternate_depths(const FieldContext& context, const int16_t* input,
+                                     int16_t* sums) {
   const FieldPlanes& field = context.field;
-  const size_t alternate_lane_count =
-      field.values.size() > 1 ? context.grid.get_lane_count(field.row_counts[1]) : 0;
-  std::copy(input + alternate_lane_count, input + context.grid.get_lane_count(field.row_counts[0]),
-            sums + alternate_lane_count);
-  for (size_t index = 1; index < field.values.size(); ++index, input = sums) {
-    for_each_lane(context.grid, field.row_counts[index],
-                  [=, depths = field.values[index].data()](size_t lane) {
-                    sums[lane] =
-                        static_cast<int16_t>(input[lane] + sign * clamp_value(depths[lane]));
-                  });
-  }
+  const SourcePlane first_depths(context.grid, field, 1, field.row_counts[0]);
+  for_each_vector(
+      context.grid, field.row_counts[0],
+      [=, first_depths = first_depths.data(),
+       later_depths = LaterPlanes(context.grid, field, 2)](size_t lane) HWY_ATTR {
+        Values depths = clamp_values(load_values(first_depths + lane));
+        later_depths.visit_values(lane, [&](size_t /*allele*/, Values values)
+                                            HWY_ATTR { depths = depths + clamp_values(values); });
+        store_values(load_values(input + lane) + depths * set_values(kSign), sums + lane);
+      });
 }
 
 void code_alternate_depths(const FieldContext& context, size_t index) {
   code_predicted_values(
       context, index, kFirstValueStream + std::min<size_t>(index, 2),
-      [allele = static_cast<uint8_t>(index), totals = context.field.total_depths.data(),
-       states = context.calls.states.data(), lows = context.calls.low_alleles.data(),
-       highs = context.calls.high_alleles.data()](size_t lane) {
-        const int16_t total = clamp_value(totals[lane]);
-        const bool is_low = lows[lane] == allele;
-        const bool is_high = highs[lane] == allele;
-        const bool is_homozygous = is_low & is_high;
-        const bool is_present = is_low | is_high;
-        const int16_t size = get_octave(total);
-        const auto coarse_size = static_cast<int16_t>((size >> 1) + (is_homozygous ? 4 : 0));
-        const int16_t other_context = states[lane] == kMissingCall ? int16_t{15} : coarse_size;
-        const auto share = static_cast<int16_t>(is_homozygous ? total : total >> 1);
-        return Prediction{is_present ? share : int16_t{0},
-                          is_low != is_high ? static_cast<int16_t>(8 + size) : other_context};
+      [index, totals = context.field.total_depths,
+       call_reader = CallReader(context.calls)](size_t lane) HWY_ATTR {
+        const Calls calls = call_reader.load_calls(lane);
+        const Values total = clamp_values(load_values(totals + lane));
+        const ByteMask is_low = find_bytes(calls.low_alleles, index);
+        const ByteMask is_high = find_bytes(calls.high_alleles, index);
+        const ByteMask is_heterozygous = hn::Xor(is_low, is_high);
+        const ByteVector size = get_octaves(narrow_values(total));
+        const ByteVector other_contexts =
+            hn::IfThenElse(find_bytes(calls.states, kMissingCall), set_bytes(15),
+                           hn::ShiftRight<1>(size) + hn::IfThenElseZero(is_low, set_bytes(4)));
+        return Predictions{
+            select_values(is_heterozygous, shift_right<1>(total), keep_values(is_low, total)),
+            hn::IfThenElse(is_heterozygous, size + set_bytes(8), other_contexts)};
       });
 }
 
+void code_allele_depth_planes(const FieldContext& context) {
+  FieldPlanes& field = context.field;
+  field.total_depth_storage = context.grid.allocate_plane<int16_t>(field.row_counts[0]);
+  int16_t* totals = field.total_depth_storage.data();
+  field.total_depths = totals;
+  int16_t* reference_depths = field.values[0].data();
+  if (context.coder.is_encoding()) add_alternate_depths<1>(context, reference_depths, totals);
+  code_along_genome(context, 0, kFirstValueStream, totals);
+  for (size_t index = 1; index < field.values.size(); ++index)
+    code_alternate_depths(context, index);
+  if (context.coder.is_encoding()) return;
+  pad_value_planes(context.grid, field);
+  add_alternate_depths<-1>(context, totals, reference_depths);
+}
+
+void code_depth_plane(const FieldContext& context) {
+  code_predicted_values(
+      context, 0, kFirstValueStream + kValueStreamCount,
+      [totals = context.source->total_depths, states = context.calls.states.data()](size_t lane)
+          HWY_ATTR {
+            const Values total = load_values(totals + lane);
+            ByteVector contexts = load_bytes(states + lane);
+#pragma unroll
+            for (const int8_t limit : {-1, 11, 39}) {
+              contexts = hn::IfThenElse(find_greater_bytes(narrow_values(total), limit),
+                                        contexts + set_bytes(4), contexts);
+            }
+            return Predictions{clamp_values(total), contexts};
+          });
+}
+
+void code_local_allele_planes(const FieldContext& context) {
+  for (size_t index = 0; index < context.field.values.size(); ++index) {
+    code_predicted_values(
+        context, index, kFirstValueStream + std::min<size_t>(index, 2),
+        [index, call_reader = CallReader(context.calls)](size_t lane) HWY_ATTR {
+          const Calls calls = call_reader.load_calls(lane);
+          const ByteVector first_alternates = hn::IfThenElse(find_bytes(calls.low_alleles, 0),
+                                                             calls.high_alleles, calls.low_alleles);
+          return Predictions{widen_bytes(index == 0 ? first_alternates : calls.high_alleles),
+                             calls.states};
+        });
+  }
+}
+
 }  // namespace
+}  // namespace fidelis::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace fidelis::codec {
 
 void code_generic_values(const FieldContext& context) {
   for (size_t index = 0; index < context.field.values.size(); ++index) {
@@ -52,42 +113,18 @@ void code_generic_values(const FieldContext& context) {
 }
 
 void code_allele_depths(const FieldContext& context) {
-  FieldPlanes& field = context.field;
-
-  field.total_depths = context.grid.allocate_plane<int16_t>(field.row_counts[0]);
-  int16_t* totals = field.total_depths.data();
-  int16_t* reference_depths = field.values[0].data();
-  if (context.coder.is_encoding()) add_alternate_depths(context, reference_depths, 1, totals);
-  code_along_genome(context, 0, kFirstValueStream, totals);
-  for (size_t index = 1; index < field.values.size(); ++index)
-    code_alternate_depths(context, index);
-  if (context.coder.is_decoding()) add_alternate_depths(context, totals, -1, reference_depths);
+  FIDELIS_DISPATCH(code_allele_depth_planes)(context);
 }
 
 void code_depths(const FieldContext& context) {
   if (context.source == nullptr || context.field.values.size() > 1)
     return code_generic_values(context);
-  code_predicted_values(context, 0, kFirstValueStream + kValueStreamCount,
-                        [totals = context.source->total_depths.data(),
-                         states = context.calls.states.data()](size_t lane) {
-                          const int16_t total = totals[lane];
-                          const int16_t size = total < 0 ? 0 : total < 12 ? 4 : total < 40 ? 8 : 12;
-                          return Prediction{clamp_value(total),
-                                            static_cast<int16_t>(size + states[lane])};
-                        });
+  FIDELIS_DISPATCH(code_depth_plane)(context);
 }
 
 void code_local_alleles(const FieldContext& context) {
-  for (size_t index = 0; index < context.field.values.size(); ++index) {
-    code_predicted_values(context, index, kFirstValueStream + std::min<size_t>(index, 2),
-                          [is_first = index == 0, states = context.calls.states.data(),
-                           lows = context.calls.low_alleles.data(),
-                           highs = context.calls.high_alleles.data()](size_t lane) {
-                            const uint8_t low = lows[lane];
-                            const uint8_t high = highs[lane];
-                            return Prediction{is_first && low != 0 ? low : high, states[lane]};
-                          });
-  }
+  FIDELIS_DISPATCH(code_local_allele_planes)(context);
 }
 
 }  // namespace fidelis::codec
+#endif

@@ -15,6 +15,9 @@ constexpr int16_t kMissingValue = INT16_MIN;
 constexpr int16_t kEndOfVector = INT16_MIN + 1;
 constexpr int32_t kMaxNumericValueCount = 127;
 
+/// The first three PL are predicted together, so their planes have room for all rows.
+constexpr size_t kFullPlaneCount = 3;
+
 /// A row's form is kOpaqueForm or an index into kScales. A float is stored as its value times the
 /// scale; an integer row has kIntegerForm.
 constexpr int32_t kOpaqueForm = 0;
@@ -41,13 +44,18 @@ struct FieldPlanes {
   GenotypeBits genotypes;
   /// See cell_ends.h. All rows.
   Plane<uint8_t> ends;
-  /// The sum of a cell's allele depths. All rows.
-  Plane<int16_t> total_depths;
+  /// The sum of a cell's allele depths in all rows, if this field or its source has them.
+  const int16_t* total_depths = nullptr;
+  Plane<int16_t> total_depth_storage;
 
   /// BCF bytes by row: every row when encoding, and the opaque rows when decoding.
   Plane<const uint8_t*> cells;
   Plane<uint8_t> opaque_storage;
 
+  /// The rows for which plane `index` has room.
+  uint32_t get_row_capacity(size_t index) const {
+    return row_counts[index < kFullPlaneCount ? 0 : index];
+  }
   bool has_genotype_bits() const { return genotypes.alleles.get_row_count() != 0; }
   FieldShape get_shape(size_t row) const {
     return {static_cast<ValueType>(types[row]), static_cast<uint32_t>(value_counts[row])};
@@ -65,8 +73,5 @@ inline void prefetch_cells(const FieldPlanes& field, size_t row, size_t row_coun
   for (size_t offset = 0; offset < size_bytes; offset += 64)
     __builtin_prefetch(field.cells[next_row] + offset);
 }
-
-/// Turns sentinels and negative numbers into 0, for use in a prediction.
-inline int16_t clamp_value(int16_t value) { return std::max<int16_t>(value, 0); }
 
 }  // namespace fidelis::codec

@@ -25,6 +25,11 @@ enum class FieldRole : uint8_t {
 
 FieldRole get_field_role(std::string_view name);
 
+/// Whether the values are those of the alleles that LAA lists.
+inline bool has_local_alleles(FieldRole role) {
+  return role == FieldRole::kLocalAlleleDepths || role == FieldRole::kLocalLikelihoods;
+}
+
 /// Returns the index in `roles` of the field that predicts a field of `role`, besides GT.
 std::optional<size_t> find_source_field(FieldRole role, std::span<const FieldRole> roles);
 

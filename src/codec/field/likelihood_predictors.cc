@@ -1,14 +1,46 @@
-#include "codec/field/likelihood_model.h"
+#include "codec/field/likelihood_columns.h"
 #include "codec/field/likelihood_shortcuts.h"
 #include "codec/field/predictors.h"
+#include "codec/simd/highway_targets.h"
 
-namespace fidelis::codec {
+// NOLINTBEGIN(bugprone-suspicious-include)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/field/likelihood_predictors.cc"
+#include <hwy/foreach_target.h>
+// NOLINTEND(bugprone-suspicious-include)
+
+#include "codec/field/likelihood_model-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace fidelis::codec::HWY_NAMESPACE {
 namespace {
 
 /// One for each biallelic genotype, one for other heterozygotes, and one for other homozygotes.
 constexpr unsigned kFirstGenotypeStream = kFirstValueStream + kValueStreamCount;
+constexpr size_t kBiallelicCount = 3;
 /// Multi-allelic genotypes reuse the costs of this many first genotypes.
 constexpr size_t kMaxReusedCount = 10;
+constexpr uint8_t kReusedContext = 15;
+
+/// The columns of LikelihoodColumns in a vector of cells.
+struct SiteParameters {
+  Values qualities;
+  ByteVector match_noises;
+  ByteVector mismatch_noises;
+
+  HWY_INLINE Predictions predict_likelihoods(const ReadCounts& reads) const {
+    return {reads.predict_likelihoods(qualities),
+            reads.get_contexts(match_noises, mismatch_noises)};
+  }
+};
+
+/// What later genotypes need to reuse the cost of an earlier one's mismatching reads.
+struct ReusableCosts {
+  /// kMissingValue in the lanes of the call.
+  Plane<int16_t> mismatch_counts;
+  /// The genotype's PL minus the cost of its matching reads.
+  Plane<int16_t> costs;
+};
 
 class LikelihoodCoder {
  public:
@@ -16,217 +48,148 @@ class LikelihoodCoder {
       : context_(context),
         grid_(context.grid),
         field_(context.field),
-        row_count_(field_.row_counts[0]),
-        reference_depths_(grid_, *context.source, 0, row_count_),
-        alternate_depths_(grid_, *context.source, 1, row_count_),
-        called_depths_(grid_.allocate_plane<int16_t>(row_count_)),
-        columns_(row_count_) {}
+        alternate_depths_(grid_, *context.source, 1, field_.row_counts[0]),
+        loader_(context, alternate_depths_),
+        columns_(LikelihoodColumns::code_columns(context, alternate_depths_)) {}
 
   void code_planes() {
-    sum_called_depths();
-    const std::array<GenotypeReads, 3> reads = {
-        get_reads(0, {0, 0}, reference_depths_, reference_depths_),
-        get_reads(1, {0, 1}, reference_depths_, alternate_depths_),
-        get_reads(2, {1, 1}, alternate_depths_, alternate_depths_)};
-    columns_.code_columns(context_, reads);
+    const size_t plane_count = field_.values.size();
     const LikelihoodShortcuts shortcuts(context_);
-    code_biallelic_genotype<0>(reads[0], shortcuts);
-    code_biallelic_genotype<1>(reads[1], shortcuts);
-    code_biallelic_genotype<2>(reads[2], shortcuts);
-    shortcuts.restore_values();
-    for (size_t index = 0; index < field_.values.size() && field_.values.size() > 3; ++index) {
-      code_multiallelic_genotype(index);
+    if (plane_count >= kBiallelicCount) {
+      code_biallelic_genotypes(shortcuts);
+    } else {
+      for (size_t index = 0; index < plane_count; ++index) code_genotype(index);
+    }
+    for (size_t index = kBiallelicCount; index < plane_count; ++index) {
+      while (reusable_costs_.size() < std::min(index, kMaxReusedCount))
+        keep_costs(reusable_costs_.size(), field_.row_counts[index]);
+      code_genotype(index);
     }
   }
 
  private:
-  /// What a later genotype needs to reuse the cost of an earlier one.
-  struct ReusableCosts {
-    /// kMissingValue in the lanes of the call.
-    Plane<int16_t> mismatch_counts;
-    Plane<int16_t> match_costs;
-  };
-
-  GenotypeReads get_reads(size_t index, Genotype genotype, const SourcePlane& low_depths,
-                          const SourcePlane& high_depths) const {
-    return {static_cast<uint8_t>(index),
-            genotype,
-            low_depths.data(),
-            high_depths.data(),
-            called_depths_.data(),
-            context_.calls.states.data(),
-            context_.calls.low_alleles.data(),
-            context_.calls.high_alleles.data()};
+  template <typename Visitor>
+  HWY_INLINE void visit_sites(size_t row_count, Visitor visit) const {
+    for_each_vector(
+        grid_, row_count,
+        [=](size_t lane, Values qualities, Values match_noises, Values mismatch_noises) HWY_ATTR {
+          [[clang::always_inline]] visit(lane,
+                                         SiteParameters{qualities, narrow_values(match_noises),
+                                                        narrow_values(mismatch_noises)});
+        },
+        columns_.qualities.data(), columns_.match_noises.data(), columns_.mismatch_noises.data());
   }
 
-  void sum_called_depths() {
-    const auto get_called_depth = [lows = context_.calls.low_alleles.data(),
-                                   highs = context_.calls.high_alleles.data()](
-                                      uint8_t allele, const int16_t* depths, size_t lane) {
-      const int16_t depth = clamp_value(depths[lane]);
-      const bool is_called = (lows[lane] == allele) | (highs[lane] == allele);
-      return is_called ? depth : int16_t{0};
-    };
-    int16_t* sums = called_depths_.data();
-    for_each_lane(
-        grid_, row_count_,
-        [=, first = reference_depths_.data(), second = alternate_depths_.data()](size_t lane) {
-          sums[lane] = static_cast<int16_t>(get_called_depth(0, first, lane) +
-                                            get_called_depth(1, second, lane));
+  /// Predicts the three planes in one pass, because they share most of the arithmetic.
+  void code_biallelic_genotypes(const LikelihoodShortcuts& shortcuts) const {
+    const PredictedPlane planes[] = {{context_, 0}, {context_, 1}, {context_, 2}};
+    visit_sites(
+        field_.row_counts[0],
+        [loader = loader_, ends = field_.ends.data(), first = PredictionWriter(planes[0]),
+         second = PredictionWriter(planes[1]),
+         third = PredictionWriter(planes[2])](size_t lane, const SiteParameters& site) HWY_ATTR {
+          const CellReads reads = loader.load_reads(lane);
+          const ByteVector cell_ends = load_bytes(ends + lane);
+          first.store_predictions(lane, 0, cell_ends,
+                                  site.predict_likelihoods(reads.count_biallelic_reads<0>()));
+          third.store_predictions(lane, 2, cell_ends,
+                                  site.predict_likelihoods(reads.count_biallelic_reads<2>()));
+          second.store_predictions(lane, 1, cell_ends,
+                                   site.predict_likelihoods(reads.count_biallelic_reads<1>()));
         });
-    const FieldPlanes& source = *context_.source;
-    for (size_t allele = 2; allele < source.values.size(); ++allele) {
-      for_each_lane(grid_, source.row_counts[allele],
-                    [=, depths = source.values[allele].data()](size_t lane) {
-                      sums[lane] =
-                          static_cast<int16_t>(sums[lane] + get_called_depth(allele, depths, lane));
-                    });
+    for (size_t index = 0; index < kBiallelicCount; ++index) {
+      shortcuts.skip_lanes(index, planes[index].get_contexts());
+      planes[index].code_values(kFirstGenotypeStream + index);
     }
+    shortcuts.restore_values();
   }
 
-  template <size_t kIndex>
-  void code_biallelic_genotype(const GenotypeReads& reads, const LikelihoodShortcuts& shortcuts) {
-    if (kIndex >= field_.values.size()) return;
-    PredictedPlane plane(context_, kIndex);
-    columns_.predict_plane(plane, [reads](size_t lane) {
-      // Constants let the compiler drop the terms of other genotypes.
-      GenotypeReads fixed_reads = reads;
-      fixed_reads.index = kIndex;
-      fixed_reads.genotype = {kIndex / 2, (kIndex + 1) / 2};
-      return fixed_reads.count_reads(lane);
-    });
-    shortcuts.skip_lanes(kIndex, plane.get_contexts());
-    plane.code_values(kFirstGenotypeStream + kIndex);
-  }
-
-  /// For the first three genotypes, only prepares their reuse.
-  void code_multiallelic_genotype(size_t index) {
-    const uint32_t row_count = field_.row_counts[std::max<size_t>(index, 3)];
-    const Genotype genotype = Genotype::get_by_index(index);
+  /// Calls `visit(lane, site, reads)` with the reads of any genotype.
+  template <typename Visitor>
+  HWY_INLINE void visit_reads(Genotype genotype, size_t row_count, Visitor visit) const {
     const SourcePlane low_depths(grid_, *context_.source, genotype.low, row_count);
     const SourcePlane high_depths(grid_, *context_.source, genotype.high, row_count);
-    const GenotypeReads reads = get_reads(index, genotype, low_depths, high_depths);
-    ReusableCosts costs{grid_.allocate_plane<int16_t>(row_count),
-                        grid_.allocate_plane<int16_t>(row_count)};
-    for_each_lane(grid_, row_count,
-                  [reads, counts = costs.mismatch_counts.data(),
-                   match_costs = costs.match_costs.data()](size_t lane) {
-                    const ReadCounts read_counts = reads.count_reads(lane);
-                    counts[lane] =
-                        read_counts.is_called ? kMissingValue : read_counts.mismatch_count;
-                    match_costs[lane] = read_counts.get_match_cost();
-                  });
-    if (index >= 3) {
-      PredictedPlane plane(context_, index);
-      columns_.predict_plane(plane, [reads](size_t lane) { return reads.count_reads(lane); });
-      reuse_costs(row_count, costs, plane);
-      plane.code_values(kFirstGenotypeStream + 3 + (genotype.low == genotype.high));
-    }
-    if (index < kMaxReusedCount) reusable_costs_.push_back(std::move(costs));
+    visit_sites(
+        row_count, [=, loader = loader_, lows = low_depths.data(), highs = high_depths.data()](
+                       size_t lane, const SiteParameters& site) HWY_ATTR {
+          [[clang::always_inline]] visit(
+              lane, site,
+              loader.load_reads(lane).count_reads(genotype, clamp_values(load_values(lows + lane)),
+                                                  clamp_values(load_values(highs + lane))));
+        });
+  }
+
+  /// For a genotype that has been coded.
+  void keep_costs(size_t index, size_t row_count) {
+    const ReusableCosts& kept = reusable_costs_.emplace_back(ReusableCosts{
+        grid_.allocate_plane<int16_t>(row_count), grid_.allocate_plane<int16_t>(row_count)});
+    visit_reads(Genotype::get_by_index(index), row_count,
+                [counts = kept.mismatch_counts.data(), costs = kept.costs.data(),
+                 values = field_.values[index].data()](size_t lane, const SiteParameters& /*site*/,
+                                                       const ReadCounts& reads) HWY_ATTR {
+                  store_values(select_values(reads.is_called, set_values(kMissingValue),
+                                             reads.mismatch_counts),
+                               counts + lane);
+                  store_values(load_values(values + lane) - reads.get_match_costs(), costs + lane);
+                });
   }
 
   /// Where an earlier genotype has the same mismatching reads, their cost is known.
-  void reuse_costs(uint32_t row_count, const ReusableCosts& costs,
-                   const PredictedPlane& plane) const {
-    for (size_t earlier = 0; earlier < reusable_costs_.size(); ++earlier) {
-      for_each_lane(grid_, row_count,
-                    [counts = costs.mismatch_counts.data(), match_costs = costs.match_costs.data(),
-                     contexts = plane.get_contexts(), predictions = plane.get_predictions(),
-                     earlier_counts = reusable_costs_[earlier].mismatch_counts.data(),
-                     earlier_costs = reusable_costs_[earlier].match_costs.data(),
-                     earlier_values = field_.values[earlier].data()](size_t lane) {
-                      const uint8_t context = contexts[lane];
-                      const int16_t prediction = predictions[lane];
-                      const bool is_same = (counts[lane] == earlier_counts[lane]) &
-                                           (counts[lane] != kMissingValue) &
-                                           (context != kSkippedContext);
-                      const int16_t reused = clamp_value(static_cast<int16_t>(
-                          earlier_values[lane] + match_costs[lane] - earlier_costs[lane]));
-                      predictions[lane] = is_same ? reused : prediction;
-                      contexts[lane] = is_same ? kReusedLikelihoodContext : context;
-                    });
+  static HWY_INLINE Predictions reuse_costs(std::span<const ReusableCosts> earlier_costs,
+                                            size_t lane, const ReadCounts& reads,
+                                            Predictions predictions) {
+    Values costs = set_values(0);
+    ValueMask is_known = costs < costs;
+    for (const ReusableCosts& earlier : earlier_costs) {
+      const ValueMask is_same =
+          reads.mismatch_counts == load_values(&earlier.mismatch_counts[lane]);
+      costs = select_values(is_same, load_values(&earlier.costs[lane]), costs);
+      is_known = is_known | is_same;
     }
+    const ByteMask is_reused = hn::AndNot(reads.is_called, narrow_mask(is_known));
+    return {
+        select_values(is_reused, clamp_values(costs + reads.get_match_costs()), predictions.values),
+        hn::IfThenElse(is_reused, set_bytes(kReusedContext), predictions.contexts)};
+  }
+
+  void code_genotype(size_t index) const {
+    const Genotype genotype = Genotype::get_by_index(index);
+    const PredictedPlane plane(context_, index);
+    visit_reads(genotype, field_.row_counts[index],
+                [index, writer = PredictionWriter(plane), ends = field_.ends.data(),
+                 earlier_costs = std::span(reusable_costs_)](
+                    size_t lane, const SiteParameters& site, const ReadCounts& reads) HWY_ATTR {
+                  writer.store_predictions(
+                      lane, index, load_bytes(ends + lane),
+                      reuse_costs(earlier_costs, lane, reads, site.predict_likelihoods(reads)));
+                });
+    const size_t other_stream = kBiallelicCount + (genotype.low == genotype.high ? 1 : 0);
+    plane.code_values(kFirstGenotypeStream + (index < kBiallelicCount ? index : other_stream));
   }
 
   const FieldContext& context_;
   const Grid& grid_;
   FieldPlanes& field_;
-  uint32_t row_count_;
-  SourcePlane reference_depths_;
   SourcePlane alternate_depths_;
-  /// The reads of the called alleles.
-  Plane<int16_t> called_depths_;
+  ReadLoader loader_;
   LikelihoodColumns columns_;
   std::vector<ReusableCosts> reusable_costs_;
 };
 
-/// Returns each cell's second smallest PL, or a negative number if it lacks one.
-Plane<int16_t> find_second_likelihoods(const Grid& grid, const FieldPlanes& likelihoods) {
-  const uint32_t row_count = likelihoods.row_counts[0];
-  const Plane<int16_t> minimum_plane = grid.allocate_plane<int16_t>(row_count);
-  Plane<int16_t> second_plane = grid.allocate_plane<int16_t>(row_count);
-  // As unsigned numbers, the sentinels are larger than any PL.
-  const auto add_value = [](uint16_t value, int16_t& minimum, int16_t& second) {
-    second = static_cast<int16_t>(std::min<uint16_t>(second, std::max<uint16_t>(minimum, value)));
-    minimum = static_cast<int16_t>(std::min<uint16_t>(minimum, value));
-  };
-  int16_t* minima = minimum_plane.data();
-  int16_t* seconds = second_plane.data();
-  const SourcePlane middle(grid, likelihoods, 1, row_count);
-  const SourcePlane last(grid, likelihoods, 2, row_count);
-  for_each_lane(grid, row_count,
-                [=, first = likelihoods.values[0].data(), middle = middle.data(),
-                 last = last.data()](size_t lane) {
-                  int16_t minimum = first[lane];
-                  int16_t second = -1;
-                  add_value(middle[lane], minimum, second);
-                  add_value(last[lane], minimum, second);
-                  minima[lane] = minimum;
-                  seconds[lane] = second;
-                });
-  for (size_t index = 3; index < likelihoods.values.size(); ++index) {
-    for_each_lane(grid, likelihoods.row_counts[index],
-                  [=, values = likelihoods.values[index].data()](size_t lane) {
-                    add_value(values[lane], minima[lane], seconds[lane]);
-                  });
-  }
-  return second_plane;
-}
+void code_likelihood_planes(const FieldContext& context) { LikelihoodCoder(context).code_planes(); }
 
 }  // namespace
+}  // namespace fidelis::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace fidelis::codec {
 
 void code_likelihoods(const FieldContext& context) {
   if (context.source == nullptr) return code_generic_values(context);
-  LikelihoodCoder(context).code_planes();
-}
-
-void code_genotype_qualities(const FieldContext& context) {
-  if (context.source == nullptr || context.field.values.size() > 1)
-    return code_generic_values(context);
-  // Most callers cap GQ, at 99.
-  int32_t cap = 0;
-  if (context.coder.is_encoding()) {
-    cap = run_vectorized([values = context.field.values[0].data(),
-                          count = context.grid.get_lane_count(context.field.row_counts[0])] {
-      int16_t maximum = 0;
-      for (size_t lane = 0; lane < count; ++lane) maximum = std::max(maximum, values[lane]);
-      return maximum;
-    });
-  }
-  context.coder.code_site_column(&cap, 1);
-  const bool is_from_depth = context.source->role == FieldRole::kDepth;
-  const Plane<int16_t> seconds =
-      is_from_depth ? Plane<int16_t>() : find_second_likelihoods(context.grid, *context.source);
-  code_predicted_values(
-      context, 0, kFirstValueStream + kValueStreamCount,
-      [cap = static_cast<int16_t>(cap), factor = static_cast<int16_t>(is_from_depth ? 3 : 1),
-       sources = is_from_depth ? context.source->values[0].data() : seconds.data(),
-       states = context.calls.states.data()](size_t lane) {
-        const int16_t source = sources[lane];
-        const int16_t quality = std::min(clamp_value(static_cast<int16_t>(source * factor)), cap);
-        const int16_t size = source < 0 ? 0 : quality == cap ? 4 : 8;
-        return Prediction{quality, static_cast<int16_t>(size + states[lane])};
-      });
+  context.field.total_depths = context.source->total_depths;
+  FIDELIS_DISPATCH(code_likelihood_planes)(context);
 }
 
 }  // namespace fidelis::codec
+#endif

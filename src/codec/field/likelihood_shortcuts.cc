@@ -7,6 +7,18 @@ constexpr unsigned kMarkStream = kFirstValueStream + kValueStreamCount + 5;
 enum Mark : int16_t { kNoMark, kCapMark, kRepeatMark };
 constexpr int16_t kCapFactor = 15;
 
+[[gnu::always_inline]] inline int16_t clamp_value(int16_t value) {
+  return std::max<int16_t>(value, 0);
+}
+
+/// Returns floor(log2(value)) of a value that is not negative, limited to 0 to 6.
+[[gnu::always_inline]] inline int16_t get_octave(int16_t value) {
+  const auto get_step = [=](int shift) {
+    return std::min<uint16_t>(static_cast<uint16_t>(value) >> shift, 2);
+  };
+  return static_cast<int16_t>(get_step(1) + get_step(3) + get_step(5));
+}
+
 /// The first three planes.
 struct Likelihoods {
   explicit Likelihoods(const FieldPlanes& field)
@@ -75,7 +87,7 @@ LikelihoodShortcuts::LikelihoodShortcuts(const FieldContext& context) : context_
   const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count);
   for_each_lane_pair(
       context.grid, row_count,
-      [slot = likelihoods.slot, totals = context.source->total_depths.data(),
+      [slot = likelihoods.slot, totals = context.source->total_depths,
        states = context.calls.states.data(),
        contexts = contexts.data()](size_t lane, size_t previous_lane) {
         const int16_t total = clamp_value(totals[lane]);
@@ -96,6 +108,7 @@ LikelihoodShortcuts::LikelihoodShortcuts(const FieldContext& context) : context_
 }
 
 void LikelihoodShortcuts::skip_lanes(size_t index, uint8_t* contexts) const {
+  if (row_count_ == 0) return;
   for_each_lane(
       context_.grid, row_count_,
       [=, marks = marks_.data(), min_mark = index == 2 ? kCapMark : kRepeatMark](size_t lane) {

@@ -92,12 +92,19 @@ void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_
     field.row_counts.resize(field.numeric_counts[end - 1], end);
   }
   field.values.reserve(plane_count);
-  for (const uint32_t count : field.row_counts)
-    field.values.push_back(grid.allocate_plane<int16_t>(count));
+  for (size_t index = 0; index < plane_count; ++index)
+    field.values.push_back(grid.allocate_plane<int16_t>(field.get_row_capacity(index)));
+}
+
+void pad_value_planes(const Grid& grid, const FieldPlanes& field) {
+  for (size_t index = 0; index < field.values.size() && grid.pitch == 1; ++index)
+    std::fill_n(&field.values[index][field.row_counts[index]], Grid::kVectorLaneCount,
+                kEndOfVector);
 }
 
 void load_value_planes(const Grid& grid, FieldPlanes& field) {
   const size_t row_count = field.row_counts[0];
+  pad_value_planes(grid, field);
   for (size_t index = 0; index < field.values.size(); ++index) {
     for (size_t row = 0; row < field.row_counts[index]; ++row) {
       const size_t first =

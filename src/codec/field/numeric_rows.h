@@ -30,6 +30,9 @@ bool has_categorical_cells(const FieldPlanes& field, uint32_t row_count, uint32_
 void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_count,
                            FieldPlanes& field);
 
+/// With one sample, a plane ends within a vector. Fills the rest of that vector with sentinels.
+void pad_value_planes(const Grid& grid, const FieldPlanes& field);
+
 /// Fills `field.values` from `field.cells`. Padding lanes become kMissingValue.
 void load_value_planes(const Grid& grid, FieldPlanes& field);
 

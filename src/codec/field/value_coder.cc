@@ -7,9 +7,9 @@ namespace fidelis::codec {
 PredictedPlane::PredictedPlane(const FieldContext& context, size_t index)
     : context_(context),
       index_(index),
-      contexts_(context.grid.allocate_plane<uint8_t>(context.field.row_counts[index])) {
+      contexts_(context.grid.allocate_plane<uint8_t>(context.field.get_row_capacity(index))) {
   if (context.coder.is_encoding())
-    predictions_ = context.grid.allocate_plane<int16_t>(context.field.row_counts[index]);
+    predictions_ = context.grid.allocate_plane<int16_t>(context.field.get_row_capacity(index));
 }
 
 void PredictedPlane::code_values(unsigned stream) const {

@@ -20,41 +20,11 @@ struct FieldContext {
   FieldPlanes& field;
 };
 
-struct Prediction {
-  int16_t value;
-  int16_t context;
-};
-
-/// Returns floor(log2(value)) of a value that is not negative, limited to 0 to 6.
-[[gnu::always_inline]] inline int16_t get_octave(int16_t value) {
-  const auto get_step = [=](int shift) {
-    return std::min<uint16_t>(static_cast<uint16_t>(value) >> shift, 2);
-  };
-  return static_cast<int16_t>(get_step(1) + get_step(3) + get_step(5));
-}
-
-/// The predictions and contexts of value plane `index`.
+/// The predictions and contexts of value plane `index`, with room for all rows of the field if it
+/// is one of its first kFullPlaneCount.
 class PredictedPlane {
  public:
   PredictedPlane(const FieldContext& context, size_t index);
-
-  /// `predict` is called as for_each_cell() calls its visitor, and returns a Prediction. A lane
-  /// without a value is predicted as its sentinel, and skipped.
-  template <typename Predictor, typename... Columns>
-  void predict_values(Predictor predict, Columns... columns) const {
-    for_each_cell(
-        context_.grid, context_.field.row_counts[index_],
-        [=, contexts = get_contexts(), predictions = get_predictions(),
-         slot = ValueSlot(context_.field, index_)](size_t lane, auto... values) {
-          Prediction prediction;
-          [[clang::always_inline]] prediction = predict(lane, values...);
-          const int16_t sentinel = slot.get_sentinel(lane);
-          predictions[lane] = slot.is_present(lane) ? prediction.value : sentinel;
-          contexts[lane] =
-              slot.is_present(lane) ? static_cast<uint8_t>(prediction.context) : kSkippedContext;
-        },
-        columns...);
-  }
 
   uint8_t* get_contexts() const { return contexts_.data(); }
   /// When decoding, this is the value plane itself.
@@ -71,14 +41,6 @@ class PredictedPlane {
   Plane<uint8_t> contexts_;
   Plane<int16_t> predictions_;
 };
-
-template <typename Predictor, typename... Columns>
-void code_predicted_values(const FieldContext& context, size_t index, unsigned stream,
-                           Predictor predict, Columns... columns) {
-  const PredictedPlane plane(context, index);
-  plane.predict_values(predict, columns...);
-  plane.code_values(stream);
-}
 
 /// A value plane of another field, extended with sentinels where it has too few rows.
 class SourcePlane {

@@ -93,7 +93,7 @@ class RowConverter {
   template <typename Visitor>
   [[gnu::always_inline]] void visit_values(size_t cell_count, Visitor visit) const {
     if constexpr (kValueCount != 0) {
-      visit_lanes(cell_count, [=, planes = fixed_planes_](size_t cell) {
+      visit_overlapping_lanes(cell_count, [=, planes = fixed_planes_](size_t cell) {
 #pragma unroll
         for (size_t index = 0; index < kValueCount; ++index) {
           [[clang::always_inline]] visit(planes[index], cell, cell * kValueCount + index);
@@ -118,6 +118,7 @@ class RowConverter {
 template <typename Converter, typename Visitor>
 [[gnu::always_inline]] inline void visit_value_count(Converter converter, const FieldPlanes& field,
                                                      size_t count, Visitor& visit) {
+  constexpr size_t kTriallelicCount = 6;
   [[clang::always_inline]] switch (count) {
     case 1:
       return visit(RowConverter<Converter, 1>(converter, field, count));
@@ -125,6 +126,8 @@ template <typename Converter, typename Visitor>
       return visit(RowConverter<Converter, 2>(converter, field, count));
     case 3:
       return visit(RowConverter<Converter, 3>(converter, field, count));
+    case kTriallelicCount:
+      return visit(RowConverter<Converter, kTriallelicCount>(converter, field, count));
     default:
       return visit(RowConverter<Converter, 0>(converter, field, count));
   }

@@ -83,6 +83,26 @@ template <size_t kWidth = kWordLoop, typename Visitor>
     visit(index);
 }
 
+/// As visit_lanes(), for a `visit` that may be called twice. Instead of a scalar remainder, the
+/// last vector overlaps the one before it.
+template <size_t kWidth = kWordLoop, typename Visitor>
+[[gnu::always_inline]] inline void visit_overlapping_lanes(size_t count, Visitor visit) {
+  if (count < kWidth) {
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (size_t index = 0; index < count; ++index) [[clang::always_inline]]
+      visit(index);
+    return;
+  }
+#pragma clang loop unroll(disable)
+  for (size_t next = 0; next < count; next += kWidth) {
+    const size_t first = std::min(next, count - kWidth);
+#pragma clang loop vectorize(assume_safety) vectorize_width(kWidth) interleave_count(1) \
+    unroll(disable)
+    for (size_t index = 0; index < kWidth; ++index) [[clang::always_inline]]
+      visit(first + index);
+  }
+}
+
 #pragma clang diagnostic pop
 
 /// Calls `visit(lane)` for the first `row_count` rows, padding included. Calls must be independent,

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "codec/field/value_coder.h"
+
+namespace fidelis::codec {
+
+/// Each site's parameters of the model in likelihood_model-inl.h.
+struct LikelihoodColumns {
+  /// Codes them. When encoding, fits them to the biallelic genotypes. `alternate_depths` are those
+  /// of ReadLoader.
+  static LikelihoodColumns code_columns(const FieldContext& context,
+                                        const SourcePlane& alternate_depths);
+
+  Plane<int32_t> qualities;
+  Plane<int32_t> match_noises;
+  Plane<int32_t> mismatch_noises;
+};
+
+}  // namespace fidelis::codec
