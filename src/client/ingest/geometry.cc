@@ -15,6 +15,11 @@ constexpr uint32_t kMaxSpreadGroupCount = 32;
 /// A smaller input is read faster from few large chunks than from many machines.
 constexpr uint64_t kMinSpreadInputBytes = uint64_t{16} << 20;
 
+/// In a smaller input of GT alone, a tile of the usual width is smaller than its site chunk, which
+/// then sets the size of the parity, or so small that its file overhead counts.
+constexpr uint64_t kMaxWidenedInputBytes = uint64_t{4} << 30;
+constexpr uint32_t kMaxWidenedSamplesPerTile = 2048;
+
 constexpr double kMaxDefaultExtentBytes = 1 << 20;
 /// Shorter extents lose more than 3% of a sample scan to whole-page reads.
 constexpr double kMinSpreadExtentBytes = 128 << 10;
@@ -43,20 +48,37 @@ double fit_count_to_stripes(double count, double min_count, double tiles_per_gro
   return best_count;
 }
 
+/// Returns the fewest groups whose tiles fill whole stripes together with their site chunk.
+uint32_t choose_widened_group_count(const GeometryParameters& parameters) {
+  const uint32_t chunk_count =
+      divide_rounding_up(parameters.sample_count, kMaxWidenedSamplesPerTile) + 1;
+  return divide_rounding_up(chunk_count, parameters.data_slot_count) * parameters.data_slot_count -
+         1;
+}
+
+uint32_t choose_group_count(const GeometryParameters& parameters) {
+  const uint32_t sample_count = parameters.sample_count;
+  if (parameters.samples_per_tile != 0)
+    return divide_rounding_up(sample_count, parameters.samples_per_tile);
+  const uint32_t group_count = divide_rounding_up(sample_count, kDefaultSamplesPerTile);
+  const uint64_t input_size_bytes = parameters.input_size_bytes.value_or(UINT64_MAX);
+  if (parameters.cell_size_bytes * kDefaultSamplesPerTile < kMinTileRowBytes &&
+      input_size_bytes < kMaxWidenedInputBytes) {
+    return std::min(group_count, choose_widened_group_count(parameters));
+  }
+  if (input_size_bytes < kMinSpreadInputBytes) return group_count;
+  const auto max_spread_count =
+      static_cast<uint32_t>(sample_count * std::min(1 / kMinDefaultSamplesPerTile,
+                                                    parameters.cell_size_bytes / kMinTileRowBytes));
+  return std::max(group_count,
+                  std::min({parameters.machine_count, kMaxSpreadGroupCount, max_spread_count}));
+}
+
 }  // namespace
 
 std::vector<uint32_t> choose_sample_groups(const GeometryParameters& parameters) {
   const uint32_t sample_count = parameters.sample_count;
-  const bool is_default = parameters.samples_per_tile == 0;
-  uint32_t group_count = divide_rounding_up(
-      sample_count, is_default ? kDefaultSamplesPerTile : parameters.samples_per_tile);
-  if (is_default && parameters.input_size_bytes.value_or(UINT64_MAX) >= kMinSpreadInputBytes) {
-    const auto max_spread_count = static_cast<uint32_t>(
-        sample_count *
-        std::min(1 / kMinDefaultSamplesPerTile, parameters.cell_size_bytes / kMinTileRowBytes));
-    group_count = std::max(
-        group_count, std::min({parameters.machine_count, kMaxSpreadGroupCount, max_spread_count}));
-  }
+  const uint32_t group_count = choose_group_count(parameters);
   std::vector<uint32_t> starts;
   for (uint64_t group = 0; group <= group_count; ++group) {
     starts.push_back(static_cast<uint32_t>(group * sample_count / group_count));

@@ -32,7 +32,8 @@ bool has_valid_first_field(const ChunkHeader& header) {
 void ChunkHeader::complete_geometry() {
   if (fields.empty()) fields.emplace_back();
   if (is_sample_major()) {
-    unit_site_count = choose_site_count(1U << 20, sample_count, 256);
+    unit_site_count =
+        choose_site_count(is_genotype_only() ? kMaxBlockCellCount : 1U << 20, sample_count, 256);
     // Reads are in pages, so the samples of a very short tile share units and their overhead.
     unit_sample_count = std::clamp(1024 / std::max(site_count, 1U), 1U, sample_count);
     first_field_site_count = unit_site_count;
@@ -43,7 +44,7 @@ void ChunkHeader::complete_geometry() {
   const uint32_t genotype_cell_count = is_genotype_only() ? 1U << 17 : 1U << 16;
   first_field_site_count = choose_site_count(
       fields[0].role == FieldRole::kGenotype ? genotype_cell_count : kBlockCellCount, sample_count,
-      32);
+      is_genotype_only() ? 256 : 32);
   unit_site_count = is_genotype_only() ? first_field_site_count
                                        : choose_site_count(kBlockCellCount, sample_count, 32);
   unit_sample_count = sample_count;

@@ -77,6 +77,17 @@ TEST(Geometry, GenotypesAloneKeepFullSampleGroups) {
   EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 8);
 }
 
+TEST(Geometry, SmallBatchOfGenotypesFillsStripesWithWideTiles) {
+  const auto count_groups = [](uint32_t sample_count, uint64_t input_bytes) {
+    GeometryParameters parameters = make_parameters(sample_count, 24, input_bytes);
+    parameters.cell_size_bytes = 2;
+    return choose_sample_groups(parameters).size() - 1;
+  };
+  EXPECT_EQ(count_groups(20000, 30 * kMebibyte), 16);
+  EXPECT_EQ(count_groups(100000, 30 * kMebibyte), 50);
+  EXPECT_EQ(count_groups(20000, 300'000 * kMebibyte), 79);
+}
+
 TEST(Geometry, FewSamplesStillFillWholeStripes) {
   for (const uint64_t input_bytes : {6 * kMebibyte, 300 * kMebibyte}) {
     EXPECT_EQ(cut_batch(make_parameters(50, 24, input_bytes), input_bytes, 1000).size() % 17, 0);
