@@ -1,10 +1,11 @@
 """T3: cells per second per core, server CPU included, beside the peers, with warm caches.
 
 Programs write uncompressed BCF to /dev/null (plink2 writes a .bed file), and their start-up counts.
-Libraries decode in a running process; ours decodes every site column too. For GT only, each peer
-reads a file that has no other field, and so does the store with --profile=gt. The peer of a genome
-scan is a BCF of that sample alone. Before the timed runs, the CLI's answers are compared with
-bcftools', and the library's with the generator's.
+Libraries decode in a running process. Ours decodes every site column too, and returns the GT of a
+region as ALT counts, as pgenlib does. For GT only, each peer reads a file that has no other field,
+and so does the store with --profile=gt. The peer of a genome scan is a BCF of that sample alone.
+Before the timed runs, the CLI's answers are compared with bcftools', and the library's with the
+generator's.
 """
 
 import argparse
@@ -88,7 +89,8 @@ class Comparison:
         self.pass_count = max(1, round(MIN_LIBRARY_CELL_COUNTS[query_class] / self.cell_count))
 
     def get_load_options(self, query_count: int) -> list[str]:
-        options = [f"--classes={self.query_class}", f"--queries={query_count}", "--sweep"]
+        query_class = self.query_class.replace("region/gt", "region/counts")
+        options = [f"--classes={query_class}", f"--queries={query_count}", "--sweep"]
         return [*options, "--seconds=1e6", "--site-cache=0", "--all-site-columns"]
 
     def get_view_command(self, query: Query) -> list[object]:

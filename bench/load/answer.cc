@@ -25,6 +25,16 @@ uint64_t hash_row(uint64_t site_hash, const uint8_t* row, size_t size_bytes) {
   return (site_hash * 0x9e3779b97f4a7c15) + word + std::rotr(uint64_t{size_bytes}, 8);
 }
 
+/// The cohort's calls are diploid, and missing in both alleles or in none.
+void convert_to_alternate_counts(Bytes& codes) {
+  for (size_t index = 0; index < codes.size() / 2; ++index) {
+    const int first_code = codes[2 * index];
+    const int second_code = codes[(2 * index) + 1];
+    codes[index] = first_code < 2 ? kMissingAlternateCount : (first_code >= 4) + (second_code >= 4);
+  }
+  codes.resize(codes.size() / 2);
+}
+
 uint32_t parse_trailing_number(const std::string& name) {
   return std::stoul(name.substr(name.find_first_of("0123456789")));
 }
@@ -120,7 +130,9 @@ Answer compute_expected_answer(const Cohort& cohort, uint32_t batch_count, const
       for (const auto& [batch_index, sample_indexes] : samples_by_batch) {
         if (!cohort.is_site_listed(site, batch_index)) continue;
         is_listed = true;
-        cohort.generate_rows(site, sample_indexes, query.genotypes_only, rows);
+        cohort.generate_rows(site, sample_indexes, query.fields != QueryFields::kAll, rows);
+        if (query.fields == QueryFields::kAlternateCounts)
+          convert_to_alternate_counts(rows[0].values);
         uint64_t hash = make_site_key(batch_index, site.contig_index, site.position);
         for (FieldRow& row : rows) {
           const size_t size_bytes = row.values.size();

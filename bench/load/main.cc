@@ -226,7 +226,8 @@ void add_options(CLI::App& application, Options& options) {
   application.add_option("--batches", options.batch_count, "Scans read batch-0 to batch-(N-1)");
   application
       .add_option("--classes", options.class_names,
-                  "KIND/gt or KIND/all, each with an optional =WEIGHT; KIND is region, genome, "
+                  "KIND/all, KIND/gt or KIND/counts (of ALT alleles), each with an optional "
+                  "=WEIGHT; KIND is region, genome, "
                   "variant, exons, region-subset or genome-subset")
       ->delimiter(',')
       ->take_all();

@@ -27,16 +27,20 @@ Result<QueryClass> parse_query_class(std::string_view text) {
                                                        {"exons", QueryKind::kExons},
                                                        {"region-subset", QueryKind::kRegionSubset},
                                                        {"genome-subset", QueryKind::kGenomeSubset}};
+  const std::map<std::string_view, QueryFields> fields = {
+      {"all", QueryFields::kAll},
+      {"gt", QueryFields::kGenotypes},
+      {"counts", QueryFields::kAlternateCounts}};
   const auto assignment = split_text(text, '=');
   const auto parts = split_text(assignment[0], '/');
   const double weight =
       assignment.size() > 1 ? std::strtod(std::string(assignment[1]).c_str(), nullptr) : 1;
-  if (parts.size() != 2 || !kinds.contains(parts[0]) || (parts[1] != "gt" && parts[1] != "all") ||
+  if (parts.size() != 2 || !kinds.contains(parts[0]) || !fields.contains(parts[1]) ||
       !(weight > 0)) {
-    return make_error(ErrorCode::kInvalidArgument, "expected KIND/gt or KIND/all[=WEIGHT]: \"{}\"",
-                      text);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected KIND/all, KIND/gt or KIND/counts[=WEIGHT]: \"{}\"", text);
   }
-  return QueryClass{std::string(assignment[0]), kinds.at(parts[0]), parts[1] == "gt", weight};
+  return QueryClass{std::string(assignment[0]), kinds.at(parts[0]), fields.at(parts[1]), weight};
 }
 
 ScanRequest make_scan_request(const Cohort& cohort, uint32_t batch_count, const Query& query) {
@@ -53,7 +57,8 @@ ScanRequest make_scan_request(const Cohort& cohort, uint32_t batch_count, const 
   for (uint32_t index = 0; index < batch_count; ++index) {
     request.batch_names.push_back(fmt::format("batch-{}", index));
   }
-  if (query.genotypes_only) request.field_names = {{"GT"}};
+  if (query.fields != QueryFields::kAll) request.field_names = {{"GT"}};
+  request.returns_alternate_counts = query.fields == QueryFields::kAlternateCounts;
   request.site_columns = kSiteCore | kSiteAlleles;
   return request;
 }
@@ -84,7 +89,7 @@ const QueryClass& QueryGenerator::draw_class() {
 }
 
 Query QueryGenerator::draw_query(const QueryClass& query_class) {
-  Query query{.genotypes_only = query_class.genotypes_only};
+  Query query{.fields = query_class.fields};
   switch (query_class.kind) {
     case QueryKind::kRegionSubset:
       query.sample_indexes = draw_samples(kRegionSubsetSampleCount);

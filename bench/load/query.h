@@ -11,11 +11,14 @@ namespace fidelis::bench {
 
 enum class QueryKind : uint8_t { kRegion, kGenome, kVariant, kExons, kRegionSubset, kGenomeSubset };
 
+/// All fields; GT; or GT as ScanRequest::returns_alternate_counts gives it.
+enum class QueryFields : uint8_t { kAll, kGenotypes, kAlternateCounts };
+
 struct QueryClass {
   /// Such as "region/all" or "genome/gt".
   std::string name;
   QueryKind kind;
-  bool genotypes_only;
+  QueryFields fields;
   double weight = 1;
 };
 
@@ -36,7 +39,7 @@ struct Query {
   std::vector<GeneRange> ranges;
   /// Ascending; empty for all samples.
   std::vector<uint32_t> sample_indexes;
-  bool genotypes_only = false;
+  QueryFields fields = QueryFields::kAll;
 
   auto operator<=>(const Query&) const = default;
 };

@@ -48,6 +48,10 @@ Result<std::shared_ptr<const proto::Manifest>> load_manifest(
 }
 
 Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys) {
+  if (request.returns_alternate_counts && request.field_names != std::vector<std::string>{"GT"}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "returns_alternate_counts needs field_names to be only GT");
+  }
   if (!request.field_names) return {};
   std::vector<std::string> known_names;
   for (const proto::KeyDefinition& key : keys) known_names.push_back(key.name());
@@ -80,6 +84,7 @@ Result<std::vector<FieldId>> select_fields(const ScanRequest& request,
 Result<ScanBatch> make_scan_batch(const ScanRequest& request, proto::BatchPlan& plan,
                                   const ManifestCache::Manifests& cached_manifests) {
   ScanBatch batch{.manifest = FIDELIS_TRY(load_manifest(plan, cached_manifests)),
+                  .has_alternate_counts = request.returns_alternate_counts,
                   .has_unerased_samples = plan.has_unerased_samples()};
   batch.sample_indexes.assign(plan.sample_indexes().begin(), plan.sample_indexes().end());
   if (plan.selects_all_samples()) {

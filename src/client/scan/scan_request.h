@@ -26,6 +26,9 @@ struct ScanRequest {
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;
+  /// Returns each GT cell as one int8, as PLINK 2 does: its number of non-REF alleles, or
+  /// kMissingAlternateCount. `field_names` must be only GT.
+  bool returns_alternate_counts = false;
   /// kSiteCore is always read, and so are the columns of the row key when batches are merged.
   SiteColumnMask site_columns = kAllSiteColumns;
   /// Makes a site-only scan list the tile slots in ScanBatch::slots too.

@@ -18,6 +18,8 @@ struct ScanBatch {
   /// The requested fields that the batch defines, ascending. They index manifest->format_keys(),
   /// and are the columns of this batch's CellBlocks.
   std::vector<FieldId> field_ids;
+  /// As ScanRequest::returns_alternate_counts.
+  bool has_alternate_counts = false;
   /// The site slots that may overlap the regions, and their tiles with selected samples.
   std::vector<proto::LocatedSlot> slots;
   /// Restricts the scan to one site group. Absent for all that overlap the regions.
@@ -25,6 +27,9 @@ struct ScanBatch {
   /// Site chunks may still hold AC, AN and AF that count a withdrawn sample.
   bool has_unerased_samples = false;
 
+  bool selects_only_genotypes() const {
+    return field_ids.size() == 1 && manifest->format_keys(field_ids[0]).name() == "GT";
+  }
   bool selects_all_samples() const {
     return sample_indexes.size() == static_cast<size_t>(manifest->sample_names_size());
   }

@@ -10,6 +10,7 @@ bool ViewOptions::includes_field(std::string_view name) const {
 
 void ViewOptions::configure_request(ScanRequest& request) const {
   request.field_names = field_names;
+  request.returns_alternate_counts = false;
   if (is_non_reference_only && !includes_field("GT")) request.field_names->emplace_back("GT");
   request.site_columns = kAllSiteColumns & ~(includes_info ? kSiteStructuralInfo : kSiteInfo);
 }

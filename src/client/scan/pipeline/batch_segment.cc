@@ -112,14 +112,15 @@ void BatchSegment::allocate_cells() {
 }
 
 Status BatchSegment::run_job(const Job& job) const {
-  const auto& [data, samples, field_ids] = job.tile->input;
-  const CellBlock& output =
-      field_ids.size() == cells_.columns.size() ? cells_ : partial_cells_.at(field_ids.front());
+  const TileInput& input = job.tile->input;
+  const CellBlock& output = input.field_ids.size() == cells_.columns.size()
+                                ? cells_
+                                : partial_cells_.at(input.field_ids.front());
   if (job.tile->stage) return job.tile->stage->copy_cells(site_indexes_.front(), output);
   const auto sample_indexes =
-      std::span(samples->sample_indexes).subspan(job.first_sample, job.sample_count);
-  return data->index.tile->decode_cells({site_indexes_, sample_indexes, field_ids}, data->fragments,
-                                        output, 0, samples->first_output_sample + job.first_sample);
+      std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
+  return input.decode_cells(site_indexes_, sample_indexes, output,
+                            input.samples->first_output_sample + job.first_sample);
 }
 
 }  // namespace fidelis

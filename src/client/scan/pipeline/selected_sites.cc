@@ -3,20 +3,26 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client/scan/row_block.h"
+
 namespace fidelis {
 namespace {
 
-void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids) {
+FieldShape find_shape(const RecordFormat& format, FieldId field_id) {
+  const auto field = std::ranges::find(format, field_id, &RecordField::field_id);
+  return field == format.end() ? FieldShape() : field->shape;
+}
+
+void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
+                   bool has_alternate_counts) {
   const SiteBlock& sites = *selected.sites;
-  const size_t format_count = sites.formats.size();
-  std::vector<uint64_t> format_sizes(format_count);
-  selected.format_shapes.resize(field_ids.size() * format_count);
-  for (size_t format = 0; format < format_count; ++format) {
-    for (const RecordField& field : sites.formats[format]) {
-      const auto column = std::ranges::lower_bound(field_ids, field.field_id);
-      if (column == field_ids.end() || *column != field.field_id) continue;
-      selected.format_shapes[(column - field_ids.begin()) * format_count + format] = field.shape;
-      format_sizes[format] += field.shape.get_cell_size();
+  std::vector<uint64_t> format_sizes(sites.formats.size());
+  for (const FieldId field_id : field_ids) {
+    for (size_t format = 0; format < format_sizes.size(); ++format) {
+      const FieldShape shape =
+          has_alternate_counts ? kAlternateCountShape : find_shape(sites.formats[format], field_id);
+      selected.format_shapes.push_back(shape);
+      format_sizes[format] += shape.get_cell_size();
     }
   }
   selected.cell_size_sums.resize(sites.get_site_count() + 1);
@@ -28,7 +34,8 @@ void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids) 
 }  // namespace
 
 SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
-                           std::span<const SiteRange> ranges, std::span<const FieldId> field_ids) {
+                           std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
+                           bool has_alternate_counts) {
   SelectedSites selected;
   if (ranges.size() == 1 && ranges.front().count == page->get_site_count()) {
     selected.sites = std::move(page);
@@ -43,7 +50,7 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
     std::iota(next_index, next_index + range.count, first_site_index + range.first);
     next_index += range.count;
   }
-  measure_cells(selected, field_ids);
+  measure_cells(selected, field_ids, has_alternate_counts);
   return selected;
 }
 

@@ -34,9 +34,11 @@ struct SelectedSites {
   std::vector<uint64_t> cell_size_sums;
 };
 
-/// Keeps `ranges` of `page`, whose first site has `first_site_index` in its site group.
+/// Keeps `ranges` of `page`, whose first site has `first_site_index` in its site group. The last
+/// two arguments are those of the ScanBatch.
 SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
-                           std::span<const SiteRange> ranges, std::span<const FieldId> field_ids);
+                           std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
+                           bool has_alternate_counts = false);
 
 /// Estimates the memory of decoded rows.
 struct RowSizeModel {

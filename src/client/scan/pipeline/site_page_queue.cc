@@ -35,10 +35,12 @@ void SitePageQueue::start_decode(Entry& entry) {
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(entry.load);
   auto decode = [task, first_site_index = entry.load.page.first_site_index,
                  ranges = std::move(entry.load.ranges), field_ids = context_.plan.batch->field_ids,
+                 has_alternate_counts = context_.plan.batch->has_alternate_counts,
                  contig_index = entry.load.span->contig_index,
                  site_group_index = entry.load.span->site_group_index]() -> Result<DecodedPage> {
     const auto page = FIDELIS_TRY(task.decode_page());
-    SelectedSites selected = select_sites(page, first_site_index, ranges, field_ids);
+    SelectedSites selected =
+        select_sites(page, first_site_index, ranges, field_ids, has_alternate_counts);
     selected.contig_index = contig_index;
     selected.site_group_index = site_group_index;
     return DecodedPage{page, std::make_shared<const SelectedSites>(std::move(selected))};

@@ -3,7 +3,35 @@
 #include <algorithm>
 #include <cstring>
 
+#include "client/scan/row_block.h"
+
 namespace fidelis {
+
+Status TileInput::decode_cells(std::span<const uint32_t> site_indexes,
+                               std::span<const uint32_t> sample_indexes, const CellBlock& output,
+                               uint32_t first_output_sample) const {
+  const TileReader& reader = *data->index.tile;
+  const TileSelection selection{site_indexes, sample_indexes, field_ids};
+  if (!has_alternate_counts)
+    return reader.decode_cells(selection, data->fragments, output, 0, first_output_sample);
+  auto* const counts = reinterpret_cast<int8_t*>(output.columns[0].rows[0]);
+  return reader.decode_alternate_counts(selection, data->fragments, counts + first_output_sample,
+                                        output.sample_count);
+}
+
+Result<CellBlock> TileInput::decode_block(std::span<const uint32_t> site_indexes,
+                                          std::span<const uint32_t> sample_indexes) const {
+  if (!has_alternate_counts)
+    return data->index.tile->decode_block({site_indexes, sample_indexes, field_ids},
+                                          data->fragments);
+  CellBlock block{
+      .site_count = static_cast<uint32_t>(site_indexes.size()),
+      .sample_count = static_cast<uint32_t>(sample_indexes.size()),
+      .columns = {{field_ids[0], std::vector(site_indexes.size(), kAlternateCountShape)}}};
+  block.allocate_rows();
+  FIDELIS_TRY(decode_cells(site_indexes, sample_indexes, block, 0));
+  return block;
+}
 
 size_t choose_samples_per_job(const TileInput& input, size_t site_count) {
   constexpr size_t kJobCellCount = 256 << 10;
@@ -28,8 +56,7 @@ void StagedTile::help_decode() {
     const auto remaining =
         std::span(input_.samples->sample_indexes).subspan(job_index * samples_per_job_);
     const auto sample_indexes = remaining.first(std::min(samples_per_job_, remaining.size()));
-    parts_[job_index] = FIDELIS_TRY(input_.data->index.tile->decode_block(
-        {site_indexes_, sample_indexes, input_.field_ids}, input_.data->fragments));
+    parts_[job_index] = FIDELIS_TRY(input_.decode_block(site_indexes_, sample_indexes));
     return {};
   });
 }

@@ -15,6 +15,15 @@ struct TileInput {
   std::shared_ptr<const SlotData> data;
   const TileSamples* samples = nullptr;
   std::span<const FieldId> field_ids;
+  bool has_alternate_counts = false;
+
+  /// As TileReader::decode_cells(), into all sites of `output`, whose rows are adjacent.
+  Status decode_cells(std::span<const uint32_t> site_indexes,
+                      std::span<const uint32_t> sample_indexes, const CellBlock& output,
+                      uint32_t first_output_sample) const;
+  /// As TileReader::decode_block().
+  Result<CellBlock> decode_block(std::span<const uint32_t> site_indexes,
+                                 std::span<const uint32_t> sample_indexes) const;
 };
 
 /// Decoded cells of a tile whose unit is longer than the scan's segments, which is the case when

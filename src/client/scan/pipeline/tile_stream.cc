@@ -76,7 +76,8 @@ void TileStream::count_useful_bytes(const TileRead& read) {
 
 SegmentTile TileStream::make_segment_tile(const TileRead& read, RankRange ranks,
                                           uint32_t max_stage_site_count) {
-  SegmentTile tile{{read.slot_read->get_data(), &samples_, field_ids_}};
+  SegmentTile tile{{read.slot_read->get_data(), &samples_, field_ids_,
+                    context_.plan.batch->has_alternate_counts}};
   if (ranks.end > stage_end_rank_) {
     stage_.reset();
     // A stage holds whole segments of this length, so that none has to be decoded again.

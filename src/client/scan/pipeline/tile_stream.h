@@ -33,7 +33,10 @@ class TileStream {
   /// Whether the index has arrived.
   bool is_open(bool is_urgent);
   /// These two describe the layout that last served the tile.
-  uint32_t get_unit_site_count() const { return reader_->get_unit_site_count(); }
+  uint32_t get_unit_site_count() const {
+    return reads_only_genotypes_ ? reader_->get_aligned_site_count()
+                                 : reader_->get_unit_site_count();
+  }
   bool is_sample_major() const { return reader_->get_layout() == Layout::kSampleMajor; }
   double get_estimated_cost() const { return sources_->ranking.front().cost_bytes; }
   /// Returns the compressed bytes of the whole selection.
@@ -62,6 +65,7 @@ class TileStream {
   const std::shared_ptr<const SlotSources> sources_;
   const TileSamples& samples_;
   const std::span<const FieldId> field_ids_;
+  const bool reads_only_genotypes_ = context_.plan.batch->selects_only_genotypes();
   const SiteSelection& selection_;
   std::shared_ptr<SlotRead> index_read_;
   std::shared_ptr<const TileReader> reader_;
