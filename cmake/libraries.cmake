@@ -43,7 +43,7 @@ add_fidelis_library(storage fidelis_base fidelis_proto)
 add_fidelis_library(catalog fidelis_rpc fidelis_storage)
 add_fidelis_library(placement fidelis_storage)
 add_fidelis_library(vcf fidelis_codec ${hts_LIBRARY} ${deflate_LIBRARY} ${z_LIBRARY})
-add_fidelis_library(client fidelis_erasure fidelis_rpc fidelis_storage fidelis_vcf)
+add_fidelis_library(client fidelis_erasure fidelis_placement fidelis_rpc fidelis_vcf)
 add_fidelis_library(node fidelis_client)
 add_fidelis_library(coordinator fidelis_catalog fidelis_client fidelis_placement)
 
