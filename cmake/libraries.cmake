@@ -28,8 +28,8 @@ function(add_fidelis_library name)
   endif()
 endfunction()
 
-add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog ${isal_LIBRARY}
-                    ${tomlplusplus_LIBRARY} ${xxhash_LIBRARY} ${zstd_LIBRARY})
+add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog_header_only ${isal_LIBRARY}
+                    ${xxhash_LIBRARY} ${zstd_LIBRARY})
 add_fidelis_library(codec fidelis_base ${hwy_LIBRARY})
 add_fidelis_library(erasure fidelis_base)
 add_fidelis_library(rpc fidelis_base fidelis_proto Boost::headers OpenSSL::SSL)

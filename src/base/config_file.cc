@@ -1,7 +1,5 @@
 #include "base/config_file.h"
 
-#define TOML_HEADER_ONLY 0
-#define TOML_SHARED_LIB 1
 #include <toml++/toml.h>
 
 #include <set>
