@@ -39,6 +39,9 @@ class Buffer {
   static constexpr size_t kPaddingBytes = 128;
 
   Buffer() = default;
+  /// `storage` includes the padding.
+  Buffer(std::shared_ptr<uint8_t> storage, size_t size_bytes)
+      : storage_(std::move(storage)), size_(size_bytes) {}
   /// The content is uninitialized. `alignment_bytes` is at most 4,096.
   static Buffer allocate(size_t size_bytes, size_t alignment_bytes = 64);
   /// As allocate(), for a short-lived buffer: from 128 KiB on it reuses recently released memory,
@@ -59,9 +62,6 @@ class Buffer {
   }
 
  private:
-  Buffer(std::shared_ptr<uint8_t> storage, size_t size_bytes)
-      : storage_(std::move(storage)), size_(size_bytes) {}
-
   std::shared_ptr<uint8_t> storage_;
   size_t size_ = 0;
 };

@@ -18,6 +18,12 @@ constexpr size_t kSendBatchBytes = 256 << 10;
 constexpr size_t kTurnBytes = 512 << 10;
 constexpr int kKeepaliveIdleSeconds = 60;
 
+/// An idle connection holds no send buffer, so those of one thread pass this one on.
+Bytes& get_spare_ciphertext() {
+  thread_local Bytes spare;
+  return spare;
+}
+
 /// A BIO that appends to the Bytes in its data pointer.
 const BIO_METHOD* get_append_method() {
   static const BIO_METHOD* const method = [] {
@@ -141,6 +147,9 @@ Status Channel::write_frames() {
       ciphertext_offset_ = 0;
       ciphertext_.clear();
       if (!is_established_ || plaintext_queue_.empty()) {
+        if (ciphertext_.capacity() > get_spare_ciphertext().capacity()) {
+          ciphertext_.swap(get_spare_ciphertext());
+        }
         ciphertext_.shrink_to_fit();
         break;
       }
@@ -166,6 +175,7 @@ Status Channel::write_frames() {
 
 Status Channel::encrypt_queued_bytes() {
   const size_t batch_bytes = std::min(unsent_bytes_, kSendBatchBytes);
+  if (ciphertext_.capacity() == 0) ciphertext_.swap(get_spare_ciphertext());
   ciphertext_.reserve(batch_bytes + batch_bytes / 16 + 256);
   while (!plaintext_queue_.empty() && ciphertext_.size() < kSendBatchBytes) {
     Buffer& part = plaintext_queue_.front();

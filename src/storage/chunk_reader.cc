@@ -18,6 +18,8 @@ struct PendingRead {
 namespace {
 
 constexpr size_t kMaxOpenFileCount = 512;
+/// For pages that have been read and not sent, beside the cached ones.
+constexpr uint64_t kUnsentPageBytes = 16 << 20;
 
 /// Joins runs whose gap is cheaper to read than to skip.
 std::vector<PageRange> coalesce_runs(const std::vector<PageRange>& runs, uint64_t max_gap_pages) {
@@ -65,6 +67,7 @@ ChunkReader::ChunkReader(Disk& disk, const ChunkReaderOptions& options)
       hit_bytes_(get_counter("fidelis_cache_hit_bytes_total",
                              "Bytes served from RAM or from another read's disk request.")),
       cached_bytes_(get_gauge("fidelis_cache_bytes", "Bytes in the RAM cache.")),
+      arena_(std::make_shared<PageArena>(options.cache_size_bytes + kUnsentPageBytes)),
       cache_(options.cache_size_bytes) {}
 
 void ChunkReader::wait_for_pending_reads() {
@@ -165,7 +168,10 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
 
 Result<Buffer> ChunkReader::read_extent(const PageReadRequest& request, PageRange pages) {
   const auto file = FIDELIS_TRY(get_open_file(*request.chunk));
-  return disk_.perform_read(*file, pages, request.flow.traffic_class);
+  Buffer bytes = arena_->allocate_pages(pages.page_count);
+  FIDELIS_TRY(
+      disk_.perform_read(*file, pages.first_page, bytes.get_span(), request.flow.traffic_class));
+  return bytes;
 }
 
 Result<std::shared_ptr<const File>> ChunkReader::get_open_file(const StoredChunk& chunk) {

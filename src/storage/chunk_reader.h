@@ -5,6 +5,7 @@
 
 #include "storage/disk.h"
 #include "storage/extent_cache.h"
+#include "storage/page_arena.h"
 #include "storage/stored_chunk.h"
 
 namespace fidelis {
@@ -60,6 +61,7 @@ class ChunkReader {
   const bool shares_reads_;
   Metric& hit_bytes_;
   Metric& cached_bytes_;
+  const std::shared_ptr<PageArena> arena_;
   std::mutex mutex_;
   ExtentCache cache_;
   std::unordered_map<uint64_t, std::shared_ptr<const File>> open_files_;

@@ -65,19 +65,20 @@ Status Disk::run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class
   return status;
 }
 
-Result<Buffer> Disk::perform_read(const File& file, PageRange pages,
-                                  proto::TrafficClass traffic_class) {
-  Buffer bytes = Buffer::allocate(pages.page_count * kPageBytes, kPageBytes);
-  FIDELIS_TRY(run_transfer(bytes.size(), traffic_class, [&] {
-    return file.read_at(pages.first_page * kPageBytes, bytes.get_span());
-  }));
-  get_traffic_counters(traffic_class).disk_bytes_read.add_value(static_cast<double>(bytes.size()));
-  return bytes;
+Status Disk::perform_read(const File& file, uint64_t first_page, MutableByteSpan pages,
+                          proto::TrafficClass traffic_class) {
+  FIDELIS_TRY(run_transfer(pages.size(), traffic_class,
+                           [&] { return file.read_at(first_page * kPageBytes, pages); }));
+  get_traffic_counters(traffic_class).disk_bytes_read.add_value(static_cast<double>(pages.size()));
+  return {};
 }
 
 Result<Buffer> Disk::read_pages(const File& file, PageRange pages, const DiskFlow& flow) {
-  return run_scheduled(scheduler_, flow, pages.page_count * kPageBytes,
-                       [&] { return perform_read(file, pages, flow.traffic_class); });
+  Buffer bytes = Buffer::allocate(pages.page_count * kPageBytes, kPageBytes);
+  FIDELIS_TRY(run_scheduled(scheduler_, flow, bytes.size(), [&] {
+    return perform_read(file, pages.first_page, bytes.get_span(), flow.traffic_class);
+  }));
+  return bytes;
 }
 
 Status Disk::write_pages(const File& file, uint64_t first_page, ByteSpan pages,

@@ -40,9 +40,10 @@ class Disk {
 
   DiskScheduler& get_scheduler() { return scheduler_; }
 
-  /// Reads at once: call it from a request of the scheduler.
+  /// Fills the page-aligned `pages` at once: call it from a request of the scheduler.
   /// Errors: kCorruption when the file is too short; kIoError.
-  Result<Buffer> perform_read(const File& file, PageRange pages, proto::TrafficClass traffic_class);
+  Status perform_read(const File& file, uint64_t first_page, MutableByteSpan pages,
+                      proto::TrafficClass traffic_class);
 
   /// These wait for their turn. A read is one request; a write is split into several.
   Result<Buffer> read_pages(const File& file, PageRange pages, const DiskFlow& flow);
