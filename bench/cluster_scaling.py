@@ -14,7 +14,6 @@ MACHINES_PER_BATCH = 24
 # About 10 tiles per server and layout from the default batch.
 INGEST_OPTIONS = ("--samples-per-tile=16", "--extent-size=12K")
 REGION_CONCURRENCY = 4
-MACHINES_PER_GENOME_SCAN = 3
 # Holds the site columns of all batches, as it does those of the one batch on 24 machines.
 SITE_CACHE_BYTES = 4 << 30
 
@@ -44,7 +43,7 @@ def measure_cluster(arguments: argparse.Namespace, machine_count: int) -> dict[s
         store.restart_nodes({"cache_size_bytes": 0})
         concurrencies = {
             "region/all": REGION_CONCURRENCY,
-            "genome/all": machine_count // MACHINES_PER_GENOME_SCAN,
+            "genome/all": machine_count,
         }
         return {name: measure_direction(store, name, n) for name, n in concurrencies.items()}
 
@@ -58,7 +57,7 @@ def main() -> None:
         default=[24, 400, 1000],
         help="machine counts, the reference first; they override --machines and --batches",
     )
-    parser.set_defaults(samples=256, sites=96_000, genes=6, users=1, seconds=10, disk_rate=0.125)
+    parser.set_defaults(samples=256, sites=96_000, genes=6, users=1, seconds=8, disk_rate=0.125)
     arguments = parser.parse_args()
     results = {size: measure_cluster(arguments, size) for size in arguments.sizes}
     reference_size, *other_sizes = arguments.sizes

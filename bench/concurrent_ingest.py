@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import statistics
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -40,10 +41,16 @@ def open_concurrently_loaded_store(
     arguments: argparse.Namespace, ingest_options: Sequence[str]
 ) -> Iterator[LoadedStore]:
     """As open_loaded_store, but the disks have no cap until LoadedStore.restart_nodes."""
-    empty = argparse.Namespace(**vars(arguments) | {"batches": 0, "disk_rate": 0})
-    with open_loaded_store(empty) as store:
-        ingest_batches(store, arguments.batches, ingest_options)
-        moved = store.cluster.get_status()["repair"]["moved"]
-        print(f"{arguments.batches} batches ingested; older chunks moved: {moved['chunk_count']}")
-        store.disk_bytes_per_second = int(arguments.disk_rate * 2**20)
+    with open_loaded_store(argparse.Namespace(**vars(arguments) | {"batches": 0})) as store:
+        store.batch_count = int(store.cluster.get_status()["batch_count"])
+        ingest_batches(store, max(0, arguments.batches - store.batch_count), ingest_options)
+        status = store.cluster.get_status()
+        sizes = [int(machine["nodes"][0]["stored_bytes"]) for machine in status["machines"]]
+        print(
+            f"{store.batch_count} batches; chunks moved = {status['repair']['moved']['chunk_count']}"
+            f"; disks / mean = {min(sizes) / statistics.mean(sizes):.2f} to "
+            f"{max(sizes) / statistics.mean(sizes):.2f}",
+            flush=True,
+        )
+        store.batch_count = arguments.batches
         yield store

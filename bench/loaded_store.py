@@ -159,6 +159,6 @@ def open_loaded_store(
             ingest_batch(batch_index)
         cluster.wait_for_chunks(timeout=3600)
         store.add_users(arguments.users)
-        if not for_peers:
+        if arguments.batches and not for_peers:
             store.restart_nodes()
         yield store

@@ -138,31 +138,47 @@ void print_percentiles(const std::string& label, std::vector<double> seconds) {
              1e3 * seconds.back());
 }
 
-Status measure_plans(Session& session, const Options& options, const QueryClass& query_class,
+/// A user's process: a connection and parser threads of its own.
+struct PlanClient {
+  std::shared_ptr<Session> session;
+  std::unique_ptr<ThreadPool> parser_pool = std::make_unique<ThreadPool>(get_cpu_count());
+};
+
+struct PlanTiming {
+  double received_seconds = 0;
+  double parsed_seconds = 0;
+  size_t size_bytes = 0;
+};
+
+Result<PlanTiming> time_plan(const PlanClient& client, const Options& options, const Query& query) {
+  const TimePoint start = Clock::now();
+  const auto serialized_plan =
+      FIDELIS_TRY(client.session->call_coordinator<proto::SerializedPlan>(query.request));
+  const double received_seconds = get_elapsed_seconds(start);
+  const auto plan = FIDELIS_TRY(parse_scan_plan(serialized_plan, client.parser_pool.get()));
+  const PlanTiming timing{received_seconds, get_elapsed_seconds(start),
+                          serialized_plan.ByteSizeLong()};
+  check_plan(options, query, plan);
+  return timing;
+}
+
+Status measure_plans(std::span<const PlanClient> clients, const Options& options,
+                     const QueryClass& query_class,
                      const std::vector<std::string>& cached_digests) {
-  const std::string address = session.get_coordinator_addresses().front();
   std::vector<double> received_seconds(options.plan_count);
   std::vector<double> parsed_seconds(options.plan_count);
   std::atomic<uint64_t> size_bytes = 0;
-  ThreadPool parser_pool(get_cpu_count());
-  FIDELIS_TRY(ThreadPool(options.client_count - 1)
-                  .run_parallel(options.plan_count, [&](size_t index) -> Status {
-                    const Query query = make_query(options, query_class, index, cached_digests);
-                    std::promise<Result<Reply<Buffer>>> promise;
-                    const TimePoint start = Clock::now();
-                    session.get_rpc_client().start_raw_call(
-                        address, query.request, {},
-                        [&](auto reply) { promise.set_value(std::move(reply)); });
-                    Reply<Buffer> reply = FIDELIS_TRY(promise.get_future().get());
-                    received_seconds[index] = get_elapsed_seconds(start);
-                    size_bytes += reply.message.size();
-                    const auto plan = FIDELIS_TRY(parse_scan_plan(
-                        FIDELIS_TRY(RpcClient::parse_reply<proto::SerializedPlan>(reply)).message,
-                        &parser_pool));
-                    parsed_seconds[index] = get_elapsed_seconds(start);
-                    check_plan(options, query, plan);
-                    return {};
-                  }));
+  const auto run_client = [&](size_t client_index) -> Status {
+    for (size_t index = client_index; index < options.plan_count; index += clients.size()) {
+      const Query query = make_query(options, query_class, index, cached_digests);
+      const PlanTiming timing = FIDELIS_TRY(time_plan(clients[client_index], options, query));
+      received_seconds[index] = timing.received_seconds;
+      parsed_seconds[index] = timing.parsed_seconds;
+      size_bytes += timing.size_bytes;
+    }
+    return {};
+  };
+  FIDELIS_TRY(ThreadPool(clients.size() - 1).run_parallel(clients.size(), run_client));
   fmt::print("{}, {} manifests, {} a plan\n", query_class.name,
              cached_digests.empty() ? "with" : "cached",
              format_byte_count(static_cast<double>(size_bytes) / options.plan_count));
@@ -204,6 +220,12 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
   fmt::print("first plan: {:.0f} ms, resident {:.0f} MB\n", 1e3 * get_elapsed_seconds(start),
              get_resident_megabytes(getpid()));
 
+  std::vector<PlanClient> clients(options.client_count);
+  for (PlanClient& client : clients) {
+    client.session = FIDELIS_TRY(Session::create_session(session.get_config()));
+    FIDELIS_TRY(time_plan(client, options, query));
+  }
+
   // Repair rewrites stripe records all the while.
   std::atomic<uint64_t> update_count = 0;
   const PeriodicTask updates(5ms, [&] {
@@ -217,9 +239,9 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
   for (const QueryClass& query_class :
        {QueryClass{"gene region, all samples", true, 0}, QueryClass{"one genome", false, 1},
         QueryClass{"gene region, 1,000 samples", true, 1000}}) {
-    FIDELIS_TRY(measure_plans(session, options, query_class, digests));
+    FIDELIS_TRY(measure_plans(clients, options, query_class, digests));
     FIDELIS_TRY(measure_planner_cpu(catalog, options, query_class, digests));
-    FIDELIS_TRY(measure_plans(session, options, query_class, {}));
+    FIDELIS_TRY(measure_plans(clients, options, query_class, {}));
   }
   fmt::print("concurrent stripe updates: {:.0f} a second\n",
              static_cast<double>(update_count) / get_elapsed_seconds(start));

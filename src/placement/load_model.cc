@@ -10,7 +10,7 @@ using Bounds = LoadModel::Bounds;
 
 /// A region scan ends when its busiest node does, so a node's densest position in an interval
 /// counts for more than its mean there (journal/placement.md).
-constexpr double kPeakWeight = 0.75;
+constexpr double kPeakWeight = 0.6;
 
 std::pair<uint64_t, uint32_t> make_group_key(const proto::Stripe& stripe, const proto::Slot& slot) {
   return {stripe.attempt_id(),
@@ -22,13 +22,12 @@ Bounds get_bounds(const proto::Interval& interval) {
   return {interval.start(), std::max(interval.end(), interval.start() + 1)};
 }
 
-double get_length(Bounds bounds) {
-  return static_cast<double>(bounds.second - bounds.first);
-}
+double get_length(Bounds bounds) { return static_cast<double>(bounds.second - bounds.first); }
 
 double sum_interval_lengths(const proto::Slot& slot) {
   double length = 0;
-  for (const proto::Interval& interval : slot.intervals()) length += get_length(get_bounds(interval));
+  for (const proto::Interval& interval : slot.intervals())
+    length += get_length(get_bounds(interval));
   return length;
 }
 
@@ -112,7 +111,8 @@ void LoadModel::sweep_interval(const ContigLoad& contig, Bounds bounds,
     const auto [other_start, other_end] = entry->first;
     if (other_end <= start) continue;
     while (!open_intervals.empty() && open_intervals.begin()->first <= other_start) {
-      const auto& [closed_bounds, shares] = *open_intervals.extract(open_intervals.begin()).mapped();
+      const auto& [closed_bounds, shares] =
+          *open_intervals.extract(open_intervals.begin()).mapped();
       const double scale = 1 / get_length(closed_bounds);
       for (const Share& share : shares) densities[share.node_index] -= scale * share.size_bytes;
     }
@@ -127,7 +127,9 @@ void LoadModel::sweep_interval(const ContigLoad& contig, Bounds bounds,
   }
 }
 
-double LoadModel::compute_mean_stored_bytes() const { return compute_mean(&NodeLoad::stored_bytes); }
+double LoadModel::compute_mean_stored_bytes() const {
+  return compute_mean(&NodeLoad::stored_bytes);
+}
 
 double LoadModel::compute_mean(const std::function<uint64_t(const NodeLoad&)>& get_bytes) const {
   uint64_t size_bytes = 0;

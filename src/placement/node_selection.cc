@@ -14,8 +14,8 @@ constexpr uint64_t kReservedBytes = 16 << 20;
 constexpr double kDiskCostFraction = 0.03;
 constexpr double kDiskCostChunkCount = 2;
 /// The cost of such a unit, where one more chunk in the same scan costs 1 (journal/placement.md).
-constexpr double kTileLayoutWeight = 0.6;
-constexpr double kTileDiskWeight = 0.2;
+constexpr double kTileLayoutWeight = 1.1;
+constexpr double kTileDiskWeight = 0.3;
 constexpr double kOtherDiskWeight = 2;
 
 /// Lower is better.

@@ -9,8 +9,9 @@ namespace {
 /// Deviations from the mean, as fractions of it, at which a run starts and ends.
 constexpr double kStartDeviation = 0.08;
 constexpr double kEndDeviation = 0.03;
-/// Placement itself leaves a few chunks of imbalance, which is not worth rewriting data for.
-constexpr double kStartDeviationChunkCount = 2;
+/// Placement itself leaves about a chunk of imbalance in each class, which is not worth rewriting
+/// data for.
+constexpr double kStartDeviationChunkCount = kChunkClassCount;
 
 struct Pass {
   /// How many more chunks of the same scan the source must hold than the target.
@@ -58,8 +59,10 @@ void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
     const uint32_t source_index = load.get_node_index(get_chunk(stripe, position).node_id());
     // Both ends must come nearer to the mean, so no chunk ever moves back.
     if (load.get_nodes()[source_index].stored_bytes - size_bytes / 2 <= mean_bytes) continue;
-    const auto get_class_bytes = [chunk_class = get_chunk_class(stripe, position)](
-                                     const NodeLoad& node) { return node.class_bytes[chunk_class]; };
+    const auto get_class_bytes = [chunk_class =
+                                      get_chunk_class(stripe, position)](const NodeLoad& node) {
+      return node.class_bytes[chunk_class];
+    };
     const double mean_class_bytes = load.compute_mean(get_class_bytes);
     if (pass.keeps_classes_even &&
         get_class_bytes(load.get_nodes()[source_index]) <= mean_class_bytes) {

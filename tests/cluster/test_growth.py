@@ -53,9 +53,9 @@ def restart_machines(cluster, machines):
 def test_growth_drains_and_a_rolling_restart_fail_no_scan(start_cluster, tmp_path):
     cluster = start_cluster(machine_count=24)
     batch = COHORT.write_batch(tmp_path)
-    cluster.ingest_batch("first", "--samples-per-tile=3", "--extent-size=1K", batch, wait=True)
-    # Rebalancing tolerates a deviation of two chunks, which must be well below 10% of a disk.
-    assert len(list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))) >= 30 * 36
+    cluster.ingest_batch("first", "--samples-per-tile=2", "--extent-size=1K", batch, wait=True)
+    # Rebalancing tolerates a deviation of three chunks, which must be well below 10% of a disk.
+    assert len(list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))) >= 45 * 36
     with run_checked_scans(cluster, batch):
         cluster.machine_count = 36
         cluster.start_cluster()
