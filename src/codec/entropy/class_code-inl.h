@@ -45,29 +45,6 @@ HWY_INLINE hn::Vec<ByteTag> look_up_entries(const uint8_t* table, hn::Vec<ByteTa
 #endif
 }
 
-/// The widths and bases of the classes of a vector of symbols.
-class ClassEntries {
- public:
-  HWY_INLINE ClassEntries(const SymbolModel& model, hn::Vec<ByteTag> classes,
-                          hn::Vec<ByteTag> contexts)
-      : widths_(look_up_entries(model.widths.data(), classes, contexts)),
-        low_bytes_(look_up_entries(model.base_low_bytes.data(), classes, contexts)),
-        high_bytes_(look_up_entries(model.base_high_bytes.data(), classes, contexts)) {}
-
-  HWY_INLINE void keep_first_widths(size_t count) {
-    widths_ = hn::IfThenElseZero(hn::FirstN(ByteTag(), count), widths_);
-  }
-  HWY_INLINE Words get_widths(size_t half) const { return widen_half(widths_, half); }
-  HWY_INLINE Words get_bases(size_t half) const {
-    return join_bytes(low_bytes_, high_bytes_)[half];
-  }
-
- private:
-  hn::Vec<ByteTag> widths_;
-  hn::Vec<ByteTag> low_bytes_;
-  hn::Vec<ByteTag> high_bytes_;
-};
-
 /// Returns `(1 << widths) - 1`.
 HWY_INLINE Words get_width_masks(Words widths) {
 #if FIDELIS_HAS_AVX512

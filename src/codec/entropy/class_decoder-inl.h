@@ -7,34 +7,10 @@
 #endif
 
 #include "codec/entropy/class_code-inl.h"
+#include "codec/entropy/unary_classes-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
-
-/// A stream is read once, and seldom from this core's cache.
-constexpr size_t kPrefetchDistanceBytes = 1024;
-
-/// Writes the position before the reader's, and those of the next `count` set bits, modulo 256.
-HWY_INLINE void read_terminators(BitReader& reader, size_t count, uint8_t* terminators) {
-  const uint8_t* bytes = reader.get_bytes() + reader.get_position() / 8;
-  const unsigned skipped_count = reader.get_position() % 8;
-  const size_t start = reader.get_position() - skipped_count;
-  const size_t size_bytes = (reader.get_end_position() - start) / 8;
-  *terminators++ = skipped_count - 1;
-  const uint8_t* end = terminators + count;
-  BitPositionLister lister;
-  uint64_t bits = load_unaligned<uint64_t>(bytes) & ~get_low_mask(skipped_count);
-  for (size_t offset = 0; offset <= size_bytes; offset += 8) {
-    __builtin_prefetch(bytes + offset + kPrefetchDistanceBytes);
-    lister.list_positions(bits, terminators);
-    uint8_t* next = terminators + std::popcount(bits);
-    if (next >= end)
-      return reader.set_position(start + offset * 8 + find_end(bits, end - terminators));
-    terminators = next;
-    bits = load_unaligned<uint64_t>(bytes + offset + 8);
-  }
-  reader.set_failed();
-}
 
 /// Returns one field of `widths` bits per lane from bit `position` on, and advances `position`.
 HWY_INLINE Words read_offsets(const uint8_t* bytes, Words widths, size_t& position) {
@@ -109,78 +85,66 @@ HWY_INLINE ByteVector read_narrow_offsets(const uint8_t* bytes, ByteVector width
 #endif
 }
 
-/// Reads the offsets of the first `count` lanes of one vector, and writes their ranks.
-HWY_INLINE void decode_any_ranks(const SymbolModel& model, ByteVector classes, ByteVector contexts,
-                                 size_t count, const uint8_t* bytes, size_t& position, size_t end,
-                                 uint16_t* ranks) {
-  ClassEntries entries(model, classes, contexts);
-  entries.keep_first_widths(count);
-#pragma unroll
-  for (size_t half = 0; half < 2; ++half) {
-    // Corrupt widths can pass `end`; the reads must stay within the padding.
-    position = std::min(position, end + 1);
-    hn::StoreU(entries.get_bases(half) + read_offsets(bytes, entries.get_widths(half), position),
-               WordTag(), ranks + half * kWordLaneCount);
+/// Reads the offsets that follow the classes, a vector at a time.
+class RankReader {
+ public:
+  HWY_INLINE RankReader(const SymbolModel& model, const BitReader& reader)
+      : model_(model),
+        bytes_(reader.get_bytes()),
+        position_(reader.get_position()),
+        end_(reader.get_end_position()) {}
+
+  /// The symbols of one vector. Lanes outside `is_coded` have no bits, and become 0.
+  struct Classes {
+    ByteVector classes;
+    ByteVector contexts;
+    ByteMask is_coded;
+    ByteVector narrow_entries;
+    ByteVector low_bases;
+  };
+
+  HWY_INLINE Classes look_up_classes(ByteVector classes, ByteVector contexts,
+                                     ByteMask is_coded) const {
+    Classes result{classes, contexts, is_coded};
+    result.narrow_entries = look_up(result, model_.narrow_entries.data());
+    result.low_bases = look_up(result, model_.base_low_bytes.data());
+    return result;
   }
-}
 
-/// As decode_any_ranks(), in byte lanes and for a full vector. Returns false, having done nothing,
-/// if a class is not narrow.
-HWY_INLINE bool try_decode_narrow_ranks(const SymbolModel& model, ByteVector classes,
-                                        ByteVector contexts, const uint8_t* bytes, size_t& position,
-                                        uint16_t* ranks) {
-  const ByteTag tag;
-  const ByteVector entries = look_up_entries(model.narrow_entries.data(), classes, contexts);
-  if (!hn::AllFalse(tag, hn::TestBit(entries, hn::Set(tag, kWideEntry)))) return false;
-  const ByteVector low_bases = look_up_entries(model.base_low_bytes.data(), classes, contexts);
-  const ByteVector offsets = read_narrow_offsets(bytes, entries & hn::Set(tag, 15), position);
-  const WordPair bases = join_bytes(low_bases, hn::ShiftRight<4>(entries));
-  hn::StoreU(bases[0] + widen_half(offsets, 0), WordTag(), ranks);
-  hn::StoreU(bases[1] + widen_half(offsets, 1), WordTag(), ranks + kWordLaneCount);
-  return true;
-}
-
-/// `count` is positive.
-HWY_INLINE void decode_ranks(const SymbolModel& __restrict model, const uint8_t* contexts,
-                             size_t count, BitReader& reader, uint16_t* __restrict ranks) {
-  const ByteTag tag;
-  const Plane<uint8_t> terminator_plane(count);
-  const uint8_t* terminators = terminator_plane.data();
-  read_terminators(reader, count, terminator_plane.data());
-  const uint8_t* bytes = reader.get_bytes();
-  const size_t end = reader.get_end_position();
-  size_t position = reader.get_position();
-  for (size_t lane = 0; lane < count; lane += kByteLaneCount) {
-    if (position > end) [[unlikely]] {
-      std::fill(ranks + lane, ranks + count, 0);
-      break;
-    }
-    __builtin_prefetch(bytes + position / 8 + kPrefetchDistanceBytes);
-    const ByteVector classes =
-        hn::LoadU(tag, terminators + lane + 1) + hn::Not(hn::LoadU(tag, terminators + lane));
-    const ByteVector lane_contexts = hn::LoadU(tag, contexts + lane);
-    if (count - lane >= kByteLaneCount &&
-        try_decode_narrow_ranks(model, classes, lane_contexts, bytes, position, ranks + lane))
+  HWY_INLINE WordPair read_ranks(const Classes& classes) {
+    const ByteTag tag;
+    const ByteVector entries = classes.narrow_entries;
+    __builtin_prefetch(bytes_ + position_ / 8 + kPrefetchDistanceBytes);
+    if (hn::AllFalse(tag, hn::TestBit(entries, hn::Set(tag, kWideEntry))) && position_ <= end_)
         [[likely]] {
-      continue;
+      const ByteVector offsets = read_narrow_offsets(bytes_, entries & hn::Set(tag, 15), position_);
+      const WordPair bases = join_bytes(classes.low_bases, hn::ShiftRight<4>(entries));
+      return {bases[0] + widen_half(offsets, 0), bases[1] + widen_half(offsets, 1)};
     }
-    decode_any_ranks(model, classes, lane_contexts, std::min(count - lane, kByteLaneCount), bytes,
-                     position, end, ranks + lane);
+    const ByteVector widths = look_up(classes, model_.widths.data());
+    WordPair ranks = join_bytes(classes.low_bases, look_up(classes, model_.base_high_bytes.data()));
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      // Corrupt widths can pass the end; the reads must stay within the padding.
+      position_ = std::min(position_, end_ + 1);
+      ranks[half] = ranks[half] + read_offsets(bytes_, widen_half(widths, half), position_);
+    }
+    return ranks;
   }
-  reader.set_position(position);
-}
 
-/// Returns the next `count` symbols, before their XOR masks.
-HWY_INLINE Plane<int16_t> decode_coded_symbols(const SymbolModel& model, const uint8_t* contexts,
-                                               size_t count, BitReader& reader) {
-  Plane<int16_t> symbols(count);
-  if (count == 0) return symbols;
-  decode_ranks(model, contexts, count, reader, reinterpret_cast<uint16_t*>(symbols.data()));
-  if (!model.code.ranked_symbols.empty())
-    translate_symbols(model.symbol_of_rank.data(), model.ranked_symbol_limit, symbols.data(),
-                      count);
-  return symbols;
-}
+  size_t get_position() const { return position_; }
+
+ private:
+  static HWY_INLINE ByteVector look_up(const Classes& classes, const uint8_t* table) {
+    return hn::IfThenElseZero(classes.is_coded,
+                              look_up_entries(table, classes.classes, classes.contexts));
+  }
+
+  const SymbolModel& model_;
+  const uint8_t* bytes_;
+  size_t position_;
+  size_t end_;
+};
 
 }  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

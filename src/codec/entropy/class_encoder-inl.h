@@ -68,11 +68,16 @@ HWY_INLINE void encode_classes(const SymbolModel& model, uint8_t* contexts, uint
     const auto classes =
         hn::Combine(byte_tag, find_classes(model, halves[1], widen_half(lane_contexts, 1)),
                     find_classes(model, halves[0], widen_half(lane_contexts, 0)));
-    const ClassEntries entries(model, classes, lane_contexts);
+    const auto look_up = [&](const auto& table) HWY_ATTR {
+      return look_up_entries(table.data(), classes, lane_contexts);
+    };
+    const ByteVector widths = look_up(model.widths);
+    const WordPair bases =
+        join_bytes(look_up(model.base_low_bytes), look_up(model.base_high_bytes));
 #pragma unroll
     for (size_t half = 0; half < 2; ++half) {
-      hn::StoreU(halves[half] - entries.get_bases(half), tag, ranks + lane + half * kWordLaneCount);
-      hn::StoreU(get_width_masks(entries.get_widths(half)), tag,
+      hn::StoreU(halves[half] - bases[half], tag, ranks + lane + half * kWordLaneCount);
+      hn::StoreU(get_width_masks(widen_half(widths, half)), tag,
                  &offset_masks[lane + half * kWordLaneCount]);
     }
     const auto codes = hn::TableLookupBytes(hn::LoadDup128(byte_tag, kUnaryCodes), classes);

@@ -41,6 +41,17 @@ HWY_INLINE Words widen_half(hn::Vec<ByteTag> bytes, size_t half) {
 
 using WordPair = std::array<Words, 2>;
 
+HWY_INLINE WordPair load_words(const int16_t* lanes) {
+  const auto* words = reinterpret_cast<const uint16_t*>(lanes);
+  return {hn::LoadU(WordTag(), words), hn::LoadU(WordTag(), words + kWordLaneCount)};
+}
+
+HWY_INLINE void store_words(WordPair pair, int16_t* lanes) {
+  auto* words = reinterpret_cast<uint16_t*>(lanes);
+  hn::StoreU(pair[0], WordTag(), words);
+  hn::StoreU(pair[1], WordTag(), words + kWordLaneCount);
+}
+
 /// Returns the words that have these bytes, in the order of the lanes.
 HWY_INLINE WordPair join_bytes(ByteVector low_bytes, ByteVector high_bytes) {
 #if FIDELIS_HAS_AVX512
@@ -99,6 +110,11 @@ HWY_INLINE uint64_t get_mask_bits(Tag tag, hn::Mask<Tag> mask) {
   return bits;
 }
 
+/// The lanes are the low bits of `bits`.
+HWY_INLINE ByteMask make_mask(uint64_t bits) {
+  return hn::LoadMaskBits(ByteTag(), reinterpret_cast<const uint8_t*>(&bits));
+}
+
 /// The entries of a 16-byte table that 64 contexts select; 0 for kSkippedContext.
 class GroupLookup {
  public:
@@ -138,7 +154,15 @@ HWY_INLINE uint64_t find_nonzero_lanes(const int16_t* symbols) {
   return ~zero_mask;
 }
 
-#if !FIDELIS_HAS_AVX512
+#if FIDELIS_HAS_AVX512
+/// Zeros that the compiler cannot turn into zero masking. With that, Zen 4 and 5 make a compression
+/// or an expansion wait for the last value of its destination register.
+HWY_INLINE __m512i get_opaque_zeros() {
+  __m512i zeros = _mm512_setzero_si512();
+  asm("" : "+v"(zeros));
+  return zeros;
+}
+#else
 /// Byte shuffles for 8 lanes of type `T`, indexed by their mask.
 template <typename T, bool kIsExpansion>
 inline constexpr auto kLaneShuffles = [] {
@@ -154,12 +178,15 @@ inline constexpr auto kLaneShuffles = [] {
   return shuffles;
 }();
 
-template <typename T, bool kIsExpansion>
-HWY_INLINE void shuffle_lanes(const T* source, uint8_t mask, T* destination) {
-  const hn::FixedTag<uint8_t, 8 * sizeof(T)> tag;
-  hn::StoreU(hn::TableLookupBytesOr0(hn::LoadU(tag, reinterpret_cast<const uint8_t*>(source)),
-                                     hn::LoadU(tag, kLaneShuffles<T, kIsExpansion>[mask].data())),
-             tag, reinterpret_cast<uint8_t*>(destination));
+/// Loads 128-bit blocks from two addresses, or only the first if a vector has one.
+HWY_INLINE ByteVector load_blocks(const void* lower, [[maybe_unused]] const void* upper) {
+  const hn::Full128<uint8_t> tag;
+#if FIDELIS_HAS_BMI2
+  return hn::Combine(ByteTag(), hn::LoadU(tag, static_cast<const uint8_t*>(upper)),
+                     hn::LoadU(tag, static_cast<const uint8_t*>(lower)));
+#else
+  return hn::LoadU(tag, static_cast<const uint8_t*>(lower));
+#endif
 }
 #endif
 
@@ -168,12 +195,15 @@ template <typename T>
 HWY_INLINE void compress_lanes(const T* lanes, uint64_t mask, T* packed) {
 #if FIDELIS_HAS_AVX512
   if constexpr (sizeof(T) == 1) {
-    _mm512_storeu_si512(packed, _mm512_maskz_compress_epi8(mask, _mm512_loadu_si512(lanes)));
+    _mm512_storeu_si512(
+        packed, _mm512_mask_compress_epi8(get_opaque_zeros(), mask, _mm512_loadu_si512(lanes)));
   } else {
     const auto low_mask = static_cast<uint32_t>(mask);
-    _mm512_storeu_si512(packed, _mm512_maskz_compress_epi16(low_mask, _mm512_loadu_si512(lanes)));
-    _mm512_storeu_si512(packed + std::popcount(low_mask),
-                        _mm512_maskz_compress_epi16(mask >> 32, _mm512_loadu_si512(lanes + 32)));
+    _mm512_storeu_si512(packed, _mm512_mask_compress_epi16(get_opaque_zeros(), low_mask,
+                                                           _mm512_loadu_si512(lanes)));
+    _mm512_storeu_si512(
+        packed + std::popcount(low_mask),
+        _mm512_mask_compress_epi16(get_opaque_zeros(), mask >> 32, _mm512_loadu_si512(lanes + 32)));
   }
 #else
   if ((mask & (mask - 1)) == 0) {
@@ -187,76 +217,35 @@ HWY_INLINE void compress_lanes(const T* lanes, uint64_t mask, T* packed) {
 #pragma unroll
   for (size_t lane = 0; lane < kGroupSize; lane += 8) {
     const auto part_mask = static_cast<uint8_t>(mask >> lane);
-    shuffle_lanes<T, false>(lanes + lane, part_mask, packed);
+    const hn::FixedTag<uint8_t, 8 * sizeof(T)> tag;
+    hn::StoreU(hn::TableLookupBytes(hn::LoadU(tag, reinterpret_cast<const uint8_t*>(lanes + lane)),
+                                    hn::LoadU(tag, kLaneShuffles<T, false>[part_mask].data())),
+               tag, reinterpret_cast<uint8_t*>(packed));
     packed += std::popcount(part_mask);
   }
 #endif
 }
 
-/// The inverse of compress_lanes(); the other lanes become 0.
-HWY_INLINE void expand_lanes(const int16_t* packed, uint64_t mask, int16_t* lanes) {
+/// The inverse of compress_lanes() for one vector, whose lanes are the low bits of `mask`. The
+/// other lanes become 0.
+HWY_INLINE Words expand_words(const int16_t* packed, uint64_t mask) {
 #if FIDELIS_HAS_AVX512
-  const auto low_mask = static_cast<uint32_t>(mask);
-  _mm512_storeu_si512(lanes, _mm512_maskz_expand_epi16(low_mask, _mm512_loadu_si512(packed)));
-  _mm512_storeu_si512(
-      lanes + 32,
-      _mm512_maskz_expand_epi16(mask >> 32, _mm512_loadu_si512(packed + std::popcount(low_mask))));
+  return {_mm512_mask_expand_epi16(get_opaque_zeros(), mask, _mm512_loadu_si512(packed))};
 #else
-  if ((mask & (mask - 1)) == 0) {
-    std::memset(lanes, 0, kGroupSize * sizeof(int16_t));
-    lanes[std::countr_zero(mask) % kGroupSize] = mask != 0 ? *packed : int16_t{0};
-    return;
-  }
-  if (mask == ~uint64_t{0}) {
-    std::memcpy(lanes, packed, kGroupSize * sizeof(int16_t));
-    return;
-  }
-#pragma unroll
-  for (size_t lane = 0; lane < kGroupSize; lane += 8) {
-    const auto part_mask = static_cast<uint8_t>(mask >> lane);
-    shuffle_lanes<int16_t, true>(packed, part_mask, lanes + lane);
-    packed += std::popcount(part_mask);
-  }
+  const auto& shuffles = kLaneShuffles<int16_t, true>;
+  return hn::BitCast(
+      WordTag(),
+      hn::TableLookupBytesOr0(load_blocks(packed, packed + std::popcount(mask & 0xff)),
+                              load_blocks(&shuffles[mask & 0xff], &shuffles[mask >> 8 & 0xff])));
 #endif
 }
-
-/// Lists the positions of the set bits of consecutive words, modulo 256.
-class BitPositionLister {
- public:
-#if FIDELIS_HAS_AVX512
-  HWY_INLINE BitPositionLister() : positions_(hn::Iota(ByteTag(), 0)) {}
-
-  /// May overwrite 64 bytes.
-  HWY_INLINE void list_positions(uint64_t bits, uint8_t* output) {
-    _mm512_storeu_si512(output, _mm512_maskz_compress_epi8(bits, positions_.raw));
-    positions_ = positions_ + hn::Set(ByteTag(), 64);
-  }
-
- private:
-  ByteVector positions_;
-#else
-  HWY_INLINE void list_positions(uint64_t bits, uint8_t* output) {
-    constexpr uint64_t kEachByte = 0x0101010101010101;
-#pragma unroll
-    for (unsigned shift = 0; shift < 64; shift += 8) {
-      const auto byte = static_cast<uint8_t>(bits >> shift);
-      const auto indexes = load_unaligned<uint64_t>(kLaneShuffles<uint8_t, false>[byte].data());
-      store_unaligned(output, indexes | offsets_ | shift * kEachByte);
-      output += std::popcount(byte);
-    }
-    offsets_ = static_cast<uint8_t>(offsets_ + 64) * kEachByte;
-  }
-
- private:
-  uint64_t offsets_ = 0;
-#endif
-};
 
 /// Writes `first_position` plus the index of each set bit of `bits`. May overwrite 64 elements.
 HWY_INLINE void list_wide_bit_positions(uint64_t bits, uint32_t first_position,
                                         uint32_t* positions) {
 #if FIDELIS_HAS_AVX512
-  const __m512i indexes = _mm512_maskz_compress_epi8(bits, hn::Iota(ByteTag(), 0).raw);
+  const __m512i indexes =
+      _mm512_mask_compress_epi8(get_opaque_zeros(), bits, hn::Iota(ByteTag(), 0).raw);
   const auto store_part = [=](size_t part, __m128i part_indexes) HWY_ATTR {
     hn::StoreU(Integers{_mm512_cvtepu8_epi32(part_indexes)} + hn::Set(IntegerTag(), first_position),
                IntegerTag(), positions + part * kIntegerLaneCount);
@@ -280,73 +269,6 @@ HWY_INLINE void list_wide_bit_positions(uint64_t bits, uint32_t first_position,
     positions += std::popcount(byte);
   }
 #endif
-}
-
-/// Replaces each symbol below `kLimit` with its entry in `table`. May overwrite 32 more symbols.
-template <size_t kLimit>
-HWY_INLINE void translate_symbols_below(const uint8_t* table, int16_t* symbols, size_t count) {
-#if FIDELIS_HAS_AVX512
-  if constexpr (kLimit == kWordLaneCount) {
-    const __m512i entries = _mm512_cvtepu8_epi16(_mm256_loadu_epi8(table));
-    for (size_t lane = 0; lane < count; lane += kWordLaneCount) {
-      const __m512i input = _mm512_loadu_si512(symbols + lane);
-      const __mmask32 is_listed = _mm512_cmplt_epu16_mask(input, _mm512_set1_epi16(kLimit));
-      _mm512_storeu_si512(symbols + lane,
-                          _mm512_mask_permutexvar_epi16(input, is_listed, input, entries));
-    }
-    return;
-  }
-  __m512i parts[4];
-  for (size_t part = 0; part < 4; ++part) parts[part] = _mm512_loadu_si512(table + 64 * part);
-  for (size_t lane = 0; lane < count; lane += 32) {
-    const __m512i input = _mm512_loadu_si512(symbols + lane);
-    const __m512i entries = _mm512_mask_blend_epi8(
-        _mm512_movepi8_mask(input), _mm512_permutex2var_epi8(parts[0], input, parts[1]),
-        _mm512_permutex2var_epi8(parts[2], input, parts[3]));
-    // The high byte of such a symbol is 0, which every table maps to 0.
-    _mm512_storeu_si512(symbols + lane, _mm512_mask_blend_epi16(
-                                            _mm512_cmplt_epu16_mask(input, _mm512_set1_epi16(256)),
-                                            input, entries));
-  }
-#else
-  // One shuffle per row of 16 entries. Many vectors need only the first 4 rows.
-  const hn::Repartition<int16_t, ByteTag> tag;
-  const ByteTag byte_tag;
-  constexpr size_t kHalfCount = kByteLaneCount / 2;
-  for (int16_t* part = symbols; part < symbols + count; part += kByteLaneCount) {
-    const auto first = hn::LoadU(tag, part);
-    const auto second = hn::LoadU(tag, part + kHalfCount);
-    // The low bytes of both vectors, alternating.
-    const auto indexes =
-        hn::BitCast(byte_tag, (first & hn::Set(tag, 0xff)) | hn::ShiftLeft<8>(second));
-    auto entries = hn::Zero(byte_tag);
-#pragma unroll
-    for (size_t row = 0; row < kLimit; row += 16) {
-      if (row == 64 &&
-          hn::AllTrue(byte_tag, hn::Eq(indexes & hn::Set(byte_tag, 0xc0), hn::Zero(byte_tag))))
-        break;
-      // Only the selectors of this row stay below 0x80.
-      const auto selectors =
-          hn::SaturatedAdd(indexes - hn::Set(byte_tag, row), hn::Set(byte_tag, 0x70));
-      entries = entries | hn::TableLookupBytesOr0(hn::LoadDup128(byte_tag, table + row), selectors);
-    }
-    const auto store_entries = [=](auto input, auto translated, int16_t* output) HWY_ATTR {
-      hn::StoreU(hn::IfThenElse(hn::Eq(input & hn::Set(tag, -int{kLimit}), hn::Zero(tag)),
-                                translated & hn::Set(tag, 0xff), input),
-                 tag, output);
-    };
-    store_entries(first, hn::BitCast(tag, entries), part);
-    store_entries(second, hn::ShiftRight<8>(hn::BitCast(tag, entries)), part + kHalfCount);
-  }
-#endif
-}
-
-/// `limit` is SymbolModel::ranked_symbol_limit.
-HWY_INLINE void translate_symbols(const uint8_t* table, size_t limit, int16_t* symbols,
-                                  size_t count) {
-  if (limit == kFewRankedSymbolCount)
-    return translate_symbols_below<kFewRankedSymbolCount>(table, symbols, count);
-  translate_symbols_below<kRankedSymbolCount>(table, symbols, count);
 }
 
 }  // namespace fidelis::codec::HWY_NAMESPACE

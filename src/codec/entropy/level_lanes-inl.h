@@ -58,16 +58,6 @@ HWY_INLINE bool is_uniform_group(const uint8_t* contexts, size_t remaining_count
   return hn::AllTrue(tag, hn::Eq(differences, hn::Zero(tag)));
 }
 
-/// For one group.
-HWY_INLINE void apply_xor_masks(const SymbolModel& model, const uint8_t* contexts,
-                                const int16_t* input, int16_t* output) {
-  uint8_t masks[kGroupSize];
-  GroupLookup(hn::LoadDup128(ByteTag(), model.xor_masks.data()), contexts).store_entries(masks);
-  visit_lanes(kGroupSize, [&, input, output](size_t lane) {
-    output[lane] = static_cast<int16_t>(input[lane] ^ masks[lane]);
-  });
-}
-
 /// One bit per lane of each sparse level, set where the symbol is not 0.
 class LevelBitmaps {
  public:

@@ -2,7 +2,7 @@
 
 #include "codec/entropy/symbol_model.h"
 
-/// Both functions may access 64 elements past the end of `contexts` and `symbols`. A context is
+/// Both functions may access 128 elements past the end of `contexts` and `symbols`. A context is
 /// below kContextCount or is kSkippedContext. Symbols are unsigned numbers stored as int16_t.
 namespace fidelis::codec {
 

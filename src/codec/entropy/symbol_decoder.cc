@@ -10,6 +10,7 @@
 
 #include "codec/entropy/class_decoder-inl.h"
 #include "codec/entropy/level_lanes-inl.h"
+#include "codec/entropy/symbol_ranks-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
@@ -33,33 +34,41 @@ HWY_INLINE bool read_gap_list(BitReader& reader, unsigned level, size_t max_bit_
   return true;
 }
 
-/// Writes each group's mask of coded lanes and packs their contexts. Returns their number.
-/// `kSparseCount` is the number of sparse levels in `level_bits`, or 2 for any higher number.
+/// A plane whose gap lists have been read.
+struct CodedPlane {
+  const uint8_t* contexts;
+  size_t count;
+  /// For each group, the lanes that have a class.
+  uint64_t* group_masks;
+  size_t coded_count;
+};
+
+/// Writes the masks of `plane`, and returns the number of its coded lanes. `kSparseCount` is the
+/// number of sparse levels in `level_bits`, or 2 for any higher number.
 template <int kSparseCount>
-size_t find_coded_lanes(const SymbolModel& model, const uint8_t* contexts, size_t count,
-                        unsigned level_bits, const LevelBitmaps& bitmaps, uint64_t* group_masks,
-                        uint8_t* coded_contexts) {
+size_t find_coded_lanes(const SymbolModel& model, unsigned level_bits, const LevelBitmaps& bitmaps,
+                        CodedPlane plane) {
   const auto table = hn::LoadDup128(ByteTag(), model.level_bits.data());
   const unsigned first_level =
       std::countr_zero((level_bits & ~unsigned{kDenseLevelBit}) | 1U << (kLevelCount - 1));
   const uint8_t* first_bitmap = bitmaps.get_bitmap(first_level);
   size_t first_position = 0;
   size_t positions[kLevelCount] = {};
+  uint64_t* mask = plane.group_masks;
   size_t coded_count = 0;
-  for (size_t lane = 0; lane < count; lane += kGroupSize) {
-    if (kSparseCount > 1 && is_uniform_group(contexts + lane, count - lane, level_bits)) {
-      const unsigned level = model.code.contexts[contexts[lane]].level;
+#pragma clang loop unroll(disable)
+  for (size_t lane = 0; lane < plane.count;
+       lane += kGroupSize, coded_count += std::popcount(*mask++)) {
+    const uint8_t* contexts = plane.contexts + lane;
+    if (kSparseCount > 1 && is_uniform_group(contexts, plane.count - lane, level_bits)) {
+      const unsigned level = model.code.contexts[*contexts].level;
       const uint64_t bits = load_bits(bitmaps.get_bitmap(level), positions[level]);
       // Only the levels of `level_bits` have a bitmap.
-      const uint64_t coded_lanes =
-          (bits | (0 - uint64_t{level == 0})) & (0 - uint64_t{level_bits >> level & 1});
+      *mask = (bits | (0 - uint64_t{level == 0})) & (0 - uint64_t{level_bits >> level & 1});
       positions[level] += kGroupSize;
-      *group_masks++ = coded_lanes;
-      std::memcpy(coded_contexts + coded_count, contexts + lane, kGroupSize);
-      coded_count += std::popcount(coded_lanes);
       continue;
     }
-    const GroupLookup levels(table, contexts + lane);
+    const GroupLookup levels(table, contexts);
     uint64_t coded_lanes = levels.find_equal(kDenseLevelBit);
     const auto add_lanes = [&](const uint8_t* bitmap, uint64_t lanes, size_t& position) HWY_ATTR {
       coded_lanes |= deposit_bits(load_bits(bitmap, position), lanes);
@@ -72,53 +81,145 @@ size_t find_coded_lanes(const SymbolModel& model, const uint8_t* contexts, size_
         add_lanes(bitmaps.get_bitmap(level), lanes, positions[level]);
       });
     }
-    if (count - lane < kGroupSize) coded_lanes &= get_valid_lanes(lane, count);
-    *group_masks++ = coded_lanes;
-    compress_lanes(contexts + lane, coded_lanes, coded_contexts + coded_count);
-    coded_count += std::popcount(coded_lanes);
+    *mask = coded_lanes;
   }
-  return coded_count;
+  const uint64_t last_lanes = *--mask;
+  *mask &= get_valid_lanes((plane.count - 1) / kGroupSize * kGroupSize, plane.count);
+  return coded_count - std::popcount(last_lanes ^ *mask);
 }
 
 /// As add_prediction() in residual.h.
 HWY_INLINE Words add_predictions(Words symbols, Words predictions) {
   const WordTag tag;
-  const Words halves = hn::ShiftRight<1>(symbols);
-#if FIDELIS_HAS_AVX512
   const Words residuals =
-      hn::IfThenElse(hn::TestBit(symbols, hn::Set(tag, 1)), hn::Not(halves), halves);
-#else
-  const Words residuals = halves ^ (hn::Zero(tag) - (symbols & hn::Set(tag, 1)));
-#endif
+      hn::ShiftRight<1>(symbols) ^ (hn::Zero(tag) - (symbols & hn::Set(tag, 1)));
   return hn::IfThenElse(hn::Eq(predictions, hn::Zero(tag)), symbols, predictions + residuals);
 }
 
-/// Moves the coded symbols to their lanes. `kSkipsEmptyGroups` pays when nearly all are empty.
-template <SymbolUse kUse, bool kHasXorMasks, bool kSkipsEmptyGroups = false>
-void distribute_symbols(const SymbolModel& model, const uint8_t* contexts, size_t count,
-                        const uint64_t* group_masks, const int16_t* coded_symbols,
-                        int16_t* output) {
-  const WordTag tag;
-  for (size_t first = 0; first < count; first += kGroupSize) {
-    const uint64_t coded_lanes = *group_masks++;
-    if (kSkipsEmptyGroups && coded_lanes == 0) continue;
-    HWY_ALIGN int16_t symbols[kGroupSize];
-    expand_lanes(coded_symbols, coded_lanes, symbols);
-    coded_symbols += std::popcount(coded_lanes);
-    if constexpr (kHasXorMasks) apply_xor_masks(model, contexts + first, symbols, symbols);
+template <SymbolUse kUse>
+HWY_INLINE void use_symbols(WordPair symbols, int16_t* output) {
+  if constexpr (kUse == SymbolUse::kAddPrediction) {
+    const WordPair predictions = load_words(output);
+    symbols = {add_predictions(symbols[0], predictions[0]),
+               add_predictions(symbols[1], predictions[1])};
+  }
+  store_words(symbols, output);
+}
+
+/// Decodes every lane in one pass. For a mostly coded plane without XOR masks, and with few ranks.
+template <SymbolUse kUse>
+void decode_all_lanes(const SymbolModel& __restrict model, CodedPlane plane, BitReader& reader,
+                      int16_t* __restrict output) {
+  const UnaryClasses classes(reader, plane.coded_count);
+  const uint8_t* parsed = classes.get_parsed_bytes();
+  const auto* masks = reinterpret_cast<const uint8_t*>(plane.group_masks);
+  const bool has_ranks = model.ranked_symbol_limit != 0;
+  RankReader rank_reader(model, reader);
+  const auto look_up_classes = [&](size_t lane) HWY_ATTR {
+    const uint64_t mask =
+        load_unaligned<uint64_t>(masks + lane / 8) & get_valid_lanes(0, kByteLaneCount);
+    const ByteVector lane_classes = UnaryParser::expand_classes(parsed, mask);
+    parsed += std::popcount(mask);
+    return rank_reader.look_up_classes(lane_classes, hn::LoadU(ByteTag(), plane.contexts + lane),
+                                       make_mask(mask));
+  };
+  const auto use_ranks = [&](WordPair ranks, size_t lane) HWY_ATTR {
+    if (has_ranks)
+      ranks = translate_words<kFewRankedSymbolCount>(model.symbol_of_rank.data(), ranks);
+    use_symbols<kUse>(ranks, output + lane);
+  };
+  // One vector's latency exceeds what the CPU overlaps by itself, so three are in flight.
+  WordPair ranks = rank_reader.read_ranks(look_up_classes(0));
+  RankReader::Classes next_classes = look_up_classes(kByteLaneCount);
+  size_t lane = 0;
+  for (; lane + kByteLaneCount < plane.count; lane += kByteLaneCount) {
+    const RankReader::Classes current = next_classes;
+    next_classes = look_up_classes(lane + 2 * kByteLaneCount);
+    const WordPair previous = ranks;
+    ranks = rank_reader.read_ranks(current);
+    use_ranks(previous, lane);
+  }
+  use_ranks(ranks, lane);
+  reader.set_position(rank_reader.get_position());
+}
+
+/// Returns the symbols of the coded lanes, which are all in `groups`, before their XOR masks.
+Plane<int16_t> decode_coded_lanes(const SymbolModel& model, CodedPlane plane,
+                                  std::span<const uint32_t> groups, BitReader& reader) {
+  const size_t count = plane.coded_count;
+  Plane<int16_t> symbol_plane(count);
+  if (count == 0) return symbol_plane;
+  const Plane<uint8_t> context_plane(count);
+  uint8_t* contexts = context_plane.data();
+  for (uint8_t* next = contexts; const size_t group : groups) {
+    const uint64_t mask = plane.group_masks[group];
+    compress_lanes(plane.contexts + group * kGroupSize, mask, next);
+    next += std::popcount(mask);
+  }
+  const UnaryClasses classes(reader, count);
+  RankReader rank_reader(model, reader);
+  int16_t* symbols = symbol_plane.data();
+  for (size_t lane = 0; lane < count; lane += kByteLaneCount) {
+    store_words(rank_reader.read_ranks(rank_reader.look_up_classes(
+                    UnaryParser::load_classes(classes.get_parsed_bytes() + lane),
+                    hn::LoadU(ByteTag(), contexts + lane),
+                    hn::FirstN(ByteTag(), std::min(count - lane, kByteLaneCount)))),
+                symbols + lane);
+  }
+  reader.set_position(rank_reader.get_position());
+  translate_symbols(model.symbol_of_rank.data(), model.ranked_symbol_limit, symbols, count);
+  return symbol_plane;
+}
+
+/// Decodes only the coded lanes, and then moves their symbols to the groups that change.
+template <SymbolUse kUse, bool kHasXorMasks>
+void decode_sparse_lanes(const SymbolModel& model, CodedPlane plane, BitReader& reader,
+                         int16_t* output) {
+  const uint32_t group_count = (plane.count + kGroupSize - 1) / kGroupSize;
+  const Plane<uint32_t> group_plane(group_count);
+  uint32_t* end = group_plane.data();
+  for (uint32_t group = 0; group < group_count; ++group) {
+    *end = group;
+    end += kUse == SymbolUse::kStore || kHasXorMasks || plane.group_masks[group] != 0;
+  }
+  const std::span<const uint32_t> groups(group_plane.data(), end);
+  const Plane<int16_t> coded_symbols = decode_coded_lanes(model, plane, groups, reader);
+  const ByteVector xor_masks = hn::LoadDup128(ByteTag(), model.xor_masks.data());
+  const int16_t* next = coded_symbols.data();
+  for (const size_t group : groups) {
+    const uint64_t mask = plane.group_masks[group];
 #pragma unroll
-    for (size_t lane = 0; lane < kGroupSize; lane += kWordLaneCount) {
-      auto* lanes = reinterpret_cast<uint16_t*>(output + first + lane);
-      const Words words = hn::Load(tag, reinterpret_cast<const uint16_t*>(symbols + lane));
-      hn::StoreU(kUse == SymbolUse::kStore ? words : add_predictions(words, hn::LoadU(tag, lanes)),
-                 tag, lanes);
+    for (size_t offset = 0; offset < kGroupSize; offset += kByteLaneCount) {
+      const size_t lane = group * kGroupSize + offset;
+      WordPair symbols;
+#pragma unroll
+      for (size_t half = 0; half < 2; ++half) {
+        const uint64_t bits =
+            mask >> (offset + half * kWordLaneCount) & get_low_mask(kWordLaneCount);
+        symbols[half] = expand_words(next, bits);
+        next += std::popcount(bits);
+        if constexpr (!kHasXorMasks) continue;
+        const ByteVector contexts = hn::LoadU(ByteTag(), plane.contexts + lane);
+        symbols[half] =
+            symbols[half] ^ widen_half(hn::TableLookupBytesOr0(xor_masks, contexts), half);
+      }
+      use_symbols<kUse>(symbols, output + lane);
     }
   }
 }
 
 template <SymbolUse kUse>
-HWY_INLINE void decode_plane_as(const SymbolModel& model, const uint8_t* contexts, size_t count,
-                                BitReader& reader, int16_t* output) {
+HWY_INLINE void decode_lanes(const SymbolModel& model, CodedPlane plane, BitReader& reader,
+                             int16_t* output) {
+  if (model.has_xor_masks) return decode_sparse_lanes<kUse, true>(model, plane, reader, output);
+  if (plane.coded_count * 3 > plane.count * 2 && model.ranked_symbol_limit <= kFewRankedSymbolCount)
+    return decode_all_lanes<kUse>(model, plane, reader, output);
+  decode_sparse_lanes<kUse, false>(model, plane, reader, output);
+}
+
+void decode_plane(const SymbolModel& model, const uint8_t* contexts, size_t count,
+                  BitReader& reader, SymbolUse use, int16_t* output) {
+  if (count == 0) return;
   unsigned level_bits = find_levels(model, contexts, count);
   const LevelBitmaps bitmaps(count);
   for (unsigned level = 1; level < kLevelCount; ++level) {
@@ -126,32 +227,19 @@ HWY_INLINE void decode_plane_as(const SymbolModel& model, const uint8_t* context
       level_bits ^= 1U << level;
   }
   if (level_bits == 0 && !model.has_xor_masks) {
-    if (kUse == SymbolUse::kStore) std::fill_n(output, count, 0);
+    if (use == SymbolUse::kStore) std::fill_n(output, count, 0);
     return;
   }
   const Plane<uint64_t> group_masks(count / kGroupSize);
-  const Plane<uint8_t> coded_contexts(count);
+  CodedPlane plane{contexts, count, group_masks.data()};
   const int sparse_count = std::popcount(level_bits / 2);
-  const size_t coded_count =
+  plane.coded_count =
       (sparse_count == 0   ? find_coded_lanes<0>
        : sparse_count == 1 ? find_coded_lanes<1>
-                           : find_coded_lanes<2>)(model, contexts, count, level_bits, bitmaps,
-                                                  group_masks.data(), coded_contexts.data());
-  const Plane<int16_t> coded_symbols =
-      decode_coded_symbols(model, coded_contexts.data(), coded_count, reader);
-  constexpr bool kMaySkipGroups = kUse == SymbolUse::kAddPrediction;
-  const auto distribute = model.has_xor_masks ? distribute_symbols<kUse, true>
-                          : coded_count * kGroupSize * 4 < count
-                              ? distribute_symbols<kUse, false, kMaySkipGroups>
-                              : distribute_symbols<kUse, false>;
-  distribute(model, contexts, count, group_masks.data(), coded_symbols.data(), output);
-}
-
-void decode_plane(const SymbolModel& model, const uint8_t* contexts, size_t count,
-                  BitReader& reader, SymbolUse use, int16_t* output) {
+                           : find_coded_lanes<2>)(model, level_bits, bitmaps, plane);
   if (use == SymbolUse::kStore)
-    return decode_plane_as<SymbolUse::kStore>(model, contexts, count, reader, output);
-  decode_plane_as<SymbolUse::kAddPrediction>(model, contexts, count, reader, output);
+    return decode_lanes<SymbolUse::kStore>(model, plane, reader, output);
+  decode_lanes<SymbolUse::kAddPrediction>(model, plane, reader, output);
 }
 
 }  // namespace

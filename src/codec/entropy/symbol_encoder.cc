@@ -10,10 +10,21 @@
 
 #include "codec/entropy/class_encoder-inl.h"
 #include "codec/entropy/level_lanes-inl.h"
+#include "codec/entropy/symbol_ranks-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
 namespace {
+
+/// For one group.
+HWY_INLINE void apply_xor_masks(const SymbolModel& model, const uint8_t* contexts,
+                                const int16_t* input, int16_t* output) {
+  uint8_t masks[kGroupSize];
+  GroupLookup(hn::LoadDup128(ByteTag(), model.xor_masks.data()), contexts).store_entries(masks);
+  visit_lanes(kGroupSize, [&, input, output](size_t lane) {
+    output[lane] = static_cast<int16_t>(input[lane] ^ masks[lane]);
+  });
+}
 
 HWY_INLINE void write_gap_list(const uint8_t* bitmap, size_t bit_count, unsigned level,
                                BitWriter& writer) {
@@ -73,10 +84,8 @@ void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16
     write_gap_list(bitmap, cursors[level].flush_bits(bitmap), level, writer);
   }
   if (coded_count == 0) return;
-  if (!model.code.ranked_symbols.empty()) {
-    translate_symbols(model.rank_of_symbol.data(), model.ranked_symbol_limit, coded_symbols.data(),
-                      coded_count);
-  }
+  translate_symbols(model.rank_of_symbol.data(), model.ranked_symbol_limit, coded_symbols.data(),
+                    coded_count);
   encode_classes(model, coded_contexts.data(), reinterpret_cast<uint16_t*>(coded_symbols.data()),
                  coded_count, writer);
 }

@@ -61,7 +61,7 @@ struct SymbolModel {
   std::array<uint8_t, kClassCount * kContextCount> base_high_bytes{};
   /// The width plus 16 times the base's high byte, or kWideEntry if they do not fit.
   std::array<uint8_t, kClassCount * kContextCount> narrow_entries{};
-  /// kFewRankedSymbolCount or kRankedSymbolCount. Higher symbols are their own rank.
+  /// 0, kFewRankedSymbolCount or kRankedSymbolCount. Higher symbols are their own rank.
   unsigned ranked_symbol_limit = 0;
   std::array<uint8_t, kRankedSymbolCount> rank_of_symbol{};
   std::array<uint8_t, kRankedSymbolCount> symbol_of_rank{};

@@ -51,9 +51,10 @@ class SampleHistory {
                                                    int weight_shift, int16_t& average,
                                                    int16_t& last) {
     const auto error = static_cast<int16_t>(deviation * (1 << kAverageFractionBitCount) - average);
-    const auto updated = static_cast<int16_t>(average + (error >> (weight_shift & 3)));
-    average = is_present ? updated : average;
-    last = is_present ? deviation : last;
+    // Conditions would become masked stores, which AVX2 lacks for 16 bits.
+    const auto mask = static_cast<int16_t>(-int16_t{is_present});
+    average = static_cast<int16_t>(average + (error >> (weight_shift & 3) & mask));
+    last = static_cast<int16_t>(last + ((deviation - last) & mask));
   }
 
  private:
@@ -227,53 +228,70 @@ void encode_rows(const FieldContext& context, size_t index, const int16_t* value
   });
 }
 
-/// Replaces the symbols in `values` with the values.
-void decode_rows(const FieldContext& context, size_t index, const SiteColumns& columns,
-                 int16_t* values) {
-  const auto decode_lane = [=, slot = ValueSlot(context.field, index)](
-                               size_t lane, RowParameters parameters, int weight_shift,
-                               int16_t& average, int16_t& last) {
-    const bool is_present = slot.is_present(lane);
-    const auto deviation = static_cast<int16_t>(predict_deviation(parameters.blend, average, last) +
-                                                unfold_residual(values[lane]));
-    const int16_t fill_value = slot.get_sentinel(lane);
-    values[lane] = is_present ? static_cast<int16_t>(parameters.center + deviation) : fill_value;
-    SampleHistory::add_deviation(is_present, deviation, weight_shift, average, last);
-  };
-  run_vectorized([&, decode_lane, pitch = size_t{context.grid.pitch}] {
-    const SampleHistory history(context.grid);
-    RowParameters parameters;
-    const size_t row_count = context.field.row_counts[index];
-    const auto advance_row = [&, steps = columns.center_steps.data(),
-                              blends = columns.blends.data()](size_t row) {
-      parameters = {static_cast<int16_t>(parameters.center + static_cast<int16_t>(steps[row])),
-                    static_cast<int16_t>(blends[row])};
-    };
-    // With one sample, the history stays in registers.
+/// Replaces the symbols of a plane with its values.
+class RowDecoder {
+ public:
+  RowDecoder(const FieldContext& context, size_t index, const SiteColumns& columns, int16_t* values)
+      : slot_(context.field, index),
+        row_count_(context.field.row_counts[index]),
+        center_steps_(columns.center_steps.data()),
+        blends_(columns.blends.data()),
+        values_(values) {}
+
+  [[gnu::always_inline]] void decode_rows(const Grid& grid) const {
+    const SampleHistory history(grid);
+    int16_t center = 0;
+    for (size_t row = 0, pitch = grid.pitch; row < row_count_; ++row) {
+      center = static_cast<int16_t>(center + center_steps_[row]);
+      visit_blend(static_cast<int16_t>(blends_[row]), [&](int16_t blend) {
+        visit_lanes(
+            pitch, [=, *this, weight_shift = SampleHistory::get_weight_shift(row),
+                    averages = history.get_averages(), lasts = history.get_lasts()](size_t sample) {
+              const size_t lane = row * pitch + sample;
+              decode_lane(lane, slot_.is_present(lane), {center, blend}, weight_shift,
+                          averages[sample], lasts[sample]);
+            });
+      });
+    }
+  }
+
+  /// With one sample, the history stays in registers, and its latency bounds the loop.
+  void decode_one_sample() const {
+    int16_t center = 0;
     int16_t average = 0;
     int16_t last = 0;
-    for (size_t row = 0; pitch == 1 && row < row_count;) {
-      const int32_t* blends = columns.blends.data();
-      const int32_t coded_blend = blends[row];
+    for (size_t row = 0; row < row_count_;) {
+      const int32_t coded_blend = blends_[row];
       visit_blend(static_cast<int16_t>(coded_blend), [&](int16_t blend) {
-        for (; row < row_count && blends[row] == coded_blend; ++row) {
-          advance_row(row);
-          [[clang::always_inline]] decode_lane(row, {parameters.center, blend},
-                                               SampleHistory::get_weight_shift(row), average, last);
+        for (; row < row_count_ && blends_[row] == coded_blend; ++row) {
+          center = static_cast<int16_t>(center + center_steps_[row]);
+          if (slot_.is_present(row)) [[likely]] {
+            decode_lane(row, true, {center, blend}, SampleHistory::get_weight_shift(row), average,
+                        last);
+          } else {
+            values_[row] = slot_.get_sentinel(row);
+          }
         }
       });
     }
-    for (size_t row = 0; pitch != 1 && row < row_count; ++row) {
-      advance_row(row);
-      visit_lanes(
-          pitch, [=, weight_shift = SampleHistory::get_weight_shift(row),
-                  averages = history.get_averages(), lasts = history.get_lasts()](size_t sample) {
-            [[clang::always_inline]] decode_lane(row * pitch + sample, parameters, weight_shift,
-                                                 averages[sample], lasts[sample]);
-          });
-    }
-  });
-}
+  }
+
+ private:
+  [[gnu::always_inline]] void decode_lane(size_t lane, bool is_present, RowParameters parameters,
+                                          int weight_shift, int16_t& average, int16_t& last) const {
+    const auto deviation = static_cast<int16_t>(predict_deviation(parameters.blend, average, last) +
+                                                unfold_residual(values_[lane]));
+    const int16_t sentinel = slot_.get_sentinel(lane);
+    values_[lane] = is_present ? static_cast<int16_t>(parameters.center + deviation) : sentinel;
+    SampleHistory::add_deviation(is_present, deviation, weight_shift, average, last);
+  }
+
+  ValueSlot slot_;
+  size_t row_count_;
+  const int32_t* center_steps_;
+  const int32_t* blends_;
+  int16_t* values_;
+};
 
 int32_t classify_scaled_residuals(const RowResiduals& residuals, uint64_t eighths) {
   constexpr uint32_t kInverseFractions[] = {256, 32, 8, 3};
@@ -329,7 +347,10 @@ void code_along_genome(const FieldContext& context, size_t index, unsigned strea
       columns.contexts.data());
   coder.code_symbols(stream, row_count, contexts.data(),
                      coder.is_encoding() ? symbols.data() : values);
-  if (coder.is_decoding()) decode_rows(context, index, columns, values);
+  if (coder.is_encoding()) return;
+  const RowDecoder decoder(context, index, columns, values);
+  if (context.grid.pitch == 1) return decoder.decode_one_sample();
+  run_vectorized([decoder, grid = context.grid] { decoder.decode_rows(grid); });
 }
 
 }  // namespace fidelis::codec

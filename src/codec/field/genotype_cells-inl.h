@@ -25,8 +25,7 @@ struct UnalignedSample {
   size_t index;
 
   HWY_INLINE ByteMask load_mask(const uint64_t* words) const {
-    const uint64_t bits = load_bits(reinterpret_cast<const uint8_t*>(words), index);
-    return AlignedSample{0}.load_mask(&bits);
+    return make_mask(load_bits(reinterpret_cast<const uint8_t*>(words), index));
   }
 };
 

@@ -134,7 +134,7 @@ HWY_INLINE void store_selected_cells(const uint16_t* words, std::span<const uint
 }
 
 template <bool kIsPlain>
-HWY_INLINE bool store_words_as(const Grid& grid, const FieldPlanes& field,
+HWY_INLINE bool store_cells_as(const Grid& grid, const FieldPlanes& field,
                                const RowDestination destination) {
   constexpr FieldShape kDiploidShape{ValueType::kInt8, 2};
   WordBuilder<kIsPlain> builder(grid, field.genotypes);
@@ -166,9 +166,9 @@ HWY_INLINE bool store_words_as(const Grid& grid, const FieldPlanes& field,
   return true;
 }
 
-bool store_words(const Grid& grid, const FieldPlanes& field, const RowDestination& destination) {
-  return field.genotypes.is_plain() ? store_words_as<true>(grid, field, destination)
-                                    : store_words_as<false>(grid, field, destination);
+bool store_cells(const Grid& grid, const FieldPlanes& field, const RowDestination& destination) {
+  return field.genotypes.is_plain() ? store_cells_as<true>(grid, field, destination)
+                                    : store_cells_as<false>(grid, field, destination);
 }
 
 int8_t count_cell_alternates(const TypedValue& cell) {
@@ -260,7 +260,7 @@ namespace fidelis::codec {
 
 bool store_genotypes(const Grid& grid, const FieldPlanes& field,
                      const RowDestination& destination) {
-  return FIDELIS_DISPATCH(store_words)(grid, field, destination);
+  return FIDELIS_DISPATCH(store_cells)(grid, field, destination);
 }
 
 void store_alternate_counts(const Grid& grid, const FieldPlanes& field,

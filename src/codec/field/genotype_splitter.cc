@@ -85,7 +85,7 @@ class GenotypeSplitter {
 
  private:
   /// The input has no padding for vector loads, and may have one byte per cell.
-  HWY_INLINE void load_words(size_t site) const {
+  HWY_INLINE void copy_cells(size_t site) const {
     const uint8_t* cells = field_.cells[site];
     if (field_.numeric_counts[site] == 2) {
       std::memcpy(words_.data(), cells, size_t{grid_.sample_count} * 2);
@@ -97,7 +97,7 @@ class GenotypeSplitter {
   }
 
   HWY_INLINE void split_site(uint32_t site) {
-    load_words(site);
+    copy_cells(site);
     const uint32_t first_row = bits_.first_allele_rows[site];
     const uint32_t alternate_count = bits_.first_allele_rows[site + 1] - first_row;
     uint64_t irregular_bits = 0;

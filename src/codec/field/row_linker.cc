@@ -10,11 +10,11 @@ namespace {
 /// Returns the level of a row with `count` set bits. Their limits are about 5 times apart.
 int32_t choose_level(uint32_t count, uint32_t lane_count, bool is_coarse) {
   if (is_coarse) return count > 8 && count * 16 > lane_count ? 1 : 0;
-  constexpr std::array<uint32_t, kDensityLevelCount - 1> kInverseFractions = {120, 24, 5};
+  constexpr std::array<uint32_t, kDensityLevelCount - 1> kInverseFractions = {600, 120, 24, 5};
   int32_t level = 0;
-  // One or two bits say little about a row's density.
+  // One or two bits say little about a row's density, so narrow rows have fewer levels.
   for (const uint32_t inverse : kInverseFractions)
-    level += count > 2 && count * inverse > lane_count;
+    level += inverse * 2 <= lane_count && count * inverse > lane_count ? 1 : 0;
   return level;
 }
 
@@ -30,55 +30,51 @@ uint32_t estimate_row_size(uint32_t count, uint32_t lane_count) {
   return count * (get_log_eighths(lane_count) - get_log_eighths(count) + 12) / 8;
 }
 
-/// The first words of the planes of recent rows, stored so that one vector operation compares a row
-/// with several of them.
-class RowSignatures {
+/// Recent rows, stored so that one vector operation compares a row with several of them.
+class RowWindow {
  public:
-  static constexpr size_t kWordCount = 8;
-  using Signature = std::array<uint64_t, kWordCount>;
-
   /// `capacity` is a power of two, unless no row is added.
-  explicit RowSignatures(size_t capacity)
-      : capacity_(capacity), words_(capacity * kWordCount), rows_(capacity) {}
+  RowWindow(size_t capacity, size_t word_count)
+      : capacity_(capacity),
+        word_count_(word_count),
+        words_(capacity * word_count),
+        rows_(capacity),
+        difference_counts_(capacity) {}
 
-  [[gnu::always_inline]] static Signature get_signature(const BitMatrix& matrix, size_t row) {
-    Signature signature{};
-    const size_t count =
-        std::min(kWordCount / matrix.get_plane_count(), matrix.get_plane_word_count());
-    for (size_t plane = 0; plane < matrix.get_plane_count(); ++plane)
-      std::copy_n(matrix.get_words(row, plane), count, &signature[plane * count]);
-    return signature;
-  }
-
-  [[gnu::always_inline]] void add_row(uint32_t row, const Signature& signature) {
+  [[gnu::always_inline]] void add_row(uint32_t row, const uint64_t* words) {
     const size_t slot = added_count_++ & (capacity_ - 1);
     rows_[slot] = row;
-    for (size_t word = 0; word < kWordCount; ++word)
-      words_[word * capacity_ + slot] = signature[word];
+    for (size_t word = 0; word < word_count_; ++word) words_[word * capacity_ + slot] = words[word];
   }
 
-  /// Returns the row that is most similar in the bits of `mask`, as it is or inverted; of several,
-  /// the last.
-  [[gnu::always_inline]] std::optional<uint32_t> find_nearest_row(const Signature& signature,
-                                                                  const Signature& mask) const {
-    uint64_t lane_count = 0;
-    for (const uint64_t word : mask) lane_count += std::popcount(word);
-    uint64_t best = UINT64_MAX;
-    for (size_t slot = 0; slot < std::min(added_count_, capacity_); ++slot) {
-      uint64_t count = 0;
-#pragma unroll
-      for (size_t word = 0; word < kWordCount; ++word)
-        count += std::popcount((words_[word * capacity_ + slot] ^ signature[word]) & mask[word]);
-      best = std::min(best, std::min(count, lane_count - count) << 32 | ~rows_[slot]);
+  /// Returns the row that is most similar in the `lane_count` bits of `mask`, as it is or inverted;
+  /// of several, the last.
+  [[gnu::always_inline]] std::optional<uint32_t> find_nearest_row(const uint64_t* words,
+                                                                  const uint64_t* mask,
+                                                                  uint64_t lane_count) const {
+    if (added_count_ == 0) return std::nullopt;
+    const size_t slot_count = std::min(added_count_, capacity_);
+    uint64_t* counts = difference_counts_.data();
+    std::fill_n(counts, slot_count, 0);
+    for (size_t word = 0; word < word_count_; ++word) {
+      visit_lanes<8>(slot_count, [counts, candidates = &words_[word * capacity_],
+                                  bits = words[word], known = mask[word]](size_t slot) {
+        counts[slot] += std::popcount((candidates[slot] ^ bits) & known);
+      });
     }
-    return added_count_ == 0 ? std::nullopt : std::optional(~static_cast<uint32_t>(best));
+    uint64_t best = UINT64_MAX;
+    for (size_t slot = 0; slot < slot_count; ++slot)
+      best = std::min(best, std::min(counts[slot], lane_count - counts[slot]) << 32 | ~rows_[slot]);
+    return ~static_cast<uint32_t>(best);
   }
 
  private:
   size_t capacity_;
+  size_t word_count_;
   size_t added_count_ = 0;
   Plane<uint64_t> words_;
   Plane<uint32_t> rows_;
+  Plane<uint64_t> difference_counts_;
 };
 
 class RowLinker {
@@ -88,7 +84,7 @@ class RowLinker {
         options_(options),
         word_count_(matrix.get_row_word_count()),
         lane_count_(matrix.get_plane_count() * matrix.get_sample_count()),
-        signatures_(options.search_row_count),
+        window_(options.search_row_count, word_count_),
         masks_(kMaskCount, matrix.get_plane_count(), matrix.get_sample_count()),
         known_count_(lane_count_) {
     masks_.fill_row(kAllBits);
@@ -101,10 +97,9 @@ class RowLinker {
     if (options_.ignored != nullptr) find_known_bits(row);
     Candidate best = compare_row(row, 0);
     if (options_.search_row_count != 0 && best.count >= kMinLinkedCount) {
-      const RowSignatures::Signature signature = RowSignatures::get_signature(matrix_, row);
-      const std::optional<uint32_t> nearest_row =
-          signatures_.find_nearest_row(signature, RowSignatures::get_signature(masks_, kKnownBits));
-      signatures_.add_row(row, signature);
+      const std::optional<uint32_t> nearest_row = window_.find_nearest_row(
+          matrix_.get_words(row), masks_.get_words(kKnownBits), known_count_);
+      window_.add_row(row, matrix_.get_words(row));
       const Candidate linked = nearest_row ? compare_row(row, row - *nearest_row) : best;
       if (linked.bit_count < best.bit_count) best = linked;
     }
@@ -173,7 +168,7 @@ class RowLinker {
   LinkOptions options_;
   size_t word_count_;
   uint32_t lane_count_;
-  RowSignatures signatures_;
+  RowWindow window_;
   /// Indexed by MaskRow. The known bits are those of the current row that are not ignored.
   BitMatrix masks_;
   uint32_t known_count_;

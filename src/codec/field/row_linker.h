@@ -5,7 +5,7 @@
 /// The encoder's choices for code_linked_rows().
 namespace fidelis::codec {
 
-constexpr uint32_t kDensityLevelCount = 4;
+constexpr uint32_t kDensityLevelCount = 5;
 
 /// What a row is XORed with: the row `distance` rows before it, or zeros for distance 0.
 struct RowLink {
