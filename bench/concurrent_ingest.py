@@ -46,10 +46,10 @@ def open_concurrently_loaded_store(
         ingest_batches(store, max(0, arguments.batches - store.batch_count), ingest_options)
         status = store.cluster.get_status()
         sizes = [int(machine["nodes"][0]["stored_bytes"]) for machine in status["machines"]]
+        mean_size = statistics.mean(sizes)
         print(
-            f"{store.batch_count} batches; chunks moved = {status['repair']['moved']['chunk_count']}"
-            f"; disks / mean = {min(sizes) / statistics.mean(sizes):.2f} to "
-            f"{max(sizes) / statistics.mean(sizes):.2f}",
+            f"chunks moved by the ingests = {status['repair']['moved']['chunk_count']}; "
+            f"disks / mean = {min(sizes) / mean_size:.2f} to {max(sizes) / mean_size:.2f}",
             flush=True,
         )
         store.batch_count = arguments.batches

@@ -271,12 +271,14 @@ TEST(Rebalancing, AnIngestMovesNoOlderChunkHoweverUnevenItIs) {
 }
 
 TEST(Rebalancing, GrowthKeepsEachLayoutEven) {
-  SimulatedCluster cluster = make_settled_cluster(40);
+  // With 60 tiles of each layout per node, one tile is well below the limit.
+  SimulatedCluster cluster(40, 1, {}, 1);
+  for (int count = 0; count < 3; ++count) cluster.ingest_batch({.site_group_count = 100}, true);
   cluster.add_machines(2);
   cluster.run_until_idle();
   const Balance balance = measure_balance(cluster);
-  EXPECT_LT(balance.position_layout_imbalance, 1.12);
-  EXPECT_LT(balance.sample_layout_imbalance, 1.12);
+  EXPECT_LT(balance.position_layout_imbalance, 1.08);
+  EXPECT_LT(balance.sample_layout_imbalance, 1.08);
 }
 
 TEST(Rebalancing, GrowthAndDrainEndWithinTenPercentOfTheMean) {
