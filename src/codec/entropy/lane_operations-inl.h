@@ -115,6 +115,11 @@ HWY_INLINE ByteMask make_mask(uint64_t bits) {
   return hn::LoadMaskBits(ByteTag(), reinterpret_cast<const uint8_t*>(&bits));
 }
 
+/// Highway compares `count` as a signed byte, so it has to be limited.
+HWY_INLINE ByteMask mask_first_lanes(size_t count) {
+  return hn::FirstN(ByteTag(), std::min(count, kByteLaneCount));
+}
+
 /// The entries of a 16-byte table that 64 contexts select; 0 for kSkippedContext.
 class GroupLookup {
  public:

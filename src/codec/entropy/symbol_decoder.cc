@@ -162,8 +162,7 @@ Plane<int16_t> decode_coded_lanes(const SymbolModel& model, CodedPlane plane,
   for (size_t lane = 0; lane < count; lane += kByteLaneCount) {
     store_words(rank_reader.read_ranks(rank_reader.look_up_classes(
                     UnaryParser::load_classes(classes.get_parsed_bytes() + lane),
-                    hn::LoadU(ByteTag(), contexts + lane),
-                    hn::FirstN(ByteTag(), std::min(count - lane, kByteLaneCount)))),
+                    hn::LoadU(ByteTag(), contexts + lane), mask_first_lanes(count - lane))),
                 symbols + lane);
   }
   reader.set_position(rank_reader.get_position());

@@ -34,9 +34,9 @@ HWY_INLINE RowResiduals measure_residuals(const FieldContext& context, size_t in
   ValueSum magnitudes;
   for (size_t sample = 0; sample < context.grid.sample_count; sample += kByteLaneCount) {
     const size_t lane = context.grid.get_lane_count(row) + sample;
-    const ByteMask is_present = hn::And(
-        find_present_lanes(load_bytes(&context.field.ends[lane]), index),
-        hn::FirstN(ByteTag(), std::min(context.grid.sample_count - sample, kByteLaneCount)));
+    const ByteMask is_present =
+        hn::And(find_present_lanes(load_bytes(&context.field.ends[lane]), index),
+                mask_first_lanes(context.grid.sample_count - sample));
     const Values errors = keep_values(
         is_present, load_values(&context.field.values[index][lane]) - predict(lane, scales).values);
     residuals.value_count += hn::CountTrue(ByteTag(), is_present);

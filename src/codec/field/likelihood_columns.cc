@@ -43,7 +43,7 @@ class ErrorCounter {
     for (size_t sample = 0; sample < count; sample += kByteLaneCount) {
       const size_t lane = first_lane + sample;
       const ByteMask is_present = hn::And(find_present_lanes(load_bytes(&field.ends[lane]), kIndex),
-                                          hn::FirstN(ByteTag(), count - sample));
+                                          mask_first_lanes(count - sample));
       add_vector(loader_.load_reads(lane).count_biallelic_reads<kIndex>(), is_present,
                  load_values(&field.values[kIndex][lane]));
     }

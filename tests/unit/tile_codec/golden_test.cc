@@ -77,6 +77,7 @@ INSTANTIATE_TEST_SUITE_P(
     Format1, GoldenChunk,
     testing::Values(GoldenTile{"tiny", generate_realistic_tile, 2, 3, 1},
                     GoldenTile{"short", generate_realistic_tile, 140, 70, 13},
+                    GoldenTile{"wide", generate_realistic_tile, 70, 300, 7},
                     GoldenTile{"long", generate_realistic_tile, 4200, 3, 13},
                     GoldenTile{"genotypes", generate_realistic_tile, 2400, 130, 1},
                     GoldenTile{"irregular", generate_irregular_tile, 40, 20, 13}),

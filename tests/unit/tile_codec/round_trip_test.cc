@@ -17,7 +17,7 @@ TestTile pick_tile() {
   const auto generate =
       *rc::gen::arbitrary<bool>() ? generate_realistic_tile : generate_irregular_tile;
   const auto seed = *rc::gen::resize(100, rc::gen::arbitrary<uint64_t>());
-  const auto sample_count = *rc::gen::element(1U, 2U, 5U, 31U, 32U, 33U, 70U);
+  const auto sample_count = *rc::gen::element(1U, 2U, 5U, 31U, 32U, 33U, 70U, 130U, 300U);
   return generate(seed, *rc::gen::inRange(1U, kMaxCellCount / sample_count), sample_count);
 }
 
