@@ -318,9 +318,9 @@ Status run_benchmark(const Options& options) {
   }
   std::deque<RevisionQuorum> quorums;
   for (const auto& server : servers) {
-    quorums.emplace_back(catalog, *server,
-                         FIDELIS_TRY(RpcClient::create_client({.tls = member.get_tls()})),
-                         [&] { return voters; });
+    quorums.emplace_back(
+        catalog, *server, FIDELIS_TRY(RpcClient::create_client({.tls = member.get_tls()})),
+        [&] { return voters; }, 1s);
   }
   const CoordinatorConfig config{
       .session = {.coordinator_addresses = {voters.coordinator_addresses[0]},

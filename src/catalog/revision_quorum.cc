@@ -12,12 +12,8 @@ namespace {
 
 /// Each refresh is a round, so a coordinator knows that it is cut off before a client asks.
 constexpr Duration kRefreshInterval = 100ms;
-/// Half of etcd's default election timeout.
-constexpr Duration kSilenceTimeout = 250ms;
 /// Calls outlast their round, so that a silent voter stays known as such.
-constexpr Duration kVoteTimeout = 5s;
-/// A cache that lags for longer is cut off or overloaded; the client is better off elsewhere.
-constexpr Duration kCatchUpTimeout = 200ms;
+constexpr Duration kVoteLifetime = 5s;
 constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kFirstRetryDelay = 1ms;
 constexpr Duration kMaxRetryDelay = 50ms;
@@ -32,7 +28,8 @@ struct Round {
 
 /// Returns the votes once they are a majority, or cannot become one.
 /// Errors: kTimeout when so many voters are silent that the others are no majority.
-Result<std::vector<int64_t>> request_votes(RpcClient& rpc_client, const VoterSet& voters) {
+Result<std::vector<int64_t>> request_votes(RpcClient& rpc_client, const VoterSet& voters,
+                                           Duration silence_timeout) {
   proto::GetRevisionRequest request;
   request.set_voter_set_id(voters.id);
   const size_t quorum_count = voters.get_quorum_count();
@@ -45,10 +42,11 @@ Result<std::vector<int64_t>> request_votes(RpcClient& rpc_client, const VoterSet
   std::unique_lock lock(round->mutex);
   for (const std::string& address : voters.coordinator_addresses) {
     silences.push_back(rpc_client.get_silence_duration(address));
-    if (address.empty() || silences.back() > kSilenceTimeout) continue;
+    if (address.empty() || silences.back() > silence_timeout) continue;
     ++round->pending_count;
     rpc_client.start_call<proto::GetRevisionResponse>(
-        address, request, {.timeout = kVoteTimeout}, [round, is_decided](const auto& reply) {
+        address, request, {.timeout = silence_timeout + kVoteLifetime},
+        [round, is_decided](const auto& reply) {
           const std::lock_guard callback_lock(round->mutex);
           --round->pending_count;
           if (reply) round->revisions.push_back(reply->message.revision());
@@ -56,7 +54,7 @@ Result<std::vector<int64_t>> request_votes(RpcClient& rpc_client, const VoterSet
         });
   }
   std::ranges::sort(silences);
-  const Duration timeout = kSilenceTimeout - silences.at(quorum_count - 1);
+  const Duration timeout = silence_timeout - silences.at(quorum_count - 1);
   if (timeout > Duration::zero() && round->condition.wait_for(lock, timeout, is_decided)) {
     return round->revisions;
   }
@@ -69,10 +67,11 @@ Result<std::vector<int64_t>> request_votes(RpcClient& rpc_client, const VoterSet
 
 RevisionQuorum::RevisionQuorum(Catalog& catalog, RpcServer& server,
                                std::unique_ptr<RpcClient> rpc_client,
-                               std::function<VoterSet()> get_voters)
+                               std::function<VoterSet()> get_voters, Duration timeout)
     : catalog_(catalog),
       rpc_client_(std::move(rpc_client)),
       get_voters_(std::move(get_voters)),
+      timeout_(timeout),
       refresh_task_(kRefreshInterval, [this] { refresh_state(); }) {
   server.add_async_method<proto::GetRevisionRequest>(
       Access::kServerOnly, [this](const proto::GetRevisionRequest& request, const auto& call) {
@@ -91,9 +90,8 @@ Result<SnapshotPointer> RevisionQuorum::read_snapshot() {
   }
   // Voters refuse while they load the catalog or change their set. etcd has every confirmed
   // revision too.
-  SnapshotPointer snapshot =
-      FIDELIS_TRY(revision ? catalog_.wait_for_revision(*revision, kCatchUpTimeout)
-                           : catalog_.synchronize_snapshot());
+  SnapshotPointer snapshot = FIDELIS_TRY(revision ? catalog_.wait_for_revision(*revision, timeout_)
+                                                  : catalog_.synchronize_snapshot());
   FIDELIS_TRY(confirm_revision(snapshot->get_mod_revision(kHeadKey)));
   return snapshot;
 }
@@ -119,7 +117,8 @@ RevisionQuorum::State RevisionQuorum::get_state() const {
 
 bool RevisionQuorum::is_confirmed(int64_t revision) const {
   const State state = get_state();
-  return revision == 0 || (revision <= state.confirmed_revision && catalog_.is_serving(state.epoch));
+  return revision == 0 ||
+         (revision <= state.confirmed_revision && catalog_.is_serving(state.epoch));
 }
 
 Result<int64_t> RevisionQuorum::cast_vote(uint64_t voter_set_id) const {
@@ -141,7 +140,7 @@ Result<int64_t> RevisionQuorum::collect_votes() {
   const VoterSet voters = get_voters_();
   // The others' revisions are comparable only if this cache has the same history.
   FIDELIS_TRY(cast_vote(voters.id));
-  std::vector<int64_t> revisions = FIDELIS_TRY(request_votes(*rpc_client_, voters));
+  std::vector<int64_t> revisions = FIDELIS_TRY(request_votes(*rpc_client_, voters, timeout_));
   if (revisions.size() < voters.get_quorum_count()) {
     return make_error(ErrorCode::kUnavailable,
                       "too few coordinators have voted: vote_count={} required_count={}",

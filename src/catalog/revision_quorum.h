@@ -34,9 +34,10 @@ struct VoterSet {
 /// Thread-safe.
 class RevisionQuorum {
  public:
-  /// Adds the vote method to `server`. `get_voters` must not block.
+  /// Adds the vote method to `server`. `get_voters` must not block. A read fails once a majority
+  /// has been silent, or the own cache behind, for `timeout`: the client is better off elsewhere.
   RevisionQuorum(Catalog& catalog, RpcServer& server, std::unique_ptr<RpcClient> rpc_client,
-                 std::function<VoterSet()> get_voters);
+                 std::function<VoterSet()> get_voters, Duration timeout);
 
   /// Returns a snapshot with every revision that was confirmed before the call, and whose events
   /// are all confirmed. Errors: those of Catalog::synchronize_snapshot().
@@ -65,6 +66,7 @@ class RevisionQuorum {
   Catalog& catalog_;
   const std::unique_ptr<RpcClient> rpc_client_;
   const std::function<VoterSet()> get_voters_;
+  const Duration timeout_;
   mutable std::mutex mutex_;
   State state_;
   PeriodicTask refresh_task_;

@@ -64,22 +64,22 @@ Status run_coordinator(const std::filesystem::path& config_path,
   const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
       operations_config.etcd, [&](bool is_running) { catalog.set_active(is_running); }));
   // With a client of its own, votes do not queue behind the replies of a thousand nodes.
-  RevisionQuorum quorum(catalog, *server,
-                        FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls})),
-                        [&] { return supervisor->get_voter_set(); });
+  RevisionQuorum quorum(
+      catalog, *server, FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls})),
+      [&] { return supervisor->get_voter_set(); }, operations_config.etcd.election_timeout / 2);
   EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
   AuditLog audit_log(config.data_directory / "audit");
   const CoordinatorContext context{
-      config, *session, *server,   *pool, catalog,
-      quorum, registry, event_log, std::bind_front(&AuditLog::record_request, &audit_log)};
+      config,   *session,  *server,
+      *pool,    catalog,   quorum,
+      registry, event_log, std::bind_front(&AuditLog::record_request, &audit_log)};
 
   const auto operations =
       FIDELIS_TRY(OperationsService::start_service(context, operations_config, *supervisor));
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
   MaintenanceService maintenance(context, *supervisor, maintenance_config);
-  CatalogGuard guard(context, etcd, *supervisor,
-                     [&] { return maintenance.is_leader(); });
+  CatalogGuard guard(context, etcd, *supervisor, [&] { return maintenance.is_leader(); });
   QueryService queries(context, indexes);
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes);

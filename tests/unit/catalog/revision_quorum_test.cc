@@ -28,15 +28,17 @@ class RevisionQuorumTest : public ::testing::Test {
       server = RpcServer::create_server({"127.0.0.1:0", member_.get_tls()}).take_value();
       addresses_.push_back(fmt::format("127.0.0.1:{}", server->get_port()));
     }
-    quorum_.emplace(catalog_, *servers_[0], make_client(),
-                    [this] { return VoterSet{voter_set_id_, addresses_}; });
+    quorum_.emplace(
+        catalog_, *servers_[0], make_client(),
+        [this] { return VoterSet{voter_set_id_, addresses_}; }, 250ms);
     for (const auto& server : std::span(servers_).subspan(1)) {
-      server->add_async_method<proto::GetRevisionRequest>(
-          Access::kServerOnly, [this](const auto&, const auto& call) {
-            proto::GetRevisionResponse response;
-            response.set_revision(peer_revision_);
-            if (response.revision() != kRefusal) call->send_response(response);
-          });
+      server->add_async_method<proto::GetRevisionRequest>(Access::kServerOnly,
+                                                          [this](const auto&, const auto& call) {
+                                                            proto::GetRevisionResponse response;
+                                                            response.set_revision(peer_revision_);
+                                                            if (response.revision() != kRefusal)
+                                                              call->send_response(response);
+                                                          });
     }
     for (const auto& server : servers_) server->start_serving();
     ASSERT_TRUE(wait_until([&] { return request_vote(voter_set_id_).is_ok(); }));
