@@ -67,3 +67,20 @@ These were measured on a loaded machine, in CPU or elapsed milliseconds per quer
 The load differed between the runs of the second row, and the idle machine still shows 1.3 and 1.9.
 
 A forked child hung at exit, in destructors that joined the parent's threads. It now leaks those objects.
+
+## Conversion by column
+
+For one sample the conversion took 90% of a `read`: each row was built as a record twice, once to measure and once
+to write it, and each allele was appended to two vectors. Now the site columns are converted by column, one batch's
+cells in runs of equal shape, and a string of at most one character is one byte. The two changes were made together.
+
+| `read_arrays`, one sample, 866,173 rows, 10 calls | CPU seconds before | After |
+|---|---|---|
+| GT | 3.52, 3.09, 2.91 | 0.80, 0.96, 0.88 |
+| All fields | 4.96, 4.87, 5.18 | 1.79, 1.81, 1.65 |
+
+The runs alternated at a load of about 90. Python gains the same time, but its ratio to C++ for one sample fell to
+0.4 to 0.7: the 4.3 M elements of `variant_allele` and `variant_id` take 47 to 53 ms under the GIL, and 13 to 18 ms
+to free. A third of the IDs are `rs` numbers, which each need an object. NumPy's `StringDType` or lazily converted
+values would avoid that. Neither was built: the result is to be a plain dictionary of the arrays that sgkit takes.
+For a lookup of 6 ms, the header arrays, the statistics and freeing add 0.5 ms.

@@ -21,6 +21,23 @@ nb::object convert_numbers(const Array& array, const std::vector<size_t>& shape)
       .cast();
 }
 
+/// Sets each of `objects` to the shared string of its element; to None for kListedString.
+void store_short_strings(ByteSpan elements, std::span<PyObject*> objects) {
+  // Never released: a destructor would run after the interpreter has ended.
+  static const auto kObjects = [] {
+    std::array<PyObject*, kListedString + 1> table{};
+    for (size_t element = 0; element < kListedString; ++element) {
+      table[element] =
+          convert_text(std::string(element != 0, static_cast<char>(element))).release().ptr();
+    }
+    table.back() = Py_None;
+    return table;
+  }();
+  for (size_t index = 0; index < objects.size(); ++index) {
+    Py_SETREF(objects[index], Py_NewRef(kObjects[elements[index]]));
+  }
+}
+
 nb::object convert_strings(const nb::module_& numpy, const Array& array,
                            const std::vector<size_t>& shape) {
   nb::object result = numpy.attr("empty")(shape, "O");
@@ -28,19 +45,17 @@ nb::object convert_strings(const nb::module_& numpy, const Array& array,
   if (PyObject_GetBuffer(result.ptr(), &view, PyBUF_WRITABLE | PyBUF_FORMAT) != 0) {
     throw nb::python_error();
   }
-  auto** element = static_cast<PyObject**>(view.buf);
-  PyObject** const end = element + (view.len / view.itemsize);
+  const std::span objects(static_cast<PyObject**>(view.buf), view.len / view.itemsize);
   PyBuffer_Release(&view);
-  // Most alleles and IDs have one character or none, and share one object per value.
-  std::array<nb::object, 257> short_texts;
+  const ByteSpan elements = array.data.get_span().first(objects.size());
+  store_short_strings(elements, objects);
+  auto listed = elements.begin();
   for (const ByteColumn& part : array.strings) {
-    for (size_t index = 0; index + 1 < part.offsets.size(); ++index, ++element) {
-      const ByteSpan bytes = part.get_value(index);
-      nb::object long_text;
-      nb::object& text = bytes.size() > 1 ? long_text : short_texts[bytes.empty() ? 256 : bytes[0]];
-      if (!text.is_valid()) text = convert_text(view_as_text(bytes));
-      FIDELIS_CHECK(element != end);
-      Py_XSETREF(*element, text.inc_ref().ptr());
+    for (size_t index = 0; index + 1 < part.offsets.size(); ++index, ++listed) {
+      listed = std::find(listed, elements.end(), kListedString);
+      FIDELIS_CHECK(listed != elements.end());
+      Py_SETREF(objects[listed - elements.begin()],
+                convert_text(view_as_text(part.get_value(index))).release().ptr());
     }
   }
   return result;

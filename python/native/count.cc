@@ -44,16 +44,17 @@ class CountTable {
     if (row_count == 0) add_allele({});
     ArraySet arrays;
     for (Column& column : columns_) {
-      Array& array = arrays.emplace_back(Array{column.name, column.type, {"alleles"}, {row_count}});
-      if (column.type != ElementType::kString) {
-        array.data = Buffer::copy_from(column.values.bytes);
-      } else if (row_count > 0) {
-        array.strings.push_back(std::move(column.values));
-      }
+      if (row_count == 0) column.values = {};
+      Array array = column.type == ElementType::kString
+                        ? make_string_array(column.name, "alleles", std::move(column.values))
+                        : Array{.name = column.name,
+                                .type = column.type,
+                                .dimensions = {"alleles"},
+                                .data = Buffer::copy_from(column.values.bytes)};
+      array.shape = {row_count};
+      arrays.push_back(std::move(array));
     }
-    arrays.push_back(
-        {"CARRIERS", ElementType::kString, {"carriers"}, {carriers_.offsets.size() - 1}});
-    arrays.back().strings.push_back(std::move(carriers_));
+    arrays.push_back(make_string_array("CARRIERS", "carriers", std::move(carriers_)));
     return arrays;
   }
 

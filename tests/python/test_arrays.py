@@ -83,6 +83,8 @@ def assert_rows_equal(arrays, records):
         ({"regions": ["chr2:1-400"], "merge_alleles": True}, ["-rchr2:1-400", "--merge-alleles"]),
         ({"samples": ["s1_2", "s0_69", "s0_1"]}, ["-s", "s1_2,s0_69,s0_1"]),
         ({"samples": "s0_5", "non_reference": True}, ["-s", "s0_5", "--non-reference"]),
+        ({"samples": "s0_5"}, ["-s", "s0_5"]),
+        ({"batches": "batch0", "regions": "chr1:1-600"}, ["--batch=batch0", "-rchr1:1-600"]),
         ({"batches": "batch1", "exclude_samples": ["s1_1"]}, ["--batch=batch1", "-s", "^s1_1"]),
     ],
 )

@@ -40,7 +40,7 @@ std::string get_vector_dimension(const ArrayKey& key) {
 void store_missing_element(Array& array) {
   array.data = Buffer::allocate(sizeof(uint32_t));
   store_unaligned(array.data.data(), array.type == ElementType::kFloat ? kMissingFloatBits : ~0U);
-  array.strings.emplace_back().append_value(view_as_bytes("."));
+  if (array.type == ElementType::kString) array.data.data()[0] = '.';
 }
 
 /// Describes the array of `key`, and enlarges its last dimension in `sizes` as needed.
@@ -60,18 +60,16 @@ Array describe_key_array(const ArrayKey& key, FieldShape shape,
   return array;
 }
 
-Array make_string_array(std::string name, std::string dimension,
-                        const std::vector<std::string>& values) {
-  Array array{std::move(name), ElementType::kString, {std::move(dimension)}, {values.size()}};
-  ByteColumn& column = array.strings.emplace_back();
+ByteColumn make_byte_column(const std::vector<std::string>& values) {
+  ByteColumn column;
   for (const std::string& value : values) column.append_value(view_as_bytes(value));
-  return array;
+  return column;
 }
 
 }  // namespace
 
 size_t get_element_size(ElementType type) {
-  constexpr uint8_t kSizes[] = {1, 1, 2, 4, 8, 4, 0};
+  constexpr uint8_t kSizes[] = {1, 1, 2, 4, 8, 4, 1};
   return kSizes[static_cast<uint8_t>(type)];
 }
 
@@ -104,11 +102,10 @@ ArraySet allocate_arrays(const ArraySchema& schema, const ArrayExtents& extents,
     }
     if (array.is_constant) {
       store_missing_element(array);
-    } else if (array.type == ElementType::kString) {
-      array.strings.resize(part_count);
-    } else {
-      array.data = Buffer::allocate(size_bytes);
+      continue;
     }
+    array.data = Buffer::allocate(size_bytes);
+    if (array.type == ElementType::kString) array.strings.resize(part_count);
   }
   return arrays;
 }
@@ -123,14 +120,14 @@ ArraySet make_header_arrays(const ArraySchema& schema) {
     std::from_chars(text.begin(), text.end(), length);
     append_fixed(lengths, length);
   }
-  return {make_string_array("sample_id", "samples", header.sample_names),
-          make_string_array("contig_id", "contigs", header.contig_names),
+  return {make_string_array("sample_id", "samples", make_byte_column(header.sample_names)),
+          make_string_array("contig_id", "contigs", make_byte_column(header.contig_names)),
           {.name = "contig_length",
            .type = ElementType::kInt64,
            .dimensions = {"contigs"},
            .shape = {header.contig_names.size()},
            .data = Buffer::copy_from(lengths)},
-          make_string_array("filter_id", "filters", schema.filter_names)};
+          make_string_array("filter_id", "filters", make_byte_column(schema.filter_names))};
 }
 
 }  // namespace fidelis

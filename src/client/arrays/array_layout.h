@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/arrays/array.h"
-#include "client/arrays/array_extents.h"
+#include "client/arrays/measured_block.h"
 
 namespace fidelis {
 

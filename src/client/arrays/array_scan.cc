@@ -6,29 +6,23 @@
 namespace fidelis {
 
 Result<ArraySet> read_arrays(const View& view, ThreadPool& pool) {
-  struct MeasuredBlock {
-    RowBlock block;
-    ArrayExtents extents;
-    size_t first_row_index = 0;
-  };
   const ArraySchema schema(view.plan);
   std::vector<MeasuredBlock> blocks;
+  std::vector<size_t> first_row_indexes;
   ArrayExtents extents{.shapes = std::vector<FieldShape>(schema.keys.size())};
   FIDELIS_TRY(view.scan->run_scan<MeasuredBlock>(
-      [&](RowBlock& block) -> Result<MeasuredBlock> {
-        ArrayExtents block_extents = FIDELIS_TRY(measure_block(schema, block));
-        return MeasuredBlock{std::move(block), std::move(block_extents)};
-      },
+      [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
       [&](MeasuredBlock measured) {
-        measured.first_row_index = extents.row_count;
+        if (measured.extents.row_count == 0) return Status();
+        first_row_indexes.push_back(extents.row_count);
         extents.add_extents(measured.extents);
-        if (measured.extents.row_count > 0) blocks.push_back(std::move(measured));
+        blocks.push_back(std::move(measured));
         return Status();
       }));
   ArraySet arrays = allocate_arrays(schema, extents, blocks.size());
   FIDELIS_TRY(pool.run_parallel(blocks.size(), [&](size_t index) {
     const MeasuredBlock measured = std::move(blocks[index]);
-    return write_block_arrays(schema, measured.block, measured.first_row_index, index, arrays);
+    return write_block_arrays(schema, measured, first_row_indexes[index], index, arrays);
   }));
   return arrays;
 }
@@ -37,10 +31,10 @@ Status scan_arrays(const View& view, const std::function<Status(ArraySet)>& cons
   const ArraySchema schema(view.plan);
   return view.scan->run_scan<ArraySet>(
       [&](RowBlock& block) -> Result<ArraySet> {
-        const ArrayExtents extents = FIDELIS_TRY(measure_block(schema, block));
-        if (extents.row_count == 0) return ArraySet();
-        ArraySet arrays = allocate_arrays(schema, extents, 1);
-        FIDELIS_TRY(write_block_arrays(schema, block, 0, 0, arrays));
+        const MeasuredBlock measured = FIDELIS_TRY(measure_block(schema, std::move(block)));
+        if (measured.extents.row_count == 0) return ArraySet();
+        ArraySet arrays = allocate_arrays(schema, measured.extents, 1);
+        FIDELIS_TRY(write_block_arrays(schema, measured, 0, 0, arrays));
         return arrays;
       },
       [&](ArraySet arrays) { return arrays.empty() ? Status() : consume(std::move(arrays)); });

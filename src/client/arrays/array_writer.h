@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/arrays/array.h"
-#include "client/arrays/array_extents.h"
+#include "client/arrays/measured_block.h"
 
 namespace fidelis {
 
@@ -9,7 +9,7 @@ namespace fidelis {
 /// `part_index`. The arrays were allocated for extents that cover the block. Blocks with different
 /// rows and parts may be written concurrently.
 /// Errors: kFailedPrecondition when records store one key with incompatible types.
-Status write_block_arrays(const ArraySchema& schema, const RowBlock& block, size_t first_row_index,
-                          size_t part_index, ArraySet& arrays);
+Status write_block_arrays(const ArraySchema& schema, const MeasuredBlock& block,
+                          size_t first_row_index, size_t part_index, ArraySet& arrays);
 
 }  // namespace fidelis

@@ -88,7 +88,7 @@ bool KeyWriter::append_cells(const FieldCells& cells, size_t cell_count) {
     return false;
   } else if (strings_ != nullptr) {
     for (size_t index = 0; index < cell_count; ++index) {
-      append_string_cell(view_as_text(cells.get_cell(index).data));
+      write_string_cell(cell_index_ + index, view_as_text(cells.get_cell(index).data));
     }
   } else {
     uint8_t* const output = array_.data.data() + (cell_index_ * shape_.get_cell_size());
@@ -97,8 +97,6 @@ bool KeyWriter::append_cells(const FieldCells& cells, size_t cell_count) {
     unconverted_cell_count_ += cell_count;
   }
   cell_index_ += cell_count;
-  // Enough cells for vector loops, and few enough to be in the cache still.
-  constexpr size_t kStepCellCount = 512;
   if (unconverted_cell_count_ >= kStepCellCount) convert_cells();
   return true;
 }
@@ -120,23 +118,20 @@ void KeyWriter::append_missing_cells(size_t cell_count) {
     std::memset(mask_ + (first_cell_index * shape_.value_count), 1, value_count);
     std::memset(phased_ + first_cell_index, 0, cell_count);
   }
-  if (strings_ != nullptr) {
-    for (size_t index = 0; index < value_count; ++index) strings_->append_value(view_as_bytes("."));
-    return;
-  }
   uint8_t* const output = array_.data.data() + (first_cell_index * shape_.get_cell_size());
   if (shape_.type == ValueType::kFloat)
     return fill_missing_values(shape_.type, value_count, output);
-  std::memset(output, array_.type == ElementType::kBool ? 0 : -1,
-              cell_count * shape_.get_cell_size());
+  const int missing_byte = strings_ != nullptr ? '.' : array_.type == ElementType::kBool ? 0 : -1;
+  std::memset(output, missing_byte, cell_count * shape_.get_cell_size());
 }
 
-void KeyWriter::append_string_cell(std::string_view text) {
+void KeyWriter::write_string_cell(size_t cell_index, std::string_view text) {
+  uint8_t* const elements = array_.data.data() + (cell_index * shape_.value_count);
   text = text.substr(0, text.find('\0'));
   if (text.empty()) text = ".";
   for (size_t index = 0; index < shape_.value_count; ++index) {
     const std::string_view value = key_.is_scalar() ? text : text.substr(0, text.find(','));
-    strings_->append_value(view_as_bytes(value));
+    elements[index] = encode_string_element(view_as_bytes(value), *strings_);
     text.remove_prefix(std::min(value.size() + 1, text.size()));
   }
 }

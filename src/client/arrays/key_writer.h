@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/arrays/array.h"
-#include "client/arrays/array_extents.h"
+#include "client/arrays/array_schema.h"
 #include "client/view/merged_row.h"
 
 namespace fidelis {
@@ -10,6 +10,9 @@ namespace fidelis {
 /// one sample, or for the whole row in INFO; cells are counted from the start of the array.
 class KeyWriter {
  public:
+  /// Cells are converted in steps of this many: enough for vector loops, and still in the cache.
+  static constexpr size_t kStepCellCount = 512;
+
   /// Strings go to part `part_index` of the array. The arguments must outlive the writer.
   KeyWriter(const ArrayKey& key, ArraySet& arrays, size_t array_index, size_t part_index,
             size_t first_row_index);
@@ -24,7 +27,7 @@ class KeyWriter {
 
  private:
   void append_missing_cells(size_t cell_count);
-  void append_string_cell(std::string_view text);
+  void write_string_cell(size_t cell_index, std::string_view text);
   template <typename T>
   void convert_integers(size_t cell_count);
 

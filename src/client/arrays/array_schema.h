@@ -2,8 +2,6 @@
 
 #include <vector>
 
-#include "base/result.h"
-#include "client/scan/row_block.h"
 #include "client/view/view_plan.h"
 
 namespace fidelis {
@@ -32,20 +30,6 @@ struct ArraySchema {
   std::vector<int32_t> filter_indexes;
   std::vector<std::string> filter_names;
 };
-
-/// The sizes that arrays need to hold some rows.
-struct ArrayExtents {
-  size_t row_count = 0;
-  uint32_t allele_count = 1;
-  /// By ArraySchema::keys: the widest type and the longest vector. The length of a string vector
-  /// counts its comma-separated values.
-  std::vector<FieldShape> shapes;
-
-  void add_extents(const ArrayExtents& other);
-};
-
-/// Errors: those of visit_block_records().
-Result<ArrayExtents> measure_block(const ArraySchema& schema, const RowBlock& block);
 
 /// Returns the element of `indexes`, or kNoKey outside it.
 inline int32_t find_index(const std::vector<int32_t>& indexes, int32_t key_index) {
