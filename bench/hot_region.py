@@ -11,8 +11,8 @@ HOT_OPTIONS = ("--classes=region/all", "--zipf=100")
 OTHER_OPTIONS = ("--classes=variant/all,region/gt", "--zipf=0", "--rate=50")
 
 
-def measure_hot_region(store: LoadedStore) -> None:
-    hot_users, other_users = slice(HOT_SCAN_COUNT), slice(HOT_SCAN_COUNT, None)
+def measure_hot_region(store: LoadedStore, hot_user_count: int) -> None:
+    hot_users, other_users = slice(hot_user_count), slice(hot_user_count, None)
     before = store.read_node_counters(drops_caches=True)
     burst = store.run_load(
         *HOT_OPTIONS,
@@ -26,7 +26,8 @@ def measure_hot_region(store: LoadedStore) -> None:
     print(
         f"  {burst.get_seconds():.2f} s; "
         f"disk bytes / region bytes = {disk_bytes / burst.records[0].useful_bytes:.2f}; "
-        f"busiest egress / mean = {max(sent_bytes) * len(sent_bytes) / sum(sent_bytes):.2f}"
+        f"busiest egress / mean = {max(sent_bytes) * len(sent_bytes) / sum(sent_bytes):.2f}",
+        flush=True,
     )
 
     store.read_node_counters(drops_caches=True)
@@ -49,13 +50,19 @@ def measure_hot_region(store: LoadedStore) -> None:
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--sharing", nargs="+", choices=("off", "on"), default=["off", "on"])
+    parser.add_argument(
+        "--hot-users",
+        type=int,
+        default=HOT_SCAN_COUNT,
+        help="users who share the hot scans; each connects to every node, so use few on 400",
+    )
     add_ingest_option(parser)
     arguments = parser.parse_args()
     with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
         for sharing in arguments.sharing:
             print(f"read sharing {sharing}", flush=True)
             store.restart_nodes({"share_reads": sharing == "on"})
-            measure_hot_region(store)
+            measure_hot_region(store, arguments.hot_users)
 
 
 if __name__ == "__main__":
