@@ -49,18 +49,16 @@ Measurement = Callable[[], float]
 
 
 def hash_records(command: list[object]) -> str:
-    with (
-        subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as source,
-        subprocess.Popen(
-            ["bcftools", "view", "-H"], stdin=source.stdout, stdout=subprocess.PIPE
-        ) as text,
-    ):
-        assert text.stdout is not None
+    """Returns the digest of what follows the header of the uncompressed BCF that `command` writes."""
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        # The magic number, then the size of the header's text.
+        process.stdout.read(int.from_bytes(process.stdout.read(9)[5:], "little"))
         digest = hashlib.sha256()
-        while block := text.stdout.read(1 << 20):
+        while block := process.stdout.read(1 << 20):
             digest.update(block)
-    if source.returncode != 0 or text.returncode != 0:
-        raise RuntimeError(f"failed: {command}")
+    if process.returncode != 0:
+        raise RuntimeError(f"exit code {process.returncode}: {command}")
     return digest.hexdigest()
 
 

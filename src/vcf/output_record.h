@@ -29,6 +29,8 @@ struct OutputSite {
 struct OutputField {
   int32_t key_index = 0;
   FieldShape shape;
+
+  bool operator==(const OutputField&) const = default;
 };
 
 /// The cells of one field for consecutive samples, laid out as in BCF.

@@ -67,6 +67,11 @@ class ValueTextWriter {
  public:
   uint8_t* write_vector(uint8_t* output, uint8_t separator, FieldShape shape,
                         const uint8_t* values) const {
+    // Most alleles.
+    if (shape == FieldShape{ValueType::kChar, 1} && values[0] >= ' ') {
+      store_unaligned(output, static_cast<uint16_t>(separator | (values[0] << 8)));
+      return output + 2;
+    }
     uint8_t* const end =
         !has_integer_words(shape) ? internal::write_wide_vector(output + 1, shape, values)
         : shape.type == ValueType::kInt8

@@ -11,27 +11,35 @@ namespace fidelis {
 class VcfFormatter {
  public:
   /// Both arguments must outlive the formatter.
-  VcfFormatter(const OutputHeader& header, OutputBuffer& output)
-      : header_(header), output_(output) {}
+  VcfFormatter(const OutputHeader& header, OutputBuffer& output);
 
   /// Errors: kCorruption for invalid typed values or an index that the header lacks.
   Status append_record(const OutputRecord& record);
 
  private:
-  /// These return false for invalid bytes.
-  bool append_filters(const OutputSite& site);
-  bool append_info(const OutputSite& site);
-  bool append_key(char separator, int32_t key_index);
+  /// Bounds the text of the first eight columns but CHROM, and what writing it may overwrite.
+  size_t get_max_site_text_size(const OutputSite& site) const;
+  /// These return the end of their text, or nullptr for invalid bytes.
+  uint8_t* write_id_and_alleles(uint8_t* text, const OutputSite& site) const;
+  uint8_t* write_filters(uint8_t* text, const OutputSite& site) const;
+  uint8_t* write_info(uint8_t* text, const OutputSite& site) const;
+  uint8_t* write_key(uint8_t* text, char separator, int32_t key_index) const;
+  uint8_t* write_value(uint8_t* text, char separator, const TypedValue& value) const;
 
-  void append_id_and_alleles(const OutputSite& site);
-  void append_value(char separator, const TypedValue& value);
+  void update_format(std::span<const OutputField> fields);
   void append_samples(const OutputRecord& record);
 
   const OutputHeader& header_;
   OutputBuffer& output_;
   const ValueTextWriter value_writer_;
   SampleTextWriter sample_writer_;
+  size_t max_key_size_ = 0;
+
+  /// The FORMAT of the latest record, which the next one usually shares.
+  std::vector<OutputField> fields_;
+  std::string format_text_;
   std::vector<FieldCursor> cursors_;
+  size_t max_sample_text_size_ = 0;
 };
 
 }  // namespace fidelis

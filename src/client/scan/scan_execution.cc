@@ -77,6 +77,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     queues.push_back(&streams.back().get_rows());
   }
 
+  const size_t thread_count = resources_.options.thread_pool->get_max_thread_count();
   while (results_.get_status()) {
     uint64_t site_count = 0;
     for (size_t i = 0; i < streams.size(); ++i) {
@@ -89,8 +90,9 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
     } else {
-      auto slices = window_.can_add_block() ? cut_block(queues, limits_.target_block_size_bytes)
-                                            : std::nullopt;
+      auto slices = window_.can_add_block()
+                        ? cut_block(queues, window_.get_target_block_size(thread_count))
+                        : std::nullopt;
       const bool has_block = slices.has_value();
       if (has_block) submit_block(std::move(*slices), process);
       // Also between blocks, because each response makes room for another request.

@@ -8,7 +8,8 @@
 namespace fidelis {
 
 /// Appends the output rows of `block` as uncompressed BCF. `output` retains the cell storage that
-/// it refers to. Thread-safe. Errors: those of visit_block_records() and append_bcf_record().
+/// it refers to, and must not outlive `plan`. Thread-safe. Errors: those of visit_block_records()
+/// and append_bcf_record().
 Status append_bcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output);
 
 }  // namespace fidelis

@@ -14,37 +14,14 @@ Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
     for (const BatchMapping& batch : plan_.batches)
       record.segment_sample_counts.push_back(batch.sample_count);
   }
-  if (plan_.batches.size() == 1) {
-    use_stored_cells(row.sources[0], record);
-  } else {
-    record.fields.clear();
-    record.segments.clear();
-    source_fields_.clear();
-    for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
-    FIDELIS_TRY(choose_shapes(record));
-    convert_segments(record);
-  }
-  if (!plan_.sample_order.empty()) reorder_samples(record);
+  record.fields.clear();
+  record.segments.clear();
+  source_fields_.clear();
+  for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
+  FIDELIS_TRY(choose_shapes(record));
+  convert_segments(record);
+  if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
   return {};
-}
-
-void CellMerger::use_stored_cells(const SiteSource& source, OutputRecord& record) const {
-  const FieldColumn* const columns = block_.batches[0].cells.columns.data();
-  const FieldMapping* const mappings = plan_.batches[0].fields.data();
-  const RecordFormat& format = get_sites(block_, source).get_format(source.site_index);
-  // The sizes rarely change from row to row, so this costs less than appending.
-  record.fields.resize(std::min(format.size(), block_.batches[0].cells.columns.size()));
-  record.segments.resize(record.fields.size());
-  OutputField* output_field = record.fields.data();
-  CellSegment* segment = record.segments.data();
-  for (const RecordField& field : format) {
-    const FieldMapping& mapping = mappings[field.field_id];
-    if (mapping.column_index == kNoColumn) continue;
-    *output_field++ = {mapping.key_index, field.shape};
-    *segment++ = {columns[mapping.column_index].rows[source.site_index], false};
-  }
-  record.fields.resize(output_field - record.fields.data());
-  record.segments.resize(record.fields.size());
 }
 
 Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource& source) {
@@ -109,37 +86,46 @@ void CellMerger::convert_segments(OutputRecord& record) {
   CellSegment* segment = record.segments.data();
   for (const OutputField& field : record.fields) {
     for (const BatchMapping& batch : plan_.batches) {
-      if (segment->data == nullptr) {
-        uint8_t* const cells =
-            arena_.allocate_bytes(batch.sample_count * field.shape.get_cell_size());
-        fill_missing_cells(field.shape, field.key_index == plan_.header.genotype_key_index,
-                           batch.sample_count, cells);
-        *segment = {cells, true};
-      }
+      if (segment->data == nullptr) *segment = get_missing_cells(field, batch.sample_count);
       ++segment;
     }
   }
 }
 
-void CellMerger::reorder_samples(OutputRecord& record) {
+CellSegment CellMerger::get_missing_cells(const OutputField& field, uint32_t sample_count) {
+  const bool is_genotype = field.key_index == plan_.header.genotype_key_index;
+  MissingRow& latest =
+      missing_rows_[(field.key_index + (7 * field.shape.value_count)) % missing_rows_.size()];
+  if (latest.cells == nullptr || latest.field.key_index != field.key_index ||
+      latest.field.shape != field.shape) {
+    latest = {field, plan_.missing_cells->find_cells(field.shape, is_genotype)};
+  }
+  if (latest.cells != nullptr) return {latest.cells, false};
+  uint8_t* const cells = arena_.allocate_bytes(sample_count * field.shape.get_cell_size());
+  fill_missing_cells(field.shape, is_genotype, sample_count, cells);
+  return {cells, true};
+}
+
+void reorder_samples(std::span<const uint32_t> sample_order, ScratchArena& arena,
+                     OutputRecord& record) {
   const size_t segment_count = record.segment_sample_counts.size();
   for (size_t index = 0; index < record.fields.size(); ++index) {
     const size_t cell_size = record.fields[index].shape.get_cell_size();
     const uint8_t* input = record.get_segment(index, 0).data;
-    uint8_t* const output = arena_.allocate_bytes(plan_.sample_count * cell_size);
+    uint8_t* const output = arena.allocate_bytes(sample_order.size() * cell_size);
     if (segment_count > 1) {
-      uint8_t* end = arena_.allocate_bytes(plan_.sample_count * cell_size);
+      uint8_t* end = arena.allocate_bytes(sample_order.size() * cell_size);
       input = end;
       for (size_t segment = 0; segment < segment_count; ++segment) {
         end = std::copy_n(record.get_segment(index, segment).data,
                           record.segment_sample_counts[segment] * cell_size, end);
       }
     }
-    if (cell_size > 0) gather_cells(input, cell_size, plan_.sample_order, output);
+    if (cell_size > 0) gather_cells(input, cell_size, sample_order, output);
     record.segments[index] = {output, true};
   }
   record.segments.resize(record.fields.size());
-  record.segment_sample_counts.assign(1, plan_.sample_count);
+  record.segment_sample_counts.assign(1, sample_order.size());
 }
 
 }  // namespace fidelis

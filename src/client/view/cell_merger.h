@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "base/result.h"
@@ -30,17 +31,26 @@ class CellMerger {
     FieldCells cells;
     bool is_temporary;
   };
+  struct MissingRow {
+    OutputField field;
+    const uint8_t* cells = nullptr;
+  };
 
-  void use_stored_cells(const SiteSource& source, OutputRecord& record) const;
   Status collect_source_fields(const MergedRow& row, const SiteSource& source);
   Status choose_shapes(OutputRecord& record) const;
   void convert_segments(OutputRecord& record);
-  void reorder_samples(OutputRecord& record);
+  CellSegment get_missing_cells(const OutputField& field, uint32_t sample_count);
 
   const ViewPlan& plan_;
   const RowBlock& block_;
   ScratchArena arena_;
   std::vector<SourceField> source_fields_;
+  /// A direct-mapped cache of ViewPlan::missing_cells, which takes a lock.
+  std::array<MissingRow, 64> missing_rows_;
 };
+
+/// Replaces the segments of `record` by one per field in `arena`, in ViewPlan::sample_order.
+void reorder_samples(std::span<const uint32_t> sample_order, ScratchArena& arena,
+                     OutputRecord& record);
 
 }  // namespace fidelis

@@ -48,9 +48,8 @@ inline size_t get_max_pair_size(size_t value_count) {
 }
 
 /// Bounds what write_subset_info() writes.
-inline size_t get_max_subset_info_size(size_t info_size_bytes, size_t pair_count,
-                                       size_t allele_count) {
-  return info_size_bytes + (pair_count * get_max_pair_size(allele_count));
+inline size_t get_max_subset_info_size(const OutputSite& site) {
+  return site.info.size() + (site.info_pair_count * get_max_pair_size(site.allele_count));
 }
 
 /// Writes the stored `info` of a single batch as SiteMode::kSubset returns it, and advances

@@ -6,10 +6,41 @@
 #include "client/view/allele_merge.h"
 #include "client/view/cell_merger.h"
 #include "client/view/site_merger.h"
+#include "client/view/stored_rows.h"
 
 namespace fidelis {
 namespace {
 
+Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
+                            const std::function<Status(const OutputRecord&)>& visit_record) {
+  StoredRows rows(plan, block);
+  ScratchArena arena;
+  OutputRecord record{.segment_sample_counts = {plan.sample_count}};
+  uint32_t format_index = std::numeric_limits<uint32_t>::max();
+  return rows.visit_rows([&](const StoredRow& row) {
+    arena.release_bytes();
+    const std::vector<StoredField>& fields = rows.get_formats()[row.format_index];
+    if (std::exchange(format_index, row.format_index) != row.format_index) {
+      record.fields.clear();
+      for (const StoredField& stored : fields) record.fields.push_back(stored.field);
+      record.segments.resize(fields.size());
+    }
+    CellSegment* segment = record.segments.data();
+    for (const StoredField& stored : fields) *segment++ = {stored.rows[row.site_index], false};
+    if (!plan.sample_order.empty()) reorder_samples(plan.sample_order, arena, record);
+    record.site = row.site;
+    if (rows.recomputes_info()) {
+      uint8_t* const start = arena.allocate_bytes(get_max_subset_info_size(row.site));
+      uint8_t* end = start;
+      record.site.info_pair_count =
+          write_subset_info(end, plan.info_actions, row.site.info, row.allele_counts);
+      record.site.info = {start, end};
+    }
+    return visit_record(record);
+  });
+}
+
+/// Builds the records of several batches.
 class RecordBuilder {
  public:
   RecordBuilder(const ViewPlan& plan, const RowBlock& block,
@@ -20,7 +51,7 @@ class RecordBuilder {
         site_merger_(plan, block),
         cell_merger_(plan, block) {}
 
-  Status visit_stored_rows() {
+  Status visit_rows() {
     MergedRow row;
     for (uint32_t row_index = 0; row_index < block_.row_count; ++row_index) {
       load_row(row_index, row);
@@ -92,10 +123,11 @@ class RecordBuilder {
 
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
                            const std::function<Status(const OutputRecord&)>& visit_record) {
-  FIDELIS_TRY(plan.map_contig_index(block.contig_index));
+  FIDELIS_TRY(plan.check_contig_index(block.contig_index));
+  if (plan.batches.size() == 1) return visit_stored_records(plan, block, visit_record);
   RecordBuilder builder(plan, block, visit_record);
-  const bool merges_alleles = plan.options.merges_alleles && plan.batches.size() > 1;
-  return merges_alleles ? builder.visit_rows_with_merged_alleles() : builder.visit_stored_rows();
+  return plan.options.merges_alleles ? builder.visit_rows_with_merged_alleles()
+                                     : builder.visit_rows();
 }
 
 }  // namespace fidelis

@@ -22,37 +22,18 @@ void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> alle
                             OutputSite& site) {
   const SiteSource& source = row.sources[0];
   const SiteBlock& sites = get_sites(block_, source);
-  const InfoColumn& info = get_info_column(source);
   const uint32_t index = source.site_index;
   site = {.contig_index = plan_.contig_indexes[block_.contig_index],
           .position = sites.positions[index],
           .reference_length = row.reference_length,
           .quality_bits = sites.quality_bits[index],
           .allele_count = row.allele_count,
-          .info_pair_count = info.pair_counts[index],
           .id = sites.ids.get_value(index),
-          .alleles = row.alleles.empty() ? sites.alleles.get_value(index) : ByteSpan(row.alleles),
-          .filters = sites.filters.get_value(index),
-          .info = info.pairs.get_value(index)};
-  if (plan_.site_mode == SiteMode::kSubset) recompute_info(allele_counts, site);
-  if (plan_.site_mode != SiteMode::kMerged) return;
+          .alleles = row.alleles.empty() ? sites.alleles.get_value(index) : ByteSpan(row.alleles)};
   merge_ids(row, site);
   merge_qualities(row, site);
   merge_filters(row, site);
   merge_info(row, allele_counts, site);
-}
-
-const InfoColumn& SiteMerger::get_info_column(const SiteSource& source) const {
-  return plan_.options.get_info_column(get_sites(block_, source));
-}
-
-void SiteMerger::recompute_info(std::span<const uint32_t> allele_counts, OutputSite& site) {
-  uint8_t* const start = reserve_bytes(
-      info_,
-      get_max_subset_info_size(site.info.size(), site.info_pair_count, allele_counts.size()));
-  uint8_t* end = start;
-  site.info_pair_count = write_subset_info(end, plan_.info_actions, site.info, allele_counts);
-  site.info = {start, end};
 }
 
 void SiteMerger::merge_ids(const MergedRow& row, OutputSite& site) {
@@ -107,7 +88,8 @@ void SiteMerger::merge_filters(const MergedRow& row, OutputSite& site) {
 
 void SiteMerger::collect_candidates(const SiteSource& source, bool is_first_source) {
   visit_info_pairs(
-      get_info_column(source).pairs.get_value(source.site_index), [&](const InfoPair& pair) {
+      plan_.options.get_info_column(get_sites(block_, source)).pairs.get_value(source.site_index),
+      [&](const InfoPair& pair) {
         const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair.key_index);
         const InfoAction action = plan_.get_info_action(key_index);
         const bool is_candidate =

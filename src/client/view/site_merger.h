@@ -9,7 +9,8 @@
 
 namespace fidelis {
 
-/// Computes the site columns of rows; docs/querying.md has the rules. Not thread-safe.
+/// Computes the site columns of rows across batches; docs/querying.md has the rules. Not
+/// thread-safe.
 class SiteMerger {
  public:
   /// Both arguments must outlive the merger.
@@ -26,8 +27,6 @@ class SiteMerger {
     size_t source_count;
   };
 
-  const InfoColumn& get_info_column(const SiteSource& source) const;
-  void recompute_info(std::span<const uint32_t> allele_counts, OutputSite& site);
   void merge_ids(const MergedRow& row, OutputSite& site);
   void merge_qualities(const MergedRow& row, OutputSite& site) const;
   void merge_filters(const MergedRow& row, OutputSite& site);

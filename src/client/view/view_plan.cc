@@ -139,8 +139,8 @@ void build_header(ViewPlan& plan, const ScanSnapshot& snapshot, const HeaderMerg
 
 }  // namespace
 
-Result<int32_t> ViewPlan::map_contig_index(uint32_t snapshot_index) const {
-  if (contig_indexes[snapshot_index] != kNoKey) return contig_indexes[snapshot_index];
+Status ViewPlan::check_contig_index(uint32_t snapshot_index) const {
+  if (contig_indexes[snapshot_index] != kNoKey) return {};
   return make_error(ErrorCode::kCorruption, "no batch header defines contig_index={}",
                     snapshot_index);
 }
@@ -150,11 +150,14 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, const ViewOptions& options
   ViewPlan plan{.options = options, .site_mode = choose_site_mode(snapshot, options)};
   HeaderMerger merger;
   bool reads_genotypes = false;
+  uint32_t max_sample_count = 0;
   for (const ScanBatch& batch : snapshot.batches) {
     plan.batches.push_back(map_batch(batch, options, merger));
     plan.sample_count += plan.batches.back().sample_count;
+    max_sample_count = std::max(max_sample_count, plan.batches.back().sample_count);
     reads_genotypes |= plan.batches.back().genotype_column_index != kNoColumn;
   }
+  plan.missing_cells = std::make_shared<MissingCells>(max_sample_count);
   plan.counts_alleles =
       reads_genotypes && options.includes_info && plan.site_mode != SiteMode::kUnchanged;
   if (plan.counts_alleles) define_computed_keys(plan, snapshot, merger);

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "client/scan/scan_snapshot.h"
+#include "client/view/missing_cells.h"
 #include "client/view/view_options.h"
 #include "vcf/output_header.h"
 
@@ -87,6 +88,8 @@ struct ViewPlan {
   /// Per output sample, its index among the selected samples in batch order. Empty when the two
   /// orders are the same.
   std::vector<uint32_t> sample_order;
+  /// For the batches that lack a row or a field.
+  std::shared_ptr<MissingCells> missing_cells;
 
   /// By output key index.
   std::vector<InfoAction> info_actions;
@@ -98,7 +101,7 @@ struct ViewPlan {
   int32_t unlisted_count_key_index = kNoKey;
 
   /// Errors: kCorruption when no batch header defines the contig.
-  Result<int32_t> map_contig_index(uint32_t snapshot_index) const;
+  Status check_contig_index(uint32_t snapshot_index) const;
   InfoAction get_info_action(int32_t key_index) const {
     return find_info_action(info_actions, key_index);
   }

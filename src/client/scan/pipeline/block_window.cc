@@ -13,10 +13,16 @@ bool BlockWindow::can_add_block() {
 }
 
 void BlockWindow::add_block(uint64_t size_bytes, uint64_t segment_bytes) {
+  segment_bytes_ = segment_bytes;
   limit_bytes_ =
       std::min(limits_.min_output_size_bytes + segment_bytes, limits_.max_output_size_bytes);
   size_bytes_ += size_bytes;
   ++running_count_;
+}
+
+uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
+  return std::max(limits_.target_block_size_bytes,
+                  std::min(segment_bytes_, limits_.max_output_size_bytes / 4) / thread_count);
 }
 
 bool BlockWindow::finish_processing() {

@@ -14,11 +14,14 @@ class BlockWindow {
   /// `limits` must outlive the window.
   explicit BlockWindow(const ScanLimits& limits) : limits_(limits) {}
 
-  /// These two are for the control thread. After false, a later call below returns true.
+  /// These three are for the control thread. After false, a later call below returns true.
   bool can_add_block();
   /// `segment_bytes` is the size of the segments that the block ends in. Leaving room for them
   /// lets the decoding of the next ones overlap the consumer.
   void add_block(uint64_t size_bytes, uint64_t segment_bytes);
+  /// Returns how large the next block should be. Segments too large for a core's cache are cut into
+  /// no more blocks than there are threads, because each block wakes the consumer.
+  uint64_t get_target_block_size(size_t thread_count) const;
 
   /// These two return whether the caller has to wake the control thread.
   bool finish_processing();
@@ -31,6 +34,7 @@ class BlockWindow {
   bool take_wake_up();
 
   const ScanLimits& limits_;
+  uint64_t segment_bytes_ = 0;
   std::atomic<size_t> running_count_ = 0;
   std::atomic<uint64_t> size_bytes_ = 0;
   std::atomic<uint64_t> limit_bytes_ = 0;
