@@ -76,7 +76,7 @@ InfoColumn compute_subset_info(const ViewPlan& plan, const RowBlock& block) {
 
 Status measure_stored_rows(const ArraySchema& schema, MeasuredBlock& measured) {
   const ViewPlan& plan = schema.plan;
-  FIDELIS_TRY(plan.map_contig_index(measured.block.contig_index));
+  FIDELIS_TRY(plan.check_contig_index(measured.block.contig_index));
   const BatchRows& rows = measured.block.batches[0];
   measured.sites = rows.sites;
   if (plan.site_mode == SiteMode::kSubset) {
