@@ -2,9 +2,8 @@
 
 #include <algorithm>
 
-#include "client/view/allele_counts.h"
 #include "client/view/record_builder.h"
-#include "client/view/site_merger.h"
+#include "client/view/stored_rows.h"
 
 namespace fidelis {
 namespace {
@@ -58,19 +57,20 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
   });
 }
 
-InfoColumn compute_subset_info(const ViewPlan& plan, const RowBlock& block) {
+Result<InfoColumn> compute_subset_info(const ViewPlan& plan, const RowBlock& block) {
   InfoColumn info;
-  SiteMerger merger(plan, block);
-  MergedRow row{.sources = {{}}};
-  std::vector<uint32_t> allele_counts;
-  OutputSite site;
-  for (const uint16_t allele_count : block.batches[0].sites->allele_counts) {
-    row.allele_count = allele_count;
-    if (plan.counts_alleles) count_row_alleles(plan, block, row, allele_counts);
-    merger.merge_site(row, allele_counts, site);
-    append_info(site, info);
-    ++row.sources[0].site_index;
-  }
+  Bytes& bytes = info.pairs.bytes;
+  FIDELIS_TRY(StoredRows(plan, block).visit_rows([&](const StoredRow& row) {
+    const size_t offset = info.pairs.offsets.back();
+    const size_t max_end = offset + get_max_subset_info_size(row.site);
+    if (bytes.size() < max_end) bytes.resize(2 * max_end);
+    uint8_t* end = bytes.data() + offset;
+    info.pair_counts.push_back(
+        write_subset_info(end, plan.info_actions, row.site.info, row.allele_counts));
+    info.pairs.offsets.push_back(end - bytes.data());
+    return Status();
+  }));
+  bytes.resize(info.pairs.offsets.back());
   return info;
 }
 
@@ -80,7 +80,7 @@ Status measure_stored_rows(const ArraySchema& schema, MeasuredBlock& measured) {
   const BatchRows& rows = measured.block.batches[0];
   measured.sites = rows.sites;
   if (plan.site_mode == SiteMode::kSubset) {
-    measured.computed_info = compute_subset_info(plan, measured.block);
+    measured.computed_info = FIDELIS_TRY(compute_subset_info(plan, measured.block));
   }
   for (const FieldMapping& field : plan.batches[0].fields) {
     if (field.column_index == kNoColumn) continue;
