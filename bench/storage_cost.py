@@ -29,9 +29,11 @@ def report_cost(store: BenchmarkStore, name: str, path: Path, *, compares_zarr: 
     with store.hold_batch(path) as (_, stats):
         store.cluster.wait_for_chunks(timeout=3600)
         disk_bytes = store.measure_node_bytes() - empty_bytes
+        # The ingest only estimates the size of the position-major chunks.
+        position_bytes = int(store.cluster.get_status()["storage"]["position_major_bytes"])
         for layout in ("position", "sample"):
             store.check_batch(path, f"--layout={layout}")
-    sizes = stats["stored_bytes"]
+    sizes = stats["stored_bytes"] | {"position_major": position_bytes}
     payload_bytes = sum(sizes.values())
     layout_bytes = sizes["sample_major"] + sizes["site"] / 2
     written_bytes = stats["written_bytes"] + sizes["position_major"] + sizes["site"] / 2

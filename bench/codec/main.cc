@@ -120,8 +120,8 @@ class CodecBenchmark {
       for (const CellBlock& cells : input_.blocks)
         segments.emplace_back(FIDELIS_TRY(encoder.encode_segment(slice_tile(cells))));
       tile.encoded = FIDELIS_TRY(encoder.build_tile(std::move(segments)));
-      tile.chunks[0] =
-          FIDELIS_TRY(open_chunk(tile.encoded.sample_major_chunk, tile.encoded.sample_major));
+      tile.chunks[0] = FIDELIS_TRY(open_chunk(
+          FIDELIS_TRY(tile.encoded.sample_major_chunk.load_all()), tile.encoded.sample_major));
     }
     return {};
   }

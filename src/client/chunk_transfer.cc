@@ -11,15 +11,19 @@ namespace {
 /// 4 parts of 2 MiB keep a disk and a network link busy, and no call occupies either for long.
 constexpr uint64_t kPartPageCount = 512;
 constexpr size_t kMaxPendingPartCount = 4;
+static_assert((kMaxPendingPartCount + 1) * kPartPageCount * kPageBytes == kMaxTransferMemoryBytes);
 /// Long, because background classes wait behind scans; a dead peer fails much earlier.
 constexpr Duration kPartTimeout = 120s;
+
+template <typename Response>
+using PendingReply = std::future<Result<Reply<Response>>>;
 
 /// Splits `pages` into parts and keeps a window of calls pending. `start_part` returns the call's
 /// future; `finish_part` gets the replies in order.
 template <typename StartPart, typename FinishPart>
 Status transfer_parts(PageRange pages, const TransferOptions& options, StartPart start_part,
                       FinishPart finish_part) {
-  std::deque<std::pair<PageRange, decltype(start_part(pages))>> pending_parts;
+  std::deque<std::pair<PageRange, decltype(start_part(pages).take_value())>> pending_parts;
   uint64_t next_page = pages.first_page;
   while (next_page < pages.get_end_page() || !pending_parts.empty()) {
     if (options.is_cancelled && options.is_cancelled()) {
@@ -27,7 +31,7 @@ Status transfer_parts(PageRange pages, const TransferOptions& options, StartPart
     }
     while (next_page < pages.get_end_page() && pending_parts.size() < kMaxPendingPartCount) {
       const PageRange part{next_page, std::min(kPartPageCount, pages.get_end_page() - next_page)};
-      pending_parts.emplace_back(part, start_part(part));
+      pending_parts.emplace_back(part, FIDELIS_TRY(start_part(part)));
       next_page = part.get_end_page();
     }
     auto& [part, future] = pending_parts.front();
@@ -58,17 +62,17 @@ Result<std::string> find_node_address(const NodeEndpoints& nodes, uint32_t node_
 }
 
 Status write_chunk(RpcClient& rpc_client, const std::string& address, const proto::Stripe& stripe,
-                   uint32_t slot_index, bool is_secondary, ByteSpan payload,
+                   uint32_t slot_index, bool is_secondary, const ByteSource& payload,
                    const TransferOptions& options) {
   const ChunkKey chunk = make_chunk_key(stripe, slot_index, is_secondary);
   proto::WriteChunkRequest request;
   *request.mutable_chunk_id() = make_chunk_id(chunk);
   request.set_generation(get_chunk(stripe, slot_index, is_secondary).generation());
   request.set_traffic_class(options.traffic_class);
-  const auto start_part = [&](PageRange part) {
-    const ByteSpan remainder = payload.subspan(part.get_payload_range().offset);
-    const ByteSpan part_payload =
-        remainder.first(std::min<size_t>(remainder.size(), part.get_payload_range().size));
+  const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::Empty>> {
+    ByteRange range = part.get_payload_range();
+    range.size = std::min(range.size, payload.get_size() - range.offset);
+    const Buffer part_payload = FIDELIS_TRY(payload.load_range(range));
     request.set_first_page(part.first_page);
     return rpc_client.submit_call<proto::Empty>(
         address, request,
@@ -77,13 +81,13 @@ Status write_chunk(RpcClient& rpc_client, const std::string& address, const prot
   };
 
   // The final request carries the last part, so a small chunk takes one round trip.
-  const uint64_t page_count = get_page_count(payload.size());
+  const uint64_t page_count = get_page_count(payload.get_size());
   const uint64_t leading_page_count =
       page_count == 0 ? 0 : (page_count - 1) / kPartPageCount * kPartPageCount;
   FIDELIS_TRY(transfer_parts({0, leading_page_count}, options, start_part,
                              [](PageRange, const auto&) { return Status(); }));
   *request.mutable_final_stripe() = stripe;
-  FIDELIS_TRY(start_part({leading_page_count, page_count - leading_page_count}).get());
+  FIDELIS_TRY(FIDELIS_TRY(start_part({leading_page_count, page_count - leading_page_count})).get());
   return {};
 }
 
@@ -91,7 +95,7 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
                         ByteRange payload_range, const TransferOptions& options,
                         const ByteSink& write) {
   if (payload_range.size == 0) return {};
-  const auto start_part = [&](PageRange part) {
+  const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::ReadChunksResponse>> {
     proto::ReadChunksRequest request;
     request.set_traffic_class(options.traffic_class);
     proto::ChunkRead& read = *request.add_reads();

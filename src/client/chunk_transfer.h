@@ -14,6 +14,9 @@ namespace fidelis {
 
 using NodeEndpoints = google::protobuf::RepeatedPtrField<proto::NodeEndpoint>;
 
+/// The most that the parts of one transfer hold in memory.
+constexpr size_t kMaxTransferMemoryBytes = size_t{10} << 20;
+
 struct TransferOptions {
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
   /// Polled between parts; true ends the transfer with kCancelled. May be empty.
@@ -30,9 +33,10 @@ Result<std::string> find_node_address(const NodeEndpoints& nodes, uint32_t node_
 /// Writes `payload` as the given chunk of `stripe`, with the generation recorded there, and
 /// returns once it is durable. Repeating a write succeeds.
 /// Errors: kResourceExhausted for a full disk; kIoError for a failed one; kFailedPrecondition for
-/// a removed attempt or a tombstoned generation; kCorruption when the digest differs; the RPC's.
+/// a removed attempt or a tombstoned generation; kCorruption when the digest differs; the RPC's;
+/// those of `payload`.
 Status write_chunk(RpcClient& rpc_client, const std::string& address, const proto::Stripe& stripe,
-                   uint32_t slot_index, bool is_secondary, ByteSpan payload,
+                   uint32_t slot_index, bool is_secondary, const ByteSource& payload,
                    const TransferOptions& options);
 
 /// Passes `payload_range` of a chunk to `write`, each part after verifying its page checksums. A

@@ -10,6 +10,10 @@ constexpr uint64_t kFileSizeBytes = uint64_t{256} << 20;
 /// Shorter parts are collected before they are written.
 constexpr size_t kMinWriteSizeBytes = size_t{256} << 10;
 
+Error name_directory(const Error& error, const std::filesystem::path& directory) {
+  return error.add_context(fmt::format("cannot spill to spill-directory={}", directory.string()));
+}
+
 }  // namespace
 
 Result<Buffer> StoredBytes::load_bytes() const {
@@ -33,23 +37,53 @@ ByteSource StoredBytes::get_source() const {
           }};
 }
 
+Status SpillWriter::append_bytes(ByteSpan bytes) {
+  if (stored_.memory_ != nullptr || (pending_.empty() && bytes.size() >= kMinWriteSizeBytes))
+    return write_part(bytes);
+  fidelis::append_bytes(pending_, bytes);
+  if (pending_.size() < kMinWriteSizeBytes) return {};
+  FIDELIS_TRY(write_part(pending_));
+  pending_.clear();
+  return {};
+}
+
+Result<StoredBytes> SpillWriter::finish_bytes() && {
+  FIDELIS_TRY(write_part(pending_));
+  FIDELIS_CHECK(written_bytes_ == stored_.size_bytes_);
+  return std::move(stored_);
+}
+
+Status SpillWriter::write_part(ByteSpan part) {
+  FIDELIS_CHECK(part.size() <= stored_.size_bytes_ - written_bytes_);
+  const uint64_t offset = std::exchange(written_bytes_, written_bytes_ + part.size());
+  if (stored_.memory_ != nullptr) {
+    std::ranges::copy(part, stored_.memory_->data() + offset);
+    return {};
+  }
+  stored_.checksum_ = compute_crc32c(part, stored_.checksum_);
+  const Status status = stored_.file_->write_at(stored_.offset_ + offset, part);
+  return status ? status : name_directory(status.get_error(), *directory_);
+}
+
+Result<SpillWriter> SpillStore::create_writer(uint64_t size_bytes) {
+  return SpillWriter(try_reserve_memory(size_bytes) ? keep_in_memory(Buffer::allocate(size_bytes))
+                                                    : FIDELIS_TRY(reserve_file_range(size_bytes)),
+                     directory_);
+}
+
 Result<StoredBytes> SpillStore::store_bytes(Buffer bytes) {
   if (try_reserve_memory(bytes.size())) return keep_in_memory(std::move(bytes));
-  return spill_output(bytes.size(), [&](const ByteSink& write) { return write(bytes); });
+  SpillWriter writer(FIDELIS_TRY(reserve_file_range(bytes.size())), directory_);
+  FIDELIS_TRY(writer.append_bytes(bytes));
+  return std::move(writer).finish_bytes();
 }
 
 ByteStorage SpillStore::get_storage() {
   return [this](uint64_t size_bytes, const ByteProducer& produce) -> Result<ByteSource> {
-    return FIDELIS_TRY(store_output(size_bytes, produce)).get_source();
+    SpillWriter writer = FIDELIS_TRY(create_writer(size_bytes));
+    FIDELIS_TRY(produce([&](ByteSpan part) { return writer.append_bytes(part); }));
+    return FIDELIS_TRY(std::move(writer).finish_bytes()).get_source();
   };
-}
-
-Result<StoredBytes> SpillStore::store_output(uint64_t size_bytes, const ByteProducer& produce) {
-  if (!try_reserve_memory(size_bytes)) return spill_output(size_bytes, produce);
-  const Result<ByteSource> bytes = store_in_memory(size_bytes, produce);
-  if (bytes) return keep_in_memory(bytes->load_all().take_value());
-  memory_bytes_ -= size_bytes;
-  return bytes.get_error();
 }
 
 bool SpillStore::try_reserve_memory(size_t size_bytes) {
@@ -73,7 +107,7 @@ Result<StoredBytes> SpillStore::reserve_file_range(uint64_t size_bytes) {
   const std::lock_guard lock(open_file.mutex);
   if (open_file.file == nullptr || open_file.size_bytes >= kFileSizeBytes) {
     Result<File> file = File::create_temporary(directory_);
-    if (!file) return describe_failure(file.get_error());
+    if (!file) return name_directory(file.get_error(), directory_);
     open_file.file = std::make_shared<File>(file.take_value());
     open_file.size_bytes = 0;
   }
@@ -84,34 +118,6 @@ Result<StoredBytes> SpillStore::reserve_file_range(uint64_t size_bytes) {
   open_file.size_bytes += size_bytes;
   spilled_bytes_ += size_bytes;
   return stored;
-}
-
-Result<StoredBytes> SpillStore::spill_output(uint64_t size_bytes, const ByteProducer& produce) {
-  StoredBytes stored = FIDELIS_TRY(reserve_file_range(size_bytes));
-  uint64_t written_bytes = 0;
-  const auto write_part = [&](ByteSpan part) -> Status {
-    FIDELIS_CHECK(part.size() <= size_bytes - written_bytes);
-    stored.checksum_ = compute_crc32c(part, stored.checksum_);
-    const Status status = stored.file_->write_at(stored.offset_ + written_bytes, part);
-    written_bytes += part.size();
-    return status ? status : describe_failure(status.get_error());
-  };
-  Bytes pending;
-  FIDELIS_TRY(produce([&](ByteSpan part) -> Status {
-    if (pending.empty() && part.size() >= kMinWriteSizeBytes) return write_part(part);
-    append_bytes(pending, part);
-    if (pending.size() < kMinWriteSizeBytes) return {};
-    FIDELIS_TRY(write_part(pending));
-    pending.clear();
-    return {};
-  }));
-  FIDELIS_TRY(write_part(pending));
-  FIDELIS_CHECK(written_bytes == size_bytes);
-  return stored;
-}
-
-Error SpillStore::describe_failure(const Error& error) const {
-  return error.add_context(fmt::format("cannot spill to spill-directory={}", directory_.string()));
 }
 
 }  // namespace fidelis

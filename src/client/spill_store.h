@@ -21,12 +21,34 @@ class StoredBytes {
 
  private:
   friend class SpillStore;
+  friend class SpillWriter;
 
   size_t size_bytes_ = 0;
   std::shared_ptr<const Buffer> memory_;
   std::shared_ptr<const File> file_;
   uint64_t offset_ = 0;
   uint32_t checksum_ = 0;
+};
+
+/// Fills StoredBytes of a known size in order. Not thread-safe.
+class SpillWriter {
+ public:
+  /// These fail with the errors of File, with the directory named.
+  Status append_bytes(ByteSpan bytes);
+  /// All bytes have been appended.
+  Result<StoredBytes> finish_bytes() &&;
+
+ private:
+  friend class SpillStore;
+
+  SpillWriter(StoredBytes stored, const std::filesystem::path& directory)
+      : stored_(std::move(stored)), directory_(&directory) {}
+  Status write_part(ByteSpan part);
+
+  StoredBytes stored_;
+  const std::filesystem::path* directory_;
+  uint64_t written_bytes_ = 0;
+  Bytes pending_;
 };
 
 /// Keeps buffers in memory up to a limit, and the others in files without a name, which a crash
@@ -37,7 +59,8 @@ class SpillStore {
   SpillStore(std::filesystem::path directory, size_t memory_limit_bytes)
       : directory_(std::move(directory)), memory_limit_bytes_(memory_limit_bytes) {}
 
-  /// Errors: those of File, with the directory named.
+  /// These fail with the errors of File, with the directory named.
+  Result<SpillWriter> create_writer(uint64_t size_bytes);
   Result<StoredBytes> store_bytes(Buffer bytes);
   /// Returns a storage that never holds all of a spilled output in memory. See get_source().
   ByteStorage get_storage();
@@ -48,10 +71,7 @@ class SpillStore {
   bool try_reserve_memory(size_t size_bytes);
   /// Takes over the reservation of `bytes`.
   StoredBytes keep_in_memory(Buffer bytes);
-  Result<StoredBytes> store_output(uint64_t size_bytes, const ByteProducer& produce);
   Result<StoredBytes> reserve_file_range(uint64_t size_bytes);
-  Result<StoredBytes> spill_output(uint64_t size_bytes, const ByteProducer& produce);
-  Error describe_failure(const Error& error) const;
 
   const std::filesystem::path directory_;
   const size_t memory_limit_bytes_;

@@ -15,7 +15,8 @@ class ByteSource {
 
   /// `load` is called only with ranges inside `size_bytes`.
   ByteSource(uint64_t size_bytes, Loader load) : size_bytes_(size_bytes), load_(std::move(load)) {}
-  explicit ByteSource(Buffer bytes = {});
+  explicit ByteSource(Buffer bytes);
+  ByteSource() : ByteSource(Buffer()) {}
 
   uint64_t get_size() const { return size_bytes_; }
   /// Errors: kCorruption for a range beyond the end; the loader's.
@@ -32,6 +33,10 @@ using ByteSink = std::function<Status(ByteSpan)>;
 using ByteProducer = std::function<Status(const ByteSink&)>;
 /// Keeps the output of a producer, which has exactly `size_bytes`, while the result is in use.
 using ByteStorage = std::function<Result<ByteSource>(uint64_t size_bytes, const ByteProducer&)>;
+
+inline Result<ByteSource> store_copy(const ByteStorage& storage, ByteSpan bytes) {
+  return storage(bytes.size(), [&](const ByteSink& write) { return write(bytes); });
+}
 
 /// A ByteStorage.
 Result<ByteSource> store_in_memory(uint64_t size_bytes, const ByteProducer& produce);

@@ -76,27 +76,28 @@ Result<ChunkHeader> describe_tile(const TileSchema& schema, const CellBlock& cel
 }
 
 /// Returns the tile after verifying it against the cells that its segments were encoded from.
-Result<EncodedTile> finish_tile(ChunkWriter writer, ThreadPool* thread_pool = nullptr,
-                                const SegmentVisitor& visit = {}) {
+Result<EncodedTile> finish_tile(ChunkWriter writer, const ByteStorage& storage,
+                                ThreadPool* thread_pool, const SegmentVisitor& visit = {}) {
   const bool has_all_fields =
       std::ranges::all_of(writer.get_header().fields, &ChunkField::is_position_major);
   const uint64_t position_field_bytes = has_all_fields ? 0 : writer.get_position_field_bytes();
   const Digest cell_digest = writer.get_cell_digest();
-  const auto [chunk, summary] = FIDELIS_TRY(std::move(writer).finish_chunk(store_in_memory));
+  const auto [chunk, summary] = FIDELIS_TRY(std::move(writer).finish_chunk(storage));
   FIDELIS_TRY(check_digest(cell_digest, FIDELIS_TRY(compute_cell_digest(chunk, thread_pool, visit)),
                            ErrorCode::kCorruption, "the encoded tile"));
   return EncodedTile{
-      FIDELIS_TRY(chunk.load_all()), summary,
+      chunk, summary,
       has_all_fields ? summary.size_bytes : position_field_bytes + summary.index_size_bytes,
       cell_digest};
 }
 
 /// Encodes a sample-major `source` again, with models that are fitted to all of its sites.
-Result<EncodedTile> refit_tile(const TileSource& source, ThreadPool* thread_pool = nullptr) {
+Result<EncodedTile> refit_tile(const TileSource& source, const ByteStorage& storage,
+                               ThreadPool* thread_pool) {
   ChunkHeader header = derive_header(source.get_header(), Layout::kSampleMajor);
   header.fit_site_count = header.site_count;
   return finish_tile(
-      FIDELIS_TRY(transcode_segments(source, std::move(header), store_in_memory, thread_pool)),
+      FIDELIS_TRY(transcode_segments(source, std::move(header), storage, thread_pool)), storage,
       thread_pool);
 }
 
@@ -109,12 +110,14 @@ Result<TileEncoder> TileEncoder::create_encoder(const TileSchema& schema,
   return TileEncoder(std::make_shared<const ChunkHeader>(std::move(header)));
 }
 
-Result<Buffer> TileEncoder::encode_segment(const CellBlock& cells) const {
+Result<ByteSource> TileEncoder::encode_segment(const CellBlock& cells,
+                                               const ByteStorage& storage) const {
   FIDELIS_TRY(check_segment(*header_, cells));
-  return Buffer::copy_from(codec::encode_segment(*header_, cells));
+  return store_copy(storage, codec::encode_segment(*header_, cells));
 }
 
 Result<EncodedTile> TileEncoder::build_tile(std::vector<ByteSource> segments,
+                                            const ByteStorage& storage,
                                             ThreadPool* thread_pool) const {
   if (segments.empty())
     return make_error(ErrorCode::kInvalidArgument, "a tile needs a segment: segment_count=0");
@@ -126,8 +129,8 @@ Result<EncodedTile> TileEncoder::build_tile(std::vector<ByteSource> segments,
   }
   const std::vector<uint32_t> probed_segments = choose_probed_segments(segment_sizes);
   std::vector<double> gains(segments.size());
-  EncodedTile tile = FIDELIS_TRY(
-      finish_tile(std::move(writer), thread_pool, [&](uint32_t index, const CellBlock& cells) {
+  EncodedTile tile = FIDELIS_TRY(finish_tile(
+      std::move(writer), storage, thread_pool, [&](uint32_t index, const CellBlock& cells) {
         if (std::ranges::binary_search(probed_segments, index))
           gains[index] = measure_refit_gain(*header_, cells);
       }));
@@ -136,7 +139,7 @@ Result<EncodedTile> TileEncoder::build_tile(std::vector<ByteSource> segments,
     return tile;
   }
   EncodedTile refitted = FIDELIS_TRY(refit_tile(
-      FIDELIS_TRY(TileSource::open_chunk(ByteSource(tile.sample_major_chunk))), thread_pool));
+      FIDELIS_TRY(TileSource::open_chunk(tile.sample_major_chunk)), storage, thread_pool));
   FIDELIS_TRY(check_digest(tile.cell_digest, refitted.cell_digest, ErrorCode::kCorruption,
                            "the refitted tile"));
   return refitted.sample_major.size_bytes < tile.sample_major.size_bytes ? refitted : tile;
@@ -174,19 +177,18 @@ Result<EncodedChunk> transpose_chunk(const ByteSource& chunk, const Digest& cell
   return result;
 }
 
-Result<EncodedTile> erase_samples(const Buffer& sample_major_chunk, const Digest& cell_digest,
+Result<EncodedTile> erase_samples(const ByteSource& sample_major_chunk, const Digest& cell_digest,
                                   std::span<const uint32_t> sample_indexes) {
-  const ByteSource chunk(sample_major_chunk);
-  FIDELIS_TRY(check_digest(cell_digest, FIDELIS_TRY(compute_cell_digest(chunk)),
+  FIDELIS_TRY(check_digest(cell_digest, FIDELIS_TRY(compute_cell_digest(sample_major_chunk)),
                            ErrorCode::kCorruption, "the source chunk"));
-  TileSource source = FIDELIS_TRY(TileSource::open_chunk(chunk));
+  TileSource source = FIDELIS_TRY(TileSource::open_chunk(sample_major_chunk));
   for (const uint32_t sample : sample_indexes) {
     if (sample < source.get_header().sample_count) continue;
     return make_error(ErrorCode::kInvalidArgument, "sample_index={} is not below sample_count={}",
                       sample, source.get_header().sample_count);
   }
   source.erase_samples(sample_indexes);
-  return refit_tile(source);
+  return refit_tile(source, store_in_memory, nullptr);
 }
 
 }  // namespace fidelis

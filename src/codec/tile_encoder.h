@@ -49,7 +49,7 @@ struct EncodedChunk {
 };
 
 struct EncodedTile {
-  Buffer sample_major_chunk;
+  ByteSource sample_major_chunk;
   ChunkSummary sample_major;
   /// Close to the size of transpose_chunk(sample_major_chunk), and not zero.
   uint64_t estimated_position_major_bytes = 0;
@@ -68,15 +68,17 @@ class TileEncoder {
   /// `cells` has kSegmentSiteCount sites, or fewer if it ends the tile. The result is about as
   /// large as its share of the chunk, and only build_tile() reads it.
   /// Errors: kInvalidArgument for a count out of range, an unsupported shape, or a field that the
-  /// schema does not list.
-  Result<Buffer> encode_segment(const CellBlock& cells) const;
+  /// schema does not list; those of `storage`.
+  Result<ByteSource> encode_segment(const CellBlock& cells,
+                                    const ByteStorage& storage = store_in_memory) const;
 
   /// Joins the segments, and verifies that decoding the chunk reproduces the cell digest of the
   /// input. If the later sites differ much from the first segment, it encodes the tile again with
-  /// models of all sites. Memory is twice the compressed tile, plus one decoded segment per thread.
+  /// models of all sites. Memory outside `storage` is one decoded segment per thread.
   /// Idle threads of `thread_pool`, if given, share the work; the result is the same.
-  /// Errors: kCorruption; those of `segments`.
+  /// Errors: kCorruption; those of the arguments.
   Result<EncodedTile> build_tile(std::vector<ByteSource> segments,
+                                 const ByteStorage& storage = store_in_memory,
                                  ThreadPool* thread_pool = nullptr) const;
 
  private:
@@ -94,7 +96,7 @@ uint32_t choose_block_site_count(uint32_t samples_per_tile);
 Result<uint64_t> estimate_encoded_size(const TileSchema& schema, const CellBlock& cells);
 
 /// Returns the chunk of the other layout, after verifying that it decodes to the cells of `chunk`.
-/// Memory is one decoded segment, plus what `storage` holds in memory of two copies of the result.
+/// Memory is one decoded segment; `storage` gets two copies of the result.
 /// Errors: kCorruption when `chunk` is invalid or its cells do not match `cell_digest`;
 /// kFailedPrecondition for a position-major chunk that lacks a field; those of the arguments.
 Result<EncodedChunk> transpose_chunk(const ByteSource& chunk, const Digest& cell_digest,
@@ -102,7 +104,7 @@ Result<EncodedChunk> transpose_chunk(const ByteSource& chunk, const Digest& cell
 
 /// Returns the tile with every cell of `sample_indexes` (relative to the tile) set to missing.
 /// Nothing in the result depends on the erased values.
-Result<EncodedTile> erase_samples(const Buffer& sample_major_chunk, const Digest& cell_digest,
+Result<EncodedTile> erase_samples(const ByteSource& sample_major_chunk, const Digest& cell_digest,
                                   std::span<const uint32_t> sample_indexes);
 
 }  // namespace fidelis

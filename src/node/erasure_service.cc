@@ -34,7 +34,7 @@ class StripeErasure {
       const std::string address = FIDELIS_TRY(
           find_node_address(request_.nodes(), get_chunk(stripe_, slot_index, false).node_id()));
       FIDELIS_TRY(write_chunk(context_.rpc_client, address, stripe_, slot_index, false,
-                              payload.get_span(), options_));
+                              ByteSource(payload), options_));
       hit_failpoint("erasure_after_chunk_write");
     }
     proto::EraseStripeResponse response;
@@ -79,10 +79,10 @@ class StripeErasure {
     }
     const std::vector sample_indexes(erasure.sample_indexes().begin(),
                                      erasure.sample_indexes().end());
-    const EncodedTile tile =
-        FIDELIS_TRY(erase_samples(chunk, Digest::parse_bytes(slot.cell_digest()), sample_indexes));
+    const EncodedTile tile = FIDELIS_TRY(
+        erase_samples(ByteSource(chunk), Digest::parse_bytes(slot.cell_digest()), sample_indexes));
     slot.set_cell_digest(tile.cell_digest.serialize_bytes());
-    replace_slot(slot_index, tile.sample_major_chunk, tile.sample_major,
+    replace_slot(slot_index, FIDELIS_TRY(tile.sample_major_chunk.load_all()), tile.sample_major,
                  {.size_bytes = tile.estimated_position_major_bytes});
     slot.mutable_secondary()->clear_digest();
     return {};

@@ -42,7 +42,7 @@ BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader
       reference_store_(options.spill_directory, memory_plan_.reference_store_bytes),
       reference_index_(reference_store_),
       stripe_writer_(attempt, cluster.max_data_slot_count(), options.write_window,
-                     memory_plan_.stripe_bytes) {}
+                     memory_plan_.transfer_bytes, chunk_store_) {}
 
 void BatchWriter::start_encoder(const RecordBlocks& first_blocks) {
   if (!first_blocks.empty()) {
@@ -82,7 +82,8 @@ Status BatchWriter::add_site_group(FinishedSiteGroup group) {
   set_content(encoded.summary, *slot.mutable_primary());
   *slot.mutable_secondary() = slot.primary();
   site_groups_.push_back(std::move(group.description));
-  return add_chunk({slot, FIDELIS_TRY(chunk_store_.store_bytes(std::move(encoded.chunk)))});
+  return add_chunk(
+      {slot, FIDELIS_TRY(chunk_store_.store_bytes(std::move(encoded.chunk))).get_source()});
 }
 
 Status BatchWriter::add_chunk(PendingChunk chunk) {

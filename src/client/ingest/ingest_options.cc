@@ -73,10 +73,9 @@ MemoryPlan plan_memory(const IngestOptions& options) {
           .read_size_bytes = std::min(limit / 128, std::max<uint64_t>(thread_count, 4) * kMebibyte),
           .block_bytes = limit / 64,
           .segment_bytes = limit / 8,
-          .chunk_store_bytes = std::min(limit / 32, 256 * kMebibyte),
+          .chunk_store_bytes = std::min(limit / 32, 64 * kMebibyte),
           .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
-          .tile_build_bytes = limit / 8,
-          .stripe_bytes = limit / 5,
+          .transfer_bytes = std::min(limit / 8, 256 * kMebibyte),
           .max_tile_size_bytes = limit / 48};
 }
 

@@ -50,8 +50,8 @@ struct MemoryPlan {
   /// Encoded segments and chunks that are kept out of the spill files.
   size_t chunk_store_bytes = 0;
   size_t reference_store_bytes = 0;
-  size_t tile_build_bytes = 0;
-  size_t stripe_bytes = 0;
+  size_t transfer_bytes = 0;
+  /// Bounds the sites of a site group, whose columns are held until it ends.
   size_t max_tile_size_bytes = 0;
 };
 

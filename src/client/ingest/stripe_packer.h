@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "client/spill_store.h"
+#include "codec/byte_source.h"
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
@@ -11,7 +11,7 @@ namespace fidelis {
 struct PendingChunk {
   /// Without locations.
   proto::Slot slot;
-  StoredBytes payload;
+  ByteSource payload;
 };
 
 using PendingStripe = std::vector<PendingChunk>;

@@ -5,9 +5,13 @@
 
 #include "base/digest.h"
 #include "erasure/reed_solomon.h"
+#include "storage/stripe_record.h"
 
 namespace fidelis {
 namespace {
+
+/// The 6 targets of a range stay in the L2 cache.
+constexpr uint64_t kRangeSizeBytes = uint64_t{96} << 10;
 
 Result<SlotDecoder> create_verifier(uint32_t data_slot_count, size_t size_bytes) {
   std::vector<uint32_t> slots(data_slot_count + kParitySlotCount);
@@ -16,51 +20,79 @@ Result<SlotDecoder> create_verifier(uint32_t data_slot_count, size_t size_bytes)
                                      std::span(slots).first(kParitySlotCount), size_bytes);
 }
 
-Status check_decoded_slot(const proto::Stripe& record, int slot_index, ByteSpan decoded) {
-  const proto::Chunk& expected = record.slots(slot_index).primary();
-  const ByteSpan padding = decoded.subspan(expected.size_bytes());
-  if (compute_digest(decoded.first(expected.size_bytes())) ==
-          Digest::parse_bytes(expected.digest()) &&
-      std::ranges::all_of(padding, [](uint8_t byte) { return byte == 0; })) {
-    return {};
-  }
+Error make_slot_error(std::string_view problem, size_t slot_index) {
   return make_error(ErrorCode::kCorruption,
-                    "parity does not reproduce slot_index={}; this machine's memory may be faulty",
+                    "{} slot_index={}; this machine's memory or spill disk may be faulty", problem,
                     slot_index);
+}
+
+bool is_padded_copy(ByteSpan decoded, ByteSpan expected) {
+  return std::ranges::equal(decoded.first(expected.size()), expected) &&
+         std::ranges::all_of(decoded.subspan(expected.size()),
+                             [](uint8_t byte) { return byte == 0; });
+}
+
+/// Returns the verified parity of `range`, and adds the bytes of every slot to its digest.
+Result<std::vector<Buffer>> encode_range(const PendingStripe& chunks, ByteRange range,
+                                         std::vector<DigestBuilder>& digests) {
+  const auto data_slot_count = static_cast<uint32_t>(chunks.size());
+  SlotDecoder encoder =
+      FIDELIS_TRY(SlotDecoder::create_parity_encoder(data_slot_count, range.size));
+  SlotDecoder verifier = FIDELIS_TRY(create_verifier(data_slot_count, range.size));
+  std::vector<Buffer> first_slots;
+  uint32_t slot_index = 0;
+  const auto add_slot = [&](const Buffer& bytes) {
+    digests[slot_index].add_bytes(bytes);
+    if (slot_index < data_slot_count) encoder.add_source(slot_index, bytes);
+    slot_index < kParitySlotCount ? first_slots.push_back(bytes)
+                                  : verifier.add_source(slot_index, bytes);
+    ++slot_index;
+  };
+  for (const PendingChunk& chunk : chunks) {
+    const uint64_t offset = std::min(range.offset, chunk.payload.get_size());
+    const uint64_t end = std::min(range.get_end(), chunk.payload.get_size());
+    add_slot(FIDELIS_TRY(chunk.payload.load_range({offset, end - offset})));
+  }
+  for (const Buffer& parity : encoder.get_targets()) add_slot(parity);
+  for (size_t index = 0; index < kParitySlotCount; ++index) {
+    if (!is_padded_copy(verifier.get_targets()[index], first_slots[index]))
+      return make_slot_error("parity does not reproduce", index);
+  }
+  return encoder.get_targets();
 }
 
 }  // namespace
 
-Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks) {
-  const auto data_slot_count = static_cast<uint32_t>(chunks.size());
-  size_t size_bytes = 0;
+Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillStore& store) {
+  uint64_t size_bytes = 0;
   for (const PendingChunk& chunk : chunks)
     size_bytes = std::max(size_bytes, chunk.payload.get_size());
-  SlotDecoder encoder =
-      FIDELIS_TRY(SlotDecoder::create_parity_encoder(data_slot_count, size_bytes));
-  SlotDecoder verifier = FIDELIS_TRY(create_verifier(data_slot_count, size_bytes));
+  std::vector<SpillWriter> writers;
+  while (writers.size() < kParitySlotCount)
+    writers.push_back(FIDELIS_TRY(store.create_writer(size_bytes)));
+  std::vector<DigestBuilder> digests(chunks.size() + kParitySlotCount);
+  for (uint64_t offset = 0; offset < size_bytes; offset += kRangeSizeBytes) {
+    const std::vector<Buffer> parity = FIDELIS_TRY(
+        encode_range(chunks, {offset, std::min(kRangeSizeBytes, size_bytes - offset)}, digests));
+    for (size_t index = 0; index < kParitySlotCount; ++index)
+      FIDELIS_TRY(writers[index].append_bytes(parity[index]));
+  }
 
-  proto::Stripe record;
-  const auto add_slot = [&](const proto::Slot& slot, ByteSpan payload) {
-    const auto slot_index = static_cast<uint32_t>(record.slots_size());
-    if (slot_index < data_slot_count) encoder.add_source(slot_index, payload);
-    if (slot_index >= kParitySlotCount) verifier.add_source(slot_index, payload);
-    *record.add_slots() = slot;
-  };
-  for (const PendingChunk& chunk : chunks) {
-    add_slot(chunk.slot, FIDELIS_TRY(chunk.payload.load_bytes()));
+  StripeWithParity stripe;
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    if (digests[index].get_digest() != get_content(chunks[index].slot.primary()).digest)
+      return make_slot_error("digest mismatch of", index);
+    *stripe.record.add_slots() = chunks[index].slot;
   }
-  for (const Buffer& parity : encoder.get_targets()) {
-    proto::Slot slot;
+  for (size_t index = 0; index < kParitySlotCount; ++index) {
+    proto::Slot& slot = *stripe.record.add_slots();
     slot.set_kind(proto::SLOT_KIND_PARITY);
-    slot.mutable_primary()->set_size_bytes(parity.size());
-    slot.mutable_primary()->set_digest(compute_digest(parity).serialize_bytes());
-    add_slot(slot, parity);
+    set_content({size_bytes, 0, digests[chunks.size() + index].get_digest()},
+                *slot.mutable_primary());
+    stripe.parity_chunks.push_back(
+        FIDELIS_TRY(std::move(writers[index]).finish_bytes()).get_source());
   }
-  for (int slot_index = 0; slot_index < static_cast<int>(kParitySlotCount); ++slot_index) {
-    FIDELIS_TRY(check_decoded_slot(record, slot_index, verifier.get_targets()[slot_index]));
-  }
-  return StripeWithParity{std::move(record), encoder.get_targets()};
+  return stripe;
 }
 
 }  // namespace fidelis

@@ -3,17 +3,19 @@
 #include <vector>
 
 #include "client/ingest/stripe_packer.h"
+#include "client/spill_store.h"
 
 namespace fidelis {
 
 struct StripeWithParity {
   /// All slots, without identity and locations.
   proto::Stripe record;
-  std::vector<Buffer> parity_chunks;
+  std::vector<ByteSource> parity_chunks;
 };
 
-/// Computes the parity of `chunks`, and verifies it by decoding the stripe's first 3 slots from the
-/// others. Holds 7 chunks in memory. Errors: those of StoredBytes; kCorruption.
-Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks);
+/// Computes the parity of `chunks` into `store`, a short range at a time. It compares the chunks
+/// with their digests, and verifies the parity by decoding the stripe's first 3 slots from the
+/// others. Errors: those of the payloads and of `store`; kCorruption.
+Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillStore& store);
 
 }  // namespace fidelis

@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kMaxQueuedStripeCount = 8;
 /// Threads beyond the write window compute parity, place and record while others write.
 constexpr unsigned kExtraStripeThreadCount = 4;
-/// Three parity chunks, three decoded for the verification, and one source.
-constexpr size_t kParityChunkCount = 7;
 /// How long a placement may look for other nodes before the failed ones are tried again.
 constexpr Duration kExclusionTimeout = 2s;
 
@@ -22,7 +20,7 @@ constexpr Duration kExclusionTimeout = 2s;
 
 struct StripeWriter::PreparedStripe {
   const PendingStripe& chunks;
-  std::vector<Buffer> parity_chunks;
+  std::vector<ByteSource> parity_chunks;
   proto::PlaceStripeResponse placement;
   /// Per slot, the node that has confirmed the chunk, or 0.
   std::vector<uint32_t> durable_node_ids;
@@ -30,11 +28,11 @@ struct StripeWriter::PreparedStripe {
 };
 
 StripeWriter::StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
-                           size_t memory_limit_bytes)
+                           size_t transfer_limit_bytes, SpillStore& store)
     : attempt_(attempt),
+      store_(store),
       packer_(data_slot_count),
-      parity_budget_(memory_limit_bytes / 4 * 3),
-      transfer_budget_(memory_limit_bytes / 4),
+      transfer_budget_(transfer_limit_bytes),
       write_window_(write_window),
       transfer_pool_(write_window * (data_slot_count + kParitySlotCount)),
       stripe_pool_(write_window + kExtraStripeThreadCount),
@@ -68,10 +66,8 @@ Status StripeWriter::submit_stripe(PendingStripe chunks) {
 
 Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
                                                  const PendingStripe& chunks) {
-  const MemoryBudget::Reservation memory(parity_budget_,
-                                         kParityChunkCount * chunks.front().payload.get_size());
   FIDELIS_TRY(attempt_.check_active());
-  auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks));
+  auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_));
   record.set_attempt_id(attempt_.get_attempt_id());
   record.set_stripe_index(stripe_index);
   PreparedStripe stripe{.chunks = chunks,
@@ -150,15 +146,23 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
   const proto::Chunk& chunk = get_chunk(record, slot_index, false);
   const std::string address =
       FIDELIS_TRY(find_node_address(stripe.placement.nodes(), chunk.node_id()));
-  const MemoryBudget::Reservation memory(transfer_budget_, chunk.size_bytes());
-  const Buffer payload = slot_index < stripe.chunks.size()
-                             ? FIDELIS_TRY(stripe.chunks[slot_index].payload.load_bytes())
-                             : stripe.parity_chunks[slot_index - stripe.chunks.size()];
-  written_bytes_ += payload.size();
+  const MemoryBudget::Reservation memory(transfer_budget_,
+                                         std::min(chunk.size_bytes(), kMaxTransferMemoryBytes));
+  const ByteSource& source = slot_index < stripe.chunks.size()
+                                 ? stripe.chunks[slot_index].payload
+                                 : stripe.parity_chunks[slot_index - stripe.chunks.size()];
+  Status load_status;
+  const ByteSource payload(source.get_size(), [&](ByteRange range) {
+    Result<Buffer> bytes = source.load_range(range);
+    if (!bytes) load_status = bytes.get_error();
+    return bytes;
+  });
+  written_bytes_ += payload.get_size();
   Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
                                /*is_secondary=*/false, payload,
                                {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
                                 .is_cancelled = [this] { return !attempt_.check_active(); }});
+  FIDELIS_TRY(load_status);
   hit_failpoint("ingest.chunk_written");
   return outcome;
 }

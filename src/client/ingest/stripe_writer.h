@@ -28,9 +28,10 @@ struct StripeTotals {
 /// early once the attempt has failed.
 class StripeWriter {
  public:
-  /// At most `write_window` stripes are being written at any time.
+  /// At most `write_window` stripes are being written at any time. `store` holds the parity, and
+  /// must outlive the writer.
   StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
-               size_t memory_limit_bytes);
+               size_t transfer_limit_bytes, SpillStore& store);
 
   /// Blocks while too many stripes are waiting.
   Status add_chunk(PendingChunk chunk);
@@ -50,11 +51,11 @@ class StripeWriter {
   void add_to_totals(const proto::Stripe& record);
 
   IngestAttempt& attempt_;
+  SpillStore& store_;
   StripePacker packer_;
   StripeTotals totals_;
   uint32_t next_stripe_index_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
-  MemoryBudget parity_budget_;
   MemoryBudget transfer_budget_;
   /// One unit per stripe that is being written.
   MemoryBudget write_window_;

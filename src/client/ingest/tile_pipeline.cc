@@ -7,8 +7,6 @@
 namespace fidelis {
 namespace {
 
-/// Building a tile holds its segments and its chunk, or two chunks and segments to refit it.
-constexpr size_t kTileMemoryFactor = 3;
 /// Segments yield to every other task, so that stripes are written while input is encoded.
 constexpr Duration kSegmentDeferral = 1h;
 /// More waiting segment tasks than this, beyond one per sample group, would only take memory.
@@ -25,15 +23,14 @@ struct TilePipeline::OpenTile {
   std::promise<Result<TileEncoder>> encoder_promise;
   std::shared_future<Result<TileEncoder>> encoder = encoder_promise.get_future();
   size_t submitted_segment_count = 0;
-  std::vector<StoredBytes> segments;
+  std::vector<ByteSource> segments;
 };
 
 TilePipeline::TilePipeline(size_t sample_group_count, const MemoryPlan& memory,
                            TileConsumer consumer, SpillStore& store)
     : sample_group_count_(sample_group_count),
       consumer_(std::move(consumer)),
-      store_(store),
-      tile_budget_(memory.tile_build_bytes),
+      storage_(store.get_storage()),
       min_segment_cost_(memory.segment_bytes /
                         (sample_group_count + kSegmentTasksPerThread * memory.thread_count)),
       thread_pool_(memory.thread_count),
@@ -98,8 +95,8 @@ Status TilePipeline::submit_segment(size_t sample_group, const TileSchema& schem
       });
 }
 
-Result<StoredBytes> TilePipeline::encode_segment(OpenTile& tile, const CellSegment& segment,
-                                                 bool is_first) {
+Result<ByteSource> TilePipeline::encode_segment(OpenTile& tile, const CellSegment& segment,
+                                                bool is_first) {
   const Result<CellBlock> cells =
       is_stopping_ ? make_cancellation_error() : segment.load_cells(tile.slot.sample_group_index());
   if (is_first) {
@@ -109,7 +106,7 @@ Result<StoredBytes> TilePipeline::encode_segment(OpenTile& tile, const CellSegme
   if (!cells) return cells.get_error();
   // Each thread needs a copy of the future.
   const TileEncoder encoder = FIDELIS_TRY(Result(std::shared_future(tile.encoder).get()));
-  return store_.store_bytes(FIDELIS_TRY(encoder.encode_segment(*cells)));
+  return encoder.encode_segment(*cells, storage_);
 }
 
 Status TilePipeline::submit_continuation(Continuation continuation) {
@@ -118,23 +115,16 @@ Status TilePipeline::submit_continuation(Continuation continuation) {
 }
 
 Result<TilePipeline::GroupOutput> TilePipeline::build_tile(OpenTile& tile) {
-  size_t size_bytes = 0;
-  for (const StoredBytes& segment : tile.segments) size_bytes += segment.get_size();
-  const MemoryBudget::Reservation memory(tile_budget_, kTileMemoryFactor * size_bytes);
   if (is_stopping_) return make_cancellation_error();
-  std::vector<ByteSource> segments;
-  for (const StoredBytes& segment : std::exchange(tile.segments, {}))
-    segments.emplace_back(FIDELIS_TRY(segment.load_bytes()));
-  EncodedTile encoded =
-      FIDELIS_TRY(tile.encoder.get()->build_tile(std::move(segments), &thread_pool_));
+  EncodedTile encoded = FIDELIS_TRY(
+      tile.encoder.get()->build_tile(std::move(tile.segments), storage_, &thread_pool_));
   proto::Slot& slot = tile.slot;
   slot.set_cell_digest(encoded.cell_digest.serialize_bytes());
   set_content(encoded.sample_major, *slot.mutable_primary());
   slot.mutable_secondary()->set_size_bytes(encoded.estimated_position_major_bytes);
   slot.set_is_secondary_partial(
       !std::ranges::all_of(tile.schema.fields, &FieldSpec::is_position_major));
-  return PendingChunk{std::move(slot),
-                      FIDELIS_TRY(store_.store_bytes(std::move(encoded.sample_major_chunk)))};
+  return PendingChunk{std::move(slot), std::move(encoded.sample_major_chunk)};
 }
 
 Status TilePipeline::consume_output(GroupOutput output) const {

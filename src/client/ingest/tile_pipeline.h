@@ -7,7 +7,6 @@
 
 #include "client/ingest/cell_segment.h"
 #include "client/ingest/ingest_options.h"
-#include "client/ingest/memory_budget.h"
 #include "client/ingest/site_group_builder.h"
 #include "client/ingest/stripe_packer.h"
 #include "client/ingest/task_window.h"
@@ -54,7 +53,7 @@ class TilePipeline {
 
   Status submit_segment(size_t sample_group, const TileSchema& schema,
                         const std::shared_ptr<const CellSegment>& segment);
-  Result<StoredBytes> encode_segment(OpenTile& tile, const CellSegment& segment, bool is_first);
+  Result<ByteSource> encode_segment(OpenTile& tile, const CellSegment& segment, bool is_first);
   /// Queues `continuation` behind the segments that have been submitted.
   Status submit_continuation(Continuation continuation);
   Result<GroupOutput> build_tile(OpenTile& tile);
@@ -62,12 +61,11 @@ class TilePipeline {
 
   const size_t sample_group_count_;
   const TileConsumer consumer_;
-  SpillStore& store_;
+  const ByteStorage storage_;
   uint32_t site_group_index_ = 0;
   std::vector<std::shared_ptr<OpenTile>> open_tiles_;
 
   std::atomic<bool> is_stopping_ = false;
-  MemoryBudget tile_budget_;
   const size_t min_segment_cost_;
   ThreadPool thread_pool_;
   TaskWindow<GroupOutput> tile_tasks_;

@@ -46,9 +46,7 @@ Result<ChunkWriter> transcode_segments(const TileSource& source, ChunkHeader hea
   std::vector<ByteSource> segments(source.get_segment_count());
   FIDELIS_TRY(
       visit_segments(source, thread_pool, [&](uint32_t index, const CellBlock& cells) -> Status {
-        const Bytes segment = encode_segment(header, cells);
-        segments[index] = FIDELIS_TRY(
-            storage(segment.size(), [&](const ByteSink& write) { return write(segment); }));
+        segments[index] = FIDELIS_TRY(store_copy(storage, encode_segment(header, cells)));
         return {};
       }));
   ChunkWriter writer(std::move(header));

@@ -20,7 +20,7 @@ Buffer make_payload(size_t size_bytes) {
 
 PendingChunk make_chunk(SpillStore& store, size_t size_bytes) {
   const Buffer payload = make_payload(size_bytes);
-  PendingChunk chunk{.payload = store.store_bytes(payload).take_value()};
+  PendingChunk chunk{.payload = store.store_bytes(payload).take_value().get_source()};
   chunk.slot.mutable_primary()->set_size_bytes(size_bytes);
   chunk.slot.mutable_primary()->set_digest(compute_digest(payload).serialize_bytes());
   return chunk;
@@ -41,6 +41,26 @@ TEST(SpillStore, SpillsOnlyWhileTheMemoryIsFull) {
   in_memory = StoredBytes();
   EXPECT_TRUE(store.store_bytes(make_payload(1000)).is_ok());
   EXPECT_EQ(store.get_spilled_bytes(), 200);
+}
+
+TEST(SpillStore, StorageReturnsRangesOfShortAndLongParts) {
+  const Buffer payload = make_payload(1'000'000);
+  for (const size_t limit_bytes : {size_t{0}, SIZE_MAX}) {
+    SpillStore store(testing::TempDir(), limit_bytes);
+    const ByteSource source =
+        store
+            .get_storage()(payload.size(),
+                           [&](const ByteSink& write) -> Status {
+                             FIDELIS_TRY(write(payload.get_span().first(10)));
+                             FIDELIS_TRY(write(payload.get_span().subspan(10, 499'990)));
+                             FIDELIS_TRY(write(payload.get_span().subspan(500'000, 499'999)));
+                             return write(payload.get_span().last(1));
+                           })
+            .take_value();
+    EXPECT_TRUE(std::ranges::equal(*source.load_all(), payload));
+    EXPECT_TRUE(std::ranges::equal(*source.load_range({7, 9}), payload.get_slice(7, 9)));
+    EXPECT_TRUE(source.load_range({999'999, 2}).has_code(ErrorCode::kCorruption));
+  }
 }
 
 TEST(SpillStore, NamesADirectoryThatCannotBeUsed) {
@@ -75,27 +95,28 @@ TEST(StripePacker, HoldsABoundedNumberOfUnevenChunks) {
 }
 
 TEST(StripeParity, MatchesTheErasureCodeForEveryWidth) {
-  SpillStore store(testing::TempDir(), 5000);
+  SpillStore store(testing::TempDir(), 500'000);
   PendingStripe chunks;
   std::vector<Buffer> payloads;
   while (chunks.size() < kMaxDataSlotCount) {
-    payloads.push_back(make_payload(3000 - (100 * chunks.size())));
+    payloads.push_back(make_payload(200'000 - (10'000 * chunks.size())));
     chunks.push_back(make_chunk(store, payloads.back().size()));
-    const StripeWithParity stripe = add_verified_parity(chunks).take_value();
+    const StripeWithParity stripe = add_verified_parity(chunks, store).take_value();
     const auto expected = encode_parity(std::vector<ByteSpan>(payloads.begin(), payloads.end()));
     for (uint32_t index = 0; index < kParitySlotCount; ++index) {
-      EXPECT_EQ(compute_digest(stripe.parity_chunks[index]), compute_digest(expected[index]));
+      EXPECT_EQ(compute_digest(*stripe.parity_chunks[index].load_all()),
+                compute_digest(expected[index]));
       EXPECT_EQ(stripe.record.slots(chunks.size() + index).primary().digest(),
                 compute_digest(expected[index]).serialize_bytes());
     }
   }
 }
 
-TEST(StripeParity, RefusesParityThatDoesNotReproduceTheData) {
+TEST(StripeParity, RefusesAChunkThatDiffersFromItsDigest) {
   SpillStore store(testing::TempDir(), SIZE_MAX);
   const PendingStripe chunks = {make_chunk(store, 900), make_chunk(store, 800)};
-  chunks[1].payload.load_bytes()->data()[5] ^= 1;
-  EXPECT_TRUE(add_verified_parity(chunks).has_code(ErrorCode::kCorruption));
+  chunks[1].payload.load_all()->data()[5] ^= 1;
+  EXPECT_TRUE(add_verified_parity(chunks, store).has_code(ErrorCode::kCorruption));
 }
 
 TEST(TaskWindow, ConsumesInOrderWithBoundedCost) {

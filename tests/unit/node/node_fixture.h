@@ -63,7 +63,8 @@ class NodeFixture : public testing::Test {
                      Role role = Role::kIngester) {
     get_mutable_chunk(stripe.record, slot_index, is_secondary).set_node_id(node_id);
     return write_chunk(get_client(role), get_address(node_id), stripe.record, slot_index,
-                       is_secondary, stripe.payloads[slot_index], {proto::TRAFFIC_CLASS_INGEST});
+                       is_secondary, ByteSource(Buffer::copy_from(stripe.payloads[slot_index])),
+                       {proto::TRAFFIC_CLASS_INGEST});
   }
 
   /// Slot i goes to the node with id i + 1.

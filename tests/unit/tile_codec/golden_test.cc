@@ -64,7 +64,7 @@ TEST_P(GoldenChunk, DecodesAndIsRebuiltOnEverySimdLevel) {
 
 // Run with --gtest_also_run_disabled_tests, and only for the files of a new format version.
 TEST_P(GoldenChunk, DISABLED_WritesTheFiles) {
-  const EncodedTile encoded = encode_test_tile(tile_);
+  const EncodedTestTile encoded = encode_test_tile(tile_);
   const auto write_chunk = [](std::string_view layout, ByteSpan bytes) {
     ASSERT_TRUE(std::ofstream(get_path(layout), std::ios::binary) << view_as_text(bytes));
   };

@@ -53,22 +53,29 @@ TileSchema complete_schema(const TestTile& tile) {
   return {tile.schema.fields, select_all(tile.cells).field_ids};
 }
 
+EncodedTestTile::EncodedTestTile(const EncodedTile& tile)
+    : sample_major_chunk(expect_value(tile.sample_major_chunk.load_all())),
+      sample_major(tile.sample_major),
+      position_major(
+          expect_value(transpose_chunk(tile.sample_major_chunk, tile.cell_digest)).summary),
+      estimated_position_major_bytes(tile.estimated_position_major_bytes),
+      cell_digest(tile.cell_digest) {}
+
 EncodedTestTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool) {
   const TileEncoder encoder = expect_value(
       TileEncoder::create_encoder(complete_schema(tile), select_segment(tile.cells, 0)));
   std::vector<ByteSource> segments;
   for (uint32_t site = 0; site < tile.cells.site_count; site += kSegmentSiteCount)
     segments.emplace_back(expect_value(encoder.encode_segment(select_segment(tile.cells, site))));
-  const EncodedTile encoded = expect_value(encoder.build_tile(std::move(segments), thread_pool));
-  const ByteSource chunk(encoded.sample_major_chunk);
-  return {encoded, expect_value(transpose_chunk(chunk, encoded.cell_digest)).summary};
+  return EncodedTestTile(
+      expect_value(encoder.build_tile(std::move(segments), store_in_memory, thread_pool)));
 }
 
 Result<Buffer> transpose_buffer(const Buffer& chunk, const Digest& cell_digest) {
   return FIDELIS_TRY(transpose_chunk(ByteSource(chunk), cell_digest)).bytes.load_all();
 }
 
-Buffer transpose_tile(const EncodedTile& tile) {
+Buffer transpose_tile(const EncodedTestTile& tile) {
   return expect_value(transpose_buffer(tile.sample_major_chunk, tile.cell_digest));
 }
 

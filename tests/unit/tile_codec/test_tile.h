@@ -45,13 +45,20 @@ CellBlock select_segment(const CellBlock& cells, uint32_t first_site);
 /// Returns the schema with the fields that `tile.cells` has columns for.
 TileSchema complete_schema(const TestTile& tile);
 
-struct EncodedTestTile : EncodedTile {
+/// An EncodedTile in memory, with the summary of its other layout.
+struct EncodedTestTile {
+  explicit EncodedTestTile(const EncodedTile& tile);
+
+  Buffer sample_major_chunk;
+  ChunkSummary sample_major;
   ChunkSummary position_major;
+  uint64_t estimated_position_major_bytes;
+  Digest cell_digest;
 };
 
 EncodedTestTile encode_test_tile(const TestTile& tile, ThreadPool* thread_pool = nullptr);
 Result<Buffer> transpose_buffer(const Buffer& chunk, const Digest& cell_digest);
-Buffer transpose_tile(const EncodedTile& tile);
+Buffer transpose_tile(const EncodedTestTile& tile);
 std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSummary& summary);
 /// Decodes from copies of just the planned ranges.
 CellBlock read_cells(const Buffer& chunk, const ChunkSummary& summary,

@@ -46,15 +46,15 @@ TEST(TileEncoder, ErasedTileDoesNotDependOnTheErasedValues) {
           std::fill_n(column.rows[site] + sample * cell_size, cell_size, site);
       }
     }
-    const auto erase = [&](const EncodedTile& encoded) {
-      return expect_value(
-          erase_samples(encoded.sample_major_chunk, encoded.cell_digest, erased_samples));
+    const auto erase = [&](const EncodedTestTile& encoded) {
+      return EncodedTestTile(expect_value(erase_samples(ByteSource(encoded.sample_major_chunk),
+                                                        encoded.cell_digest, erased_samples)));
     };
     const EncodedTestTile original = encode_test_tile(tile);
     const EncodedTestTile altered_original = encode_test_tile(altered);
     ASSERT_NE(original.cell_digest, altered_original.cell_digest);
-    const EncodedTile erased = erase(original);
-    const EncodedTile altered_erased = erase(altered_original);
+    const EncodedTestTile erased = erase(original);
+    const EncodedTestTile altered_erased = erase(altered_original);
     EXPECT_EQ(erased.sample_major.digest, altered_erased.sample_major.digest);
     EXPECT_EQ(erased.cell_digest, altered_erased.cell_digest);
     EXPECT_TRUE(std::ranges::equal(transpose_tile(erased), transpose_tile(altered_erased)));
@@ -65,8 +65,8 @@ TEST(TileEncoder, ErasureMakesItsSamplesMissingAndKeepsTheOthers) {
   const TestTile tile = generate_realistic_tile(3, 100, 4);
   const EncodedTestTile original = encode_test_tile(tile);
   const std::vector<uint32_t> erased_samples = {2};
-  const EncodedTile erased = expect_value(
-      erase_samples(original.sample_major_chunk, original.cell_digest, erased_samples));
+  const EncodedTestTile erased(expect_value(erase_samples(ByteSource(original.sample_major_chunk),
+                                                          original.cell_digest, erased_samples)));
   OwnedSelection selection = select_all(tile.cells);
   const CellBlock cells = read_cells(erased.sample_major_chunk, erased.sample_major, selection);
   EXPECT_EQ(get_cell_prefix(cells, kGenotypeField, 0, 2, 2), (Bytes{0, 0}));
@@ -83,9 +83,9 @@ TEST(TileEncoder, WrongCellDigestOrSampleIsRefused) {
   const std::vector<uint32_t> samples = {3, 4};
   EXPECT_TRUE(
       transpose_buffer(encoded.sample_major_chunk, Digest()).has_code(ErrorCode::kCorruption));
-  EXPECT_TRUE(
-      erase_samples(encoded.sample_major_chunk, Digest(), {}).has_code(ErrorCode::kCorruption));
-  EXPECT_TRUE(erase_samples(encoded.sample_major_chunk, encoded.cell_digest, samples)
+  EXPECT_TRUE(erase_samples(ByteSource(encoded.sample_major_chunk), Digest(), {})
+                  .has_code(ErrorCode::kCorruption));
+  EXPECT_TRUE(erase_samples(ByteSource(encoded.sample_major_chunk), encoded.cell_digest, samples)
                   .has_code(ErrorCode::kInvalidArgument));
 }
 
@@ -95,8 +95,10 @@ TEST(TileEncoder, SegmentOfASampleRangeEqualsThatOfACopy) {
     OwnedSelection selection = select_all(tile.cells);
     selection.sample_indexes = {4, 5, 6};
     const auto encode = [&](const CellBlock& cells) {
-      return expect_value(expect_value(TileEncoder::create_encoder(complete_schema(tile), cells))
-                              .encode_segment(cells));
+      return expect_value(
+          expect_value(expect_value(TileEncoder::create_encoder(complete_schema(tile), cells))
+                           .encode_segment(cells))
+              .load_all());
     };
     EXPECT_TRUE(std::ranges::equal(encode(slice_samples(tile.cells, 4, 3)),
                                    encode(select_cells(tile.cells, selection))));
@@ -120,7 +122,7 @@ TEST(TileEncoder, DamagedSegmentIsRefusedOrChangesNoCell) {
   const TestTile tile = generate_realistic_tile(7, 40, 8);
   const TileEncoder encoder =
       expect_value(TileEncoder::create_encoder(complete_schema(tile), tile.cells));
-  const Buffer segment = expect_value(encoder.encode_segment(tile.cells));
+  const Buffer segment = expect_value(expect_value(encoder.encode_segment(tile.cells)).load_all());
   size_t refused_count = 0;
   for (size_t offset = 0; offset < segment.size(); offset += 23) {
     const Buffer damaged = Buffer::copy_from(segment.get_span());
@@ -128,9 +130,9 @@ TEST(TileEncoder, DamagedSegmentIsRefusedOrChangesNoCell) {
     const Result<EncodedTile> result = encoder.build_tile({ByteSource(damaged)});
     refused_count += !result.is_ok();
     if (!result.is_ok()) continue;
-    EXPECT_TRUE(has_same_cells(
-        tile.cells,
-        read_cells(result->sample_major_chunk, result->sample_major, select_all(tile.cells))))
+    EXPECT_TRUE(
+        has_same_cells(tile.cells, read_cells(*result->sample_major_chunk.load_all(),
+                                              result->sample_major, select_all(tile.cells))))
         << "offset=" << offset;
   }
   EXPECT_GT(refused_count, 0);
@@ -143,7 +145,7 @@ TEST(TileEncoder, TileIsRefittedOnlyWhenItsFirstSegmentIsAtypical) {
   for (uint32_t site = tile.cells.site_count; site < 3 * kSegmentSiteCount; ++site)
     repetitions.site_indexes.push_back(site % tile.cells.site_count);
   tile.cells = select_cells(tile.cells, repetitions);
-  const auto get_fit_site_count = [](const EncodedTile& encoded) {
+  const auto get_fit_site_count = [](const EncodedTestTile& encoded) {
     return expect_value(codec::ChunkIndex::load_index(ByteSource(encoded.sample_major_chunk)))
         .get_header()
         .fit_site_count;
