@@ -26,8 +26,8 @@ Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan
 Result<proto::PlanScanResponse> fetch_whole_plan(Session& session,
                                                  const proto::PlanScanRequest& request,
                                                  ThreadPool* thread_pool) {
-  const auto serialized_plan =
-      FIDELIS_TRY(session.call_coordinator<proto::SerializedPlan>(request));
+  const auto serialized_plan = FIDELIS_TRY(
+      session.call_coordinator<proto::SerializedPlan>(request, 30s, Session::kScanSilenceLimit));
   auto response = FIDELIS_TRY(parse_scan_plan(serialized_plan, thread_pool));
   for (proto::BatchPlan& plan : *response.mutable_batches()) {
     if (plan.has_deferred_slots()) FIDELIS_TRY(fetch_deferred_slots(session, request, plan));

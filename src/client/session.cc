@@ -11,9 +11,8 @@
 namespace fidelis {
 namespace {
 
-constexpr Duration kPollInterval = 25ms;
-/// A coordinator that has sent nothing for this long is probably paused or cut off.
-constexpr Duration kHedgeSilence = 150ms;
+/// A silence is noticed at most this fraction of its limit late.
+constexpr int kPollsPerSilenceLimit = 6;
 /// With 3 machines down, one of the silent coordinator and these is live.
 constexpr size_t kHedgeCallCount = 3;
 constexpr Duration kMinRetryDelay = 50ms;
@@ -124,14 +123,14 @@ std::vector<std::string> Session::get_call_order() const {
 }
 
 Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& request,
-                                        Duration timeout) {
+                                        Duration timeout, Duration silence_limit) {
   const TimePoint deadline = Clock::now() + timeout;
   const auto attempts = std::make_shared<Attempts>();
   std::vector<std::string> addresses = get_call_order();
   size_t next_index = 0;
   Duration retry_delay = kMinRetryDelay;
   const auto is_silent = [&](const auto& call) {
-    return rpc_client_->get_silence_duration(call.first) > kHedgeSilence;
+    return rpc_client_->get_silence_duration(call.first) > silence_limit;
   };
   const auto start_call = [&](const std::string& address) {
     if (attempts->pending_calls.contains(address)) return;
@@ -143,7 +142,7 @@ Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& req
   std::unique_lock lock(attempts->mutex);
   while (!attempts->final_reply && Clock::now() < deadline) {
     if (!std::ranges::all_of(attempts->pending_calls, is_silent)) {
-      attempts->condition.wait_for(lock, kPollInterval);
+      attempts->condition.wait_for(lock, silence_limit / kPollsPerSilenceLimit);
     } else if (next_index == addresses.size()) {
       attempts->condition.wait_for(lock, std::min(retry_delay, deadline - Clock::now()),
                                    [&] { return attempts->final_reply.has_value(); });

@@ -28,18 +28,26 @@ struct SessionConfig {
 /// A process's connections to one cluster. Thread-safe.
 class Session {
  public:
+  /// A coordinator that has sent nothing for this long is probably paused or cut off.
+  static constexpr Duration kDefaultSilenceLimit = 150ms;
+  /// For cheap reads that a user waits for. A live coordinator sends a keepalive every 40 ms.
+  static constexpr Duration kScanSilenceLimit = 60ms;
+
   /// Opens no connection yet.
   static Result<std::shared_ptr<Session>> create_session(SessionConfig config,
                                                          unsigned io_thread_count = 1);
 
   RpcClient& get_rpc_client() { return *rpc_client_; }
 
-  /// Calls any coordinator. It moves on to another after a retryable error or a silence, until
-  /// `timeout`, so `request` may run more than once, concurrently too, and must be idempotent.
+  /// Calls any coordinator. It moves on to another after a retryable error or `silence_limit`,
+  /// until `timeout`, so `request` may run more than once, concurrently too, and must be
+  /// idempotent.
   template <typename Response>
   Result<Response> call_coordinator(const google::protobuf::MessageLite& request,
-                                    Duration timeout = 30s) {
-    return FIDELIS_TRY(RpcClient::parse_reply<Response>(call_raw(request, timeout))).message;
+                                    Duration timeout = 30s,
+                                    Duration silence_limit = kDefaultSilenceLimit) {
+    return FIDELIS_TRY(RpcClient::parse_reply<Response>(call_raw(request, timeout, silence_limit)))
+        .message;
   }
 
   const SessionConfig& get_config() const { return config_; }
@@ -49,7 +57,8 @@ class Session {
 
  private:
   Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client);
-  Result<Reply<Buffer>> call_raw(const google::protobuf::MessageLite& request, Duration timeout);
+  Result<Reply<Buffer>> call_raw(const google::protobuf::MessageLite& request, Duration timeout,
+                                 Duration silence_limit);
   /// The coordinator that answered last, the other voters, then the configured addresses.
   std::vector<std::string> get_call_order() const;
 

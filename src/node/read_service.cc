@@ -117,7 +117,8 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
                    const std::shared_ptr<ServerCall>& call) {
   const uint64_t size_bytes = FIDELIS_TRY(validate_read_request(request)) * kPageBytes;
   auto reservation = FIDELIS_TRY(quota.reserve_bytes(call->get_connection_id(), size_bytes));
-  const DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
+  DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
+  flow.scan_id = request.scan_id();
   const auto responder = std::make_shared<ReadResponder>(
       call, request, std::move(reservation), context.store.get_reader().get_request_cost_bytes());
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {

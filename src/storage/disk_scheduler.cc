@@ -9,6 +9,9 @@ constexpr Duration kScanActivityDuration = 2s;
 constexpr uint64_t kBackgroundSizeDivisor = 4;
 /// One request transfers while the next one waits at the device.
 constexpr uint64_t kFullSizeRequestCount = 2;
+/// A user who was idle goes first for this many full-size requests. That covers a lookup in a
+/// sample-major chunk, which would otherwise take turns with every export on the disk.
+constexpr double kIdleCreditRequestCount = 2;
 
 }  // namespace
 
@@ -26,8 +29,9 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
 
   const std::lock_guard lock(mutex_);
   queue_.get_flow_queue(flow.traffic_class, weight)
+      .set_idle_credit(kIdleCreditRequestCount * options_.request_size_bytes)
       .get_flow_queue(flow.user_name)
-      .get_flow_queue(flow.connection_id)
+      .get_flow_queue({flow.connection_id, flow.scan_id})
       .push_item(std::move(request));
   start_workers();
 }

@@ -19,6 +19,8 @@ struct DiskFlow {
   /// The name in the caller's certificate.
   std::string user_name;
   uint64_t connection_id = 0;
+  /// Chosen by the caller, to tell its concurrent scans apart.
+  uint32_t scan_id = 0;
 };
 
 struct DiskSchedulerOptions {
@@ -34,7 +36,7 @@ struct DiskSchedulerOptions {
 };
 
 /// Orders the requests of one disk: between traffic classes by share, then equally between the
-/// users of a class, then between the connections of a user. No request waits while the disk is
+/// users of a class, then between the scans of a user. No request waits while the disk is
 /// idle. Thread-safe. The destructor runs the queued requests.
 class DiskScheduler {
  public:
@@ -55,8 +57,8 @@ class DiskScheduler {
     uint64_t occupied_bytes;
     std::function<void()> perform_io;
   };
-  using ConnectionQueues = FairQueue<uint64_t, FifoQueue<Request>>;
-  using UserQueues = FairQueue<std::string, ConnectionQueues>;
+  using ScanQueues = FairQueue<std::pair<uint64_t, uint32_t>, FifoQueue<Request>>;
+  using UserQueues = FairQueue<std::string, ScanQueues>;
 
   /// These two need `mutex_`.
   std::optional<Request> admit_request();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <limits>
 #include <map>
 #include <utility>
 
@@ -32,6 +33,13 @@ class FifoQueue {
 template <typename Key, typename Queue>
 class FairQueue {
  public:
+  /// A flow saves up to `credit` of the cost that it has not used, and spends it ahead of the busy
+  /// flows. Set it before a push.
+  FairQueue& set_idle_credit(double credit) {
+    idle_credit_ = credit;
+    return *this;
+  }
+
   bool is_empty() const {
     return std::ranges::all_of(flows_,
                                [](const auto& flow) { return flow.second.queue.is_empty(); });
@@ -41,7 +49,7 @@ class FairQueue {
   Queue& get_flow_queue(const Key& key, double weight = 1) {
     Flow& flow = flows_[key];
     flow.weight = weight;
-    flow.start_time = std::max(flow.start_time, virtual_time_);
+    flow.start_time = std::max(flow.start_time, virtual_time_ - idle_credit_);
     return flow.queue;
   }
 
@@ -53,7 +61,7 @@ class FairQueue {
     }
     FIDELIS_CHECK(next != nullptr);
     auto item = next->queue.pop_item();
-    virtual_time_ = next->start_time;
+    virtual_time_ = std::max(virtual_time_, next->start_time);
     next->start_time += item.cost / next->weight;
     remove_idle_flows();
     return item;
@@ -63,10 +71,10 @@ class FairQueue {
   struct Flow {
     Queue queue;
     double weight = 1;
-    double start_time = 0;
+    double start_time = std::numeric_limits<double>::lowest();
   };
 
-  /// An empty flow stays while it is ahead of the busy ones; otherwise a flow that submits one
+  /// An empty flow stays until it has regained its credit; otherwise a flow that submits one
   /// item at a time would always go first.
   void remove_idle_flows() {
     if (is_empty()) {
@@ -75,12 +83,13 @@ class FairQueue {
       return;
     }
     std::erase_if(flows_, [&](const auto& flow) {
-      return flow.second.start_time <= virtual_time_ && flow.second.queue.is_empty();
+      return flow.second.start_time <= virtual_time_ - idle_credit_ && flow.second.queue.is_empty();
     });
   }
 
   std::map<Key, Flow> flows_;
   double virtual_time_ = 0;
+  double idle_credit_ = 0;
 };
 
 }  // namespace fidelis

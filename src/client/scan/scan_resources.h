@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <tuple>
 
 #include "base/lru_cache.h"
@@ -34,6 +35,7 @@ struct ScanResources {
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
   ReadSizer read_sizer;
+  std::atomic<uint32_t> next_scan_id = 0;
   /// One thread per running scan. They are kept, because a new thread's heap starts cold.
   ThreadPool control_pool{std::numeric_limits<unsigned>::max()};
   /// For blocking calls, which must not occupy a decode thread or a scan's control thread.

@@ -42,6 +42,26 @@ TEST_F(DiskSchedulerTest, LookupDoesNotWaitBehindAnExport) {
   EXPECT_EQ(run_requests().rfind('l'), 10);
 }
 
+TEST_F(DiskSchedulerTest, IdleUserGoesFirstUntilTheCreditIsSpent) {
+  submit_requests('e', 10, {proto::TRAFFIC_CLASS_SCAN, "exporter", 1});
+  scheduler_->submit_request({proto::TRAFFIC_CLASS_SCAN, "exporter", 1}, kLargeBytes,
+                             [this, scheduler = scheduler_.get()] {
+                               for (int index = 0; index < 20; ++index) {
+                                 scheduler->submit_request({proto::TRAFFIC_CLASS_SCAN, "idle", 2},
+                                                           kLargeBytes / 4,
+                                                           [this] { order_ += 'i'; });
+                               }
+                             });
+  submit_requests('e', 10, {proto::TRAFFIC_CLASS_SCAN, "exporter", 1});
+  EXPECT_EQ(run_requests().substr(10, 18), "iiiiiiiiiiiieiiiie");
+}
+
+TEST_F(DiskSchedulerTest, ScansOfOneConnectionShareEqually) {
+  submit_requests('a', 50, {proto::TRAFFIC_CLASS_SCAN, "alice", 1, 1});
+  submit_requests('b', 50, {proto::TRAFFIC_CLASS_SCAN, "alice", 1, 2});
+  EXPECT_EQ(std::ranges::count(run_requests().substr(0, 20), 'b'), 10);
+}
+
 TEST_F(DiskSchedulerTest, MoreConnectionsGiveAUserNoLargerShare) {
   for (uint64_t connection_id = 0; connection_id < 10; ++connection_id) {
     submit_requests('a', 10, {proto::TRAFFIC_CLASS_SCAN, "alice", connection_id});

@@ -31,6 +31,7 @@ RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> 
       rpc_client_(resources.session->get_rpc_client()),
       loop_(std::move(loop)),
       traffic_class_(traffic_class),
+      scan_id_(resources.next_scan_id++),
       stats_(stats) {}
 
 RangeFetcher::~RangeFetcher() {
@@ -144,6 +145,7 @@ void RangeFetcher::send_call(Call unsent_call) {
   pending_bytes_ += call->get_size_bytes();
   proto::ReadChunksRequest message = make_read_message(*request);
   message.set_traffic_class(traffic_class_);
+  message.set_scan_id(scan_id_);
   call->cancel = rpc_client_.start_call<proto::ReadChunksResponse>(
       node.endpoint.address(), message, {.timeout = kRequestTimeout},
       [this, call, request, loop = loop_,

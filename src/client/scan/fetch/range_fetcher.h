@@ -102,6 +102,7 @@ class RangeFetcher {
   RpcClient& rpc_client_;
   const std::shared_ptr<EventLoop> loop_;
   const proto::TrafficClass traffic_class_;
+  const uint32_t scan_id_;
   ScanStats& stats_;
   std::map<uint32_t, Node> nodes_;
   std::vector<Node*> queued_nodes_;

@@ -73,7 +73,8 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   auto call = [session = resources_.session, request, manifest = batch.manifest,
                sample_indexes = batch.sample_indexes,
                checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
-    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout);
+    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout,
+                                                                      Session::kScanSilenceLimit);
     if (reply.has_code(ErrorCode::kNotFound) &&
         !FIDELIS_TRY(fetch_batch_plan(*session, *manifest))) {
       return StripeLookup{.is_batch_withdrawn = true};

@@ -11,6 +11,8 @@ constexpr uint64_t kTargetBlockBytes = 1 << 20;
 constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
 /// Prefetch per disk, and per tile when there are more tiles than disks.
 constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
+/// About what a thread decodes in 100 ms.
+constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
 /// A window is at most this fraction of the bytes before it, or this multiple of the shortest one.
 constexpr uint64_t kWindowGrowthDivisor = 16;
 constexpr uint64_t kMaxWindowFactor = 4;
@@ -41,7 +43,10 @@ uint64_t weigh_long_units(const BatchPlan& plan) {
 
 uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
   const uint64_t source_bytes = std::max(kPrefetchBytesPerSource, 2 * min_read_bytes);
-  return std::min<uint64_t>(max_prefetch_size_bytes, prefetch_source_count * source_bytes);
+  const uint64_t two_window_bytes = 2 * source_count * min_read_bytes;
+  return std::min({max_prefetch_size_bytes,
+                   static_cast<uint64_t>(prefetch_source_count * source_bytes),
+                   std::max(decoder_prefetch_size_bytes, two_window_bytes)});
 }
 
 uint64_t BatchLimits::get_window_size(uint64_t min_read_bytes, uint64_t requested_bytes) const {
@@ -85,6 +90,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .max_prefetch_size_bytes = take_share(stage_bytes),
         .source_count = sources,
         .prefetch_source_count = share * std::max<uint64_t>(node_count, source_count),
+        .decoder_prefetch_size_bytes = take_share(kPrefetchBytesPerThread * thread_count),
         .open_group_count =
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
         .decoded_page_count = 2 + take_share(2 * thread_count),

@@ -16,6 +16,8 @@ struct BatchLimits {
   /// The chunks that one window reads, and this batch's share of the disks or chunks to keep busy.
   uint64_t source_count = 0;
   double prefetch_source_count = 0;
+  /// More than this does not keep the threads any busier.
+  uint64_t decoder_prefetch_size_bytes = 0;
   /// Site groups whose indexes are read ahead of the windows.
   size_t open_group_count = 0;
   /// Site pages that are decoded ahead of the segments.
