@@ -20,6 +20,7 @@ from harness import Cluster, get_program_path, run_program, wait_until
 class ProcessUsage:
     seconds: float
     cpu_seconds: float
+    system_seconds: float
     peak_memory_bytes: int
 
 
@@ -41,7 +42,10 @@ def measure_process(
     if status != 0:
         raise RuntimeError(f"{command} failed: {messages}")
     return ProcessUsage(
-        time.monotonic() - start, usage.ru_utime + usage.ru_stime, usage.ru_maxrss * 1024
+        time.monotonic() - start,
+        usage.ru_utime + usage.ru_stime,
+        usage.ru_stime,
+        usage.ru_maxrss * 1024,
     )
 
 

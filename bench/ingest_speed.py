@@ -16,9 +16,12 @@ from harness import Cohort
 def format_runs(name: str, runs: list[ProcessUsage], cell_count: int) -> str:
     seconds = ", ".join(f"{run.seconds:.2f}" for run in runs)
     cpu_seconds = statistics.median(run.cpu_seconds for run in runs)
+    system_seconds = statistics.median(run.system_seconds for run in runs)
+    busy_core_count = statistics.median(run.cpu_seconds / run.seconds for run in runs)
     return (
         f"  {name}: {seconds} s; {cell_count / min(run.seconds for run in runs) / 1e6:.0f} M "
-        f"cells/s at best; {cpu_seconds / cell_count * 1e9:.1f} CPU ns per cell; "
+        f"cells/s at best; {cpu_seconds / cell_count * 1e9:.1f} CPU ns per cell, "
+        f"{system_seconds / cpu_seconds:.0%} in the kernel; {busy_core_count:.1f} cores busy; "
         f"peak memory {max(run.peak_memory_bytes for run in runs) / 1e6:.0f} MB"
     )
 

@@ -54,6 +54,7 @@ class BlockPool {
       free_bytes_ -= block.size_bytes;
     }
     used_bytes_ += block.size_bytes;
+    if (keeps_peak_) peak_bytes_ = std::max(peak_bytes_, used_bytes_);
     return block;
   }
 
@@ -64,10 +65,16 @@ class BlockPool {
     free_bytes_ += block.size_bytes;
     used_bytes_ -= block.size_bytes;
     free_.push_back(std::move(block));
-    while (free_bytes_ > std::max(used_bytes_, kMinRetainedBytes)) {
+    while (free_bytes_ > std::max(used_bytes_, kMinRetainedBytes) &&
+           used_bytes_ + free_bytes_ > peak_bytes_) {
       free_bytes_ -= surplus.emplace_back(std::move(free_.front())).size_bytes;
       free_.pop_front();
     }
+  }
+
+  void keep_peak() {
+    const std::lock_guard lock(mutex_);
+    keeps_peak_ = true;
   }
 
  private:
@@ -85,23 +92,31 @@ class BlockPool {
   Block uncut_;
   size_t free_bytes_ = 0;
   size_t used_bytes_ = 0;
+  bool keeps_peak_ = false;
+  size_t peak_bytes_ = 0;
 };
+
+BlockPool& get_pool() {
+  // Never destroyed, because buffers may be released while the process exits.
+  static auto* const pool = new BlockPool;
+  return *pool;
+}
 
 }  // namespace
 
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
-  // Never destroyed, because buffers may be released while the process exits.
-  static auto* const pool = new BlockPool;
   // Rounding to one of 8 sizes per power of two lets similar requests share blocks.
   const size_t step = std::max(size_bytes < kHugePageBytes ? kPageBytes : kHugePageBytes,
                                std::bit_floor(size_bytes) / 8);
-  Block block = pool->acquire_block((size_bytes + step - 1) / step * step);
+  Block block = get_pool().acquire_block((size_bytes + step - 1) / step * step);
   uint8_t* const address = block.memory.get();
-  return {address,
-          [block = std::move(block)](uint8_t*) mutable { pool->release_block(std::move(block)); }};
+  return {address, [block = std::move(block)](uint8_t*) mutable {
+            get_pool().release_block(std::move(block));
+          }};
 }
 
 void configure_heap_for_throughput() {
+  get_pool().keep_peak();
   if (mi_option_set == nullptr) return;
   mi_option_set(mi_option_large_os_pages, 1);
   mi_option_set(mi_option_eager_commit_delay, 0);

@@ -15,10 +15,11 @@ inline constexpr size_t kMinLargeAllocationBytes = size_t{4} << 20;
 /// them is gone. Thread-safe.
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes);
 
-/// Makes mimalloc put the heaps of threads that start later on huge pages, and keep freed memory.
-/// It saves a scan most of its page faults, up to 30% of its CPU time. It is off by default because
-/// the memory is then never returned: call it first in a process that only scans or ingests.
-/// Without mimalloc it does nothing. See journal/scan-memory.md.
+/// Makes mimalloc, if it is linked, put the heaps of threads that start later on huge pages and
+/// keep freed memory, and keeps released large memory up to the most that was in use. It saves a
+/// scan most of its page faults, up to 30% of its CPU time. It is off by default because the memory
+/// is then never returned: call it first in a process that only scans or ingests. See
+/// journal/scan-memory.md.
 void configure_heap_for_throughput();
 
 }  // namespace fidelis

@@ -41,8 +41,8 @@ BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader
       cell_store_(options.spill_directory, 0),
       reference_store_(options.spill_directory, memory_plan_.reference_store_bytes),
       reference_index_(reference_store_),
-      stripe_writer_(attempt, cluster.max_data_slot_count(), options.write_window,
-                     memory_plan_.transfer_bytes, chunk_store_) {}
+      stripe_writer_(attempt, cluster.max_data_slot_count(), options.write_window, memory_plan_,
+                     chunk_store_) {}
 
 void BatchWriter::start_encoder(const RecordBlocks& first_blocks) {
   if (!first_blocks.empty()) {

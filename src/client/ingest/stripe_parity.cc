@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/digest.h"
+#include "client/ingest/task_window.h"
 #include "erasure/reed_solomon.h"
 #include "storage/stripe_record.h"
 
@@ -32,21 +33,18 @@ bool is_padded_copy(ByteSpan decoded, ByteSpan expected) {
                              [](uint8_t byte) { return byte == 0; });
 }
 
-/// Returns the verified parity of `range`, and adds the bytes of every slot to its digest.
-Result<std::vector<Buffer>> encode_range(const PendingStripe& chunks, ByteRange range,
-                                         std::vector<DigestBuilder>& digests) {
+/// Returns `range` of every slot, with verified parity.
+Result<std::vector<Buffer>> encode_range(const PendingStripe& chunks, ByteRange range) {
   const auto data_slot_count = static_cast<uint32_t>(chunks.size());
   SlotDecoder encoder =
       FIDELIS_TRY(SlotDecoder::create_parity_encoder(data_slot_count, range.size));
   SlotDecoder verifier = FIDELIS_TRY(create_verifier(data_slot_count, range.size));
-  std::vector<Buffer> first_slots;
-  uint32_t slot_index = 0;
+  std::vector<Buffer> slots;
   const auto add_slot = [&](const Buffer& bytes) {
-    digests[slot_index].add_bytes(bytes);
+    const auto slot_index = static_cast<uint32_t>(slots.size());
     if (slot_index < data_slot_count) encoder.add_source(slot_index, bytes);
-    slot_index < kParitySlotCount ? first_slots.push_back(bytes)
-                                  : verifier.add_source(slot_index, bytes);
-    ++slot_index;
+    if (slot_index >= kParitySlotCount) verifier.add_source(slot_index, bytes);
+    slots.push_back(bytes);
   };
   for (const PendingChunk& chunk : chunks) {
     const uint64_t offset = std::min(range.offset, chunk.payload.get_size());
@@ -55,15 +53,16 @@ Result<std::vector<Buffer>> encode_range(const PendingStripe& chunks, ByteRange 
   }
   for (const Buffer& parity : encoder.get_targets()) add_slot(parity);
   for (size_t index = 0; index < kParitySlotCount; ++index) {
-    if (!is_padded_copy(verifier.get_targets()[index], first_slots[index]))
+    if (!is_padded_copy(verifier.get_targets()[index], slots[index]))
       return make_slot_error("parity does not reproduce", index);
   }
-  return encoder.get_targets();
+  return slots;
 }
 
 }  // namespace
 
-Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillStore& store) {
+Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillStore& store,
+                                             ThreadPool& thread_pool) {
   uint64_t size_bytes = 0;
   for (const PendingChunk& chunk : chunks)
     size_bytes = std::max(size_bytes, chunk.payload.get_size());
@@ -71,12 +70,20 @@ Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillS
   while (writers.size() < kParitySlotCount)
     writers.push_back(FIDELIS_TRY(store.create_writer(size_bytes)));
   std::vector<DigestBuilder> digests(chunks.size() + kParitySlotCount);
+  TaskWindow<std::vector<Buffer>> ranges(
+      thread_pool, thread_pool.get_max_thread_count(),
+      [&](const std::vector<Buffer>& slots) -> Status {
+        for (size_t index = 0; index < slots.size(); ++index)
+          digests[index].add_bytes(slots[index]);
+        for (size_t index = 0; index < kParitySlotCount; ++index)
+          FIDELIS_TRY(writers[index].append_bytes(slots[chunks.size() + index]));
+        return {};
+      });
   for (uint64_t offset = 0; offset < size_bytes; offset += kRangeSizeBytes) {
-    const std::vector<Buffer> parity = FIDELIS_TRY(
-        encode_range(chunks, {offset, std::min(kRangeSizeBytes, size_bytes - offset)}, digests));
-    for (size_t index = 0; index < kParitySlotCount; ++index)
-      FIDELIS_TRY(writers[index].append_bytes(parity[index]));
+    const ByteRange range{offset, std::min(kRangeSizeBytes, size_bytes - offset)};
+    FIDELIS_TRY(ranges.submit_task(1, [&chunks, range] { return encode_range(chunks, range); }));
   }
+  FIDELIS_TRY(ranges.consume_all());
 
   StripeWithParity stripe;
   for (size_t index = 0; index < chunks.size(); ++index) {

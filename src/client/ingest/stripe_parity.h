@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/thread_pool.h"
 #include "client/ingest/stripe_packer.h"
 #include "client/spill_store.h"
 
@@ -13,9 +14,10 @@ struct StripeWithParity {
   std::vector<ByteSource> parity_chunks;
 };
 
-/// Computes the parity of `chunks` into `store`, a short range at a time. It compares the chunks
-/// with their digests, and verifies the parity by decoding the stripe's first 3 slots from the
-/// others. Errors: those of the payloads and of `store`; kCorruption.
-Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillStore& store);
+/// Computes the parity of `chunks` into `store`, one short range per thread of `thread_pool`. It
+/// compares the chunks with their digests, and verifies the parity by decoding the stripe's first 3
+/// slots from the others. Errors: those of the payloads and of `store`; kCorruption.
+Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillStore& store,
+                                             ThreadPool& thread_pool);
 
 }  // namespace fidelis

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxQueuedStripeCount = 8;
 /// Threads beyond the write window compute parity, place and record while others write.
 constexpr unsigned kExtraStripeThreadCount = 4;
+/// As many as one thread can keep up with, which digests and stores their results in order.
+constexpr unsigned kMaxParityThreadCount = 6;
 /// How long a placement may look for other nodes before the failed ones are tried again.
 constexpr Duration kExclusionTimeout = 2s;
 
@@ -28,12 +30,13 @@ struct StripeWriter::PreparedStripe {
 };
 
 StripeWriter::StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
-                           size_t transfer_limit_bytes, SpillStore& store)
+                           const MemoryPlan& memory, SpillStore& store)
     : attempt_(attempt),
       store_(store),
       packer_(data_slot_count),
-      transfer_budget_(transfer_limit_bytes),
+      transfer_budget_(memory.transfer_bytes),
       write_window_(write_window),
+      parity_pool_(std::min(memory.thread_count, kMaxParityThreadCount)),
       transfer_pool_(write_window * (data_slot_count + kParitySlotCount)),
       stripe_pool_(write_window + kExtraStripeThreadCount),
       stripe_tasks_(stripe_pool_, kMaxQueuedStripeCount, [this](const proto::Stripe& record) {
@@ -67,7 +70,7 @@ Status StripeWriter::submit_stripe(PendingStripe chunks) {
 Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
                                                  const PendingStripe& chunks) {
   FIDELIS_TRY(attempt_.check_active());
-  auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_));
+  auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_, parity_pool_));
   record.set_attempt_id(attempt_.get_attempt_id());
   record.set_stripe_index(stripe_index);
   PreparedStripe stripe{.chunks = chunks,

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/ingest/ingest_attempt.h"
+#include "client/ingest/ingest_options.h"
 #include "client/ingest/memory_budget.h"
 #include "client/ingest/stripe_parity.h"
 #include "client/ingest/task_window.h"
@@ -31,7 +32,7 @@ class StripeWriter {
   /// At most `write_window` stripes are being written at any time. `store` holds the parity, and
   /// must outlive the writer.
   StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
-               size_t transfer_limit_bytes, SpillStore& store);
+               const MemoryPlan& memory, SpillStore& store);
 
   /// Blocks while too many stripes are waiting.
   Status add_chunk(PendingChunk chunk);
@@ -59,6 +60,7 @@ class StripeWriter {
   MemoryBudget transfer_budget_;
   /// One unit per stripe that is being written.
   MemoryBudget write_window_;
+  ThreadPool parity_pool_;
   ThreadPool transfer_pool_;
   ThreadPool stripe_pool_;
   TaskWindow<proto::Stripe> stripe_tasks_;

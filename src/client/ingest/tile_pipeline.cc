@@ -9,7 +9,7 @@ namespace {
 
 /// Segments yield to every other task, so that stripes are written while input is encoded.
 constexpr Duration kSegmentDeferral = 1h;
-/// More waiting segment tasks than this, beyond one per sample group, would only take memory.
+/// More segment tasks than this, or than one per sample group, would only take memory.
 constexpr size_t kSegmentTasksPerThread = 2;
 
 Error make_cancellation_error() { return {ErrorCode::kCancelled, "the ingest has ended"}; }
@@ -32,7 +32,7 @@ TilePipeline::TilePipeline(size_t sample_group_count, const MemoryPlan& memory,
       consumer_(std::move(consumer)),
       storage_(store.get_storage()),
       min_segment_cost_(memory.segment_bytes /
-                        (sample_group_count + kSegmentTasksPerThread * memory.thread_count)),
+                        std::max(sample_group_count, kSegmentTasksPerThread * memory.thread_count)),
       thread_pool_(memory.thread_count),
       tile_tasks_(thread_pool_, sample_group_count + (4 * size_t{memory.thread_count}),
                   [this](GroupOutput output) { return consume_output(std::move(output)); }),

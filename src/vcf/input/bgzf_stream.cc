@@ -3,6 +3,7 @@
 #include <libdeflate.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "base/byte_io.h"
 #include "base/task_future.h"
@@ -14,6 +15,10 @@ constexpr size_t kMaxBgzfBlockSizeBytes = size_t{1} << 16;
 constexpr size_t kGzipTrailerSizeBytes = 8;
 /// Shorter reads are those of a header, after which the file may be closed.
 constexpr size_t kMinReadAheadBytes = size_t{1} << 20;
+constexpr size_t kReadAheadCount = 2;
+constexpr size_t kBlocksPerTask = 8;
+/// Inflating ahead yields to the parsing of what has been returned.
+constexpr Duration kInflateDeferral = 1s;
 
 struct BlockStart {
   size_t input_offset = 0;
@@ -34,30 +39,40 @@ Error make_damage_error(uint64_t file_offset) {
                     file_offset);
 }
 
-Status inflate_block(const BlockRun& run, size_t index) {
+Status inflate_blocks(const BlockRun& run, size_t first_index) {
   thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
       decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
-  const BlockStart start = run.starts[index];
-  const BlockStart end = run.starts[index + 1];
-  const libdeflate_result result = libdeflate_gzip_decompress(
-      decompressor.get(), run.input.data() + start.input_offset,
-      end.input_offset - start.input_offset, run.output.data() + start.output_offset,
-      end.output_offset - start.output_offset, nullptr);
-  if (result != LIBDEFLATE_SUCCESS) return make_damage_error(run.file_offset + start.input_offset);
+  const size_t end_index = std::min(first_index + kBlocksPerTask, run.starts.size() - 1);
+  for (size_t index = first_index; index < end_index; ++index) {
+    const BlockStart start = run.starts[index];
+    const BlockStart end = run.starts[index + 1];
+    const libdeflate_result result = libdeflate_gzip_decompress(
+        decompressor.get(), run.input.data() + start.input_offset,
+        end.input_offset - start.input_offset, run.output.data() + start.output_offset,
+        end.output_offset - start.output_offset, nullptr);
+    if (result != LIBDEFLATE_SUCCESS)
+      return make_damage_error(run.file_offset + start.input_offset);
+  }
   return {};
 }
 
 class BgzfStream final : public InputStream {
  public:
   BgzfStream(RawInput input, ThreadPool& thread_pool)
-      : input_(std::move(input)), thread_pool_(thread_pool) {}
+      : thread_pool_(thread_pool), input_(std::move(input)) {}
 
   Result<Buffer> read_after(ByteSpan prefix, size_t size_bytes) override {
-    max_prefix_size_ = std::max(max_prefix_size_, prefix.size());
-    Read read = FIDELIS_TRY(next_read_ ? *std::exchange(next_read_, {}) : start_read(size_bytes));
-    if (size_bytes >= kMinReadAheadBytes && input_.get_file_size())
-      next_read_ = start_read(size_bytes);
-    FIDELIS_TRY(read.status.get());
+    // A prefix is part of a record, so twice the largest one leaves room for most later ones.
+    if (prefix.size() > headroom_bytes_) headroom_bytes_ = 2 * prefix.size();
+    const bool reads_ahead = size_bytes >= kMinReadAheadBytes && input_.get_file_size();
+    while (reads_ahead && next_reads_.size() <= kReadAheadCount) {
+      next_reads_.push_back(start_task<Result<Read>>(
+          read_thread_,
+          std::bind_front(&BgzfStream::start_read, this, headroom_bytes_, size_bytes)));
+    }
+    Read read = FIDELIS_TRY(next_reads_.empty() ? start_read(headroom_bytes_, size_bytes)
+                                                : take_next_read());
+    for (std::future<Status>& status : read.statuses) FIDELIS_TRY(status.get());
     returned_bytes_ = read.end_file_offset;
     const size_t content_size = read.output.size() - read.headroom_bytes;
     if (prefix.size() > read.headroom_bytes) {
@@ -80,21 +95,29 @@ class BgzfStream final : public InputStream {
     Buffer output;
     size_t headroom_bytes = 0;
     uint64_t end_file_offset = 0;
-    std::future<Status> status;
+    std::vector<std::future<Status>> statuses;
   };
 
+  Result<Read> take_next_read() {
+    Result<Read> read = next_reads_.front().get();
+    next_reads_.pop_front();
+    return read;
+  }
+
   /// The tasks own their memory, so a read can be abandoned.
-  Result<Read> start_read(size_t size_bytes) {
-    BlockRun run{input_.get_consumed_bytes(), {}, FIDELIS_TRY(find_blocks(size_bytes))};
-    const auto [input_size, output_size] = run.starts.back();
-    run.input = input_.take_pending(input_size);
-    const Buffer output = Buffer::allocate(max_prefix_size_ + output_size);
-    run.output = output.get_slice(max_prefix_size_, output_size);
-    return Read{output, max_prefix_size_, input_.get_consumed_bytes(),
-                start_task<Status>(thread_pool_, [run = std::move(run), &pool = thread_pool_] {
-                  return pool.run_parallel(run.starts.size() - 1,
-                                           [&](size_t index) { return inflate_block(run, index); });
-                })};
+  Result<Read> start_read(size_t headroom_bytes, size_t size_bytes) {
+    const auto run = std::make_shared<BlockRun>(input_.get_consumed_bytes());
+    run->starts = FIDELIS_TRY(find_blocks(size_bytes));
+    const auto [input_size, output_size] = run->starts.back();
+    run->input = input_.take_pending(input_size);
+    Read read{Buffer::allocate(headroom_bytes + output_size), headroom_bytes,
+              input_.get_consumed_bytes()};
+    run->output = read.output.get_slice(headroom_bytes, output_size);
+    for (size_t index = 0; index + 1 < run->starts.size(); index += kBlocksPerTask) {
+      read.statuses.push_back(start_task<Status>(
+          thread_pool_, [run, index] { return inflate_blocks(*run, index); }, kInflateDeferral));
+    }
+    return read;
   }
 
   /// Makes whole blocks pending. The last element is the end of the last block.
@@ -135,12 +158,14 @@ class BgzfStream final : public InputStream {
                       detail, input_.get_consumed_bytes() + input_.get_pending().size());
   }
 
-  RawInput input_;
   ThreadPool& thread_pool_;
-  bool is_after_eof_block_ = false;
-  size_t max_prefix_size_ = 0;
+  size_t headroom_bytes_ = 0;
   uint64_t returned_bytes_ = 0;
-  std::optional<Result<Read>> next_read_;
+  std::deque<std::future<Result<Read>>> next_reads_;
+  /// These two belong to `read_thread_` while `next_reads_` is not empty.
+  RawInput input_;
+  bool is_after_eof_block_ = false;
+  ThreadPool read_thread_{1};
 };
 
 }  // namespace

@@ -10,7 +10,7 @@ constexpr size_t kBgzfHeaderSizeBytes = 18;
 bool has_bgzf_header(ByteSpan bytes);
 
 /// Inflates on `thread_pool`, which must outlive the stream and must not run its reader. In a
-/// regular file, a long read starts the next one of the same size.
+/// regular file, a long read starts the next ones, of the same size.
 std::unique_ptr<InputStream> open_bgzf_stream(RawInput input, ThreadPool& thread_pool);
 
 }  // namespace fidelis

@@ -95,13 +95,14 @@ TEST(StripePacker, HoldsABoundedNumberOfUnevenChunks) {
 }
 
 TEST(StripeParity, MatchesTheErasureCodeForEveryWidth) {
+  ThreadPool thread_pool(2);
   SpillStore store(testing::TempDir(), 500'000);
   PendingStripe chunks;
   std::vector<Buffer> payloads;
   while (chunks.size() < kMaxDataSlotCount) {
     payloads.push_back(make_payload(200'000 - (10'000 * chunks.size())));
     chunks.push_back(make_chunk(store, payloads.back().size()));
-    const StripeWithParity stripe = add_verified_parity(chunks, store).take_value();
+    const StripeWithParity stripe = add_verified_parity(chunks, store, thread_pool).take_value();
     const auto expected = encode_parity(std::vector<ByteSpan>(payloads.begin(), payloads.end()));
     for (uint32_t index = 0; index < kParitySlotCount; ++index) {
       EXPECT_EQ(compute_digest(*stripe.parity_chunks[index].load_all()),
@@ -113,10 +114,11 @@ TEST(StripeParity, MatchesTheErasureCodeForEveryWidth) {
 }
 
 TEST(StripeParity, RefusesAChunkThatDiffersFromItsDigest) {
+  ThreadPool thread_pool(2);
   SpillStore store(testing::TempDir(), SIZE_MAX);
   const PendingStripe chunks = {make_chunk(store, 900), make_chunk(store, 800)};
   chunks[1].payload.load_all()->data()[5] ^= 1;
-  EXPECT_TRUE(add_verified_parity(chunks, store).has_code(ErrorCode::kCorruption));
+  EXPECT_TRUE(add_verified_parity(chunks, store, thread_pool).has_code(ErrorCode::kCorruption));
 }
 
 TEST(TaskWindow, ConsumesInOrderWithBoundedCost) {
