@@ -42,7 +42,8 @@ Result<ByteSpan> remove_record_checksum(uint64_t record, ByteSpan bytes) {
 }
 
 /// A record has the sizes of all streams but the last, and then the streams.
-std::optional<ByteSpan> find_stream(ByteSpan payload, uint32_t index, uint32_t stream_count) {
+[[gnu::flatten]] std::optional<ByteSpan> find_stream(ByteSpan payload, uint32_t index,
+                                                     uint32_t stream_count) {
   ByteReader reader(payload);
   uint64_t offset = 0;
   uint64_t size = 0;
@@ -193,7 +194,7 @@ uint64_t ChunkIndex::seek_record(uint64_t record, ByteReader& sizes) const {
   return first_record_offset_ + (offset & kOffsetMask);
 }
 
-ByteRange ChunkIndex::locate_records(uint64_t first_record, uint64_t count) const {
+[[gnu::flatten]] ByteRange ChunkIndex::locate_records(uint64_t first_record, uint64_t count) const {
   ByteReader sizes({});
   const uint64_t offset = seek_record(first_record, sizes);
   if (count == 1) return {offset, sizes.read_varint() & kOffsetMask};
@@ -236,6 +237,9 @@ Result<BitReader> ChunkIndex::Record::open_stream(uint32_t stream_index) const {
       find_stream(payload, first_stream + stream_index, stream_count);
   if (!stream)
     return make_error(ErrorCode::kCorruption, "invalid stream sizes in tile record={}", number);
+  // The decoder prefetches only what follows these bytes.
+  for (size_t offset = 0; offset < std::min(stream->size(), kPrefetchDistanceBytes); offset += 64)
+    __builtin_prefetch(stream->data() + offset);
   return BitReader(*stream);
 }
 

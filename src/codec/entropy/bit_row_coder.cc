@@ -45,6 +45,32 @@ void visit_set_bits(const BitRows& rows, Visitor visit) {
   }
 }
 
+/// Vector code does all the arithmetic, and leaves a scalar loop of loads. Overwrites `lanes`.
+[[gnu::always_inline]] inline void set_lanes(const BitRows& rows, uint32_t* lanes, size_t count) {
+  const Plane<uint32_t> column_plane(count);
+  uint32_t* columns = column_plane.data();
+  uint32_t* indexes = lanes;
+  const uint32_t sample_count = rows.matrix.get_sample_count();
+  visit_lanes<kIntegerLoop>(round_up(count, kIntegerLoop),
+                            [=, divider = LaneDivider(sample_count)](size_t index) {
+                              const uint32_t lane = lanes[index];
+                              const uint32_t row_index = divider.divide_lane(lane);
+                              const uint32_t sample = lane - row_index * sample_count;
+                              indexes[index] = row_index;
+                              // The offset of the sample's byte, and its bit.
+                              columns[index] = sample / 8 << 16 | 1U << sample % 8;
+                            });
+  auto* bytes = reinterpret_cast<uint8_t*>(rows.matrix.get_words(0, rows.plane));
+  const auto* column_bytes = reinterpret_cast<const uint8_t*>(columns);
+  const uint32_t* row_numbers = rows.rows.data();
+  const size_t row_size = rows.matrix.get_row_word_count() * sizeof(uint64_t);
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (size_t index = 0; index < count; ++index) {
+    const size_t offset = load_unaligned<uint16_t>(column_bytes + index * 4 + 2);
+    bytes[row_numbers[indexes[index]] * row_size + offset] |= column_bytes[index * 4];
+  }
+}
+
 /// The units of a run-length code; the last may have fewer samples.
 struct SampleUnits {
   uint32_t sample_count;
@@ -109,31 +135,10 @@ void read_bit_list(BitReader& reader, const BitRows& rows) {
   if (count == 0) return;
   const size_t lane_count = count_lanes(rows);
   if (count > std::min(lane_count, reader.get_remaining_bit_count())) return reader.set_failed();
-  const Plane<uint32_t> lane_plane(count);
-  const Plane<uint32_t> sample_plane(count);
-  if (!read_rice_positions(reader, choose_gap_parameter(lane_count, count), lane_count,
-                           {lane_plane.data(), count})) {
-    return;
-  }
-  run_vectorized([count, lanes = lane_plane.data(), samples = sample_plane.data(),
-                  row_numbers = rows.rows.data(), words = rows.matrix.get_words(0, rows.plane),
-                  row_word_count = rows.matrix.get_row_word_count(),
-                  sample_count = rows.matrix.get_sample_count()] {
-    const LaneDivider divider(sample_count);
-    uint32_t* indexes = lanes;
-    visit_lanes<kIntegerLoop>(round_up(count, kIntegerLoop), [=](size_t index) {
-      const uint32_t lane = lanes[index];
-      const uint32_t row_index = divider.divide_lane(lane);
-      indexes[index] = row_index;
-      samples[index] = lane - row_index * sample_count;
-    });
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (size_t index = 0; index < count; ++index) {
-      const uint32_t sample = samples[index];
-      words[row_numbers[indexes[index]] * row_word_count + sample / 64] |= uint64_t{1}
-                                                                           << sample % 64;
-    }
-  });
+  const Plane<uint32_t> lanes(count);
+  if (read_rice_positions(reader, choose_gap_parameter(lane_count, count), lane_count,
+                          {lanes.data(), count}))
+    run_vectorized([&] { set_lanes(rows, lanes.data(), count); });
 }
 
 uint32_t choose_run_parameter(const BitRows& rows) {

@@ -8,6 +8,9 @@
 /// Bit streams, least significant bit first.
 namespace fidelis::codec {
 
+/// A stream is read once, and seldom from this core's cache.
+constexpr size_t kPrefetchDistanceBytes = 1024;
+
 constexpr uint64_t get_low_mask(unsigned bit_count) { return (uint64_t{1} << bit_count) - 1; }
 
 /// The mask of the lanes below `count` among the 64 that start at `lane`.

@@ -12,9 +12,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
 
-/// A stream is read once, and seldom from this core's cache.
-constexpr size_t kPrefetchDistanceBytes = 1024;
-
 #if FIDELIS_HAS_AVX512
 
 /// Lists the positions of set bits, modulo 256, after that of the bit before the first. Their

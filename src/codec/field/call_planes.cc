@@ -25,18 +25,20 @@ HWY_INLINE void summarize_row(const SiteBits& site, size_t pitch, CallLanes call
                               size_t first_lane) {
   const ByteTag tag;
   const auto get_number = [](uint32_t allele) { return allele; };
-  for (AlignedSample sample{0}; sample.index < pitch; sample.index += kByteLaneCount) {
+#pragma clang loop unroll(disable)
+  for (AlignedSample sample{0}; sample.offset_bytes < pitch / 8;
+       sample.offset_bytes += kByteLaneCount / 8) {
     const ByteVector first = load_alleles(site, 0, sample, get_number);
     ByteVector second = load_alleles(site, 1, sample, get_number);
     ByteVector states = hn::Min(first | second, hn::Set(tag, kAlternateCall));
-    ByteMask is_missing = sample.load_mask(site.get_flag_words(kMissingFlag));
+    ByteMask is_missing = sample.load_mask(site.flag_words[kMissingFlag]);
     if constexpr (!kIsPlain) {
-      const ByteMask is_haploid = sample.load_mask(site.get_flag_words(kHaploidFlag));
+      const ByteMask is_haploid = sample.load_mask(site.flag_words[kHaploidFlag]);
       second = hn::IfThenElse(is_haploid, first, second);
       states = hn::IfThenElse(is_haploid, hn::Set(tag, kHaploidCall), states);
-      is_missing = hn::Or(is_missing, sample.load_mask(site.get_flag_words(kIrregularFlag)));
+      is_missing = hn::Or(is_missing, sample.load_mask(site.flag_words[kIrregularFlag]));
     }
-    const size_t lane = first_lane + sample.index;
+    const size_t lane = first_lane + sample.offset_bytes * 8;
     hn::Store(hn::IfThenElse(is_missing, hn::Set(tag, kMissingCall), states), tag,
               calls.states + lane);
     hn::Store(hn::IfThenZeroElse(is_missing, hn::Min(first, second)), tag,
@@ -49,15 +51,14 @@ HWY_INLINE void summarize_row(const SiteBits& site, size_t pitch, CallLanes call
 /// As summarize_row(), for a grid of one sample.
 template <bool kIsPlain>
 HWY_INLINE void summarize_cell(const SiteBits& site, CallLanes calls, size_t lane) {
-  const bool is_haploid = !kIsPlain && site.has_flag(kHaploidFlag);
-  const bool is_missing =
-      site.has_flag(kMissingFlag) || (!kIsPlain && site.has_flag(kIrregularFlag));
-  const uint32_t mask = is_missing ? 0 : UINT32_MAX;
-  const uint32_t first = site.get_allele(0) & mask;
-  const uint32_t second = is_haploid ? first : site.get_allele(1) & mask;
+  const bool is_haploid = !kIsPlain && site.get_flag(kHaploidFlag) != 0;
+  const uint32_t missing_bit =
+      site.get_flag(kMissingFlag) | (kIsPlain ? 0 : site.get_flag(kIrregularFlag));
+  const uint32_t first = site.get_allele(0) & (missing_bit - 1);
+  const uint32_t second = is_haploid ? first : site.get_allele(1) & (missing_bit - 1);
   const uint32_t state =
       is_haploid ? kHaploidCall : std::min<uint32_t>(first | second, kAlternateCall);
-  calls.states[lane] = is_missing ? kMissingCall : state;
+  calls.states[lane] = missing_bit != 0 ? kMissingCall : state;
   calls.low_alleles[lane] = std::min(first, second);
   calls.high_alleles[lane] = std::max(first, second);
 }
@@ -71,18 +72,19 @@ void clear_calls(CallLanes calls, size_t first_lane, size_t count) {
 template <bool kIsPlain>
 HWY_INLINE void summarize_rows_as(size_t pitch, const SiteOrder& order, GenotypeSource source,
                                   CallLanes calls) {
-  SiteBits site_bits(source.field.genotypes);
+  const SiteLocator locator(source.field.genotypes);
   const int32_t* ploidies = source.field.numeric_counts.data();
   const uint32_t* sites = order.site_of_row.data();
   for (size_t row = 0, row_count = order.row_count; row < row_count; ++row) {
     const size_t site = source.first_site + sites[row];
-    site_bits.select_site(site);
     if (ploidies[site] == 0) {
       clear_calls(calls, row * pitch, pitch);
     } else if (pitch == 1) {
-      summarize_cell<kIsPlain>(site_bits, calls, row);
+      summarize_cell<kIsPlain>(locator.locate_site(site), calls, row);
     } else {
-      summarize_row<kIsPlain>(site_bits, pitch, calls, row * pitch);
+      visit_site(locator.locate_site(site), [=](SiteBits bits) HWY_ATTR {
+        summarize_row<kIsPlain>(bits, pitch, calls, row * pitch);
+      });
     }
   }
 }

@@ -56,13 +56,36 @@ struct GenotypeBits {
   }
 };
 
-/// Locates the bits of one site at a time.
-class SiteBits {
+/// The bits of one site. A kernel holds this in registers.
+struct SiteBits {
+  const uint64_t* allele_words;
+  size_t plane_word_count;
+  uint32_t alternate_count;
+  std::array<const uint64_t*, kCellFlagCount> flag_words;
+
+  /// `allele` is an ALT allele, from 1.
+  const uint64_t* get_allele_words(size_t allele, size_t plane) const {
+    return allele_words + ((allele - 1) * 2 + plane) * plane_word_count;
+  }
+
+  /// For a grid of one sample.
+  uint32_t get_flag(CellFlag flag) const { return *flag_words[flag] & 1; }
+  [[gnu::always_inline]] uint32_t get_allele(size_t plane) const {
+    uint32_t allele = *get_allele_words(1, plane) & 1;
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (uint32_t other = 2; other <= alternate_count; ++other)
+      allele = (*get_allele_words(other, plane) & 1) != 0 ? other : allele;
+    return allele;
+  }
+};
+
+class SiteLocator {
  public:
-  explicit SiteBits(const GenotypeBits& bits)
+  explicit SiteLocator(const GenotypeBits& bits)
       : first_allele_rows_(bits.first_allele_rows.data()),
         allele_words_(bits.alleles.get_words(0)),
         plane_word_count_(bits.alleles.get_plane_word_count()) {
+#pragma unroll
     for (uint32_t flag = 0, row = 0; flag < kCellFlagCount; ++flag) {
       const bool is_varying = (bits.varying_flags >> flag & 1) != 0;
       flag_words_[flag] = is_varying
@@ -72,40 +95,21 @@ class SiteBits {
     }
   }
 
-  [[gnu::always_inline]] void select_site(size_t site) {
-    site_ = site;
-    site_words_ = allele_words_ + first_allele_rows_[site] * plane_word_count_ * 2;
-    alternate_count_ = first_allele_rows_[site + 1] - first_allele_rows_[site];
-  }
-
-  uint32_t get_alternate_count() const { return alternate_count_; }
-  /// `allele` is an ALT allele, from 1.
-  uint64_t* get_allele_words(size_t allele, size_t plane) const {
-    return site_words_ + ((allele - 1) * 2 + plane) * plane_word_count_;
-  }
-  const uint64_t* get_flag_words(CellFlag flag) const {
-    return flag_words_[flag] + site_ * flag_strides_[flag];
-  }
-
-  /// For a grid of one sample.
-  bool has_flag(CellFlag flag) const { return (*get_flag_words(flag) & 1) != 0; }
-  uint32_t get_allele(size_t plane) const {
-    uint32_t allele = *get_allele_words(1, plane) & 1;
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (uint32_t other = 2; other <= alternate_count_; ++other)
-      allele = (*get_allele_words(other, plane) & 1) != 0 ? other : allele;
-    return allele;
+  [[gnu::always_inline]] SiteBits locate_site(size_t site) const {
+    SiteBits bits{allele_words_ + first_allele_rows_[site] * plane_word_count_ * 2,
+                  plane_word_count_, first_allele_rows_[site + 1] - first_allele_rows_[site]};
+#pragma unroll
+    for (size_t flag = 0; flag < kCellFlagCount; ++flag)
+      bits.flag_words[flag] = flag_words_[flag] + site * flag_strides_[flag];
+    return bits;
   }
 
  private:
   const uint32_t* first_allele_rows_;
-  uint64_t* allele_words_;
+  const uint64_t* allele_words_;
   size_t plane_word_count_;
   std::array<const uint64_t*, kCellFlagCount> flag_words_;
   std::array<size_t, kCellFlagCount> flag_strides_;
-  size_t site_ = 0;
-  uint64_t* site_words_ = nullptr;
-  uint32_t alternate_count_ = 0;
 };
 
 }  // namespace fidelis::codec

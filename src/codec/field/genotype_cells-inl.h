@@ -12,12 +12,22 @@
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
 
-/// The first of a vector of samples, a multiple of 8.
+/// Calls `visit(site)`, in a copy without the loops over alleles if the site is biallelic.
+template <typename Visitor>
+HWY_INLINE void visit_site(SiteBits site, Visitor visit) {
+  if (site.alternate_count == 1) [[likely]] {
+    [[clang::always_inline]] return visit(
+        SiteBits{site.allele_words, site.plane_word_count, 1, site.flag_words});
+  }
+  [[clang::always_inline]] visit(site);
+}
+
+/// The first of a vector of samples, as the byte of its bit.
 struct AlignedSample {
-  size_t index;
+  size_t offset_bytes;
 
   HWY_INLINE ByteMask load_mask(const uint64_t* words) const {
-    return hn::LoadMaskBits(ByteTag(), reinterpret_cast<const uint8_t*>(words) + index / 8);
+    return hn::LoadMaskBits(ByteTag(), reinterpret_cast<const uint8_t*>(words) + offset_bytes);
   }
 };
 
@@ -37,7 +47,7 @@ HWY_INLINE ByteVector load_alleles(const SiteBits& site, size_t plane, Sample sa
   ByteVector values = hn::IfThenElse(sample.load_mask(site.get_allele_words(1, plane)),
                                      hn::Set(tag, get_value(1)), hn::Set(tag, get_value(0)));
 #pragma clang loop unroll(disable)
-  for (uint32_t allele = 2; allele <= site.get_alternate_count(); ++allele) [[unlikely]] {
+  for (uint32_t allele = 2; allele <= site.alternate_count; ++allele) [[unlikely]] {
     values = hn::IfThenElse(sample.load_mask(site.get_allele_words(allele, plane)),
                             hn::Set(tag, get_value(allele)), values);
   }

@@ -47,11 +47,10 @@ void code_irregular_words(PlaneCoder& coder, uint32_t site_count, FieldPlanes& f
   if (coder.is_decoding()) bits.irregular_words = grid.allocate_plane<int16_t>(site_count);
   const Plane<uint8_t> contexts = grid.allocate_plane<uint8_t>(site_count);
   std::fill_n(contexts.data(), grid.get_lane_count(site_count), kSkippedContext);
-  SiteBits site_bits(bits);
+  const SiteLocator locator(bits);
   for (size_t site = 0; site < site_count; ++site) {
     if (field.numeric_counts[site] == 0) continue;
-    site_bits.select_site(site);
-    visit_set_samples(site_bits.get_flag_words(kIrregularFlag), grid.sample_count,
+    visit_set_samples(locator.locate_site(site).flag_words[kIrregularFlag], grid.sample_count,
                       [&](size_t sample) { contexts[grid.get_lane_count(site) + sample] = 0; });
   }
   coder.code_symbols(kIrregularStream, site_count, contexts.data(), bits.irregular_words.data());

@@ -36,88 +36,86 @@ struct SampleRun {
   HWY_INLINE void visit_vectors(Visitor visit) const {
     size_t index = 0;
 #pragma clang loop unroll(disable)
-    for (; index + kByteLaneCount <= count; index += kByteLaneCount) [[clang::always_inline]]
-      visit(AlignedSample{first + index}, index);
+    for (size_t offset = first / 8; index + kByteLaneCount <= count;
+         index += kByteLaneCount, offset += kByteLaneCount / 8) [[clang::always_inline]]
+      visit(AlignedSample{offset}, index);
     if (index == count) return;
     index = count - kByteLaneCount;
     [[clang::always_inline]] visit(UnalignedSample{first + index}, index);
   }
 };
 
-/// Builds the words of the cells of one site at a time.
+/// Builds the words of the cells of one site at a time. kIsPlain is GenotypeBits::is_plain().
 template <bool kIsPlain>
 class WordBuilder {
  public:
   HWY_INLINE WordBuilder(const Grid& grid, const GenotypeBits& bits)
       : grid_(grid),
-        bits_(bits),
-        site_(bits),
-        constant_phases_{hn::Set(ByteTag(), bits.has_flag(kFirstPhaseFlag)),
-                         hn::Set(ByteTag(), bits.has_flag(kSecondPhaseFlag))},
-        words_(grid.pitch) {}
+        locator_(bits),
+        irregular_words_(bits.irregular_words.data()),
+        constant_phases_(bits.has_flag(kFirstPhaseFlag) | bits.has_flag(kSecondPhaseFlag) << 8) {}
 
-  /// Irregular cells get arbitrary words.
-  HWY_INLINE void store_run(size_t site, SampleRun run, uint8_t* output) {
-    site_.select_site(site);
-    run.visit_vectors([&](auto sample, size_t index) HWY_ATTR {
-      const CellBytes cells = build_cells(sample);
-      hn::StoreInterleaved2(cells.first, cells.second, ByteTag(), output + index * 2);
+  /// Irregular cells get arbitrary words. Prefetches as many bytes from `next_output` on.
+  HWY_INLINE void store_run(size_t site, SampleRun run, uint8_t* output,
+                            const uint8_t* next_output) const {
+    visit_site(locator_.locate_site(site), [&](SiteBits bits) HWY_ATTR {
+      run.visit_vectors([&](auto sample, size_t index) HWY_ATTR {
+        prefetch_output(next_output + index * 2, kByteLaneCount * 2);
+        const CellBytes cells = build_cells(bits, sample);
+        hn::StoreInterleaved2(cells.first, cells.second, ByteTag(), output + index * 2);
+      });
     });
   }
 
-  /// Returns the words of all samples, which are valid until the next call.
-  HWY_INLINE const uint16_t* build_words(size_t site) {
+  /// Writes the words of all lanes of a row.
+  HWY_INLINE void build_words(size_t site, uint16_t* words) const {
     if (grid_.pitch == 1) {
-      words_[0] = build_word(site);
-      return words_.data();
+      *words = build_word(site);
+      return;
     }
-    store_run(site, {0, grid_.pitch}, reinterpret_cast<uint8_t*>(words_.data()));
-    if (!kIsPlain && bits_.has_flag(kIrregularFlag)) {
-      visit_set_samples(site_.get_flag_words(kIrregularFlag), grid_.sample_count,
-                        [&](size_t sample) {
-                          words_[sample] = bits_.irregular_words[site * grid_.pitch + sample];
-                        });
-    }
-    return words_.data();
+    auto* bytes = reinterpret_cast<uint8_t*>(words);
+    store_run(site, {0, grid_.pitch}, bytes, bytes);
+    if (kIsPlain) return;
+    visit_set_samples(
+        locator_.locate_site(site).flag_words[kIrregularFlag], grid_.sample_count,
+        [&](size_t sample) { words[sample] = irregular_words_[site * grid_.pitch + sample]; });
   }
 
   /// For a grid of one sample.
-  HWY_INLINE uint16_t build_word(size_t site) {
-    site_.select_site(site);
+  HWY_INLINE uint16_t build_word(size_t site) const {
+    const SiteBits bits = locator_.locate_site(site);
     const uint32_t codes =
-        get_allele_code(site_.get_allele(0)) | get_allele_code(site_.get_allele(1)) << 8;
-    const uint32_t word = (site_.has_flag(kMissingFlag) ? 0 : codes) | get_flag(kFirstPhaseFlag) |
-                          get_flag(kSecondPhaseFlag) << 8;
-    if (kIsPlain) return word;
-    if (site_.has_flag(kIrregularFlag)) return bits_.irregular_words[site];
-    return site_.has_flag(kHaploidFlag) ? (word & 0xff) | kEndOfVectorByte << 8 : word;
+        get_allele_code(0) * 0x0101 + (bits.get_allele(0) | bits.get_allele(1) << 8) * 2;
+    const uint32_t called_codes = codes & (bits.get_flag(kMissingFlag) - 1);
+    if (kIsPlain) return called_codes | constant_phases_;
+    if (bits.get_flag(kIrregularFlag) != 0) return irregular_words_[site];
+    const uint32_t word =
+        called_codes | bits.get_flag(kFirstPhaseFlag) | bits.get_flag(kSecondPhaseFlag) << 8;
+    return bits.get_flag(kHaploidFlag) != 0 ? (word & 0xff) | kEndOfVectorByte << 8 : word;
   }
 
  private:
-  HWY_INLINE uint32_t get_flag(CellFlag flag) const {
-    return kIsPlain ? constant_flags_ >> flag & 1 : site_.has_flag(flag);
-  }
-
   template <typename Sample>
-  HWY_INLINE CellBytes build_cells(Sample sample) const {
+  HWY_INLINE CellBytes build_cells(const SiteBits& bits, Sample sample) const {
+    const ByteTag tag;
     const auto load_flag = [&](CellFlag flag)
-                               HWY_ATTR { return sample.load_mask(site_.get_flag_words(flag)); };
-    const CellBytes codes{load_alleles(site_, 0, sample, get_allele_code),
-                          load_alleles(site_, 1, sample, get_allele_code)};
-    if constexpr (kIsPlain) return join_cells(codes, {load_flag(kMissingFlag), constant_phases_});
-    const ByteVector one = hn::Set(ByteTag(), 1);
-    const CellBytes phases{hn::IfThenElseZero(load_flag(kFirstPhaseFlag), one),
-                           hn::IfThenElseZero(load_flag(kSecondPhaseFlag), one)};
+                               HWY_ATTR { return sample.load_mask(bits.flag_words[flag]); };
+    const CellBytes codes{load_alleles(bits, 0, sample, get_allele_code),
+                          load_alleles(bits, 1, sample, get_allele_code)};
+    if constexpr (kIsPlain) {
+      const CellBytes phases{hn::Set(tag, constant_phases_), hn::Set(tag, constant_phases_ >> 8)};
+      return join_cells(codes, {load_flag(kMissingFlag), phases});
+    }
+    const CellBytes phases{hn::IfThenElseZero(load_flag(kFirstPhaseFlag), hn::Set(tag, 1)),
+                           hn::IfThenElseZero(load_flag(kSecondPhaseFlag), hn::Set(tag, 1))};
     return end_haploid_cells(join_cells(codes, {load_flag(kMissingFlag), phases}),
                              load_flag(kHaploidFlag));
   }
 
   Grid grid_;
-  const GenotypeBits& bits_;
-  uint32_t constant_flags_ = bits_.constant_flags;
-  SiteBits site_;
-  CellBytes constant_phases_;
-  Plane<uint16_t> words_;
+  SiteLocator locator_;
+  const int16_t* irregular_words_;
+  uint32_t constant_phases_;
 };
 
 template <typename Cell>
@@ -133,43 +131,149 @@ HWY_INLINE void store_selected_cells(const uint16_t* words, std::span<const uint
     store_unaligned(output + index * sizeof(Cell), static_cast<Cell>(words[samples[index]]));
 }
 
-template <bool kIsPlain>
-HWY_INLINE bool store_cells_as(const Grid& grid, const FieldPlanes& field,
-                               const RowDestination destination) {
+/// Calls `store_row(index, site, output)` from `index` on while rows are diploid, and returns the
+/// index after them.
+template <typename RowStore>
+HWY_INLINE size_t store_diploid_rows(const FieldPlanes& field, const RowDestination destination,
+                                     size_t index, RowStore store_row) {
   constexpr FieldShape kDiploidShape{ValueType::kInt8, 2};
-  WordBuilder<kIsPlain> builder(grid, field.genotypes);
-  const SampleRun run = SampleRun::find_run(destination.samples);
-  const bool is_direct = run.count != 0 && !field.genotypes.has_flag(kIrregularFlag);
-  const bool has_one_sample = grid.pitch == 1;
   const int32_t* ploidies = field.numeric_counts.data();
-  for (size_t index = 0; index < destination.rows.size(); ++index) {
+  const size_t offset = size_t{destination.first_output_sample} * 2;
+  for (; index < destination.rows.size(); ++index) {
     const size_t site = destination.rows[index];
-    uint8_t* row = destination.output_rows[index];
-    if (ploidies[site] == 2 && destination.output_shapes[index] == kDiploidShape) [[likely]] {
-      uint8_t* output = row + size_t{destination.first_output_sample} * 2;
-      if (is_direct) {
-        builder.store_run(site, run, output);
-      } else if (has_one_sample) {
-        store_unaligned(output, builder.build_word(site));
-      } else {
-        store_selected_cells<uint16_t>(builder.build_words(site), destination.samples, output);
-      }
-    } else if (destination.output_shapes[index] != field.get_shape(site)) {
-      return false;
-    } else if (ploidies[site] == 1) {
-      store_selected_cells<uint8_t>(builder.build_words(site), destination.samples,
-                                    row + destination.first_output_sample);
-    } else {
-      store_opaque_row(field, destination, index);
-    }
+    if (ploidies[site] != 2 || destination.output_shapes[index] != kDiploidShape) break;
+    [[clang::always_inline]] store_row(index, site, destination.output_rows[index] + offset);
   }
-  return true;
+  return index;
+}
+
+/// Stores the rows from `index` on that need no intermediate words, and returns the next index.
+template <bool kIsPlain>
+size_t store_direct_rows(const Grid& grid, const FieldPlanes& field,
+                         const RowDestination& destination, size_t first_index) {
+  const WordBuilder<kIsPlain> builder(grid, field.genotypes);
+  if (grid.pitch == 1) {
+    return store_diploid_rows(field, destination, first_index,
+                              [&](size_t /*index*/, size_t site, uint8_t* output)
+                                  HWY_ATTR { store_unaligned(output, builder.build_word(site)); });
+  }
+  const SampleRun run = SampleRun::find_run(destination.samples);
+  if (run.count == 0 || field.genotypes.has_flag(kIrregularFlag)) return first_index;
+  return store_diploid_rows(
+      field, destination, first_index,
+      [&, rows = destination.output_rows, last_index = destination.rows.size() - 1](
+          size_t index, size_t site, uint8_t* output) HWY_ATTR {
+        const uint8_t* next_row = rows[std::min(index + kPrefetchRowCount, last_index)];
+        builder.store_run(site, run, output, next_row + (output - rows[index]));
+      });
+}
+
+template <bool kIsPlain>
+bool store_cells_as(const Grid& grid, const FieldPlanes& field, const RowDestination& destination) {
+  const WordBuilder<kIsPlain> builder(grid, field.genotypes);
+  const Plane<uint16_t> words(grid.pitch);
+  const bool may_be_direct = grid.pitch == 1 || SampleRun::find_run(destination.samples).count != 0;
+  for (size_t index = 0;; ++index) {
+    if (may_be_direct) index = store_direct_rows<kIsPlain>(grid, field, destination, index);
+    if (index == destination.rows.size()) return true;
+    const size_t site = destination.rows[index];
+    if (destination.output_shapes[index] != field.get_shape(site)) return false;
+    const size_t ploidy = field.numeric_counts[site];
+    if (ploidy == 0) {
+      store_opaque_row(field, destination, index);
+      continue;
+    }
+    builder.build_words(site, words.data());
+    (ploidy == 2 ? store_selected_cells<uint16_t>
+                 : store_selected_cells<uint8_t>)(words.data(), destination.samples,
+                                                  destination.output_rows[index] +
+                                                      destination.first_output_sample * ploidy);
+  }
 }
 
 bool store_cells(const Grid& grid, const FieldPlanes& field, const RowDestination& destination) {
   return field.genotypes.is_plain() ? store_cells_as<true>(grid, field, destination)
                                     : store_cells_as<false>(grid, field, destination);
 }
+
+/// As count_cell_alternates(), for two bytes.
+HWY_INLINE int8_t count_word_alternates(uint16_t word) {
+  const auto first = static_cast<int8_t>(word);
+  const auto second =
+      static_cast<int8_t>(word >> 8 == kEndOfVectorByte ? get_allele_code(0) : word >> 8);
+  const auto count =
+      static_cast<int8_t>((first >= get_allele_code(1)) + (second >= get_allele_code(1)));
+  return std::min(first, second) < get_allele_code(0) ? kMissingAlternateCount : count;
+}
+
+/// For cells that are diploid and regular.
+template <bool kHasMissingCells>
+HWY_INLINE void store_count_run(const SiteBits& site, SampleRun run, int8_t* output,
+                                size_t row_stride) {
+  const auto is_alternate = [](uint32_t allele) { return allele != 0; };
+  run.visit_vectors([&](auto sample, size_t index) HWY_ATTR {
+    prefetch_output(output + kPrefetchRowCount * row_stride + index, kByteLaneCount);
+    ByteVector counts =
+        load_alleles(site, 0, sample, is_alternate) + load_alleles(site, 1, sample, is_alternate);
+    if constexpr (kHasMissingCells) {
+      counts = hn::IfThenElse(sample.load_mask(site.flag_words[kMissingFlag]),
+                              hn::Set(ByteTag(), kMissingAlternateCount), counts);
+    }
+    hn::StoreU(counts, ByteTag(), reinterpret_cast<uint8_t*>(output + index));
+  });
+}
+
+/// Writes arbitrary counts for the rows that are not numeric.
+template <bool kHasMissingCells>
+void store_count_runs(const GenotypeBits& bits, SampleRun run, const CountDestination destination) {
+  const SiteLocator locator(bits);
+  int8_t* output = destination.output;
+  for (const uint32_t site : destination.rows) {
+    visit_site(locator.locate_site(site), [&](SiteBits site_bits) HWY_ATTR {
+      store_count_run<kHasMissingCells>(site_bits, run, output, destination.row_stride);
+    });
+    output += destination.row_stride;
+  }
+}
+
+/// As store_count_runs(), for any cells and samples.
+void store_word_counts(const Grid& grid, const GenotypeBits& bits,
+                       const CountDestination& destination) {
+  const WordBuilder<false> builder(grid, bits);
+  const Plane<uint16_t> words(grid.pitch);
+  const std::span<const uint32_t> samples = destination.samples;
+  int8_t* output = destination.output;
+  for (const uint32_t site : destination.rows) {
+    builder.build_words(site, words.data());
+    if (is_range(samples)) {
+      visit_lanes(samples.size(), [=, first = &words[samples[0]]](size_t index) {
+        output[index] = count_word_alternates(first[index]);
+      });
+    } else {
+      std::ranges::transform(samples, output, [&](uint32_t sample) HWY_ATTR {
+        return count_word_alternates(words[sample]);
+      });
+    }
+    output += destination.row_stride;
+  }
+}
+
+void store_numeric_counts(const Grid& grid, const GenotypeBits& bits,
+                          const CountDestination& destination) {
+  const SampleRun run = SampleRun::find_run(destination.samples);
+  if (run.count == 0 || bits.has_flag(kHaploidFlag) || bits.has_flag(kIrregularFlag))
+    return store_word_counts(grid, bits, destination);
+  (bits.has_flag(kMissingFlag) ? store_count_runs<true> : store_count_runs<false>)(bits, run,
+                                                                                   destination);
+}
+
+}  // namespace
+}  // namespace fidelis::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace fidelis::codec {
+namespace {
 
 int8_t count_cell_alternates(const TypedValue& cell) {
   if (!cell.is_integer()) return kMissingAlternateCount;
@@ -196,67 +300,7 @@ void store_opaque_counts(const FieldPlanes& field, size_t site, std::span<const 
   }
 }
 
-/// As count_cell_alternates(), for two bytes.
-HWY_INLINE int8_t count_word_alternates(uint16_t word) {
-  const auto first = static_cast<int8_t>(word);
-  const auto second =
-      static_cast<int8_t>(word >> 8 == kEndOfVectorByte ? get_allele_code(0) : word >> 8);
-  const auto count =
-      static_cast<int8_t>((first >= get_allele_code(1)) + (second >= get_allele_code(1)));
-  return std::min(first, second) < get_allele_code(0) ? kMissingAlternateCount : count;
-}
-
-/// For cells that are diploid and regular.
-HWY_INLINE void store_count_run(const SiteBits& site, SampleRun run, int8_t* output) {
-  const auto is_alternate = [](uint32_t allele) { return allele != 0; };
-  run.visit_vectors([&](auto sample, size_t index) HWY_ATTR {
-    const ByteVector counts =
-        load_alleles(site, 0, sample, is_alternate) + load_alleles(site, 1, sample, is_alternate);
-    hn::StoreU(hn::IfThenElse(sample.load_mask(site.get_flag_words(kMissingFlag)),
-                              hn::Set(ByteTag(), kMissingAlternateCount), counts),
-               ByteTag(), reinterpret_cast<uint8_t*>(output + index));
-  });
-}
-
-void store_counts(const Grid& grid, const FieldPlanes& field, const CountDestination& destination) {
-  const auto [sites, samples, first_output, row_stride] = destination;
-  if (!field.has_genotype_bits()) {
-    for (size_t index = 0; index < sites.size(); ++index)
-      store_opaque_counts(field, sites[index], samples, first_output + index * row_stride);
-    return;
-  }
-  const GenotypeBits& bits = field.genotypes;
-  WordBuilder<false> builder(grid, bits);
-  SiteBits site_bits(bits);
-  const SampleRun run = SampleRun::find_run(samples);
-  const bool is_direct =
-      run.count != 0 && !bits.has_flag(kHaploidFlag) && !bits.has_flag(kIrregularFlag);
-  const int32_t* ploidies = field.numeric_counts.data();
-  int8_t* output = first_output;
-  for (const uint32_t site : sites) {
-    if (ploidies[site] == 0) [[unlikely]] {
-      store_opaque_counts(field, site, samples, output);
-    } else if (is_direct) [[likely]] {
-      site_bits.select_site(site);
-      store_count_run(site_bits, run, output);
-    } else if (const uint16_t* words = builder.build_words(site); is_range(samples)) {
-      visit_lanes(samples.size(), [=, first = words + samples[0]](size_t index) {
-        output[index] = count_word_alternates(first[index]);
-      });
-    } else {
-      for (size_t index = 0; index < samples.size(); ++index)
-        output[index] = count_word_alternates(words[samples[index]]);
-    }
-    output += row_stride;
-  }
-}
-
 }  // namespace
-}  // namespace fidelis::codec::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
-namespace fidelis::codec {
 
 bool store_genotypes(const Grid& grid, const FieldPlanes& field,
                      const RowDestination& destination) {
@@ -265,7 +309,16 @@ bool store_genotypes(const Grid& grid, const FieldPlanes& field,
 
 void store_alternate_counts(const Grid& grid, const FieldPlanes& field,
                             const CountDestination& destination) {
-  FIDELIS_DISPATCH(store_counts)(grid, field, destination);
+  if (field.has_genotype_bits())
+    FIDELIS_DISPATCH(store_numeric_counts)(grid, field.genotypes, destination);
+  const int32_t* first_count = &field.numeric_counts[destination.rows.front()];
+  const int32_t* last_count = &field.numeric_counts[destination.rows.back()];
+  if (run_vectorized([=] { return std::count(first_count, last_count + 1, 0); }) == 0) return;
+  for (size_t index = 0; index < destination.rows.size(); ++index) {
+    if (field.numeric_counts[destination.rows[index]] != 0) continue;
+    store_opaque_counts(field, destination.rows[index], destination.samples,
+                        destination.output + index * destination.row_stride);
+  }
 }
 
 }  // namespace fidelis::codec

@@ -9,7 +9,7 @@ namespace {
 
 /// Calls `store_row(row, output)` from `index` on while rows and outputs have the given key and
 /// shape, and returns the index after them.
-template <typename RowStore>
+template <bool kPrefetches = false, typename RowStore>
 [[gnu::always_inline]] inline size_t store_run(const FieldPlanes& field,
                                                const RowDestination destination, size_t index,
                                                int32_t key, FieldShape shape, RowStore store_row) {
@@ -18,6 +18,7 @@ template <typename RowStore>
   for (; index < destination.rows.size(); ++index) {
     const size_t row = destination.rows[index];
     if (keys[row] != key || destination.output_shapes[index] != shape) break;
+    if constexpr (kPrefetches) prefetch_output(destination, index);
     [[clang::always_inline]] store_row(row, destination.output_rows[index] + offset);
   }
   return index;
@@ -39,10 +40,10 @@ template <typename RowStore>
   const std::span<const uint32_t> samples = destination.samples;
   visit_row_converter(field, first_row, [&](const auto& converter) {
     if (samples.size() > 1 && is_range(samples)) {
-      index = store_run(field, destination, index, key, shape,
-                        [=, first = samples[0]](size_t row, uint8_t* output) {
-                          converter.store_cells(row * pitch + first, samples.size(), output);
-                        });
+      index = store_run<true>(field, destination, index, key, shape,
+                              [=, first = samples[0]](size_t row, uint8_t* output) {
+                                converter.store_cells(row * pitch + first, samples.size(), output);
+                              });
       return;
     }
     index = store_run(field, destination, index, key, shape, [=](size_t row, uint8_t* output) {

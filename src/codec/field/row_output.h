@@ -17,6 +17,25 @@ struct RowDestination {
   uint32_t first_output_sample;
 };
 
+/// A tile's part of an output row is short and far from that of the next row, so the hardware does
+/// not prefetch it. Writers request it this many rows ahead.
+constexpr size_t kPrefetchRowCount = 4;
+
+[[gnu::always_inline]] inline void prefetch_output(const void* output, size_t size_bytes) {
+  for (size_t offset = 0; offset < size_bytes; offset += 64)
+    __builtin_prefetch(static_cast<const uint8_t*>(output) + offset, 1);
+}
+
+/// Requests the output of the row kPrefetchRowCount after `index`.
+[[gnu::always_inline]] inline void prefetch_output(const RowDestination& destination,
+                                                   size_t index) {
+  index += kPrefetchRowCount;
+  if (index >= destination.rows.size()) return;
+  const size_t cell_size = destination.output_shapes[index].get_cell_size();
+  prefetch_output(destination.output_rows[index] + destination.first_output_sample * cell_size,
+                  destination.samples.size() * cell_size);
+}
+
 /// Writes the opaque row at `index` of `destination`, whose shape has been checked.
 void store_opaque_row(const FieldPlanes& field, const RowDestination& destination, size_t index);
 
