@@ -14,7 +14,8 @@ void convert_to_event(uint64_t sequence, Transaction& transaction);
 /// machines. Thread-safe.
 class EventLog {
  public:
-  EventLog(Catalog& catalog, RevisionQuorum& quorum, const NodeRegistry& registry, RpcClient& rpc_client)
+  EventLog(Catalog& catalog, RevisionQuorum& quorum, const NodeRegistry& registry,
+           RpcClient& rpc_client)
       : catalog_(catalog), quorum_(quorum), registry_(registry), rpc_client_(rpc_client) {}
 
   /// Commits `transaction` as the event after the last one in `snapshot`, and returns its
@@ -23,8 +24,9 @@ class EventLog {
   Result<uint64_t> append_event(const CatalogSnapshot& snapshot, Transaction transaction);
 
   /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 7
-  /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a request finds its change already
-  /// made. Records are written in order, so a gap among them is a loss. Errors: kUnavailable.
+  /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a
+  /// request finds its change already made. Records are written in order, so a gap among them is a
+  /// loss. Errors: kUnavailable.
   Status replicate_events() const;
   static Status replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey);
 

@@ -7,7 +7,8 @@
 namespace fidelis {
 
 /// Decides when disks are uneven, and which chunks to move. A run passes over the stripes several
-/// times, and makes those moves first that also spread scans and each layout the most. Not thread-safe.
+/// times, and makes those moves first that also spread scans and each layout the most. Not
+/// thread-safe.
 class Rebalancer {
  public:
   /// Starts a run when one is allowed and a disk is far from the mean, and ends it when all are

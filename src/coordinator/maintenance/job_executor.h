@@ -26,8 +26,8 @@ struct JobReport {
 ///  2. After the nodes have built and deleted, the second publishes the verified, durable copies.
 /// A crash in between leaves unrecorded copies, which a later job adopts or deletes.
 /// Each compare-and-swap takes one unit of `write_budget`.
-JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls, MemoryBudget& write_budget,
-                      const StripeJob& job);
+JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+                      MemoryBudget& write_budget, const StripeJob& job);
 
 /// Adds the endpoints of the nodes that hold the stripe's chunks.
 void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,

@@ -186,9 +186,10 @@ void Reconciler::start_due_work(bool is_paused) {
 
 void Reconciler::start_job(StripeJob job) {
   job_pool_.submit_task([this, job = std::make_shared<const StripeJob>(std::move(job))] {
-    events_.post_event([this, job, report = execute_job(context_, term_, job_calls_, write_budget_, *job)] {
-      finish_job(*job, report);
-    });
+    events_.post_event(
+        [this, job, report = execute_job(context_, term_, job_calls_, write_budget_, *job)] {
+          finish_job(*job, report);
+        });
   });
 }
 

@@ -18,7 +18,8 @@ constexpr Duration kStatusTimeout = 2s;
 }  // namespace
 
 struct OperationsService::State {
-  State(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor) : context(coordinator_context), supervisor(etcd_supervisor) {}
+  State(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor)
+      : context(coordinator_context), supervisor(etcd_supervisor) {}
 
   proto::GetMembershipResponse describe_membership() const {
     proto::GetMembershipResponse response;

@@ -23,7 +23,8 @@ class OperationsService {
  public:
   /// Call before the context's server starts serving.
   static Result<std::unique_ptr<OperationsService>> start_service(const CoordinatorContext& context,
-                                                                  const OperationsConfig& config, EtcdSupervisor& supervisor);
+                                                                  const OperationsConfig& config,
+                                                                  EtcdSupervisor& supervisor);
   ~OperationsService();
 
   /// Does not block.

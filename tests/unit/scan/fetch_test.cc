@@ -6,8 +6,8 @@
 #include "base/byte_io.h"
 #include "client/scan/fetch/hedge_policy.h"
 #include "client/scan/fetch/parity_decode.h"
-#include "tests/support/parity.h"
 #include "client/scan/fetch/range_read.h"
+#include "tests/support/parity.h"
 
 namespace fidelis {
 namespace {
