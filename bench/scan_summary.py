@@ -4,7 +4,6 @@ import statistics
 import subprocess
 import time
 
-from load_records import get_percentile
 from loaded_store import QUERY_MIX, LoadedStore, make_parser, open_loaded_store
 
 
@@ -18,27 +17,34 @@ def time_view(store: LoadedStore, *options: str) -> float:
     return statistics.median(seconds)
 
 
+def report(text: str, start_time: float) -> None:
+    print(f"[{time.monotonic() - start_time:4.0f} s] {text}", flush=True)
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--rate", type=float, default=30, help="queries a second for the p99")
     parser.set_defaults(disk_rate=0, seconds=10)
     arguments = parser.parse_args()
+    start_time = time.monotonic()
     with open_loaded_store(arguments) as store:
         storage = store.cluster.get_status()["storage"]
-        print(
-            f"stored {int(storage['total_bytes']) / 1e9:.2f} GB, "
-            f"{storage['ratio_to_one_layout']:.3f} x one layout"
-        )
-        print(f"view of a gene: {time_view(store, '-r', 'chr17:43000000-43200000'):.3f} s")
-        print(f"view of a genome: {time_view(store, '-s', 'S0000005'):.3f} s")
+        size_text = f"{int(storage['total_bytes']) / 1e9:.2f} GB"
+        report(f"stored {size_text}, {storage['ratio_to_one_layout']:.3f} x one layout", start_time)
+        for name, *options in (
+            ("gene", "-r", "chr17:43000000-43200000"),
+            ("genome", "-s", "S0000005"),
+        ):
+            report(f"view of a {name}: {time_view(store, *options):.3f} s", start_time)
         for query_class in ("region/all", "region/gt", "genome/all", "genome/gt"):
             options = ["--sweep", "--concurrency=16", "--warmup-seconds=2", "--seconds=3"]
             result = store.run_load(f"--classes={query_class}", *options, users=slice(1))
-            print(f"{query_class}: {result.format_throughput()}")
+            report(f"{query_class}: {result.format_throughput()}", start_time)
         options = [f"--classes={QUERY_MIX}", f"--rate={arguments.rate}", "--warmup-seconds=5"]
-        latencies = store.run_load(*options).get_latencies()
-        for name in ("region/all", "genome/all", "variant/all", "all"):
-            print(f"p99 of {name}: {get_percentile(latencies[name], 99) * 1e3:.0f} ms")
+        result = store.run_load(*options)
+        report(
+            f"mixed trace: {result.format_throughput()}\n{result.format_latencies()}", start_time
+        )
 
 
 if __name__ == "__main__":

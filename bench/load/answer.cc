@@ -1,6 +1,9 @@
 #include "bench/load/answer.h"
 
 #include <bit>
+#include <mutex>
+#include <numeric>
+#include <utility>
 
 #include "base/byte_io.h"
 #include "base/digest.h"
@@ -26,7 +29,9 @@ uint64_t hash_row(uint64_t site_hash, const uint8_t* row, size_t size_bytes) {
 }
 
 /// The cohort's calls are diploid, and missing in both alleles or in none.
-void convert_to_alternate_counts(Bytes& codes) {
+void convert_to_alternate_counts(FieldRow& row) {
+  row.shape = kAlternateCountShape;
+  Bytes& codes = row.values;
   for (size_t index = 0; index < codes.size() / 2; ++index) {
     const int first_code = codes[2 * index];
     const int second_code = codes[(2 * index) + 1];
@@ -73,6 +78,84 @@ std::vector<SiteTask> split_into_tasks(const Cohort& cohort, std::vector<GeneRan
   return tasks;
 }
 
+/// Queries that differ only in their samples. Generating a site costs as much as many cells, so it
+/// is done once for all of them.
+class QueryGroup {
+ public:
+  QueryGroup(const Cohort& cohort, uint32_t batch_count, std::span<const Query* const> queries)
+      : cohort_(cohort),
+        fields_(queries.front()->fields),
+        query_count_(queries.size()),
+        batches_(batch_count) {
+    const uint32_t samples_per_batch = cohort.get_options().samples_per_batch;
+    std::vector<uint32_t> all_samples(batch_count * samples_per_batch);
+    std::iota(all_samples.begin(), all_samples.end(), 0);
+    for (size_t query_index = 0; query_index < queries.size(); ++query_index) {
+      const std::vector<uint32_t>& samples = queries[query_index]->sample_indexes;
+      for (const uint32_t sample : samples.empty() ? all_samples : samples) {
+        Batch& batch = batches_[sample / samples_per_batch];
+        if (batch.runs.empty() || batch.runs.back().query_index != query_index) {
+          batch.runs.push_back({query_index, batch.sample_indexes.size(), 0});
+        }
+        ++batch.runs.back().sample_count;
+        batch.sample_indexes.push_back(sample);
+      }
+    }
+  }
+
+  /// Returns each query's part of its answer.
+  std::vector<Answer> compute_answers(const SiteTask& task) const {
+    std::vector<Answer> answers(query_count_);
+    // Per query, the site that was last counted as a row.
+    std::vector<uint32_t> counted_sites(query_count_, UINT32_MAX);
+    std::vector<FieldRow> rows;
+    for (uint32_t index = task.first_site_index; index < task.end_site_index; ++index) {
+      const Site site = cohort_.make_site(index);
+      if (site.position + std::ssize(site.alleles[0]) <= task.range.start) continue;
+      for (uint32_t batch_index = 0; batch_index < batches_.size(); ++batch_index) {
+        const Batch& batch = batches_[batch_index];
+        if (batch.runs.empty() || !cohort_.is_site_listed(site, batch_index)) continue;
+        generate_padded_rows(site, batch, rows);
+        for (const SampleRun& run : batch.runs) {
+          uint64_t hash = make_site_key(batch_index, site.contig_index, site.position);
+          for (const FieldRow& row : rows) {
+            const size_t cell_size = row.shape.get_cell_size();
+            hash = hash_row(hash, &row.values[run.first_sample * cell_size],
+                            run.sample_count * cell_size);
+          }
+          const bool is_new_row = std::exchange(counted_sites[run.query_index], index) != index;
+          answers[run.query_index].add_answer({is_new_row, mix_bits(hash)});
+        }
+      }
+    }
+    return answers;
+  }
+
+ private:
+  /// One query's part of Batch::sample_indexes.
+  struct SampleRun {
+    size_t query_index;
+    size_t first_sample;
+    size_t sample_count;
+  };
+  struct Batch {
+    std::vector<uint32_t> sample_indexes;
+    std::vector<SampleRun> runs;
+  };
+
+  void generate_padded_rows(const Site& site, const Batch& batch,
+                            std::vector<FieldRow>& rows) const {
+    cohort_.generate_rows(site, batch.sample_indexes, fields_ != QueryFields::kAll, rows);
+    if (fields_ == QueryFields::kAlternateCounts) convert_to_alternate_counts(rows[0]);
+    for (FieldRow& row : rows) row.values.resize(row.values.size() + sizeof(uint64_t));
+  }
+
+  const Cohort& cohort_;
+  const QueryFields fields_;
+  const size_t query_count_;
+  std::vector<Batch> batches_;
+};
+
 }  // namespace
 
 BlockSummarizer::BlockSummarizer(const ScanSnapshot& snapshot) {
@@ -104,52 +187,27 @@ Answer BlockSummarizer::summarize_block(const RowBlock& block) const {
   return answer;
 }
 
-Answer compute_expected_answer(const Cohort& cohort, uint32_t batch_count, const Query& query,
-                               ThreadPool& pool) {
-  const uint32_t samples_per_batch = cohort.get_options().samples_per_batch;
-  std::map<uint32_t, std::vector<uint32_t>> samples_by_batch;
-  const auto add_sample = [&](uint32_t index) {
-    samples_by_batch[index / samples_per_batch].push_back(index);
-  };
-  for (const uint32_t index : query.sample_indexes) add_sample(index);
-  if (query.sample_indexes.empty()) {
-    for (uint32_t index = 0; index < batch_count * samples_per_batch; ++index) add_sample(index);
+std::map<Query, Answer> compute_expected_answers(const Cohort& cohort, uint32_t batch_count,
+                                                 const std::set<Query>& queries, ThreadPool& pool) {
+  std::map<std::pair<std::vector<GeneRange>, QueryFields>, std::vector<const Query*>> groups;
+  for (const Query& query : queries) groups[{query.ranges, query.fields}].push_back(&query);
+  std::map<Query, Answer> answers;
+  for (const auto& [key, members] : groups) {
+    const QueryGroup group(cohort, batch_count, members);
+    const std::vector<SiteTask> tasks = split_into_tasks(cohort, key.first);
+    std::vector<Answer> totals(members.size());
+    std::mutex mutex;
+    const Status status = pool.run_parallel(tasks.size(), [&](size_t task_index) -> Status {
+      const std::vector<Answer> parts = group.compute_answers(tasks[task_index]);
+      const std::lock_guard lock(mutex);
+      for (size_t index = 0; index < parts.size(); ++index) totals[index].add_answer(parts[index]);
+      return {};
+    });
+    FIDELIS_CHECK(status.is_ok());
+    for (size_t index = 0; index < members.size(); ++index)
+      answers[*members[index]] = totals[index];
   }
-
-  const std::vector<SiteTask> tasks = split_into_tasks(cohort, query.ranges);
-  std::vector<Answer> parts(tasks.size());
-  const Status status = pool.run_parallel(tasks.size(), [&](size_t task_index) -> Status {
-    const SiteTask& task = tasks[task_index];
-    Answer part;
-    std::vector<FieldRow> rows;
-    for (uint32_t index = task.first_site_index; index < task.end_site_index; ++index) {
-      const Site site = cohort.make_site(index);
-      if (site.position + static_cast<int64_t>(site.alleles[0].size()) <= task.range.start)
-        continue;
-      bool is_listed = false;
-      for (const auto& [batch_index, sample_indexes] : samples_by_batch) {
-        if (!cohort.is_site_listed(site, batch_index)) continue;
-        is_listed = true;
-        cohort.generate_rows(site, sample_indexes, query.fields != QueryFields::kAll, rows);
-        if (query.fields == QueryFields::kAlternateCounts)
-          convert_to_alternate_counts(rows[0].values);
-        uint64_t hash = make_site_key(batch_index, site.contig_index, site.position);
-        for (FieldRow& row : rows) {
-          const size_t size_bytes = row.values.size();
-          row.values.resize(size_bytes + sizeof(uint64_t));
-          hash = hash_row(hash, row.values.data(), size_bytes);
-        }
-        part.checksum += mix_bits(hash);
-      }
-      part.row_count += is_listed;
-    }
-    parts[task_index] = part;
-    return {};
-  });
-  FIDELIS_CHECK(status.is_ok());
-  Answer answer;
-  for (const Answer& part : parts) answer.add_answer(part);
-  return answer;
+  return answers;
 }
 
 }  // namespace fidelis::bench

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/thread_pool.h"
 #include "bench/load/query.h"
@@ -33,8 +34,8 @@ class BlockSummarizer {
   std::vector<uint32_t> batch_indexes_;
 };
 
-/// Computes the answer from the generator alone.
-Answer compute_expected_answer(const Cohort& cohort, uint32_t batch_count, const Query& query,
-                               ThreadPool& pool);
+/// Computes the answers from the generator alone.
+std::map<Query, Answer> compute_expected_answers(const Cohort& cohort, uint32_t batch_count,
+                                                 const std::set<Query>& queries, ThreadPool& pool);
 
 }  // namespace fidelis::bench

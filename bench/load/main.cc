@@ -92,20 +92,20 @@ class LoadDriver {
   }
 
   Status check_and_print_records() {
-    std::map<Query, Answer> expected_answers;
+    std::set<Query> queries;
+    for (const QueryRecord& record : records_) {
+      if (record.status && !options_.skips_check) queries.insert(record.query);
+    }
+    const std::map<Query, Answer> expected_answers =
+        compute_expected_answers(cohort_, options_.batch_count, queries, *decode_pool_);
     size_t bad_count = 0;
     for (const QueryRecord& record : records_) {
       std::string error = record.status ? "" : record.status.get_error().message;
-      if (record.status && !options_.skips_check) {
-        const auto [entry, is_new] = expected_answers.try_emplace(record.query);
-        if (is_new) {
-          entry->second =
-              compute_expected_answer(cohort_, options_.batch_count, record.query, *decode_pool_);
-        }
-        if (entry->second != record.answer) {
-          error = fmt::format("wrong answer: row_count={} expected_row_count={}",
-                              record.answer.row_count, entry->second.row_count);
-        }
+      const auto expected = expected_answers.find(record.query);
+      if (record.status && expected != expected_answers.end() &&
+          expected->second != record.answer) {
+        error = fmt::format("wrong answer: row_count={} expected_row_count={}",
+                            record.answer.row_count, expected->second.row_count);
       }
       bad_count += !error.empty();
       print_record(record, error);

@@ -18,7 +18,7 @@ namespace {
 
 constexpr size_t kPageBytes = 4096;
 constexpr size_t kHugePageBytes = size_t{2} << 20;
-constexpr size_t kSharedMappingBytes = 4 * kHugePageBytes;
+constexpr size_t kSharedMappingBytes = 2 * kMinLargeAllocationBytes;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
 
 /// A mapping, or a part of one.
@@ -46,8 +46,8 @@ class BlockPool {
     });
     Block block;
     if (found == free_.rend()) {
-      block =
-          size_bytes < kHugePageBytes ? cut_shared_block(size_bytes) : map_huge_pages(size_bytes);
+      block = size_bytes < kMinLargeAllocationBytes ? cut_shared_block(size_bytes)
+                                                    : map_huge_pages(size_bytes);
     } else {
       block = std::move(*found);
       free_.erase(std::next(found).base());
@@ -106,7 +106,7 @@ BlockPool& get_pool() {
 
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
   // Rounding to one of 8 sizes per power of two lets similar requests share blocks.
-  const size_t step = std::max(size_bytes < kHugePageBytes ? kPageBytes : kHugePageBytes,
+  const size_t step = std::max(size_bytes < kMinLargeAllocationBytes ? kPageBytes : kHugePageBytes,
                                std::bit_floor(size_bytes) / 8);
   Block block = get_pool().acquire_block((size_bytes + step - 1) / step * step);
   uint8_t* const address = block.memory.get();
@@ -115,12 +115,16 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
           }};
 }
 
-void configure_heap_for_throughput() {
+void retain_freed_memory() {
   get_pool().keep_peak();
+  if (mi_option_set != nullptr) mi_option_set(mi_option_allow_decommit, 0);
+}
+
+void configure_heap_for_throughput() {
+  retain_freed_memory();
   if (mi_option_set == nullptr) return;
   mi_option_set(mi_option_large_os_pages, 1);
   mi_option_set(mi_option_eager_commit_delay, 0);
-  mi_option_set(mi_option_allow_decommit, 0);
 }
 
 }  // namespace fidelis

@@ -11,15 +11,19 @@ inline constexpr size_t kMinLargeAllocationBytes = size_t{4} << 20;
 
 /// Returns uninitialized, page-aligned memory on huge pages, and recycles it after its release, the
 /// most recently released first. The process keeps at most as much released memory as it has in
-/// use, or 64 MiB. Allocations under 2 MiB share a mapping of 8 MiB, which stays until the last of
+/// use, or 64 MiB. Allocations under 4 MiB share a mapping of 8 MiB, which stays until the last of
 /// them is gone. Thread-safe.
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes);
 
-/// Makes mimalloc, if it is linked, put the heaps of threads that start later on huge pages and
-/// keep freed memory, and keeps released large memory up to the most that was in use. It saves a
-/// scan most of its page faults, up to 30% of its CPU time. It is off by default because the memory
-/// is then never returned: call it first in a process that only scans or ingests. See
-/// journal/scan-memory.md.
+/// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,
+/// keep freed memory. That saves the page faults of taking it again: 15% of a long scan's CPU time.
+/// It is off by default because the memory is then never returned, so call it in a process that
+/// ends with its job. See journal/scan-memory.md.
+void retain_freed_memory();
+
+/// As retain_freed_memory(), and puts the heaps of threads that start later on huge pages. That
+/// removes nearly all other page faults, but each thread first clears about 6 MiB. Call it for a
+/// long job or for few threads.
 void configure_heap_for_throughput();
 
 }  // namespace fidelis

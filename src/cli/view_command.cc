@@ -14,6 +14,9 @@
 namespace fidelis {
 namespace {
 
+/// With more threads, clearing their heaps lengthens the slowest short queries.
+constexpr unsigned kMaxHugeHeapThreadCount = 4;
+
 struct ViewArguments {
   Selection selection;
   ViewOptions view;
@@ -45,8 +48,9 @@ void exit_on_closed_pipe() {
 }
 
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
-  configure_heap_for_throughput();
   FIDELIS_TRY(complete_arguments(arguments));
+  arguments.thread_count <= kMaxHugeHeapThreadCount ? configure_heap_for_throughput()
+                                                    : retain_freed_memory();
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
