@@ -10,18 +10,17 @@ generator's.
 
 import argparse
 import functools
-import hashlib
 import json
 import os
 import resource
 import statistics
-import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
+from ingest_runs import compute_record_digest
 from loaded_store import LoadedStore, make_parser, open_loaded_store
 from peer_readers import (
     GENOTYPE_ONLY_PEERS,
@@ -46,20 +45,6 @@ LIBRARY_PEERS = ("pgenlib",)
 
 # Returns the CPU seconds of one pass over the queries.
 Measurement = Callable[[], float]
-
-
-def hash_records(command: list[object]) -> str:
-    """Returns the digest of what follows the header of the uncompressed BCF that `command` writes."""
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as process:
-        assert process.stdout is not None
-        # The magic number, then the size of the header's text.
-        process.stdout.read(int.from_bytes(process.stdout.read(9)[5:], "little"))
-        digest = hashlib.sha256()
-        while block := process.stdout.read(1 << 20):
-            digest.update(block)
-    if process.returncode != 0:
-        raise RuntimeError(f"exit code {process.returncode}: {command}")
-    return digest.hexdigest()
 
 
 def get_cpu_seconds() -> float:
@@ -98,10 +83,11 @@ class Comparison:
         return [get_program_path(), "view", *options, *selection, *fields]
 
     def check_view(self, bcf_path: Path) -> None:
+        compute_digest = functools.partial(compute_record_digest, environment=os.environ)
         with ThreadPoolExecutor() as executor:
-            own_hashes = executor.map(hash_records, map(self.get_view_command, self.queries))
+            own_digests = executor.map(compute_digest, map(self.get_view_command, self.queries))
             commands = [get_bcftools_command(bcf_path, query) for query in self.queries]
-            if list(executor.map(hash_records, commands)) != list(own_hashes):
+            if list(executor.map(compute_digest, commands)) != list(own_digests):
                 raise RuntimeError(f"fidelis view differs from bcftools in one of {self.queries}")
 
     def read_node_cpu_seconds(self) -> float:
