@@ -13,6 +13,8 @@
 #include <cstring>
 #include <utility>
 
+#include "codec/simd/dispatch.h"
+
 namespace fidelis {
 namespace {
 
@@ -24,8 +26,8 @@ constexpr size_t kTagBytes = 16;
 /// the table, so all threads share it.
 IMB_MGR* get_manager() {
   static IMB_MGR* const manager = []() -> IMB_MGR* {
-    constexpr uint64_t kFeatures = IMB_CPUFLAGS_AVX512_T2;
-    if ((imb_get_feature_flags() & kFeatures) != kFeatures) {
+    if (codec::get_simd_level() != codec::SimdLevel::kAvx512 ||
+        (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) != IMB_CPUFLAGS_AVX512_T2) {
       return nullptr;
     }
     IMB_MGR* const created = alloc_mb_mgr(0);

@@ -125,6 +125,20 @@ def test_memory_limit_does_not_change_the_answer(shared_store, layout, memory_li
     shared_store.check_scan("region", f"--layout={layout}", f"--memory-limit={memory_limit}")
 
 
+def test_short_windows_do_not_read_their_boundary_pages_again(shared_store):
+    whole = shared_store.check_scan("matrix")
+    windowed = shared_store.check_scan("matrix", *SMALL_BUFFERS)
+    assert windowed["useful_bytes"] == whole["useful_bytes"]
+    # A page between two fields is still read twice: by a tile's first window and by its last.
+    assert windowed["bytes_read"]["total"] < 1.25 * whole["bytes_read"]["total"]
+
+
+def test_client_with_the_portable_cipher_gets_the_same_answer(shared_store):
+    environment = {**shared_store.cluster.environment, "FIDELIS_SIMD": "baseline"}
+    output = shared_store.cluster.run_command("view", env=environment).stdout
+    assert_same_records(split_records(output), shared_store.expected["matrix"])
+
+
 def test_many_intervals_select_each_overlapping_record_once(shared_store, tmp_path):
     regions = tmp_path / "regions.bed"
     rows = [line.split("\t", 2) for line in shared_store.expected["matrix"][1::7]]

@@ -122,7 +122,6 @@ void SourceRead::fetch_planned_ranges() {
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
                {plan_.output_fraction, latest_read.lock()});
   if (range_read_) latest_read = range_read_;
-  data_.planned_bytes = pending_bytes_;
 }
 
 void SourceRead::finish_read(Result<ChunkFragments> fragments) {

@@ -39,8 +39,6 @@ struct SlotData {
   Digest digest;
   OpenedIndex index;
   ChunkFragments fragments;
-  /// The total of the planned ranges.
-  uint64_t planned_bytes = 0;
 };
 
 /// Returns the sorted, disjoint ranges to read from the chunk that has the given index.

@@ -229,6 +229,12 @@ bool GroupReader::produce_segment(RowQueue& rows, uint64_t& buffered_bytes) {
     buffered_bytes -= window.size_bytes;
     windows_.pop_front();
   }
+  if (is_finished()) {
+    // Not per window, because consecutive windows share records.
+    for (const TileStream& tile : tiles_) {
+      context_.fetch.stats.useful_bytes += tile.count_useful_bytes();
+    }
+  }
   return true;
 }
 

@@ -47,31 +47,29 @@ std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks, double outp
   return latest_read_;
 }
 
-bool TileStream::check_arrival(TileRead& read) {
+bool TileStream::check_arrival(const TileRead& read) {
   const std::shared_ptr<const SlotData>& data = read.slot_read->get_data();
   if (!data) {
     read.slot_read->mark_urgent();
     return false;
   }
   reader_ = data->index.tile;
-  if (!std::exchange(read.is_counted, true)) count_useful_bytes(read);
   return true;
 }
 
-void TileStream::count_useful_bytes(const TileRead& read) {
+uint64_t TileStream::count_useful_bytes() const {
+  const uint32_t site_count = selection_.get_site_count();
   const uint32_t unit_site_count = get_unit_site_count();
   uint64_t read_site_count = 0;
-  for (const uint32_t site :
-       selection_.list_unit_sites(read.ranks.first, read.ranks.end, unit_site_count)) {
+  for (const uint32_t site : selection_.list_unit_sites(0, site_count, unit_site_count)) {
     const uint32_t unit_start = site / unit_site_count * unit_site_count;
     read_site_count += std::min(unit_site_count, reader_->get_site_count() - unit_start);
   }
-  double fraction = 1.0 * (read.ranks.end - read.ranks.first) / read_site_count;
+  double fraction = 1.0 * site_count / read_site_count;
   if (reader_->get_layout() == Layout::kPositionMajor) {
     fraction *= 1.0 * get_sample_count() / samples_.tile_sample_count;
   }
-  context_.fetch.stats.useful_bytes +=
-      std::llround(read.slot_read->get_data()->planned_bytes * fraction);
+  return std::llround(measure_selection() * fraction);
 }
 
 SegmentTile TileStream::make_segment_tile(const TileRead& read, RankRange ranks,

@@ -19,7 +19,6 @@ struct RankRange {
 struct TileRead {
   std::shared_ptr<SlotRead> slot_read;
   RankRange ranks;
-  bool is_counted = false;
 };
 
 /// Reads some fields of one tile along one GroupPlan. Its reads follow the units of the layout that
@@ -41,6 +40,8 @@ class TileStream {
   double get_estimated_cost() const { return sources_->ranking.front().cost_bytes; }
   /// Returns the compressed bytes of the whole selection.
   uint64_t measure_selection() const;
+  /// Returns the share of those bytes that belongs to the selected cells.
+  uint64_t count_useful_bytes() const;
 
   /// Returns the end of the ranks that the reads so far cover.
   uint32_t get_requested_end() const { return latest_read_ ? latest_read_->ranks.end : 0; }
@@ -48,7 +49,7 @@ class TileStream {
   std::shared_ptr<TileRead> request_sites(RankRange ranks, double output_fraction);
 
   /// Returns whether `read` has arrived; if not, the scan is waiting for it.
-  bool check_arrival(TileRead& read);
+  bool check_arrival(const TileRead& read);
 
   /// Returns the tile's part of a segment of `ranks`, which `read` covers. A unit that continues
   /// past them is staged, up to `max_stage_site_count` sites.
@@ -59,7 +60,6 @@ class TileStream {
 
  private:
   Result<std::vector<ByteRange>> plan_ranges(const TileReader& reader, RankRange ranks) const;
-  void count_useful_bytes(const TileRead& read);
 
   BatchContext& context_;
   const std::shared_ptr<const SlotSources> sources_;
