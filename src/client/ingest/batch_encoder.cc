@@ -47,7 +47,7 @@ Status BatchEncoder::add_block(AssembledBlock records) {
   if (sites_ == nullptr) sites_ = std::make_shared<SiteGroupBuilder>(pipeline_.get_thread_pool());
   for (const RecordRun& run : records.runs) sites_->add_run(run);
 
-  if (segment_ == nullptr) segment_ = std::make_shared<CellSegment>(sample_group_starts_);
+  if (segment_ == nullptr) segment_ = std::make_shared<InputSegment>(sample_group_starts_);
   if (segment_->get_memory_size() + records.get_memory_size() <= max_segment_memory_bytes_) {
     segment_->add_block(std::move(records), std::move(cells));
   } else {

@@ -42,7 +42,7 @@ class BatchEncoder {
 
   // The current site group and segment; null while they are empty.
   std::shared_ptr<SiteGroupBuilder> sites_;
-  std::shared_ptr<CellSegment> segment_;
+  std::shared_ptr<InputSegment> segment_;
 };
 
 }  // namespace fidelis

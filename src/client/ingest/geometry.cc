@@ -48,6 +48,19 @@ double fit_count_to_stripes(double count, double min_count, double tiles_per_gro
   return best_count;
 }
 
+/// The codec pads a tile's samples to whole vectors. Returns more groups if that saves a tenth of
+/// its work.
+uint32_t fit_count_to_vectors(uint32_t sample_count, uint32_t group_count) {
+  constexpr uint32_t kVectorSampleCount = 64;
+  const uint32_t vector_count = divide_rounding_up(sample_count, group_count * kVectorSampleCount);
+  if (vector_count == 1) return group_count;
+  const uint32_t narrower_count =
+      divide_rounding_up(sample_count, (vector_count - 1) * kVectorSampleCount);
+  const bool saves_work =
+      narrower_count * (vector_count - 1) * 10 <= group_count * vector_count * 9;
+  return saves_work ? narrower_count : group_count;
+}
+
 /// Returns the fewest groups whose tiles fill whole stripes together with their site chunk.
 uint32_t choose_widened_group_count(const GeometryParameters& parameters) {
   const uint32_t chunk_count =
@@ -70,8 +83,9 @@ uint32_t choose_group_count(const GeometryParameters& parameters) {
   const auto max_spread_count =
       static_cast<uint32_t>(sample_count * std::min(1 / kMinDefaultSamplesPerTile,
                                                     parameters.cell_size_bytes / kMinTileRowBytes));
-  return std::max(group_count,
-                  std::min({parameters.machine_count, kMaxSpreadGroupCount, max_spread_count}));
+  return fit_count_to_vectors(
+      sample_count, std::max(group_count, std::min({parameters.machine_count, kMaxSpreadGroupCount,
+                                                    max_spread_count})));
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "base/thread_pool.h"
 #include "client/ingest/geometry.h"
+#include "codec/tile_encoder.h"
 
 namespace fidelis {
 namespace {
@@ -16,8 +17,12 @@ constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kMinMemoryLimitBytes = 256 * kMebibyte;
 constexpr uint64_t kMaxDefaultMemoryLimitBytes = 64 * 1024 * kMebibyte;
 constexpr uint64_t kMaxTileSizeBytes = 2048 * kMebibyte;
+/// For the program, the header, the connections and the first thread.
+constexpr uint64_t kReservedBytes = 128 * kMebibyte;
 /// The working memory of one thread with GT:AD:DP:GQ:PL, which does not depend on the tile size.
 constexpr uint64_t kThreadBytes = 96 * kMebibyte;
+/// What each sample of an explicit tile width adds to that: its cells of one segment.
+constexpr uint64_t kSampleSegmentBytes = 16 * kSegmentSiteCount;
 constexpr unsigned kDefaultWriteWindow = 2;
 constexpr unsigned kMaxWriteWindow = 64;
 constexpr unsigned kMaxThreadCount = 1024;
@@ -66,16 +71,17 @@ Result<IngestOptions> complete_options(IngestOptions options) {
 }
 
 MemoryPlan plan_memory(const IngestOptions& options) {
-  const uint64_t limit = options.memory_limit_bytes;
+  const uint64_t limit = options.memory_limit_bytes - kReservedBytes;
   const uint64_t thread_count = options.thread_count;
+  const uint64_t thread_bytes = kThreadBytes + options.samples_per_tile * kSampleSegmentBytes;
   return {.thread_count = static_cast<unsigned>(
-              std::clamp<uint64_t>(limit / 3 / kThreadBytes, 1, thread_count)),
+              std::clamp<uint64_t>(limit / 2 / thread_bytes, 1, thread_count)),
           .read_size_bytes = std::min(limit / 128, std::max<uint64_t>(thread_count, 4) * kMebibyte),
           .block_bytes = limit / 64,
           .segment_bytes = limit / 8,
           .chunk_store_bytes = std::min(limit / 32, 64 * kMebibyte),
           .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
-          .transfer_bytes = std::min(limit / 8, 256 * kMebibyte),
+          .transfer_bytes = std::min(limit / 8, 128 * kMebibyte),
           .max_tile_size_bytes = limit / 48};
 }
 

@@ -1,6 +1,6 @@
 #include "client/ingest/size_estimator.h"
 
-#include "client/ingest/cell_segment.h"
+#include "client/ingest/input_segment.h"
 
 namespace fidelis {
 namespace {

@@ -41,14 +41,14 @@ TilePipeline::TilePipeline(size_t sample_group_count, const MemoryPlan& memory,
           [](const Continuation& continuation) { return continuation(); }, kSegmentDeferral) {}
 
 Status TilePipeline::add_segment(const TileSchema& schema,
-                                 const std::shared_ptr<const CellSegment>& segment) {
+                                 const std::shared_ptr<const InputSegment>& segment) {
   for (size_t group = 0; group < sample_group_count_; ++group)
     FIDELIS_TRY(submit_segment(group, schema, segment));
   return {};
 }
 
 Status TilePipeline::end_site_group(const TileSchema& schema,
-                                    const std::shared_ptr<const CellSegment>& last_segment,
+                                    const std::shared_ptr<const InputSegment>& last_segment,
                                     std::shared_ptr<SiteGroupBuilder> sites) {
   FIDELIS_TRY(submit_continuation([this, sites = std::move(sites)] {
     return tile_tasks_.submit_task(
@@ -76,7 +76,7 @@ Status TilePipeline::consume_all() {
 }
 
 Status TilePipeline::submit_segment(size_t sample_group, const TileSchema& schema,
-                                    const std::shared_ptr<const CellSegment>& segment) {
+                                    const std::shared_ptr<const InputSegment>& segment) {
   if (sample_group == open_tiles_.size()) {
     proto::Slot& slot = open_tiles_.emplace_back(std::make_shared<OpenTile>(schema))->slot;
     slot.set_kind(proto::SLOT_KIND_TILE);
@@ -95,7 +95,7 @@ Status TilePipeline::submit_segment(size_t sample_group, const TileSchema& schem
       });
 }
 
-Result<ByteSource> TilePipeline::encode_segment(OpenTile& tile, const CellSegment& segment,
+Result<ByteSource> TilePipeline::encode_segment(OpenTile& tile, const InputSegment& segment,
                                                 bool is_first) {
   const Result<CellBlock> cells =
       is_stopping_ ? make_cancellation_error() : segment.load_cells(tile.slot.sample_group_index());

@@ -5,8 +5,8 @@
 #include <variant>
 #include <vector>
 
-#include "client/ingest/cell_segment.h"
 #include "client/ingest/ingest_options.h"
+#include "client/ingest/input_segment.h"
 #include "client/ingest/site_group_builder.h"
 #include "client/ingest/stripe_packer.h"
 #include "client/ingest/task_window.h"
@@ -36,10 +36,10 @@ class TilePipeline {
   bool has_open_tiles() const { return !open_tiles_.empty(); }
 
   /// `segment` has kSegmentSiteCount sites.
-  Status add_segment(const TileSchema& schema, const std::shared_ptr<const CellSegment>& segment);
+  Status add_segment(const TileSchema& schema, const std::shared_ptr<const InputSegment>& segment);
   /// `last_segment` may be shorter, or null.
   Status end_site_group(const TileSchema& schema,
-                        const std::shared_ptr<const CellSegment>& last_segment,
+                        const std::shared_ptr<const InputSegment>& last_segment,
                         std::shared_ptr<SiteGroupBuilder> sites);
 
   Status consume_finished();
@@ -52,8 +52,8 @@ class TilePipeline {
   using GroupOutput = std::variant<FinishedSiteGroup, PendingChunk>;
 
   Status submit_segment(size_t sample_group, const TileSchema& schema,
-                        const std::shared_ptr<const CellSegment>& segment);
-  Result<ByteSource> encode_segment(OpenTile& tile, const CellSegment& segment, bool is_first);
+                        const std::shared_ptr<const InputSegment>& segment);
+  Result<ByteSource> encode_segment(OpenTile& tile, const InputSegment& segment, bool is_first);
   /// Queues `continuation` behind the segments that have been submitted.
   Status submit_continuation(Continuation continuation);
   Result<GroupOutput> build_tile(OpenTile& tile);

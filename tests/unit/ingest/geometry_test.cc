@@ -65,7 +65,9 @@ TEST(Geometry, FullBatchHasTilesOf256SamplesByOneMebibyte) {
 TEST(Geometry, SmallBatchSpreadsOverTheMachinesInBothDirections) {
   constexpr uint64_t kInputBytes = 20000 * kMebibyte;
   const GeometryParameters parameters = make_parameters(2000, 24, kInputBytes);
-  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 24);
+  // 24 groups would have 83 samples each, which the codec pads to 128.
+  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 32);
+  EXPECT_EQ(choose_sample_groups(make_parameters(3000, 24, kInputBytes)).size() - 1, 24);
   const std::vector<double> extent_sizes = cut_batch(parameters, kInputBytes, 4000);
   EXPECT_GE(extent_sizes.size(), 23);
   EXPECT_LE(std::ranges::max(extent_sizes), 1.03 * std::ranges::min(extent_sizes));

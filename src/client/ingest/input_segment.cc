@@ -1,4 +1,4 @@
-#include "client/ingest/cell_segment.h"
+#include "client/ingest/input_segment.h"
 
 #include <algorithm>
 
@@ -42,13 +42,13 @@ void append_sites(const CellBlock& part, CellBlock& cells) {
 
 }  // namespace
 
-void CellSegment::add_block(AssembledBlock records, CellBlock cells) {
+void InputSegment::add_block(AssembledBlock records, CellBlock cells) {
   site_count_ += cells.site_count;
   memory_size_bytes_ += records.get_memory_size();
   blocks_.push_back({std::move(cells), std::move(records)});
 }
 
-Status CellSegment::spill_block(CellBlock cells, SpillStore& store, ThreadPool& thread_pool) {
+Status InputSegment::spill_block(CellBlock cells, SpillStore& store, ThreadPool& thread_pool) {
   std::vector<StoredBytes> parts(sample_group_starts_.size() - 1);
   FIDELIS_TRY(thread_pool.run_parallel(parts.size(), [&](size_t group) -> Status {
     parts[group] = FIDELIS_TRY(store.store_bytes(
@@ -61,7 +61,7 @@ Status CellSegment::spill_block(CellBlock cells, SpillStore& store, ThreadPool& 
   return {};
 }
 
-Result<CellBlock> CellSegment::load_cells(size_t sample_group) const {
+Result<CellBlock> InputSegment::load_cells(size_t sample_group) const {
   CellBlock cells{.site_count = site_count_, .sample_count = get_sample_count(sample_group)};
   size_t spilled_size_bytes = 0;
   for (const Block& block : blocks_) {

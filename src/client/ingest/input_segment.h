@@ -12,10 +12,10 @@ namespace fidelis {
 /// The uncompressed cells of consecutive sites for all samples, until every sample group has
 /// encoded them. They stay in the input records, or are spilled by sample group. The const methods
 /// are thread-safe.
-class CellSegment {
+class InputSegment {
  public:
   /// `sample_group_starts` must outlive this.
-  explicit CellSegment(const std::vector<uint32_t>& sample_group_starts)
+  explicit InputSegment(const std::vector<uint32_t>& sample_group_starts)
       : sample_group_starts_(sample_group_starts) {}
 
   /// `cells` is `records.join_cells()`.
