@@ -23,7 +23,9 @@ class LinkShare {
   /// Enough to keep a hundred disks busy with large reads.
   static constexpr uint64_t kProcessLimitBytes = uint64_t{128} << 20;
   static constexpr uint64_t kMinLimitBytes = uint64_t{2} << 20;
-  static constexpr uint64_t kInitialLimitBytes = uint64_t{16} << 20;
+  /// The first limit of a scan. It doubles with each round trip, up to kShortScanLimitBytes.
+  static constexpr uint64_t kInitialLimitBytes = uint64_t{4} << 20;
+  static constexpr uint64_t kShortScanLimitBytes = uint64_t{16} << 20;
 
   LinkShare() = default;
   LinkShare(const LinkShare&) = delete;
@@ -41,9 +43,11 @@ class LinkShare {
     const int other_count = active_count_ - (is_active_ ? 1 : 0);
     const auto waiting_bytes =
         static_cast<uint64_t>(convert_to_seconds(longest_wait) * kMinBytesPerSecond);
+    const uint64_t starting_bytes =
+        std::min(kInitialLimitBytes + received_bytes_, kShortScanLimitBytes);
     return std::min(
         std::max(kMinLimitBytes, kProcessLimitBytes / (other_count + 1)),
-        std::max({kInitialLimitBytes, received_bytes_ / kReceivedBytesDivisor, waiting_bytes}));
+        std::max({starting_bytes, received_bytes_ / kReceivedBytesDivisor, waiting_bytes}));
   }
 
  private:
