@@ -106,18 +106,18 @@ HWY_INLINE void use_symbols(WordPair symbols, int16_t* output) {
   store_words(symbols, output);
 }
 
+#if FIDELIS_HAS_AVX512
 /// Decodes every lane in one pass. For a mostly coded plane without XOR masks, and with few ranks.
+/// Without an instruction that expands bytes, this is no faster than decode_packed_lanes().
 template <SymbolUse kUse>
 void decode_all_lanes(const SymbolModel& __restrict model, CodedPlane plane, BitReader& reader,
                       int16_t* __restrict output) {
   const UnaryClasses classes(reader, plane.coded_count);
   const uint8_t* parsed = classes.get_parsed_bytes();
-  const auto* masks = reinterpret_cast<const uint8_t*>(plane.group_masks);
   const bool has_ranks = model.ranked_symbol_limit != 0;
   RankReader rank_reader(model, reader);
   const auto look_up_classes = [&](size_t lane) HWY_ATTR {
-    const uint64_t mask =
-        load_unaligned<uint64_t>(masks + lane / 8) & get_valid_lanes(0, kByteLaneCount);
+    const uint64_t mask = plane.group_masks[lane / kGroupSize];
     const ByteVector lane_classes = UnaryParser::expand_classes(parsed, mask);
     parsed += std::popcount(mask);
     return rank_reader.look_up_classes(lane_classes, hn::LoadU(ByteTag(), plane.contexts + lane),
@@ -142,6 +142,7 @@ void decode_all_lanes(const SymbolModel& __restrict model, CodedPlane plane, Bit
   use_ranks(ranks, lane);
   reader.set_position(rank_reader.get_position());
 }
+#endif
 
 /// Returns the symbols of the coded lanes, which are all in `groups`, before their XOR masks.
 Plane<int16_t> decode_coded_lanes(const SymbolModel& model, CodedPlane plane,
@@ -172,7 +173,7 @@ Plane<int16_t> decode_coded_lanes(const SymbolModel& model, CodedPlane plane,
 
 /// Decodes only the coded lanes, and then moves their symbols to the groups that change.
 template <SymbolUse kUse, bool kHasXorMasks>
-void decode_sparse_lanes(const SymbolModel& model, CodedPlane plane, BitReader& reader,
+void decode_packed_lanes(const SymbolModel& model, CodedPlane plane, BitReader& reader,
                          int16_t* output) {
   const uint32_t group_count = (plane.count + kGroupSize - 1) / kGroupSize;
   const Plane<uint32_t> group_plane(group_count);
@@ -210,10 +211,12 @@ void decode_sparse_lanes(const SymbolModel& model, CodedPlane plane, BitReader& 
 template <SymbolUse kUse>
 HWY_INLINE void decode_lanes(const SymbolModel& model, CodedPlane plane, BitReader& reader,
                              int16_t* output) {
-  if (model.has_xor_masks) return decode_sparse_lanes<kUse, true>(model, plane, reader, output);
+  if (model.has_xor_masks) return decode_packed_lanes<kUse, true>(model, plane, reader, output);
+#if FIDELIS_HAS_AVX512
   if (plane.coded_count * 3 > plane.count * 2 && model.ranked_symbol_limit <= kFewRankedSymbolCount)
     return decode_all_lanes<kUse>(model, plane, reader, output);
-  decode_sparse_lanes<kUse, false>(model, plane, reader, output);
+#endif
+  decode_packed_lanes<kUse, false>(model, plane, reader, output);
 }
 
 void decode_plane(const SymbolModel& model, const uint8_t* contexts, size_t count,

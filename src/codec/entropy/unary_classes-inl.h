@@ -63,17 +63,6 @@ class UnaryParser {
     return hn::LoadU(ByteTag(), parsed);
   }
 
-  static HWY_INLINE ByteVector expand_classes(const uint8_t* parsed, uint64_t mask) {
-    // Minus the number of lanes of the mask, up to each lane of a block.
-    ByteVector counts = hn::VecFromMask(ByteTag(), make_mask(mask));
-    counts = counts + hn::ShiftLeftBytes<1>(counts);
-    counts = counts + hn::ShiftLeftBytes<2>(counts);
-    counts = counts + hn::ShiftLeftBytes<4>(counts);
-    counts = counts + hn::ShiftLeftBytes<8>(counts);
-    return hn::TableLookupBytesOr0(load_blocks(parsed, parsed + std::popcount(mask & 0xffff)),
-                                   hn::Not(counts));
-  }
-
  private:
   struct ByteTables {
     std::array<uint64_t, 256> classes;

@@ -20,47 +20,66 @@ struct CallLanes {
   uint8_t* high_alleles;
 };
 
+/// kIsPlain is GenotypeBits::is_plain(), under which no cell is haploid.
+template <bool kIsPlain>
+HWY_INLINE void store_calls(CellBytes alleles, ByteMask is_missing, ByteMask is_haploid,
+                            CallLanes calls, size_t lane) {
+  const ByteTag tag;
+  ByteVector states = hn::Min(alleles.first | alleles.second, hn::Set(tag, kAlternateCall));
+  if constexpr (!kIsPlain) {
+    alleles.second = hn::IfThenElse(is_haploid, alleles.first, alleles.second);
+    states = hn::IfThenElse(is_haploid, hn::Set(tag, kHaploidCall), states);
+  }
+  hn::Store(hn::IfThenElse(is_missing, hn::Set(tag, kMissingCall), states), tag,
+            calls.states + lane);
+  hn::Store(hn::IfThenZeroElse(is_missing, hn::Min(alleles.first, alleles.second)), tag,
+            calls.low_alleles + lane);
+  hn::Store(hn::IfThenZeroElse(is_missing, hn::Max(alleles.first, alleles.second)), tag,
+            calls.high_alleles + lane);
+}
+
 template <bool kIsPlain>
 HWY_INLINE void summarize_row(const SiteBits& site, size_t pitch, CallLanes calls,
                               size_t first_lane) {
-  const ByteTag tag;
   const auto get_number = [](uint32_t allele) { return allele; };
 #pragma clang loop unroll(disable)
-  for (AlignedSample sample{0}; sample.offset_bytes < pitch / 8;
-       sample.offset_bytes += kByteLaneCount / 8) {
-    const ByteVector first = load_alleles(site, 0, sample, get_number);
-    ByteVector second = load_alleles(site, 1, sample, get_number);
-    ByteVector states = hn::Min(first | second, hn::Set(tag, kAlternateCall));
+  for (size_t offset = 0; offset < pitch / 8; offset += kByteLaneCount / 8) {
+    const AlignedSample sample{offset};
     ByteMask is_missing = sample.load_mask(site.flag_words[kMissingFlag]);
-    if constexpr (!kIsPlain) {
-      const ByteMask is_haploid = sample.load_mask(site.flag_words[kHaploidFlag]);
-      second = hn::IfThenElse(is_haploid, first, second);
-      states = hn::IfThenElse(is_haploid, hn::Set(tag, kHaploidCall), states);
+    if (!kIsPlain)
       is_missing = hn::Or(is_missing, sample.load_mask(site.flag_words[kIrregularFlag]));
-    }
-    const size_t lane = first_lane + sample.offset_bytes * 8;
-    hn::Store(hn::IfThenElse(is_missing, hn::Set(tag, kMissingCall), states), tag,
-              calls.states + lane);
-    hn::Store(hn::IfThenZeroElse(is_missing, hn::Min(first, second)), tag,
-              calls.low_alleles + lane);
-    hn::Store(hn::IfThenZeroElse(is_missing, hn::Max(first, second)), tag,
-              calls.high_alleles + lane);
+    store_calls<kIsPlain>(
+        {load_alleles(site, 0, sample, get_number), load_alleles(site, 1, sample, get_number)},
+        is_missing, sample.load_mask(site.flag_words[kHaploidFlag]), calls,
+        first_lane + offset * 8);
   }
 }
 
-/// As summarize_row(), for a grid of one sample.
+/// As summarize_row(), for all rows of a grid of one sample. A scalar loop only gathers the bits.
 template <bool kIsPlain>
-HWY_INLINE void summarize_cell(const SiteBits& site, CallLanes calls, size_t lane) {
-  const bool is_haploid = !kIsPlain && site.get_flag(kHaploidFlag) != 0;
-  const uint32_t missing_bit =
-      site.get_flag(kMissingFlag) | (kIsPlain ? 0 : site.get_flag(kIrregularFlag));
-  const uint32_t first = site.get_allele(0) & (missing_bit - 1);
-  const uint32_t second = is_haploid ? first : site.get_allele(1) & (missing_bit - 1);
-  const uint32_t state =
-      is_haploid ? kHaploidCall : std::min<uint32_t>(first | second, kAlternateCall);
-  calls.states[lane] = missing_bit != 0 ? kMissingCall : state;
-  calls.low_alleles[lane] = std::min(first, second);
-  calls.high_alleles[lane] = std::max(first, second);
+HWY_NOINLINE void summarize_cells(const SiteOrder& order, GenotypeSource source, CallLanes calls) {
+  const SiteLocator locator(source.field.genotypes);
+  const int32_t* ploidies = source.field.numeric_counts.data();
+  const uint32_t* sites = order.site_of_row.data();
+  const size_t row_count = order.row_count;
+  const Plane<uint32_t> cell_plane(row_count);
+  uint32_t* cells = cell_plane.data();
+  for (size_t row = 0; row < row_count; ++row) {
+    const size_t site = source.first_site + sites[row];
+    const SiteBits bits = locator.locate_cell(site);
+    uint32_t cell =
+        bits.get_allele(0) | bits.get_allele(1) << 8 | bits.get_flag(kMissingFlag) << 16;
+    if (!kIsPlain) cell |= bits.get_flag(kIrregularFlag) << 16 | bits.get_flag(kHaploidFlag) << 24;
+    cells[row] = ploidies[site] != 0 ? cell : 1U << 16;
+  }
+  for (size_t row = 0; row < row_count; row += kByteLaneCount) {
+    std::array<ByteVector, 4> bytes;
+    hn::LoadInterleaved4(ByteTag(), reinterpret_cast<const uint8_t*>(cells + row), bytes[0],
+                         bytes[1], bytes[2], bytes[3]);
+    const ByteVector one = hn::Set(ByteTag(), 1);
+    store_calls<kIsPlain>({bytes[0], bytes[1]}, hn::Eq(bytes[2], one), hn::Eq(bytes[3], one), calls,
+                          row);
+  }
 }
 
 void clear_calls(CallLanes calls, size_t first_lane, size_t count) {
@@ -72,6 +91,7 @@ void clear_calls(CallLanes calls, size_t first_lane, size_t count) {
 template <bool kIsPlain>
 HWY_INLINE void summarize_rows_as(size_t pitch, const SiteOrder& order, GenotypeSource source,
                                   CallLanes calls) {
+  if (pitch == 1) return summarize_cells<kIsPlain>(order, source, calls);
   const SiteLocator locator(source.field.genotypes);
   const int32_t* ploidies = source.field.numeric_counts.data();
   const uint32_t* sites = order.site_of_row.data();
@@ -79,8 +99,6 @@ HWY_INLINE void summarize_rows_as(size_t pitch, const SiteOrder& order, Genotype
     const size_t site = source.first_site + sites[row];
     if (ploidies[site] == 0) {
       clear_calls(calls, row * pitch, pitch);
-    } else if (pitch == 1) {
-      summarize_cell<kIsPlain>(locator.locate_site(site), calls, row);
     } else {
       visit_site(locator.locate_site(site), [=](SiteBits bits) HWY_ATTR {
         summarize_row<kIsPlain>(bits, pitch, calls, row * pitch);

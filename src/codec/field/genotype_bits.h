@@ -104,6 +104,14 @@ class SiteLocator {
     return bits;
   }
 
+  /// As locate_site(), with the sizes of a grid of one sample as constants.
+  [[gnu::always_inline]] SiteBits locate_cell(size_t site) const {
+    SiteBits bits = locate_site(site);
+    bits.allele_words = allele_words_ + size_t{first_allele_rows_[site]} * 2;
+    bits.plane_word_count = 1;
+    return bits;
+  }
+
  private:
   const uint32_t* first_allele_rows_;
   const uint64_t* allele_words_;

@@ -83,7 +83,7 @@ class WordBuilder {
 
   /// For a grid of one sample.
   HWY_INLINE uint16_t build_word(size_t site) const {
-    const SiteBits bits = locator_.locate_site(site);
+    const SiteBits bits = locator_.locate_cell(site);
     const uint32_t codes =
         get_allele_code(0) * 0x0101 + (bits.get_allele(0) | bits.get_allele(1) << 8) * 2;
     const uint32_t called_codes = codes & (bits.get_flag(kMissingFlag) - 1);
