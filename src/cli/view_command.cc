@@ -14,9 +14,6 @@
 namespace fidelis {
 namespace {
 
-/// With more threads, clearing their heaps lengthens the slowest short queries.
-constexpr unsigned kMaxHugeHeapThreadCount = 4;
-
 struct ViewArguments {
   Selection selection;
   ViewOptions view;
@@ -41,6 +38,16 @@ Status complete_arguments(ViewArguments& arguments) {
   return check_output_path(arguments.output.path, arguments.stats_path, arguments.selection);
 }
 
+void configure_memory(const ViewArguments& arguments) {
+  // Below this limit, the retained memory would be much of the peak.
+  constexpr size_t kMinRetainingLimitBytes = size_t{1} << 30;
+  // With more threads, clearing their heaps lengthens the slowest short queries.
+  constexpr unsigned kMaxHugeHeapThreadCount = 4;
+  if (arguments.memory_limit_bytes < kMinRetainingLimitBytes) return;
+  if (arguments.thread_count > kMaxHugeHeapThreadCount) return retain_freed_memory();
+  configure_heap_for_throughput();
+}
+
 /// Ends the process as a shell expects of a writer whose reader has gone: silently, by SIGPIPE.
 void exit_on_closed_pipe() {
   std::signal(SIGPIPE, SIG_DFL);
@@ -49,8 +56,7 @@ void exit_on_closed_pipe() {
 
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   FIDELIS_TRY(complete_arguments(arguments));
-  arguments.thread_count <= kMaxHugeHeapThreadCount ? configure_heap_for_throughput()
-                                                    : retain_freed_memory();
+  configure_memory(arguments);
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));

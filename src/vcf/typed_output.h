@@ -96,7 +96,7 @@ bool visit_info_pairs(ByteSpan info, const Visitor& visit_pair) {
 }
 
 /// Removes the first typed value of `bytes` and returns it; one of kAbsent at the end.
-inline TypedValue take_typed_value(ByteSpan& bytes) {
+[[gnu::always_inline]] inline TypedValue take_typed_value(ByteSpan& bytes) {
   if (!bytes.empty() && bytes[0] < 0xf0) [[likely]] {
     const FieldShape shape{static_cast<ValueType>(bytes[0] & 7),
                            static_cast<uint32_t>(bytes[0] >> 4)};
@@ -110,6 +110,8 @@ inline TypedValue take_typed_value(ByteSpan& bytes) {
   return value;
 }
 
-inline TypedValue parse_typed_value(ByteSpan bytes) { return take_typed_value(bytes); }
+[[gnu::always_inline]] inline TypedValue parse_typed_value(ByteSpan bytes) {
+  return take_typed_value(bytes);
+}
 
 }  // namespace fidelis

@@ -67,7 +67,7 @@ void count_row_alleles(const ViewPlan& plan, const RowBlock& block, const Merged
     const TypedValue codes =
         get_field_cells(block, source, batch.genotype_column_index).get_cells(batch.sample_count);
     if (!codes.is_integer()) continue;
-    counts.resize(row.allele_count);
+    while (counts.size() < row.allele_count) counts.push_back(0);
     if (source.allele_map.empty()) {
       const uint32_t allele_count = get_sites(block, source).allele_counts[source.site_index];
       add_calls(codes, std::span(counts).first(std::min(allele_count, row.allele_count)));

@@ -26,22 +26,26 @@ Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
 
 Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource& source) {
   const BatchMapping& batch = plan_.batches[source.batch_index];
+  const FieldColumn* const columns = block_.batches[source.batch_index].cells.columns.data();
   for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
     const FieldMapping& mapping = batch.fields[field.field_id];
     if (mapping.column_index == kNoColumn) continue;
-    FieldCells cells = get_field_cells(block_, source, mapping.column_index);
-    const bool is_remapped = !source.allele_map.empty() && cells.shape.get_cell_size() > 0 &&
-                             mapping.dependence != AlleleDependence::kNone;
-    if (is_remapped) {
-      const auto remapped = remap_cells(cells, batch.sample_count, mapping.dependence,
-                                        {source.allele_map, row.allele_count}, arena_);
-      if (!remapped) {
-        return remapped.get_error().add_context("FORMAT/" +
-                                                plan_.header.key_names[mapping.key_index]);
-      }
-      cells = *remapped;
+    // Filled in place: a copy of a struct that was just written member by member stalls.
+    SourceField& entry = source_fields_.emplace_back();
+    entry.batch_index = source.batch_index;
+    entry.key_index = mapping.key_index;
+    entry.cells.shape = field.shape;
+    entry.cells.data = columns[mapping.column_index].rows[source.site_index];
+    entry.is_temporary = !source.allele_map.empty() && field.shape.get_cell_size() > 0 &&
+                         mapping.dependence != AlleleDependence::kNone;
+    if (!entry.is_temporary) continue;
+    const auto remapped = remap_cells(entry.cells, batch.sample_count, mapping.dependence,
+                                      {source.allele_map, row.allele_count}, arena_);
+    if (!remapped) {
+      return remapped.get_error().add_context("FORMAT/" +
+                                              plan_.header.key_names[mapping.key_index]);
     }
-    source_fields_.push_back({source.batch_index, mapping.key_index, cells, is_remapped});
+    entry.cells = *remapped;
   }
   return {};
 }
@@ -51,10 +55,15 @@ Status CellMerger::choose_shapes(OutputRecord& record) const {
     auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
     if (field == record.fields.end()) {
       const bool is_genotype = source.key_index == plan_.header.genotype_key_index;
-      field = record.fields.insert(is_genotype ? record.fields.begin() : field, {source.key_index});
+      record.fields.emplace_back().key_index = source.key_index;
+      field = record.fields.end() - 1;
+      if (is_genotype) {
+        std::rotate(record.fields.begin(), field, record.fields.end());
+        field = record.fields.begin();
+      }
     }
     const FieldShape shape = source.cells.shape;
-    if (shape.get_cell_size() == 0) continue;
+    if (shape == field->shape || shape.get_cell_size() == 0) continue;
     const ValueType wider_type = std::max(shape.type, field->shape.type);
     if (field->shape.type != ValueType::kAbsent && field->shape.type != shape.type &&
         wider_type > ValueType::kInt32) {

@@ -18,6 +18,13 @@ uint8_t* reserve_bytes(Bytes& buffer, size_t size_bytes) {
 
 }  // namespace
 
+SiteMerger::SiteMerger(const ViewPlan& plan, const RowBlock& block)
+    : plan_(plan),
+      block_(block),
+      copies_pairs_(std::ranges::any_of(plan.info_actions, [](InfoAction action) {
+        return action != InfoAction::kDrop && action < InfoAction::kAlleleCounts;
+      })) {}
+
 void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> allele_counts,
                             OutputSite& site) {
   const SiteSource& source = row.sources[0];
@@ -111,7 +118,7 @@ void SiteMerger::merge_info(const MergedRow& row, std::span<const uint32_t> alle
   candidates_.clear();
   uint32_t unlisted_count = plan_.sample_count;
   for (const SiteSource& source : row.sources) {
-    collect_candidates(source, &source == row.sources.data());
+    if (copies_pairs_) collect_candidates(source, &source == row.sources.data());
     unlisted_count -= plan_.batches[source.batch_index].sample_count;
   }
   size_t max_size_bytes = 3 * get_max_pair_size(row.allele_count);

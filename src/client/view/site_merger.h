@@ -14,7 +14,7 @@ namespace fidelis {
 class SiteMerger {
  public:
   /// Both arguments must outlive the merger.
-  SiteMerger(const ViewPlan& plan, const RowBlock& block) : plan_(plan), block_(block) {}
+  SiteMerger(const ViewPlan& plan, const RowBlock& block);
 
   /// `allele_counts` is from count_row_alleles(). `site` is valid until the next call.
   void merge_site(const MergedRow& row, std::span<const uint32_t> allele_counts, OutputSite& site);
@@ -35,6 +35,8 @@ class SiteMerger {
 
   const ViewPlan& plan_;
   const RowBlock& block_;
+  /// False when no stored pair can reach the output.
+  const bool copies_pairs_;
   Bytes id_;
   Bytes filters_;
   Bytes info_;

@@ -22,6 +22,7 @@ StoredRows::StoredRows(const ViewPlan& plan, const RowBlock& block)
   }
   if (batch.genotype_column_index != kNoColumn && (plan.counts_alleles || is_non_reference_only_)) {
     counted_genotypes_ = &columns[batch.genotype_column_index];
+    allele_counts_.resize(kUsualAlleleCount + std::ranges::max(sites_.allele_counts));
   }
 }
 

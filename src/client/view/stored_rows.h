@@ -90,15 +90,16 @@ class StoredRows {
 
   static ColumnAddresses get_addresses(const SiteBlock& sites, const InfoColumn& info);
 
-  std::span<const uint32_t> count_alleles(size_t site_index, size_t allele_count) {
+  [[gnu::always_inline]] std::span<const uint32_t> count_alleles(size_t site_index,
+                                                                 size_t allele_count) {
     if (counted_genotypes_ == nullptr) return {};
     const FieldCells cells{counted_genotypes_->shapes[site_index],
                            counted_genotypes_->rows[site_index]};
     const TypedValue codes = cells.get_cells(sample_count_);
     if (!codes.is_integer()) return {};
-    if (allele_count > kUsualAlleleCount) allele_counts_.assign(allele_count, 0);
-    std::fill_n(allele_counts_.data(), kUsualAlleleCount, 0);
     const std::span counts(allele_counts_.data(), allele_count);
+    std::fill_n(counts.data(), kUsualAlleleCount, 0);
+    if (allele_count > kUsualAlleleCount) std::ranges::fill(counts, 0);
     add_calls(codes, counts);
     return counts;
   }
@@ -113,7 +114,7 @@ class StoredRows {
   std::vector<std::vector<StoredField>> formats_;
   /// Null when no count is needed.
   const FieldColumn* counted_genotypes_ = nullptr;
-  std::vector<uint32_t> allele_counts_ = std::vector<uint32_t>(kUsualAlleleCount);
+  std::vector<uint32_t> allele_counts_;
 };
 
 }  // namespace fidelis
