@@ -27,6 +27,8 @@ Storing all classes before all offsets removes the dependency of one code's posi
 | Classes, AVX2 | 3.86 | 1.63 | 1.45 |
 | Classes, baseline | 1.12 | 1.22 | 0.31 |
 
+With classes of up to 7 bits decoded in byte lanes, one run at a load of 83 gave 8.95, 5.52 and 5.23 G symbols/s with AVX-512, and 6.18, 1.51 and 1.43 with AVX2, at the same sizes. [tile-codec-speed.md](tile-codec-speed.md) has each change's gain. GT has its own codes ([genotype-bits.md](genotype-bits.md)); the second table predates them.
+
 A non-zero symbol in a sparse context costs at least 1 bit for its class, even when it is nearly always 1: that is most of the 17% over the bound at 98% zeros. The fitter first chose between sparse and dense by estimated size alone, and at 60% zeros took a gap list: 1.700 bits at 1.75 G symbols/s. A gap now has to save a quarter of a bit. A test first claimed 5% over the bound plus that bit, and failed at 99.9% zeros (6%), where the best Rice parameter, 9, is not among the seven levels. The test now states 7%.
 
 Position-major bytes per cell with one part switched off:

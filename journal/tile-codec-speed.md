@@ -6,7 +6,7 @@ All figures are M cells/s on one Zen 5 hardware thread at 3.3 GHz, from `fidelis
 
 A block is decoded as 16-bit planes, one vector pass per step. Each field's codec is written once against `PlaneCoder`, for both directions and both layouts. With several samples, a pass vectorizes across samples; with one, across sites. The sample-major layout only adds a transposition around the entropy stage.
 
-Element-wise passes are plain loops that clang vectorizes for each target. Highway does the lane movement of the entropy stage, with intrinsics where version 1.0.3 has no operation.
+GT is decoded as rows of bits instead ([genotype-bits.md](genotype-bits.md)). The entropy stage and the predictors across fields are written in Highway, with intrinsics where version 1.0.3 has no operation. The other passes are plain loops that clang vectorizes for each target. The first two passes below predate GT's bits and the Highway predictors.
 
 ## Roofline
 
@@ -101,9 +101,56 @@ Before and after, as ranges of three pairs, on a new seed except for 64 samples,
 
 The aims of 5,000 for a GT region and 25 for encoding are still missed. In encoding, the entropy stage takes 14% to encode and 6% to decode, and no other function exceeds 5%. A large gain has to remove one of the five passes.
 
+## Third pass, with the format open
+
+A whole scan needs about 350 from the codec with all fields. The method is that of the second pass, at a load of 40 to 110, on a 3.5 GHz core.
+
+The hand-counted roofline assumed 3 vector operations per cycle. A microbenchmark gave 4 for additions, but 2 for every shuffle, shift and comparison, and 1 for `kmov`, compression and expansion. About 900 operations per 64 cells at 2 to 2.5 per cycle put the roofline of this format at 500 to 620.
+
+| Change | Measure | By itself |
+|---|---|---|
+| Classes of up to 7 bits decode in byte lanes, with 2 table lookups instead of 3 (against the fallback, which has 4) | Region | 1.27, 1.10, 1.09 |
+| | Region, AVX2 | 1.36, 1.28, 1.45 |
+| A thread keeps up to 3 MiB of scratch memory between calls | Region | 1.09, 1.08, 1.06 |
+| | GT of that region | 1.15, 1.15, 1.15 |
+| A mostly coded plane expands its classes and decodes in one pass, three vectors in flight | Region | 1.11, 1.13, 1.03 |
+| The same with AVX2, expanding by a prefix sum (dropped) | Region, AVX2 | 0.97, 0.92, 1.00 |
+| Merge masking for `vpexpandw` and `vpcompressb`: zero masking waits for the destination register on Zen 4 and 5 | Region | 1.08, 0.99, 1.05 |
+| Predictors in Highway, and the three PL in one pass | Share of a region profile | 25% → 22% of a shorter total; not timed alone |
+| The depth history is updated with masks. Its conditions had become masked stores, which clang scalarized for AVX2 | Share of an AVX2 region profile | 8.6% → 2.7% |
+| Prefetching of output rows and of stream starts, and inlined index varints | Client CPU of a region scan of 8,192 samples | 1.04, 1.06, 1.04 |
+| The last vector of an output row overlaps the one before it | Tiles whose width is no multiple of 32 | Not timed; it removes a scalar loop of up to 31 cells |
+| Ranks are limited to symbols below 32 unless all 256 save 3% | Size | 0.3% larger on generated data, equal on the real files |
+
+Units of 8, 16 and 32 Ki cells gave 324–332, 350–356 and 347–351, so they stay at 16 Ki.
+
+Before and after the whole pass, as ranges of three pairs on seed 2027, which was not used for tuning, at a load of 75 to 90. Encoding also gained from ingest's single pass ([ingest-pipeline.md](ingest-pipeline.md)). With the tuning seed, the region reached 357–385 and 185–207 on less loaded cores, against 234–249 and 116–130.
+
+| | AVX-512 | AVX2 |
+|---|---|---|
+| Region, all fields | 150–193 → 319–350 | 94–114 → 142–175 |
+| Its GT | 2,040–2,610 → 9,600–9,950 | 1,590–2,270 → 5,640–6,910 |
+| Its GT as ALT counts | 9,440–11,140 | 7,970–8,070 |
+| Region, GT-only tile | 3,930–5,300 → 10,780–14,110 | 3,430–3,930 → 6,990–8,430 |
+| The same as ALT counts | 11,450–18,610 | 12,690–13,200 |
+| Region, GT:DS | 644–749 → 1,008–1,149 | 503–620 → 780–948 |
+| One sample, all fields | 32–47 → 36–44 | 33–36 → 25–37 |
+| One sample, GT-only tile | 121–187 → 150–224 | 147–155 → 183–190 |
+| Encode, all fields | 5.8–6.8 → 16–19 | |
+| Transpose, all fields | 18–19 → 21–26 | |
+| Encode, GT | 142–158 → 507–665 | |
+| Transpose, GT | 289–410 → 471–535 | |
+
+The Hail and cyvcf2 files decode a region at about 140: multi-allelic PL and strings are a quarter or more of their time.
+
+What remains with all fields is the entropy stage (39% with AVX-512, 48% with AVX2), PL's prediction (15%) and writing rows (13%). AVX2 parses unary classes with one overlapping store per input byte, and looks up each table with 8 shuffles. One sample did not gain: checking a shape and following a row pointer for each field of each cell is 30% of its time, and the serial depth recurrence 13%.
+
+Wrong guess: that halving the instructions would double the speed. It gave 1.5 times, because the loops are bound by shuffle ports and by latency.
+
+A defect: Highway's `FirstN` compares its count as a signed byte below AVX-512, so a count of 128 selected nothing, and PL's parameters were fitted differently there. The cells were right, but a chunk could not be rebuilt on another CPU. The cross-level tests stopped at 70 samples; they now have 130 and 300.
+
 ## Not tried
 
-- The sample-major encoder works on 2 MiB planes and so runs from DRAM. Strips of 64 samples would need a first pass for the choices that all samples share.
-- Intermediate blocks could be the position-major chunk itself if each carried its own model. That saves one of three encodings, and costs a model per block.
-- The position-major chunk could be transcoded from the intermediate blocks' symbols, for an estimated tenth of encoding. Its recorded digest would then come from other code than the transposition that has to reproduce it.
-- GT could be joined into words while its rows are stored, for an estimated 7% of a GT region.
+- The sample-major encoder works on 2 MiB planes and so runs from DRAM. Strips of 64 samples would still be 15 MB of planes, and would need a first pass for the choices that all samples share.
+- Coding only the two PL that are not the call's would remove one plane, for an estimated 7%.
+- Four class shapes per model, scaled per context, would shorten AVX2's lookups, for an estimated 7% there.

@@ -11,13 +11,14 @@ Two layouts and RS(17,3) store 2.18 times one layout, and have to fit in one bgz
 | Stored ÷ BCF | cyvcf2 | hail | glow | gwasurvivr | 1000 Genomes | Generator: all | GT | GT:DS |
 |---|---|---|---|---|---|---|---|---|
 | First version | 1.13 | 0.96 | 0.79 | 0.41 | 0.83 | 0.68 | 0.89 | 0.69 |
-| Format 1 | 0.98 | 0.94 | 0.76 | 0.49 | 0.82 | 0.71 | 0.89 | 0.71 |
+| Short indexes | 0.98 | 0.94 | 0.76 | 0.49 | 0.82 | 0.71 | 0.89 | 0.71 |
+| Format 1: GT as bits, and smaller site chunks | 0.96 | 0.93 | 0.75 | 0.48 | 0.74 | 0.71 | 0.85 | 0.67 |
 
 The real files were used for design, so they are not held-out data. The three rises are the price of short indexes ([tile-index.md](tile-index.md)). The generator's batches had 256 samples, so site chunks weigh more than in a real batch.
 
 ## Each transform by itself
 
-Position-major bytes per cell, with one transform switched off by a temporary patch. A field without its predictor takes the generic path. A dash is no change.
+Position-major bytes per cell, with one transform switched off by a temporary patch. A field without its predictor takes the generic path. A dash is no change. GT was a plane of symbols then; [genotype-bits.md](genotype-bits.md) has the figures of its bits.
 
 | Without | cyvcf2 | hail | glow | gwasurvivr | 1000 Genomes | Generator: all | GT | GT:DS |
 |---|---|---|---|---|---|---|---|---|
@@ -34,8 +35,6 @@ Position-major bytes per cell, with one transform switched off by a temporary pa
 | DS from GT | – | – | – | 0.1146 | – | – | – | 0.220 |
 | GP from DS | – | – | – | 0.4265 | – | – | – | – |
 | Decimal floats as integers | – | – | – | 0.1966 | – | – | – | 0.242 |
-
-The design proposed bit planes for common sites. They were not built: XOR with a linked row makes most common sites sparse, works in both layouts, and what stays dense takes the entropy stage's dense mode.
 
 ## PL ideas, estimated in NumPy
 
@@ -70,4 +69,20 @@ One synthetic field per file, 2,400 sites × 256 samples; the sample-major chunk
 | Random 20-bit integers | 0.79 | 0.79 | |
 | FT | 0.38 | 0.31 | |
 
-A batch of nothing but incompressible values still stores about 2.15 times its BCF; `--position-fields` is for that. A half-haploid chrX with all fields stored 0.59 times its BCF. GT:LAA:LAD:DP:GQ:LPL stored 1.18 times, a miss: its reference calls have one LPL value, so nothing predicts their GQ. Predicting it from depth was not tried, for lack of a real file.
+A batch of nothing but incompressible values still stores about 2.15 times its BCF; `--position-fields` is for that. A half-haploid chrX with all fields stored 0.59 times its BCF.
+
+## Local alleles
+
+No real file was available, so 4,962 generated sites were rewritten as GT:LAA:LAD:DP:GQ:LPL with just the called alleles. A reference call then has one LPL value.
+
+| | Position-major bytes per cell | Stored ÷ BCF |
+|---|---|---|
+| Before | 1.506 | 1.31 |
+| GQ from 3 times the depth where there is no second LPL | 1.174 | 1.04 |
+| Also the lengths of LAD and LPL relative to the call | 0.800 | 0.73 |
+
+Lengths had been counted from the end of the row's longest cell. That differs between sites, so they cost about 3 bits per cell.
+
+## A read's cost
+
+Rounding 3.01 per matching read, instead of 3.006, made the generator's chunks 0.8% larger and the cyvcf2 file's 0.2%.
