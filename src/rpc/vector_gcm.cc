@@ -110,7 +110,8 @@ class GcmCipher {
  private:
   enum class State : uint8_t { kIdle, kHasNonce, kStarted };
 
-  gcm_key_data key_{};
+  /// The library needs the alignment, which its header declares only under a macro.
+  alignas(64) gcm_key_data key_{};
   gcm_context_data message_{};
   IMB_MGR* const manager_ = get_manager();
   std::array<uint8_t, kNonceBytes> nonce_{};

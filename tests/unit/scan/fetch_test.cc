@@ -132,6 +132,15 @@ TEST_F(ConsecutiveReads, ReadFailsWithItsPredecessorAndTheNextReusesNothing) {
   EXPECT_TRUE(has_all_ranges(third));
 }
 
+TEST_F(ConsecutiveReads, ReadWithoutRequestsIsAsOldAsItsPredecessor) {
+  const Read& first = start_read({{0, 10'000}});
+  const Read& second = start_read({{9000, 1000}});
+  const TimePoint now = Clock::now();
+  EXPECT_EQ(second.range_read->get_age(now), 0s);
+  first.range_read->record_send(now - 1s);
+  EXPECT_EQ(second.range_read->get_age(now), 1s);
+}
+
 TEST_F(ConsecutiveReads, ReadFromAnotherNodeDoesNotWait) {
   start_read({{0, 10'000}});
   const Read& second = start_read({{10'000, 10'000}}, 2);
@@ -182,12 +191,16 @@ TEST(HedgePolicy, TypicalLatencyIgnoresRareStragglers) {
   EXPECT_EQ(policy.get_typical_latency(), 40ms);
 }
 
-TEST(HedgePolicy, SilenceLimitFollowsTheNetworkAndNotTheDisks) {
-  HedgePolicy policy;
-  for (int i = 0; i < 128; ++i) policy.record_response({.latency = 2s, .silence = 40ms}, 0);
-  EXPECT_EQ(policy.get_silence_limit(), 120ms);
-  for (int i = 0; i < 16; ++i) policy.record_response({.latency = 2s, .silence = 500ms}, 0);
-  EXPECT_EQ(policy.get_silence_limit(), 1500ms);
+TEST(HedgePolicy, SilenceLimitFollowsTheNetworkMoreThanTheDisks) {
+  const auto get_limit = [](ResponseTimes times, int response_count) {
+    HedgePolicy policy;
+    for (int i = 0; i < response_count; ++i) policy.record_response(times, 0);
+    return policy.get_silence_limit();
+  };
+  EXPECT_EQ(get_limit({.latency = 200ms, .silence = 40ms}, 10), 250ms);
+  EXPECT_EQ(get_limit({.latency = 200ms, .silence = 40ms}, 128), 120ms);
+  EXPECT_EQ(get_limit({.latency = 2s, .silence = 40ms}, 128), 1s);
+  EXPECT_EQ(get_limit({.latency = 2s, .silence = 500ms}, 128), 1500ms);
 }
 
 TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {

@@ -1,9 +1,14 @@
 #include "client/scan/fetch/fetch_context.h"
 
+#include <algorithm>
+
 namespace fidelis {
 namespace {
 
-constexpr Duration kCheckInterval = 10ms;
+/// Every delay that a check applies scales with the typical latency, so the interval does too.
+constexpr Duration kMinCheckInterval = 10ms;
+constexpr Duration kMaxCheckInterval = 100ms;
+constexpr int kChecksPerTypicalLatency = 16;
 
 }  // namespace
 
@@ -17,7 +22,7 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       fetcher(resources, loop, traffic_class, stats),
       directory(resources, *loop, fetcher, request, stats),
       free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
-      next_check_time_(Clock::now() + kCheckInterval) {}
+      next_check_time_(Clock::now() + kMinCheckInterval) {}
 
 void FetchContext::run_events(bool waits_for_event) {
   fetcher.flush_requests();
@@ -28,8 +33,9 @@ void FetchContext::run_events(bool waits_for_event) {
   loop->run_events();
   const TimePoint now = Clock::now();
   if (now < next_check_time_) return;
-  next_check_time_ = now + kCheckInterval;
   typical_latency_ = resources.hedge_policy.get_typical_latency();
+  next_check_time_ = now + std::clamp(typical_latency_ / kChecksPerTypicalLatency,
+                                      kMinCheckInterval, kMaxCheckInterval);
   fetcher.check_requests(resources.hedge_policy.get_silence_limit());
   check_timed_reads(now);
 }

@@ -13,8 +13,8 @@ constexpr Duration kMinHedgeDelay = 30ms;
 constexpr Duration kMinUnbudgetedDelay = 1s;
 /// Three keepalive intervals.
 constexpr Duration kMinSilenceLimit = 120ms;
-/// A new client is busy with its handshakes.
-constexpr Duration kInitialSilenceLimit = 300ms;
+/// A new client is busy with its handshakes, and knows little about its network.
+constexpr Duration kNewClientMinSilenceLimit = 250ms;
 constexpr Duration kMaxSilenceLimit = 3s;
 
 /// A costlier hedge takes longer itself and delays other reads more, so it waits longer.
@@ -31,26 +31,29 @@ void HedgePolicy::record_response(ResponseTimes times, uint64_t size_bytes) {
   budget_bytes_ = std::min(kMaxBudgetBytes, budget_bytes_ + kBudgetFraction * size_bytes);
 }
 
-std::optional<Duration> HedgePolicy::get_percentile(Duration ResponseTimes::* member,
-                                                    size_t percent) const {
+Duration HedgePolicy::get_percentile(Duration ResponseTimes::* member, size_t percent) const {
   std::unique_lock lock(mutex_);
   auto times = recent_times_;
   const size_t count = std::min(response_count_, times.size());
   lock.unlock();
-  if (count == 0) return std::nullopt;
+  if (count == 0) return kInitialLatency;
   const auto percentile = times.begin() + (count - 1) * percent / 100;
   std::ranges::nth_element(times.begin(), percentile, times.begin() + count, {}, member);
   return (*percentile).*member;
 }
 
 Duration HedgePolicy::get_typical_latency() const {
-  return get_percentile(&ResponseTimes::latency, 90).value_or(kInitialLatency);
+  return get_percentile(&ResponseTimes::latency, 90);
 }
 
 Duration HedgePolicy::get_silence_limit() const {
-  const std::optional<Duration> silence = get_percentile(&ResponseTimes::silence, 95);
-  return silence ? std::clamp(3 * *silence, kMinSilenceLimit, kMaxSilenceLimit)
-                 : kInitialSilenceLimit;
+  const Duration silence = get_percentile(&ResponseTimes::silence, 95);
+  // On busy disks a false alarm costs the most, and a longer wait matters the least.
+  const Duration limit = std::max(3 * silence, get_typical_latency() / 2);
+  const std::lock_guard lock(mutex_);
+  const bool is_new_client = response_count_ < recent_times_.size();
+  return std::clamp(limit, is_new_client ? kNewClientMinSilenceLimit : kMinSilenceLimit,
+                    kMaxSilenceLimit);
 }
 
 bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration typical_latency) {

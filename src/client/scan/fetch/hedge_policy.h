@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <mutex>
-#include <optional>
 
 #include "base/time.h"
 
@@ -34,8 +33,8 @@ class HedgePolicy {
   /// The 90th percentile of the recent requests.
   Duration get_typical_latency() const;
 
-  /// Returns the silence after which a node that owes a response counts as failed. It follows the
-  /// recent silences, which grow with the load on the network and not with that on the disks.
+  /// Returns the silence after which a node that owes a response counts as failed. It follows
+  /// mainly the recent silences, which grow with the load on the network and not on the disks.
   Duration get_silence_limit() const;
 
   /// Whether `candidate` has waited long enough for its cost.
@@ -46,8 +45,8 @@ class HedgePolicy {
   bool take_budget(const HedgeCandidate& candidate, Duration typical_latency);
 
  private:
-  /// Returns nothing before the first response.
-  std::optional<Duration> get_percentile(Duration ResponseTimes::* member, size_t percent) const;
+  /// Returns a guess before the first response.
+  Duration get_percentile(Duration ResponseTimes::* member, size_t percent) const;
 
   mutable std::mutex mutex_;
   std::array<ResponseTimes, 128> recent_times_{};

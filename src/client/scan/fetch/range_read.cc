@@ -1,5 +1,6 @@
 #include "client/scan/fetch/range_read.h"
 
+#include <algorithm>
 #include <cstring>
 #include <utility>
 
@@ -21,13 +22,17 @@ std::vector<RequestPart> RangeRead::plan_parts(std::span<const ByteRange> ranges
 
   if (predecessor->callback_) {
     ++pending_part_count_;
-    send_time_ = predecessor->send_time_;
     predecessor->successors_.push_back(weak_from_this());
     predecessor_ = std::move(predecessor);
   } else {
     copy_reused_pages(*predecessor);
   }
   return std::move(plan.parts);
+}
+
+Duration RangeRead::get_age(TimePoint now) const {
+  return std::max(now - send_time_.value_or(now),
+                  predecessor_ ? predecessor_->get_age(now) : Duration::zero());
 }
 
 void RangeRead::copy_reused_pages(const RangeRead& predecessor) {

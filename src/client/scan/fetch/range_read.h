@@ -40,8 +40,9 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
   /// Whether the node has failed or gone silent, so that the read may never finish.
   bool is_stalled() const { return health_->is_suspect(); }
-  /// Returns the time since its latest request was sent; zero while the first is still queued.
-  Duration get_age(TimePoint now) const { return now - send_time_.value_or(now); }
+  /// Returns the time since its latest request was sent, or its predecessor's if that is longer.
+  /// Time in the client's own queue does not count.
+  Duration get_age(TimePoint now) const;
   void record_send(TimePoint now) { send_time_ = now; }
 
  private:

@@ -81,11 +81,27 @@ bool SlotRead::check_progress(TimePoint now) {
     next_round_time_.reset();
     request_record(now);
   }
+  cancel_needless_attempts();
   const size_t attempt_count = attempts_.size();
   advance_read();
-  if (attempt_count > 0 && attempts_.size() > attempt_count) ++context_.stats.hedged_read_count;
+  if (attempt_count > 0 && attempts_.size() > attempt_count) {
+    ++context_.stats.hedged_read_count;
+    is_racing_stall_ = true;
+  }
   if (is_urgent_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
   return true;
+}
+
+void SlotRead::cancel_needless_attempts() {
+  if (attempts_.size() < 2) is_racing_stall_ = false;
+  if (!is_racing_stall_) return;
+  const SourceRead& first = *attempts_.front();
+  if (!first.get_range_read() || first.is_stalled()) return;
+  // The node has answered again, and the other sources cost many times the bytes.
+  while (attempts_.size() > 1) {
+    tried_source_mask_ &= ~get_source_bit(attempts_.back()->get_source());
+    attempts_.pop_back();
+  }
 }
 
 void SlotRead::hedge_straggler(TimePoint now) {

@@ -43,6 +43,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   /// Returns the cheapest source that this round has not tried, or null.
   const RankedSource* find_next_source(bool accepts_last_resort);
   void advance_read();
+  void cancel_needless_attempts();
   void hedge_straggler(TimePoint now);
   void start_source(Source source);
   void finish_source(Source source, Result<SlotData> data);
@@ -63,6 +64,8 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   /// Oldest first.
   std::vector<std::shared_ptr<SourceRead>> attempts_;
   bool is_urgent_ = false;
+  /// Whether the later attempts were started because the first had stalled.
+  bool is_racing_stall_ = false;
   bool is_waiting_for_record_ = false;
   bool has_refreshed_record_ = false;
 
