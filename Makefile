@@ -47,7 +47,7 @@ build-asan build-tsan: build-%:
 # tests/python and test_package.py exercise release builds only: the wheel and the packages.
 cluster_tests := tests/cluster --ignore=tests/cluster/test_package.py
 asan_tests := $(cluster_tests) tests/fault
-# One fault test of each kind; all of them would add minutes to .ci/run.
+# One fault test of each kind; all of them would add about a minute to .ci/run.
 tsan_tests := $(cluster_tests) $(addprefix tests/fault/, \
   test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
   test_crash_points.py::test_former_maintenance_leader_wakes \

@@ -87,3 +87,12 @@ The wait grew with the number of events and of machines.
 
 Now a machine that fails to answer is skipped for the remaining records, and a fourth such machine
 ends the request with a retryable error, so the client asks another coordinator.
+
+## A killed ingest that replaced its own rerun
+
+An independent record with 3 etcd members cut off showed a rerun aborted by "a later ingest with the
+same batch name". The killed client's `BeginIngest` was still retrying on a slow coordinator, lost
+the race for the head, and replaced the rerun on its next try. Nothing was lost, but P5 requires the
+rerun to succeed. A reservation now checks that its client is still connected, after the snapshot
+that it would replace attempts in. Ordering the attempts by creation would not do: the delayed
+request can be the one that is created last.

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import read_bcftools_records, wait_until
+from harness.rpc import encode_message, open_connection, send_request
 from harness.small_vcf import write_small_vcf
 
 
@@ -79,6 +80,25 @@ def test_later_attempt_replaces_one_of_the_same_name(store, start_paused_ingest,
     store.ingest_batch("replaced", path)
     assert "aborted" in resume_refused_ingest(paused)
     assert store.view_records("--batch=replaced") == read_bcftools_records(path)
+
+
+def test_delayed_request_of_a_killed_ingest_does_not_replace_its_rerun(
+    store, failpoint_directory, start_paused_ingest, tmp_path
+):
+    text = 'manifest { attempt_id: 1 batch_name: "rerun" sample_names: "rerun" }'
+    message = encode_message("coordinator", "BeginIngestRequest", text)
+    (failpoint_directory / "begin_before_transaction").write_text("pause")
+    with open_connection(store, "coordinator", store.directory / "admin") as connection:
+        send_request(connection, "BeginIngestRequest", message)
+        wait_until((failpoint_directory / "begin_before_transaction.hit").exists)
+    rerun = start_paused_ingest(store, "rerun", write_small_vcf(tmp_path / "a.vcf", ["rerun"]))
+    store.signal_machines(["machine-00"], signal.SIGCONT)
+    # This takes more transactions than the delayed request has left.
+    store.ingest_batch("unrelated", write_small_vcf(tmp_path / "b.vcf", ["unrelated"]))
+
+    rerun.send_signal(signal.SIGCONT)
+    errors = rerun.communicate()[1]
+    assert rerun.returncode == 0, errors
 
 
 def test_conflict_that_arises_during_an_ingest_is_refused(store, start_paused_ingest, tmp_path):

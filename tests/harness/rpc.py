@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.commands import REPOSITORY_DIRECTORY, run_program
 from harness.deployment import read_server_config
 
 FRAME_HEADER = struct.Struct("<2sBBBBxxIIQ")
@@ -28,12 +29,25 @@ def open_connection(
         yield connection
 
 
+def encode_message(proto_name: str, method: str, text: str) -> bytes:
+    """Converts protobuf's text format. `method` is a message of proto/`proto_name`.proto."""
+    arguments = (f"--encode=fidelis.proto.{method}", f"proto/{proto_name}.proto")
+    result = run_program(
+        "protoc", *arguments, cwd=REPOSITORY_DIRECTORY, input=text.encode(), text=False
+    )
+    return bytes(result.stdout)
+
+
+def send_request(connection: ssl.SSLSocket, method: str, message: bytes) -> None:
+    name = f"fidelis.proto.{method}".encode()
+    header = FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(name), len(message), 0, 1)
+    connection.sendall(header + name + message)
+
+
 def call_method(connection: ssl.SSLSocket, method: str, message: bytes = b"") -> int | None:
     """Returns the error code, 0 for success, or None for a closed peer."""
-    name = f"fidelis.proto.{method}".encode()
-    request_header = FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(name), len(message), 0, 1)
     with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
-        connection.sendall(request_header + name + message)
+        send_request(connection, method, message)
         while header := stream.read(FRAME_HEADER.size):
             _, _, kind, error_code, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
                 header

@@ -47,7 +47,11 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
       placer_(placer),
       expiry_(context.catalog, context.config.ingest_timeout) {
   constexpr Access kAccess = Access::kIngesterOrAbove;
-  add_method(context, kAccess, Audit::kRecorded, *this, &IngestService::begin_ingest);
+  context.server.add_method<proto::BeginIngestRequest>(
+      kAccess, context.pool, [this](const auto& request, ServerCall& call) {
+        context_.audit_request(call.get_peer(), request);
+        return begin_ingest(request, call);
+      });
   add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::renew_ingest);
   add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::place_stripe);
   add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::record_stripe);
@@ -56,18 +60,19 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
 }
 
 Result<proto::BeginIngestResponse> IngestService::begin_ingest(
-    const proto::BeginIngestRequest& request) {
+    const proto::BeginIngestRequest& request, const ServerCall& call) {
   const proto::Manifest& manifest = request.manifest();
   FIDELIS_TRY(check_name("batch", manifest.batch_name()));
   if (manifest.attempt_id() == 0) return make_error(ErrorCode::kInvalidArgument, "attempt_id=0");
   // An attempt that is refused after its record was created holds no name, and expires.
   return retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
-    return attempt_begin(snapshot, manifest);
+    return attempt_begin(snapshot, manifest, call);
   });
 }
 
 Result<proto::BeginIngestResponse> IngestService::attempt_begin(const CatalogSnapshot& snapshot,
-                                                                const proto::Manifest& manifest) {
+                                                                const proto::Manifest& manifest,
+                                                                const ServerCall& call) {
   proto::BeginIngestResponse response;
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
@@ -88,14 +93,14 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(const CatalogSna
       return capacity.get_error();
     return Error{ErrorCode::kUnavailable, capacity.get_error().message};
   }
-  FIDELIS_TRY(reserve_names(snapshot, manifest));
+  FIDELIS_TRY(reserve_names(snapshot, manifest, call));
   return response;
 }
 
 /// The names do not fit in one transaction. So the attempt is created first and owns the pages
 /// that follow, and one compare-and-swap of the head then makes the reservation.
 Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
-                                    const proto::Manifest& manifest) {
+                                    const proto::Manifest& manifest, const ServerCall& call) {
   const uint64_t attempt_id = manifest.attempt_id();
   Batch batch;
   if (snapshot.find_batch(attempt_id) != nullptr) {
@@ -115,6 +120,11 @@ Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
   }
   *batch.record.mutable_manifest() = FIDELIS_TRY(write_manifest(manifest));
   hit_failpoint("begin_before_transaction");
+  // `snapshot` may hold the rerun of a killed client, which this attempt must not replace.
+  if (call.is_cancelled()) {
+    return make_error(ErrorCode::kCancelled, "the client of attempt_id={:016x} has disconnected",
+                      attempt_id);
+  }
 
   Transaction reservation;
   add_record_change(batch, batch.record, reservation);

@@ -15,7 +15,8 @@ class IngestService {
                 ClusterPlacer& placer);
 
  private:
-  Result<proto::BeginIngestResponse> begin_ingest(const proto::BeginIngestRequest& request);
+  Result<proto::BeginIngestResponse> begin_ingest(const proto::BeginIngestRequest& request,
+                                                  const ServerCall& call);
   Result<proto::Empty> renew_ingest(const proto::RenewIngestRequest& request);
   Result<proto::PlaceStripeResponse> place_stripe(const proto::PlaceStripeRequest& request);
   Result<proto::Empty> record_stripe(const proto::RecordStripeRequest& request);
@@ -23,8 +24,10 @@ class IngestService {
   Result<proto::Empty> abort_ingest(const proto::AbortIngestRequest& request);
 
   Result<proto::BeginIngestResponse> attempt_begin(const CatalogSnapshot& snapshot,
-                                                   const proto::Manifest& manifest);
-  Status reserve_names(const CatalogSnapshot& snapshot, const proto::Manifest& manifest);
+                                                   const proto::Manifest& manifest,
+                                                   const ServerCall& call);
+  Status reserve_names(const CatalogSnapshot& snapshot, const proto::Manifest& manifest,
+                       const ServerCall& call);
   Status publish_batch(const CatalogSnapshot& snapshot, const Batch& batch,
                        const proto::Manifest& manifest);
   Result<proto::PagedValue> write_manifest(const proto::Manifest& manifest);
