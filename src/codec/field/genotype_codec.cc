@@ -8,6 +8,25 @@ namespace {
 
 constexpr unsigned kIrregularStream = 0;
 
+/// Flags repeat those of the preceding site, or another flag of their own.
+LinkOptions choose_flag_links(const PlaneCoder& coder) {
+  const bool is_coarse = coder.has_minimal_site_columns();
+  return {.search_row_count = 4,
+          .link_bit_count = 8 + (is_coarse ? coder.get_grid().sample_count / 2 : 0),
+          .is_coarse = is_coarse};
+}
+
+LinkOptions choose_allele_links(const PlaneCoder& coder, const GenotypeBits& bits,
+                                const BitMatrix& ignored) {
+  const bool is_coarse = coder.has_minimal_site_columns();
+  const bool has_ignored_bits =
+      bits.has_flag(kMissingFlag) || bits.has_flag(kHaploidFlag) || bits.has_flag(kIrregularFlag);
+  return {.search_row_count = is_coarse ? 0U : 128U,
+          .link_bit_count = 12,
+          .is_coarse = is_coarse,
+          .ignored = has_ignored_bits ? &ignored : nullptr};
+}
+
 void allocate_allele_rows(const Grid& grid, const SiteOrder& order, GenotypeBits& bits) {
   bits.first_allele_rows = Plane<uint32_t>(order.row_count + 1);
   uint32_t* first_rows = bits.first_allele_rows.data();
@@ -35,10 +54,7 @@ void code_flags(PlaneCoder& coder, uint32_t site_count, GenotypeBits& bits) {
     bits.flags =
         BitMatrix(site_count * std::popcount(bits.varying_flags), 1, coder.get_grid().sample_count);
   }
-  // Flags repeat those of the preceding site, or another flag of their own.
-  const bool is_coarse = coder.has_minimal_site_columns();
-  const uint32_t link_bit_count = is_coarse ? 8 + coder.get_grid().sample_count / 2 : 8;
-  code_linked_rows(coder, {4, link_bit_count, is_coarse, nullptr}, bits.flags);
+  code_linked_rows(coder, choose_flag_links(coder), bits.flags);
 }
 
 void code_irregular_words(PlaneCoder& coder, uint32_t site_count, FieldPlanes& field) {
@@ -64,12 +80,7 @@ void code_genotypes(PlaneCoder& coder, const SiteOrder& order, FieldPlanes& fiel
   const BitMatrix ignored =
       coder.is_encoding() ? split_genotypes(coder.get_grid(), order.row_count, field) : BitMatrix();
   code_flags(coder, order.row_count, bits);
-  const bool is_coarse = coder.has_minimal_site_columns();
-  const bool has_ignored_bits =
-      bits.has_flag(kMissingFlag) || bits.has_flag(kHaploidFlag) || bits.has_flag(kIrregularFlag);
-  code_linked_rows(coder,
-                   {is_coarse ? 0U : 128U, 12, is_coarse, has_ignored_bits ? &ignored : nullptr},
-                   bits.alleles);
+  code_linked_rows(coder, choose_allele_links(coder, bits, ignored), bits.alleles);
   if (bits.has_flag(kIrregularFlag)) code_irregular_words(coder, order.row_count, field);
 }
 

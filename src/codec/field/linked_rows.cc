@@ -1,6 +1,6 @@
 #include "codec/field/linked_rows.h"
 
-#include "codec/simd/row_search.h"
+#include "codec/simd/index_search.h"
 
 namespace fidelis::codec {
 namespace {
@@ -8,7 +8,7 @@ namespace {
 void add_reference_rows(PlaneCoder& coder, std::span<const int32_t> links,
                         const BitMatrix& matrix) {
   const Plane<uint32_t> storage(links.size());
-  const std::span<const uint32_t> rows = list_rows(links, RowMatch::kNotEqual, 0, storage);
+  const std::span<const uint32_t> rows = list_indexes(links, ValueMatch::kNotEqual, 0, storage);
   const bool is_valid =
       run_vectorized([=, words = matrix.get_words(0), word_count = matrix.get_row_word_count()] {
         for (const uint32_t row : rows) {
@@ -41,8 +41,8 @@ void code_linked_rows(PlaneCoder& coder, const LinkOptions& options, const BitMa
   const Plane<uint32_t> storage(row_count);
   for (uint32_t level = 0, coded_count = 0; coded_count < row_count; ++level) {
     if (level == kDensityLevelCount) return coder.set_failed();
-    const std::span<const uint32_t> rows = list_rows({levels.data(), row_count}, RowMatch::kEqual,
-                                                     static_cast<int32_t>(level), storage);
+    const std::span<const uint32_t> rows = list_indexes(
+        {levels.data(), row_count}, ValueMatch::kEqual, static_cast<int32_t>(level), storage);
     coded_count += rows.size();
     for (size_t plane = 0; plane < matrix.get_plane_count() && !rows.empty(); ++plane)
       coder.code_bits({coder.is_encoding() ? residuals : matrix, plane, rows});

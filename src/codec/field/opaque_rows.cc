@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "codec/field/dictionary_coder.h"
+#include "codec/simd/index_search.h"
 
 namespace fidelis::codec {
 namespace {
@@ -44,7 +45,8 @@ class OpaqueCoder {
         is_text_(is_text),
         row_contexts_(rows_.size()),
         literal_sizes_(rows_.size(), 0),
-        symbols_(grid_.allocate_plane<int16_t>(rows_.size())) {}
+        symbols_(grid_.allocate_plane<int16_t>(rows_.size())),
+        samples_(grid_.sample_count) {}
 
   void code_rows() {
     if (coder_.is_encoding()) analyze_rows();
@@ -69,25 +71,20 @@ class OpaqueCoder {
     return {&symbols_[grid_.get_lane_count(row)], grid_.sample_count};
   }
 
-  /// Calls `visit(sample)` for the cells of `row` that have `symbol`.
-  template <typename Visitor>
-  void visit_cells(size_t row, int16_t symbol, Visitor visit) const {
-    const std::span<const int16_t> symbols = get_symbols(row);
-    if (std::ranges::count(symbols, symbol) == 0) return;
-    for (size_t sample = 0; sample < symbols.size(); ++sample) {
-      if (symbols[sample] == symbol) visit(sample);
-    }
+  /// Returns the samples of `row` that have, or lack, `symbol`. Valid until the next call.
+  std::span<const uint32_t> list_samples(size_t row, ValueMatch match, int16_t symbol) const {
+    return list_indexes(get_symbols(row), match, symbol, samples_);
   }
 
   void analyze_rows() {
     dictionaries_ = build_dictionaries(grid_, rows_, symbols_.data());
     for (size_t row = 0; row < rows_.size(); ++row) {
       row_contexts_[row] = classify_symbols(get_symbols(row));
-      visit_cells(row, kLiteralSymbol, [&](size_t sample) {
+      for (const size_t sample : list_samples(row, ValueMatch::kEqual, kLiteralSymbol)) {
         literal_sizes_[row] =
             std::max(literal_sizes_[row],
                      static_cast<int32_t>(trim_cell(rows_[row].get_cell(sample)).size()));
-      });
+      }
     }
   }
 
@@ -101,8 +98,7 @@ class OpaqueCoder {
     for (size_t size = cell_size; size < row_size; size *= 2)
       std::memcpy(cells + size, cells, std::min(size, row_size - size));
     const std::span<const int16_t> symbols = get_symbols(row);
-    for (size_t sample = 0; sample < symbols.size(); ++sample) {
-      if (symbols[sample] == kFirstEntrySymbol) continue;
+    for (const size_t sample : list_samples(row, ValueMatch::kNotEqual, kFirstEntrySymbol)) {
       const size_t index = symbols[sample] - kLiteralSymbol;
       write_cell(index != 0 && index < entries.size() ? entries[index] : ByteSpan(), cell_size,
                  cells + sample * cell_size);
@@ -110,10 +106,10 @@ class OpaqueCoder {
   }
 
   void write_repeats(size_t row) {
-    visit_cells(row, kRepeatSymbol, [&](size_t sample) {
+    for (const size_t sample : list_samples(row, ValueMatch::kEqual, kRepeatSymbol)) {
       write_cell(rows_[row - 1].get_cell(sample), rows_[row].cell_size,
                  get_output_cell(row, sample));
-    });
+    }
   }
 
   /// Codes one plane per byte offset, over the rows that have a literal that long.
@@ -142,10 +138,10 @@ class OpaqueCoder {
   std::vector<Literal> list_literals(std::span<const uint32_t> rows) const {
     std::vector<Literal> literals;
     for (size_t index = 0; index < rows.size(); ++index) {
-      visit_cells(rows[index], kLiteralSymbol, [&](size_t sample) {
+      for (const size_t sample : list_samples(rows[index], ValueMatch::kEqual, kLiteralSymbol)) {
         literals.push_back(
             {grid_.get_lane_count(index) + sample, get_output_cell(rows[index], sample)});
-      });
+      }
     }
     return literals;
   }
@@ -180,6 +176,7 @@ class OpaqueCoder {
   /// The longest trimmed literal of each row.
   Plane<int32_t> literal_sizes_;
   Plane<int16_t> symbols_;
+  Plane<uint32_t> samples_;
 };
 
 void allocate_cells(std::span<const uint32_t> rows, uint32_t sample_count, FieldPlanes& field) {

@@ -25,7 +25,7 @@ struct LinkOptions {
   /// Two levels instead of kDensityLevelCount, which keeps their site column short.
   bool is_coarse;
   /// Of the same dimensions as the matrix: its bits that may decode to anything. May be null.
-  const BitMatrix* ignored;
+  const BitMatrix* ignored = nullptr;
 };
 
 /// Writes each row's link code and level, and returns what remains of the rows. Sets the ignored

@@ -1,6 +1,6 @@
 #include "codec/field/site_order.h"
 
-#include "codec/simd/row_search.h"
+#include "codec/simd/index_search.h"
 
 namespace fidelis::codec {
 namespace {
@@ -15,13 +15,13 @@ void sort_sites(const int32_t* site_allele_counts, SiteOrder& order) {
   });
   const Plane<uint32_t> storage(site_count);
   const auto multiallelic_sites =
-      list_rows({keys.data(), site_count}, RowMatch::kNotEqual, 2, storage);
+      list_indexes({keys.data(), site_count}, ValueMatch::kNotEqual, 2, storage);
   uint32_t first_rows[kMaxKey + 1] = {};
   for (const uint32_t site : multiallelic_sites) ++first_rows[keys[site] - 1];
   for (int32_t key = kMaxKey; key > 2; --key) first_rows[key - 1] += first_rows[key];
   uint32_t* sites = order.site_of_row.data();
   for (const uint32_t site : multiallelic_sites) sites[first_rows[keys[site]]++] = site;
-  std::ranges::copy(list_rows({keys.data(), site_count}, RowMatch::kEqual, 2, storage),
+  std::ranges::copy(list_indexes({keys.data(), site_count}, ValueMatch::kEqual, 2, storage),
                     sites + first_rows[2]);
   uint32_t* rows = order.row_of_site.data();
   int32_t* counts = order.allele_counts.data();

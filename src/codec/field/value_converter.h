@@ -1,6 +1,7 @@
 #pragma once
 
 #include <bit>
+#include <cstring>
 
 #include "base/byte_io.h"
 #include "codec/field/field_planes.h"
@@ -82,6 +83,7 @@ class RowConverter {
   }
 
   [[gnu::always_inline]] void store_cells(size_t first_lane, size_t count, uint8_t* cells) const {
+    if (kValueCount == 0 && count >= kWordLoop) return store_long_cells(first_lane, count, cells);
     visit_values(count,
                  [=, converter = converter_](const int16_t* plane, size_t cell, size_t position) {
                    store_unaligned(cells + position * sizeof(Value),
@@ -90,6 +92,33 @@ class RowConverter {
   }
 
  private:
+  /// Interleaves 4 planes at a time by vector, so that one scalar store writes 4 values. The last
+  /// planes and the last cells may overlap those before them.
+  [[gnu::always_inline]] void store_long_cells(size_t first_lane, size_t count,
+                                               uint8_t* cells) const {
+    constexpr size_t kStepCount = 4;
+    const size_t cell_size = get_cell_size();
+    for (size_t next_index = 0; next_index < value_count_; next_index += kStepCount) {
+      const size_t first_index = std::min(next_index, value_count_ - kStepCount);
+      std::array<const int16_t*, kStepCount> planes;
+      for (size_t index = 0; index < kStepCount; ++index)
+        planes[index] = &planes_[first_index + index][first_lane];
+      for (size_t next_cell = 0; next_cell < count; next_cell += kWordLoop) {
+        const size_t first_cell = std::min(next_cell, count - kWordLoop);
+        std::array<std::array<Value, kStepCount>, kWordLoop> parts;
+        visit_overlapping_lanes(kWordLoop, [&](size_t cell) {
+#pragma unroll
+          for (size_t index = 0; index < kStepCount; ++index)
+            parts[cell][index] = converter_.store_value(planes[index][first_cell + cell]);
+        });
+        uint8_t* output = cells + first_cell * cell_size + first_index * sizeof(Value);
+#pragma clang loop vectorize(disable) unroll_count(4)
+        for (size_t cell = 0; cell < kWordLoop; ++cell)
+          std::memcpy(output + cell * cell_size, &parts[cell], sizeof(parts[cell]));
+      }
+    }
+  }
+
   template <typename Visitor>
   [[gnu::always_inline]] void visit_values(size_t cell_count, Visitor visit) const {
     if constexpr (kValueCount != 0) {
