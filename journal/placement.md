@@ -90,3 +90,53 @@ went to the nodes that were short of one layout, unbalanced the totals again, an
 of the layout. For 400, 25, 16, 17 the simulation gives 1.066, 1.041 and disks within 3.3%, against
 1.050, 1.028 and 4.2% with the layout alone. Rebalancing still ignores the layouts: after 10 machines
 join, the position-major figure is 1.20.
+
+## A hot region's busiest node
+
+On 400 real machines it sent 1.99 times the mean. The region had 400 tiles on 394 nodes, so some node
+had to hold two: no placement reaches 1.5 at one tile per node. Neither does a choice of source. The
+other layout of a doubled tile is on a node that has a tile of its own, and costs up to twice the bytes.
+Cache replicas could split a tile's readers, and were not built: the design's store has 1,975 tiles per
+region, 5 per node.
+
+Two defects did show above that floor:
+
+- A slot recorded only its site group's largest span. In a small store a group covers several contigs,
+  and the others were placed blindly. A slot now records up to 24 spans.
+- The cost was a node's mean overlap with the tile. Where batches' boundaries differ, a node could hold
+  three tiles at one position and none beside it. A sweep now finds each node's densest position.
+
+400 machines, 25 batches, `--schedule-transposition`. Region, then position-major and sample-major
+bytes, each as busiest ÷ mean:
+
+| Peak's weight; weights of the disk and the layout | 16 sample groups × 14 site groups | 32 × 14 | 78 × 6 |
+|---|---|---|---|
+| 0; 1, 1 (before) | 2.11, 1.072, 1.069 | 1.81, 1.048, 1.028 | 1.39, 1.039, 1.029 |
+| 0.9; 0.1, 0.5 | 2.07, 1.054, 1.034 | 1.55, 1.037, 1.020 | 1.33, 1.091, 1.018 |
+| 0.75; 0.2, 0.6 | 2.08, 1.064, 1.035 | 1.55, 1.029, 1.022 | 1.28, 1.055, 1.019 |
+| **0.6; 0.3, 1.1** | 2.08, 1.058, 1.037 | 1.56, 1.029, 1.021 | 1.37, 1.045, 1.018 |
+
+Probing 8 or 16 positions instead of the sweep gave 1.65 and 1.61 in the middle column, with more work.
+The third row is better for regions, but with real processes it left a node with 18 secondaries where
+the mean was 15.1, and the next restart moved 1% of the store. With the last row the most was 17, and
+disks were within 0.97 to 1.04 of the mean. With real processes, 400 nodes and 64 sample groups, the hot
+region's busiest node sent 1.24 times the mean.
+
+"Outside the stripe" now starts at 100 machines, not 37. On 48 it excluded 20 nodes for each tile, and
+the last tiles of a position could not reach the nodes that lacked one.
+
+## Concurrent ingests
+
+Each coordinator placed stripes from its own view, which lacked the others' unrecorded stripes and kept
+only 32 of its own. 25 ingests have up to 150 under way, 7 chunks per node of 400, and all coordinators
+filled the same gaps. That is the likely cause of the 1.19 for genome scans on 400 real machines; it was
+not isolated. The leader now places all stripes, and keeps an unrecorded one until its attempt ends.
+
+## An ingest never starts a rebalancing
+
+A threshold alone cannot promise that. The disks are now examined only after a change of the nodes, a
+repair or an election, and the threshold is three chunks, one per class. With real processes on 400
+nodes, 17 and 25 concurrent ingests moved no chunk.
+
+Rebalancing now first makes the moves that also even out the chunk's layout. After 10 machines join 397
+(16 × 14), the position-major figure is 1.09 instead of 1.20.

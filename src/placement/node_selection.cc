@@ -17,6 +17,9 @@ constexpr double kDiskCostChunkCount = 2;
 constexpr double kTileLayoutWeight = 1.1;
 constexpr double kTileDiskWeight = 0.3;
 constexpr double kOtherDiskWeight = 2;
+/// A secondary avoids its stripe's machines only where that leaves most of the cluster to choose
+/// from. The margin does not need it (journal/placement.md).
+constexpr size_t kMinMachinesPerSlot = 5;
 
 /// Lower is better.
 enum class MachineRank : uint8_t { kPreferred, kAcceptable, kWeak, kColocated, kForbidden };
@@ -98,9 +101,8 @@ size_t count_accepting_machines(const LoadModel& load) {
 MachineRanks rank_for_secondary(const LoadModel& load, const StripeMachines& machines,
                                 uint32_t slot_index) {
   MachineRanks ranks(load.get_machine_count());
-  // On a smaller cluster, the few machines outside the stripe would take whole intervals.
   const bool stays_outside =
-      count_accepting_machines(load) >= 2 * machines.primaries.size() - kParitySlotCount;
+      count_accepting_machines(load) >= kMinMachinesPerSlot * machines.primaries.size();
   for (const uint32_t machine : machines.primaries) {
     if (stays_outside) ranks.lower_rank(machine, MachineRank::kAcceptable);
     if (machines.is_weak_for_secondary(slot_index, machine)) {
