@@ -13,7 +13,6 @@ from loaded_store import LoadedStore, make_parser
 MACHINES_PER_BATCH = 24
 # About 10 tiles per server and layout from the default batch.
 INGEST_OPTIONS = ("--samples-per-tile=16", "--extent-size=12K")
-REGION_CONCURRENCY = 4
 # Holds the site columns of all batches, as it does those of the one batch on 24 machines.
 SITE_CACHE_BYTES = 4 << 30
 
@@ -42,7 +41,7 @@ def measure_cluster(arguments: argparse.Namespace, machine_count: int) -> dict[s
         # The scans of a sweep have no cells in common, so every cell then comes from a disk.
         store.restart_nodes({"cache_size_bytes": 0})
         concurrencies = {
-            "region/all": REGION_CONCURRENCY,
+            "region/all": arguments.genes,
             "genome/all": machine_count,
         }
         return {name: measure_direction(store, name, n) for name, n in concurrencies.items()}

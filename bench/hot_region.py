@@ -5,19 +5,18 @@ import time
 from concurrent_ingest import add_ingest_option, open_concurrently_loaded_store
 from loaded_store import LoadedStore, finish_load, make_parser
 
-HOT_SCAN_COUNT = 80
 # So steep that every query draws the most popular gene.
 HOT_OPTIONS = ("--classes=region/all", "--zipf=100")
 OTHER_OPTIONS = ("--classes=variant/all,region/gt", "--zipf=0", "--rate=50")
 
 
-def measure_hot_region(store: LoadedStore, hot_user_count: int) -> None:
-    hot_users, other_users = slice(hot_user_count), slice(hot_user_count, None)
+def measure_hot_region(store: LoadedStore, hot_scan_count: int) -> None:
+    hot_users, other_users = slice(hot_scan_count), slice(hot_scan_count, None)
     before = store.read_node_counters(drops_caches=True)
     burst = store.run_load(
         *HOT_OPTIONS,
-        f"--concurrency={HOT_SCAN_COUNT}",
-        f"--queries={HOT_SCAN_COUNT}",
+        f"--concurrency={hot_scan_count}",
+        f"--queries={hot_scan_count}",
         users=hot_users,
     )
     after = store.read_node_counters()
@@ -37,7 +36,7 @@ def measure_hot_region(store: LoadedStore, hot_user_count: int) -> None:
     # The hot scans get few cores, so that the other users' own decoding does not starve.
     hot_load = store.start_load(
         *HOT_OPTIONS,
-        f"--concurrency={HOT_SCAN_COUNT}",
+        f"--concurrency={hot_scan_count}",
         "--threads=8",
         start_option,
         users=hot_users,
@@ -50,19 +49,14 @@ def measure_hot_region(store: LoadedStore, hot_user_count: int) -> None:
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--sharing", nargs="+", choices=("off", "on"), default=["off", "on"])
-    parser.add_argument(
-        "--hot-users",
-        type=int,
-        default=HOT_SCAN_COUNT,
-        help="users who share the hot scans; each connects to every node, so use few on 400",
-    )
+    parser.add_argument("--hot-scans", type=int, default=80, help="each has a user of its own")
     add_ingest_option(parser)
     arguments = parser.parse_args()
     with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
         for sharing in arguments.sharing:
             print(f"read sharing {sharing}", flush=True)
             store.restart_nodes({"share_reads": sharing == "on"})
-            measure_hot_region(store, arguments.hot_users)
+            measure_hot_region(store, arguments.hot_scans)
 
 
 if __name__ == "__main__":

@@ -111,3 +111,77 @@ nothing.
 
 Without the leader, the half second is a new client that waits for up to three paused coordinators
 in turn.
+
+## Plans without etcd's leader
+
+On 400 real machines, planning stalled for up to 3.3 s after a voter was destroyed. Every plan waited
+for a linearizable read, which needs a leader: an election, then up to three coordinators in turn whose
+1 s read had been sent to the dead one, then a barrier's fsync. A shorter election timeout would only
+shrink that, and would cause elections on loaded 1-core voters.
+
+A plan needs less than etcd's latest revision. It needs every acknowledged event, and every event that
+an earlier plan showed. Chunk locations may lag, as long as a copy is not deleted before its successor
+is visible.
+
+| Option | Verdict |
+|---|---|
+| Read leases | No round trip, but a paused VM's clock stops, and the lease outlives its grant. Not built. |
+| The last log index of 4 etcd members | etcd's status gives only the commit index. Not built. |
+| Announce an event to 4 coordinators before its commit | A coordinator that restarts between the two forgets it, and its reload precedes the commit. Not built. |
+| Acknowledge once 4 caches have the revision; a plan waits for the newest of 4 caches | Commit 603c919. Correct, but a plan also waited for every stripe record that a faster peer had seen. |
+| **Acknowledge once 4 coordinators *require* the revision; a plan waits for the highest that 4 require** | Chosen: a quorum register whose value is a revision. |
+
+A reader whose cache has an event that it does not know to be confirmed writes it back first, so no
+later reader misses it. Besides events, a deletion of chunks and a fresh `status` confirm their
+revision. Each coordinator also confirms its revision of a second ago, ten times a second. That stops a
+coordinator whose etcd member is stuck, and tells one that is cut off before a client asks.
+
+Three things could break the intersection of majorities:
+
+- **A restart forgets the required revision.** Only committed revisions are required, so a linearizable
+  read after the restart covers it. A coordinator votes only after that read.
+- **The voters change.** Votes carry an ID of the membership, and a coordinator votes for a new one only
+  after another linearizable read. The majorities of two consecutive memberships intersect. The
+  replacer makes the next change only once a majority has adopted the present one, so no older
+  membership can still form a majority.
+- **A start without a quorum may change the history.** Its ID is part of the membership's ID.
+
+While voters refuse, as during those changes or a 25 s load, a plan falls back to etcd's linearizable
+read, which has every confirmed revision too. When a majority is *silent*, the coordinator is probably
+the one that is cut off, and it fails at once instead.
+
+`bench/catalog_stall.py`, the longest request; two rounds each on a machine with a load of 50 to 80, and
+one on an idle machine. A healthy request takes 0.02 s there.
+
+| 3 voters, the leader among them | Before | After | After, idle |
+|---|---|---|---|
+| Killed | 0.60, 0.61 s | 0.09, 0.06 s | 0.03 s |
+| Paused | 0.64, 0.68 s | 0.20, 0.35 s | 0.18 s |
+
+Losing the leader now costs the same as losing followers. What remained was the client's wait for a
+silent coordinator, 150 ms in these runs.
+
+## Overloaded voters at 1,000 nodes
+
+`bench/catalog_overload.py` runs 30 ingests at once on 1,000 nodes with `max_transfers=400`. With a core
+per voter it did not fail here: loopback is cheaper than the real machines' tunnels. With the 7 voters on
+2 cores it reproduced the real run, down to 3 failed ingests. Profiles and logs showed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Heartbeats | The server's I/O threads took 47% of each coordinator's CPU time, 1,000 calls a second | A node sends each heartbeat to one voter in turn, which relays batches 4 times a second |
+| The maintenance leader was replaced 5 times in 90 s | Its probe included an etcd read, and each successor opened 1,000 TLS connections | The leader checks etcd by itself, and answers probes from memory |
+| Up to 424 jobs wrote to etcd at once | Each timeout closed a connection, and only 16 were kept | 6 writes at a time; 64 connections kept |
+| A round every 2 ms copied 1,000 nodes | `list_nodes` and its allocations | A pause of 4 times the round's duration |
+
+Wrong guesses: the watch and the inventory polls did not show in the profile. The changes were not
+measured one by one.
+
+| 7 voters on 2 cores | Failed ingests | Total | Catalog reads: p50, p99, max | CPU s per coordinator |
+|---|---|---|---|---|
+| Before (load 90 to 130) | 3 of 30 | 94 s | 0.93, 27, 30 s; 2 failed | 15 to 21 |
+| Commit 603c919, without the probe change (load 110) | 0 | 31 s | 0.13, 2.1, 2.2 s | 4.0 to 6.6 |
+| With it, idle machine | 0 | 26 s | 0.08, 1.4, 2.0 s | 2.9 to 5.7 |
+
+The largest cost that remains is a commit's survey of the records on all nodes, and the 1,000 handshakes
+of a coordinator's first one.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <string>
@@ -23,9 +24,10 @@ struct VoterSet {
 
 /// Reads the catalog without etcd's leader, so that scans do not wait for an election.
 ///
-/// A revision is *confirmed* once a majority of the voters' coordinators has it in its cache. A
+/// A revision is *confirmed* once a majority of the voters' coordinators requires it of readers. A
 /// change is acknowledged, and an event is shown to a reader, only when it is confirmed. A reader
-/// asks a majority for their revisions, so it learns of every confirmed one. No step depends on a
+/// asks a majority what they require, so it learns of every confirmed revision, and it does not
+/// wait for the many others that ingests and maintenance write. No guarantee depends on a
 /// clock. Two rules keep the majorities intersecting (journal/catalog.md):
 ///  - A coordinator votes only for its current VoterSet, and only after a linearizable read that
 ///    followed both its last load of the catalog and its adoption of that set.
@@ -43,7 +45,7 @@ class RevisionQuorum {
   /// are all confirmed. Errors: those of Catalog::synchronize_snapshot().
   Result<SnapshotPointer> read_snapshot();
 
-  /// Returns once `revision` is confirmed. Errors: kUnavailable.
+  /// Returns once `revision`, which the own cache has reached, is confirmed. Errors: kUnavailable.
   Status confirm_revision(int64_t revision);
 
  private:
@@ -51,16 +53,18 @@ class RevisionQuorum {
     uint64_t epoch = 0;
     /// The set for which this coordinator votes in `epoch`.
     uint64_t voter_set_id = 0;
+    int64_t required_revision = 0;
+    /// The highest that this coordinator knows to be confirmed.
     int64_t confirmed_revision = 0;
   };
 
   State get_state() const;
   bool is_confirmed(int64_t revision) const;
-  /// Returns the cached revision. Errors: kUnavailable.
-  Result<int64_t> cast_vote(uint64_t voter_set_id) const;
-  /// Returns the highest revision of the first majority to vote.
+  /// Raises the required revision to `revision`, and returns it. Errors: kUnavailable.
+  Result<int64_t> cast_vote(uint64_t voter_set_id, int64_t revision);
+  /// Confirms `revision`, and returns the highest that the first majority to vote requires.
   /// Errors: kTimeout when this coordinator is cut off from a majority; kUnavailable.
-  Result<int64_t> collect_votes();
+  Result<int64_t> collect_votes(int64_t revision);
   void refresh_state();
 
   Catalog& catalog_;
@@ -69,6 +73,8 @@ class RevisionQuorum {
   const Duration timeout_;
   mutable std::mutex mutex_;
   State state_;
+  /// The cache's revision at the latest refreshes, oldest first. Only `refresh_task_` uses it.
+  std::deque<int64_t> recent_revisions_;
   PeriodicTask refresh_task_;
 };
 

@@ -32,13 +32,8 @@ class RevisionQuorumTest : public ::testing::Test {
         catalog_, *servers_[0], make_client(),
         [this] { return VoterSet{voter_set_id_, addresses_}; }, 250ms);
     for (const auto& server : std::span(servers_).subspan(1)) {
-      server->add_async_method<proto::GetRevisionRequest>(Access::kServerOnly,
-                                                          [this](const auto&, const auto& call) {
-                                                            proto::GetRevisionResponse response;
-                                                            response.set_revision(peer_revision_);
-                                                            if (response.revision() != kRefusal)
-                                                              call->send_response(response);
-                                                          });
+      server->add_async_method<proto::RequireRevisionRequest>(
+          Access::kServerOnly, std::bind_front(&RevisionQuorumTest::cast_peer_vote, this));
     }
     for (const auto& server : servers_) server->start_serving();
     ASSERT_TRUE(wait_until([&] { return request_vote(voter_set_id_).is_ok(); }));
@@ -48,14 +43,26 @@ class RevisionQuorumTest : public ::testing::Test {
     for (const auto& server : servers_) server->stop_serving();
   }
 
+  /// A call that is dropped fails with kUnavailable.
+  void cast_peer_vote(const proto::RequireRevisionRequest& request,
+                      const std::shared_ptr<ServerCall>& call) {
+    const int64_t peer_revision = peer_revision_;
+    if (peer_revision == kRefusal) return;
+    const std::lock_guard lock(mutex_);
+    requested_revision_ = std::max(requested_revision_.load(), request.revision());
+    proto::RequireRevisionResponse response;
+    response.set_revision(std::max(peer_revision, request.revision()));
+    call->send_response(response);
+  }
+
   std::unique_ptr<RpcClient> make_client() const {
     return RpcClient::create_client({.tls = member_.get_tls()}).take_value();
   }
 
-  Result<proto::GetRevisionResponse> request_vote(uint64_t voter_set_id) const {
-    proto::GetRevisionRequest request;
+  Result<proto::RequireRevisionResponse> request_vote(uint64_t voter_set_id) const {
+    proto::RequireRevisionRequest request;
     request.set_voter_set_id(voter_set_id);
-    return make_client()->call_method<proto::GetRevisionResponse>(addresses_[0], request);
+    return make_client()->call_method<proto::RequireRevisionResponse>(addresses_[0], request);
   }
 
   int64_t commit_head() {
@@ -77,6 +84,9 @@ class RevisionQuorumTest : public ::testing::Test {
   std::vector<std::string> addresses_;
   std::atomic<uint64_t> voter_set_id_ = 1;
   std::atomic<int64_t> peer_revision_ = 1;
+  std::mutex mutex_;
+  /// The highest that a scripted voter was asked to require.
+  std::atomic<int64_t> requested_revision_ = 0;
   std::optional<RevisionQuorum> quorum_;
 };
 
@@ -87,18 +97,25 @@ TEST_F(RevisionQuorumTest, ReadsWhileEtcdIsPaused) {
   kill(member_.get_process_id(), SIGCONT);
 }
 
-TEST_F(RevisionQuorumTest, RefusesAReadWhileTheCacheIsBehindAnotherVoter) {
+TEST_F(RevisionQuorumTest, RefusesAReadWhileTheCacheLacksARevisionThatAVoterRequires) {
   peer_revision_ = commit_head() + 1;
   EXPECT_TRUE(quorum_->read_snapshot().has_code(ErrorCode::kUnavailable));
   commit_head();
   EXPECT_TRUE(wait_for_read(peer_revision_));
 }
 
-TEST_F(RevisionQuorumTest, ShowsNoEventThatOnlyAMinorityHas) {
+TEST_F(RevisionQuorumTest, ShowsAnEventOnlyOnceAMajorityRequiresIt) {
+  peer_revision_ = kRefusal;
   const int64_t revision = commit_head();
   EXPECT_TRUE(quorum_->read_snapshot().has_code(ErrorCode::kUnavailable));
-  peer_revision_ = revision;
+  peer_revision_ = 1;
   EXPECT_TRUE(wait_for_read(revision));
+  EXPECT_EQ(requested_revision_, revision);
+}
+
+TEST_F(RevisionQuorumTest, RequiresOtherRevisionsInTheBackground) {
+  const int64_t revision = etcd_.commit_transaction(Transaction().put_value("a", "")).take_value();
+  EXPECT_TRUE(wait_until([&] { return requested_revision_ == revision; }));
 }
 
 TEST_F(RevisionQuorumTest, ReadsFromEtcdWhileVotersRefuseButConfirmsNothingNew) {
