@@ -83,3 +83,31 @@ Pending requests are entries of the same index, so sharing a read and hitting th
 mechanism. Eviction is a segmented LRU. Consecutive reads of an export share one boundary page,
 which would promote every extent of the export; so a hit promotes an extent only when it covers at
 least half of it.
+
+## Useful bytes over bandwidth on 48 emulated disks
+
+`disk_throughput --machines 48 --batches 2 --samples 1536 --sites 300000 --genes 32 --seconds 12`, one
+run each on the loaded machine. A gene is 1.15 MB in each of 48 tiles, and a genome 4 extents of
+143 kB. The seek-limited disk adds 1/15 s to each request, so a seek costs 210 kB, as it does at
+32 MiB/s and 150 requests a second. The nodes have the manual's settings for each disk.
+
+| Disk | Scans at a time | Useful ÷ bandwidth | Amplification | Busiest ÷ mean | Bound by arithmetic |
+|---|---|---|---|---|---|
+| 3 MiB/s | 6 regions, memory limit 64 MiB | 0.77 | 1.05 | 1.26 | 0.76: balance and amplification |
+| 2 MiB/s | 32 genomes | 0.60 | 1.03 | 1.12 | Too few requests to keep 48 disks busy |
+| 1.5 MiB/s | 384 genomes | 0.87 | 1.03 | 1.08 | 0.90: balance and amplification |
+| 3 MiB/s with seeks | 8 regions | 0.42 | 1.05 | 1.28 | About 0.4: 5 or 6 seeks per tile, and balance |
+| 3 MiB/s with seeks | 192 genomes | 0.41 | 1.03 | 1.08 | 0.41: one seek per extent |
+
+The read path is at its bound in each; the bounds are those of the placement and the geometry. A
+node held 3 to 5 position-major tiles where the mean is 4. The 0.66 for genomes on 400 real machines
+had under 2 scans per server, and probably the same cause as the second row.
+
+For 0.90, a request must be 9 times the cost of a seek: 1.9 MB here, and 14 MB on a rotating disk of
+200 MB/s and 8 ms. `--extent-size` gives a genome that. A region reads one range per field of each
+tile, so the design's 10 MB per tile reaches about 0.55 on such a disk. Putting all fields but GT in
+one extent of the position-major chunk would give 0.76, and make a scan of one field read the others.
+It was not built.
+
+A first run of the last row gave 0.10 to 0.14 with idle disks. The client had been given one core by
+the loaded machine's scheduler; the row above ran at a raised priority.

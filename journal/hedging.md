@@ -69,3 +69,36 @@ A range decoded from parity has no page checksum. Verifying the chunk's digest w
 chunks, 256 times the bytes of a sample. Instead a decode reads one chunk more than it needs (6% more
 bytes at k = 17) and compares it, so that the scan can move to another source. For a stripe without
 a spare chunk, the tile and site codecs gained checksums inside their records.
+
+## Third version: silence is not latency
+
+The silence limit was 3 typical latencies. Those include the disk's queue, during which a live node
+sends keepalives, so on busy disks a paused node cost up to 3 s where a dead one cost nothing. The
+limit now follows the silences that the client has seen.
+
+Wrong guess: that three keepalive intervals, 120 ms, would then do as the minimum.
+
+| Where | With a minimum of 120 ms | Change |
+|---|---|---|
+| 384 genome scans on 48 seek-limited emulated disks, with the client short of CPU | Amplification 1.52, and the busiest disk read 1.98 times the mean. One false alarm starts a parity decode for every read that is queued at the node | The limit is at least half a typical latency, and a racing read is cancelled when its node answers again: 1.06 and 1.15. The two were not measured apart |
+| Genome scans on 24 real servers, healthy | 6 to 10% of the scans read from parity, in 2 runs of 3. Amplification was 1.11 to 1.14, against 1.05 for the other scans | The minimum is 250 ms again. One lost packet, which TCP resends after 200 ms, is the likely cause and was not confirmed |
+
+A plan moves on to other coordinators after 60 ms instead of 150, because a spare plan costs little.
+
+## What a degraded read costs
+
+One variant from a tile of 64 samples, with cold caches:
+
+| Fields | Position-major | Sample-major | Both lost: 18 chunks |
+|---|---|---|---|
+| All | 73 kB in 6 requests | 1.3 MB in 129 | 23 MB |
+| GT | 17 kB in 2 | 0.5 MB in 65 | 9 MB |
+
+The last column is arithmetic. Each sample has a unit of 4,096 sites and a GT record, both rounded to
+pages, so a shorter unit would save less than half. With 3 of 24 machines lost, 9% of the lost tiles
+have lost both layouts, and those make up over half of the degraded bytes: the real cluster read
+2.7 MB per degraded lookup and 4.8 MB per degraded 1.1 MB of a region. With 400 machines it is 0.5%.
+
+All of a lost tile's reads go to the one disk of its counterpart. `tail_latency --machines 48 --batches
+3 --samples 1024 --sites 120000 --users 30 --disk-rate 3 --seconds 15` is the worst case, with one
+tile per machine and caches of 3 MB: the exon lists alone ask that disk for 3 times its bandwidth.

@@ -123,6 +123,4 @@ the same machine. The target is 0.8 of the lowest limit.
 | Genome, all fields | 111 (101 to 137) | Decoding, 844 | 0.13 | 7.6 |
 | Genome, GT | 66 (62 to 68) | Decoding, 770 | 0.09 | 5.4 |
 
-The cause has not been isolated. The scans last 36 to 160 ms, so the round trips before the first
-block weigh heavily, and a window's decoding starts only when all of it has arrived. Smaller first
-windows are the next thing to try.
+[single-scan.md](single-scan.md) has the causes and the later figures.

@@ -68,8 +68,8 @@ One region across 400 tiles, through the CLI:
 | 1G | 3,271 | 1.24 | 4.5 |
 | 4G, the default | 1,270 | 1.075 | 4.1 to 5.4 |
 
-Each window reads its boundary pages again, for each field of each tile. Keeping those pages would
-remove that; it is not built. The first T2 run on 400 machines had a limit of 1 GB, and gave 0.89 for
+Each window reads its boundary pages again, for each field of each tile. Keeping those pages removes
+that; it was built later ([single-scan.md](single-scan.md)). The first T2 run on 400 machines had a limit of 1 GB, and gave 0.89 for
 regions at an amplification of 1.17, and 0.66 for genomes with 720 scans at a time.
 
 ## Hot region on 394 machines

@@ -192,15 +192,14 @@ TEST(HedgePolicy, TypicalLatencyIgnoresRareStragglers) {
 }
 
 TEST(HedgePolicy, SilenceLimitFollowsTheNetworkMoreThanTheDisks) {
-  const auto get_limit = [](ResponseTimes times, int response_count) {
+  const auto get_limit = [](ResponseTimes times) {
     HedgePolicy policy;
-    for (int i = 0; i < response_count; ++i) policy.record_response(times, 0);
+    policy.record_response(times, 0);
     return policy.get_silence_limit();
   };
-  EXPECT_EQ(get_limit({.latency = 200ms, .silence = 40ms}, 10), 250ms);
-  EXPECT_EQ(get_limit({.latency = 200ms, .silence = 40ms}, 128), 120ms);
-  EXPECT_EQ(get_limit({.latency = 2s, .silence = 40ms}, 128), 1s);
-  EXPECT_EQ(get_limit({.latency = 2s, .silence = 500ms}, 128), 1500ms);
+  EXPECT_EQ(get_limit({.latency = 200ms, .silence = 40ms}), 250ms);
+  EXPECT_EQ(get_limit({.latency = 2s, .silence = 40ms}), 1s);
+  EXPECT_EQ(get_limit({.latency = 2s, .silence = 500ms}), 1500ms);
 }
 
 TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {

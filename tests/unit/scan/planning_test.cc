@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "client/scan/fetch/read_sizer.h"
 #include "client/scan/fetch/source_choice.h"
 #include "client/scan/pipeline/batch_plan.h"
 #include "client/scan/pipeline/scan_limits.h"
@@ -106,6 +107,23 @@ TEST(BatchPlan, MissingSlotIsAnErrorAndNotAGap) {
   ScanBatch batch = make_batch(1, {0});
   batch.slots.erase(batch.slots.begin());
   EXPECT_TRUE(plan_batch(batch, kContigIndexes, {}).has_code(ErrorCode::kCorruption));
+}
+
+TEST(ScanLimits, WindowsGrowWithTheScanAndWithTheCostOfASeek) {
+  const ScanBatch batch = make_batch(1, {0});
+  std::vector<BatchPlan> plans;
+  plans.push_back(plan_batch(batch, kContigIndexes, {}).take_value());
+  const BatchLimits limits = choose_scan_limits(plans, uint64_t{4} << 30, 24, 32).batches.front();
+  ReadSizer sizer;
+  sizer.record_request_cost(16 << 10);
+  // One tile and the site chunk.
+  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes(), 0), 2 << 20);
+  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes(), 1 << 30), 8 << 20);
+
+  sizer.record_request_cost(1 << 20);
+  sizer.record_request_cost(0);
+  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes(), 0), 128 << 20);
+  EXPECT_EQ(sizer.get_request_page_count(), kMaxReadPageCount);
 }
 
 TEST(ScanLimits, StagesOf125FullBatchesStayWithinTheMemoryLimit) {

@@ -11,10 +11,8 @@ constexpr double kMaxBudgetBytes = 16 << 20;
 constexpr Duration kInitialLatency = 200ms;
 constexpr Duration kMinHedgeDelay = 30ms;
 constexpr Duration kMinUnbudgetedDelay = 1s;
-/// Three keepalive intervals.
-constexpr Duration kMinSilenceLimit = 120ms;
-/// A new client is busy with its handshakes, and knows little about its network.
-constexpr Duration kNewClientMinSilenceLimit = 250ms;
+/// Longer than TCP's shortest retransmission timeout, so that one lost packet is not a failure.
+constexpr Duration kMinSilenceLimit = 250ms;
 constexpr Duration kMaxSilenceLimit = 3s;
 
 /// A costlier hedge takes longer itself and delays other reads more, so it waits longer.
@@ -49,10 +47,7 @@ Duration HedgePolicy::get_typical_latency() const {
 Duration HedgePolicy::get_silence_limit() const {
   const Duration silence = get_percentile(&ResponseTimes::silence, 95);
   // On busy disks a false alarm costs the most, and a longer wait matters the least.
-  const Duration limit = std::max(3 * silence, get_typical_latency() / 2);
-  const std::lock_guard lock(mutex_);
-  const bool is_new_client = response_count_ < recent_times_.size();
-  return std::clamp(limit, is_new_client ? kNewClientMinSilenceLimit : kMinSilenceLimit,
+  return std::clamp(std::max(3 * silence, get_typical_latency() / 2), kMinSilenceLimit,
                     kMaxSilenceLimit);
 }
 
