@@ -40,6 +40,8 @@ class BlockPool {
  public:
   /// Returns a block of `size_bytes` to 1.5 times that.
   Block acquire_block(size_t size_bytes) {
+    // Declared first, so that it is unmapped after the unlock.
+    std::vector<Block> surplus;
     const std::lock_guard lock(mutex_);
     const auto found = std::find_if(free_.rbegin(), free_.rend(), [&](const Block& block) {
       return block.size_bytes >= size_bytes && block.size_bytes <= size_bytes / 2 * 3;
@@ -54,7 +56,8 @@ class BlockPool {
       free_bytes_ -= block.size_bytes;
     }
     used_bytes_ += block.size_bytes;
-    if (keeps_peak_) peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+    peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+    surplus = take_surplus();
     return block;
   }
 
@@ -65,11 +68,7 @@ class BlockPool {
     free_bytes_ += block.size_bytes;
     used_bytes_ -= block.size_bytes;
     free_.push_back(std::move(block));
-    while (free_bytes_ > std::max(used_bytes_, kMinRetainedBytes) &&
-           used_bytes_ + free_bytes_ > peak_bytes_) {
-      free_bytes_ -= surplus.emplace_back(std::move(free_.front())).size_bytes;
-      free_.pop_front();
-    }
+    surplus = take_surplus();
   }
 
   void keep_peak() {
@@ -78,6 +77,19 @@ class BlockPool {
   }
 
  private:
+  std::vector<Block> take_surplus() {
+    const size_t below_peak_bytes = peak_bytes_ - used_bytes_;
+    const size_t max_free_bytes = std::max(keeps_peak_ ? std::max(used_bytes_, below_peak_bytes)
+                                                       : std::min(used_bytes_, below_peak_bytes),
+                                           kMinRetainedBytes);
+    std::vector<Block> surplus;
+    while (free_bytes_ > max_free_bytes) {
+      free_bytes_ -= surplus.emplace_back(std::move(free_.front())).size_bytes;
+      free_.pop_front();
+    }
+    return surplus;
+  }
+
   Block cut_shared_block(size_t size_bytes) {
     if (uncut_.size_bytes < size_bytes) uncut_ = map_huge_pages(kSharedMappingBytes);
     Block block{uncut_.memory, size_bytes};

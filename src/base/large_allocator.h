@@ -10,9 +10,9 @@ namespace fidelis {
 inline constexpr size_t kMinLargeAllocationBytes = size_t{4} << 20;
 
 /// Returns uninitialized, page-aligned memory on huge pages, and recycles it after its release, the
-/// most recently released first. The process keeps at most as much released memory as it has in
-/// use, or 64 MiB. Allocations under 4 MiB share a mapping of 8 MiB, which stays until the last of
-/// them is gone. Thread-safe.
+/// most recently released first. The process keeps 64 MiB of released memory, or as much as it has
+/// in use while that does not raise its peak. Allocations under 4 MiB share a mapping of 8 MiB,
+/// which stays until the last of them is gone. Thread-safe.
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes);
 
 /// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,

@@ -31,7 +31,7 @@ ByteSource StoredBytes::get_source() const {
   return {size_bytes_, [stored = *this](ByteRange range) -> Result<Buffer> {
             if (stored.memory_ != nullptr)
               return stored.memory_->get_slice(range.offset, range.size);
-            Buffer bytes = Buffer::allocate(range.size);
+            Buffer bytes = Buffer::allocate_recycled(range.size);
             FIDELIS_TRY(stored.file_->read_at(stored.offset_ + range.offset, bytes.get_span()));
             return bytes;
           }};

@@ -28,7 +28,7 @@ class PageChecksummer {
 
 Buffer seal_pages(const ChunkKey& chunk, uint64_t first_page, ByteSpan payload) {
   const uint64_t page_count = get_page_count(payload.size());
-  Buffer pages = Buffer::allocate(page_count * kPageBytes);
+  Buffer pages = Buffer::allocate_recycled(page_count * kPageBytes);
   PageChecksummer checksummer(chunk);
   for (uint64_t index = 0; index < page_count; ++index) {
     uint8_t* page = pages.data() + index * kPageBytes;

@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "base/byte_io.h"
+#include "base/task_future.h"
 
 namespace fidelis {
 namespace {
@@ -123,10 +124,20 @@ Result<RecordBlocks> BatchReader::read_blocks(size_t size_bytes) {
   return RecordBlocks();
 }
 
+Result<RawRecords> BatchReader::take_raw_records(InputFile& file, size_t size_bytes) {
+  Result<RawRecords> raw = next_raw_.valid() ? next_raw_.get() : file.read_records(size_bytes);
+  // Reading a pipe ahead would delay an error until its writer continues.
+  if (raw && !raw->records.empty() && file.get_stream().get_file_size()) {
+    next_raw_ = start_task<Result<RawRecords>>(
+        split_thread_, [&file, size_bytes] { return file.read_records(size_bytes); });
+  }
+  return raw;
+}
+
 Result<RecordBlocks> BatchReader::read_input(Input& input, size_t size_bytes) {
   if (!source_) FIDELIS_TRY(start_input(input));
-  const RawRecords raw = FIDELIS_TRY(input.file->read_records(size_bytes));
-  const uint64_t read_bytes = input.file->get_stream().get_consumed_bytes() - file_consumed_bytes_;
+  const RawRecords raw = FIDELIS_TRY(take_raw_records(*input.file, size_bytes));
+  const uint64_t read_bytes = raw.consumed_bytes - file_consumed_bytes_;
   file_consumed_bytes_ += read_bytes;
   consumed_bytes_ += read_bytes;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -55,6 +56,7 @@ class BatchReader {
   Status add_input(const std::string& path);
   Result<std::vector<uint32_t>> match_samples(const InputFile& file) const;
   Status start_input(Input& input);
+  Result<RawRecords> take_raw_records(InputFile& file, size_t size_bytes);
   Result<RecordBlocks> read_input(Input& input, size_t size_bytes);
   Status complete_header(const std::vector<std::span<const RawRecord>>& slices);
   Result<std::vector<RecordBlock>> decode_slices(const RawRecords& raw, bool is_bcf);
@@ -72,6 +74,9 @@ class BatchReader {
   std::optional<RecordSource> source_;
   std::unique_ptr<TextParser> text_parser_;
   uint64_t file_consumed_bytes_ = 0;
+  /// Finding the ends of short records is serial, so it overlaps the parsing of the previous ones.
+  std::future<Result<RawRecords>> next_raw_;
+  ThreadPool split_thread_{1};
 };
 
 }  // namespace fidelis

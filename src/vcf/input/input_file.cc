@@ -157,6 +157,7 @@ Result<RawRecords> InputFile::read_records(size_t size_bytes) {
     result.storage = pending_;
     FIDELIS_TRY(is_bcf_ ? split_bcf_records(result.records) : split_lines(result.records));
   } while (result.records.empty() && !is_at_end_);
+  result.consumed_bytes = stream_->get_consumed_bytes();
   return result;
 }
 

@@ -25,6 +25,8 @@ struct RawRecords {
   std::vector<RawRecord> records;
   /// Owns the bytes of `records`.
   Buffer storage;
+  /// InputStream::get_consumed_bytes() after they were read.
+  uint64_t consumed_bytes = 0;
 };
 
 /// One VCF or BCF file, cut into its header and unparsed records. Not thread-safe. Errors do not

@@ -113,6 +113,24 @@ TEST_F(InputTest, RefusesDamagedCompression) {
   }
 }
 
+TEST_F(InputTest, ReadingAheadChangesNoRecordAndHidesNoError) {
+  // The records grow, so that the rest of one read outgrows the room before the next.
+  std::string text = make_header();
+  for (int index = 1; index <= 20; ++index) {
+    text += replace_all(make_line("chr1", index), "\t.\t",
+                        "\t" + std::string(size_t{2000} * index * index, 'a' + index) + "\t");
+  }
+  const std::string expected = get_outcome({text});
+  ASSERT_EQ(expected.size(), 2 * sizeof(Digest));
+  for (std::string content : {compress_text(text, "w"), convert_to_bcf(text)}) {
+    EXPECT_EQ(get_outcome({content}), expected);
+    EXPECT_THAT(get_outcome({content.substr(0, content.size() - 100)}), HasSubstr("truncated"));
+    // The CRC of the block before the EOF block.
+    content[content.size() - 28 - 8] ^= 1;
+    EXPECT_THAT(get_outcome({content}), HasSubstr("damaged"));
+  }
+}
+
 TEST_F(InputTest, DamagedBcfRecordsGiveAnErrorOrEncodablePages) {
   const std::string bcf =
       convert_to_bcf(make_header() + make_line("chr1", 1) + make_line("chr1", 2), "wbu");
