@@ -16,15 +16,20 @@ Error name_directory(const Error& error, const std::filesystem::path& directory)
 
 }  // namespace
 
+Status check_spilled_bytes(ByteSpan bytes, uint32_t expected_checksum) {
+  const uint32_t checksum = compute_crc32c(bytes);
+  if (checksum == expected_checksum) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "checksum mismatch in a spill file: size_bytes={} expected={:#x} actual={:#x}",
+                    bytes.size(), expected_checksum, checksum);
+}
+
 Result<Buffer> StoredBytes::load_bytes() const {
   if (memory_ != nullptr) return *memory_;
   Buffer bytes = Buffer::allocate(size_bytes_);
   FIDELIS_TRY(file_->read_at(offset_, bytes.get_span()));
-  const uint32_t checksum = compute_crc32c(bytes);
-  if (checksum == checksum_) return bytes;
-  return make_error(ErrorCode::kCorruption,
-                    "checksum mismatch in a spill file: offset={} expected={:#x} actual={:#x}",
-                    offset_, checksum_, checksum);
+  FIDELIS_TRY(check_spilled_bytes(bytes, checksum_));
+  return bytes;
 }
 
 ByteSource StoredBytes::get_source() const {

@@ -10,6 +10,9 @@
 
 namespace fidelis {
 
+/// Errors: kCorruption unless `bytes` have the CRC32C that they were spilled with.
+Status check_spilled_bytes(ByteSpan bytes, uint32_t expected_checksum);
+
 /// Bytes in memory or in a temporary file, released with the last copy. Thread-safe.
 class StoredBytes {
  public:

@@ -296,6 +296,19 @@ def test_field_that_first_occurs_late_starts_a_site_group(store, tmp_path):
     assert_both_layouts_return(store, read_bcftools_records(path))
 
 
+def test_record_beyond_the_memory_limit_is_refused(store, tmp_path):
+    path = tmp_path / "wide.vcf"
+    path.write_text(
+        "##fileformat=VCFv4.2\n##contig=<ID=chr1>\n"
+        '##FORMAT=<ID=XS,Number=1,Type=String,Description="">\n'
+        "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tA\n"
+        f"chr1\t1\t.\tA\tC\t.\t.\t.\tXS\t{'x' * (17 << 20)}\n"
+    )
+    result = store.run_command("ingest", "--batch=a", "--memory-limit=256M", path, check=False)
+    assert result.returncode == 1
+    assert "memory-limit is too low" in result.stderr
+
+
 def test_spilled_ingest_writes_each_primary_chunk_once(store, tmp_path):
     # A segment of these records exceeds its share of the limit, so cells are spilled too.
     path = Cohort(1200, 10000).write_batch(tmp_path, index=False)

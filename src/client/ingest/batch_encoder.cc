@@ -39,6 +39,12 @@ Status BatchEncoder::add_records(const RecordBlocks& records, std::vector<FieldS
 }
 
 Status BatchEncoder::add_block(AssembledBlock records) {
+  if (const size_t size_bytes = records.get_memory_size() / records.site_count;
+      size_bytes > max_segment_memory_bytes_) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "memory-limit is too low for these records: record_size_bytes={} max={}",
+                      size_bytes, max_segment_memory_bytes_);
+  }
   CellBlock cells = records.join_cells();
   FIDELIS_TRY(add_new_fields(cells));
   const bool ends_group =
@@ -51,7 +57,7 @@ Status BatchEncoder::add_block(AssembledBlock records) {
   if (segment_->get_memory_size() + records.get_memory_size() <= max_segment_memory_bytes_) {
     segment_->add_block(std::move(records), std::move(cells));
   } else {
-    FIDELIS_TRY(segment_->spill_block(std::move(cells), cell_store_, pipeline_.get_thread_pool()));
+    FIDELIS_TRY(segment_->spill_block(std::move(cells), cell_store_));
     records = {};
   }
   if (ends_group) return end_site_group();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
+
 namespace fidelis {
 namespace {
 
@@ -48,30 +50,41 @@ void InputSegment::add_block(AssembledBlock records, CellBlock cells) {
   blocks_.push_back({std::move(cells), std::move(records)});
 }
 
-Status InputSegment::spill_block(CellBlock cells, SpillStore& store, ThreadPool& thread_pool) {
-  std::vector<StoredBytes> parts(sample_group_starts_.size() - 1);
-  FIDELIS_TRY(thread_pool.run_parallel(parts.size(), [&](size_t group) -> Status {
-    parts[group] = FIDELIS_TRY(store.store_bytes(
-        copy_rows(slice_samples(cells, sample_group_starts_[group], get_sample_count(group)))));
-    return {};
-  }));
+Status InputSegment::spill_block(CellBlock cells, SpillStore& store) {
+  SpillWriter writer = FIDELIS_TRY(store.create_writer(sum_cell_sizes(cells) * cells.sample_count));
+  std::vector<uint32_t> checksums(sample_group_starts_.size() - 1);
+  for (size_t group = 0; group < checksums.size(); ++group) {
+    const Buffer rows =
+        copy_rows(slice_samples(cells, sample_group_starts_[group], get_sample_count(group)));
+    checksums[group] = compute_crc32c(rows);
+    FIDELIS_TRY(writer.append_bytes(rows));
+  }
   for (FieldColumn& column : cells.columns) column.rows.clear();
   site_count_ += cells.site_count;
-  blocks_.push_back({.cells = std::move(cells), .spilled_rows = std::move(parts)});
+  blocks_.push_back({.cells = std::move(cells),
+                     .spilled_rows = FIDELIS_TRY(std::move(writer).finish_bytes()).get_source(),
+                     .checksums = std::move(checksums)});
   return {};
+}
+
+Result<Buffer> InputSegment::load_rows(const Block& block, size_t sample_group) const {
+  const uint64_t sample_size_bytes = sum_cell_sizes(block.cells);
+  Buffer rows = FIDELIS_TRY(
+      block.spilled_rows.load_range({sample_group_starts_[sample_group] * sample_size_bytes,
+                                     get_sample_count(sample_group) * sample_size_bytes}));
+  FIDELIS_TRY(check_spilled_bytes(rows, block.checksums[sample_group]));
+  return rows;
 }
 
 Result<CellBlock> InputSegment::load_cells(size_t sample_group) const {
   CellBlock cells{.site_count = site_count_, .sample_count = get_sample_count(sample_group)};
-  size_t spilled_size_bytes = 0;
-  for (const Block& block : blocks_) {
-    if (!block.spilled_rows.empty())
-      spilled_size_bytes += block.spilled_rows[sample_group].get_size();
-  }
-  cells.storage = Buffer::allocate(spilled_size_bytes);
+  size_t spilled_sample_bytes = 0;
+  for (const Block& block : blocks_)
+    spilled_sample_bytes += block.spilled_rows.get_size() / block.cells.sample_count;
+  cells.storage = Buffer::allocate(spilled_sample_bytes * cells.sample_count);
   uint8_t* unused = cells.storage.data();
   for (const Block& block : blocks_) {
-    if (block.spilled_rows.empty()) {
+    if (block.checksums.empty()) {
       append_sites(
           slice_samples(block.cells, sample_group_starts_[sample_group], cells.sample_count),
           cells);
@@ -81,9 +94,7 @@ Result<CellBlock> InputSegment::load_cells(size_t sample_group) const {
     part.sample_count = cells.sample_count;
     assign_rows(unused, part);
     append_sites(part, cells);
-    unused = std::ranges::copy(
-                 FIDELIS_TRY(block.spilled_rows[sample_group].load_bytes()).get_span(), unused)
-                 .out;
+    unused = std::ranges::copy(FIDELIS_TRY(load_rows(block, sample_group)).get_span(), unused).out;
   }
   return cells;
 }

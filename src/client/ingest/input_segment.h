@@ -1,9 +1,7 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
-#include "base/thread_pool.h"
 #include "client/spill_store.h"
 #include "vcf/input/block_assembler.h"
 
@@ -21,14 +19,14 @@ class InputSegment {
   /// `cells` is `records.join_cells()`.
   void add_block(AssembledBlock records, CellBlock cells);
   /// Copies the rows to `store`, so that the records can be freed. Errors: those of `store`.
-  Status spill_block(CellBlock cells, SpillStore& store, ThreadPool& thread_pool);
+  Status spill_block(CellBlock cells, SpillStore& store);
 
   uint32_t get_site_count() const { return site_count_; }
   /// Of the records that are held.
   size_t get_memory_size() const { return memory_size_bytes_; }
 
   /// Returns the cells of one sample group, which may point into this segment.
-  /// Errors: those of StoredBytes.
+  /// Errors: kIoError; kCorruption when the spill file returns other bytes than were written.
   Result<CellBlock> load_cells(size_t sample_group) const;
 
  private:
@@ -36,10 +34,13 @@ class InputSegment {
     /// Without rows when they are spilled.
     CellBlock cells;
     AssembledBlock records;
-    /// By sample group: the rows, ordered by field and then by site.
-    std::vector<StoredBytes> spilled_rows;
+    /// Ordered by sample group, field and site.
+    ByteSource spilled_rows;
+    /// By sample group; empty unless the rows are spilled.
+    std::vector<uint32_t> checksums;
   };
 
+  Result<Buffer> load_rows(const Block& block, size_t sample_group) const;
   uint32_t get_sample_count(size_t sample_group) const {
     return sample_group_starts_[sample_group + 1] - sample_group_starts_[sample_group];
   }
