@@ -120,6 +120,10 @@ The hand-counted roofline assumed 3 vector operations per cycle. A microbenchmar
 | The depth history is updated with masks. Its conditions had become masked stores, which clang scalarized for AVX2 | Share of an AVX2 region profile | 8.6% → 2.7% |
 | Prefetching of output rows and of stream starts, and inlined index varints | Client CPU of a region scan of 8,192 samples | 1.04, 1.06, 1.04 |
 | The last vector of an output row overlaps the one before it | Tiles whose width is no multiple of 32 | Not timed; it removes a scalar loop of up to 31 cells |
+| Opaque rows find their exceptions by vector | Region, cyvcf2 file | 1.13, 1.19, 1.12 |
+| Cells of 4 or more values are interleaved four planes at a time | Region, Hail file | 1.06, 1.03, 1.08; no gain with AVX2 |
+| Fewer passes over a sample-major block: values, ends and rules by strips of 4,096 cells; predictors subtract; predictions are added while transposing | Encode, 24 processes at once | 1.07, 1.07, 1.04 |
+| The same with transposed strips of 32 samples instead of 64 (dropped) | Encode, 24 processes at once | 1.01, 0.95, 1.09 |
 | Ranks are limited to symbols below 32 unless all 256 save 3% | Size | 0.3% larger on generated data, equal on the real files |
 
 Units of 8, 16 and 32 Ki cells gave 324–332, 350–356 and 347–351, so they stay at 16 Ki.
@@ -141,7 +145,7 @@ Before and after the whole pass, as ranges of three pairs on seed 2027, which wa
 | Encode, GT | 142–158 → 507–665 | |
 | Transpose, GT | 289–410 → 471–535 | |
 
-The Hail and cyvcf2 files decode a region at about 140: multi-allelic PL and strings are a quarter or more of their time.
+The Hail file decodes a region at 97–153 (69–101 before) and the cyvcf2 file at 146–152 (101–106). They have many multi-allelic sites and strings, and their 100 and 189 samples do not fill their vectors.
 
 What remains with all fields is the entropy stage (39% with AVX-512, 48% with AVX2), PL's prediction (15%) and writing rows (13%). AVX2 parses unary classes with one overlapping store per input byte, and looks up each table with 8 shuffles. One sample did not gain: checking a shape and following a row pointer for each field of each cell is 30% of its time, and the serial depth recurrence 13%.
 

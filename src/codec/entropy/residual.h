@@ -13,11 +13,6 @@ inline int16_t unfold_residual(int16_t symbol) {
 }
 
 /// Values are rarely negative, so a residual from a prediction of 0 needs no sign.
-inline int16_t subtract_prediction(int16_t value, int16_t prediction) {
-  const int16_t symbol = fold_residual(static_cast<int16_t>(value - prediction));
-  return prediction == 0 ? value : symbol;
-}
-
 inline int16_t add_prediction(int16_t symbol, int16_t prediction) {
   const auto value = static_cast<int16_t>(prediction + unfold_residual(symbol));
   return prediction == 0 ? symbol : value;

@@ -162,7 +162,6 @@ void BlockCodec::code_numeric_cells(size_t field_index, uint32_t max_value_count
   FieldPlanes& field = fields_[field_index];
   if (field.role == FieldRole::kGenotype) return code_genotypes(coder, order_, field);
   allocate_value_planes(grid_, order_.row_count, max_value_count, field);
-  if (coder.is_encoding()) load_value_planes(grid_, field);
   if (!calls_) calls_ = summarize_calls(grid_, order_, {first_field_, site_offset_});
   const bool is_local = has_local_alleles(field.role);
   const CallPlanes local_calls =

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "codec/field/numeric_rows.h"
+
 namespace fidelis::codec {
 namespace {
 
@@ -15,17 +17,19 @@ enum EndRule : int32_t { kAllComplete, kDotIfCallMissing, kAllMissingIfCallMissi
   return state == kMissingCall ? missing_end : complete_end;
 }
 
-/// Moves each cell's end from after its last value towards its first.
-void find_ends(const Grid& grid, const FieldPlanes& field) {
-  uint8_t* ends = field.ends.data();
-  const int32_t* counts = field.numeric_counts.data();
+/// Moves the end of each cell of some rows from after its last value towards its first.
+void find_ends(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row) {
+  const size_t first_lane = grid.get_lane_count(first_row);
+  uint8_t* ends = &field.ends[first_lane];
+  const int32_t* counts = &field.numeric_counts[first_row];
   for_each_cell<kByteLoop>(
-      grid, field.row_counts[0], [=](size_t lane, int16_t count) { ends[lane] = count * 2; },
+      grid, end_row - first_row, [=](size_t lane, int16_t count) { ends[lane] = count * 2; },
       counts);
   for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
+    if (field.row_counts[index] <= first_row) continue;
     for_each_cell<kByteLoop>(
-        grid, field.row_counts[index],
-        [=, values = field.values[index].data()](size_t lane, int16_t count) {
+        grid, std::min<size_t>(end_row, field.row_counts[index]) - first_row,
+        [=, values = &field.values[index][first_lane]](size_t lane, int16_t count) {
           const uint8_t end = ends[lane];
           const uint8_t next_end = index * 2 + 2;
           const bool is_last = count == index + 1;
@@ -41,14 +45,12 @@ void find_ends(const Grid& grid, const FieldPlanes& field) {
   }
 }
 
-/// Returns the first rule that all cells follow.
-int32_t find_rule(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field) {
-  // Per sample, one bit for each rule that a cell breaks.
-  const Plane<uint8_t> violations(grid.pitch, 0);
-  run_vectorized([pitch = size_t{grid.pitch}, row_count = field.row_counts[0],
-                  counts = field.numeric_counts.data(), states = calls.states.data(),
-                  ends = field.ends.data(), violations = violations.data()] {
-    for (size_t row = 0; row < row_count; ++row) {
+/// Sets, for each sample, one bit of `violations` for each rule that a cell of these rows breaks.
+void check_rules(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field,
+                 size_t first_row, size_t end_row, uint8_t* violations) {
+  run_vectorized([=, pitch = size_t{grid.pitch}, counts = field.numeric_counts.data(),
+                  states = calls.states.data(), ends = field.ends.data()] {
+    for (size_t row = first_row; row < end_row; ++row) {
       visit_lanes<kByteLoop>(pitch, [=, count = static_cast<uint8_t>(counts[row])](size_t sample) {
         const size_t lane = row * pitch + sample;
         uint8_t bits = violations[sample];
@@ -59,6 +61,21 @@ int32_t find_rule(const Grid& grid, const CallPlanes& calls, const FieldPlanes& 
       });
     }
   });
+}
+
+/// Fills the values and the ends from the cells, and returns the first rule that all cells follow.
+int32_t load_cells(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field) {
+  // The planes of a sample-major block exceed the caches, so all steps run on one strip at a time.
+  constexpr size_t kStripLaneCount = 4096;
+  const size_t strip_row_count = std::max<size_t>(kStripLaneCount / grid.pitch, 1);
+  const Plane<uint8_t> violations(grid.pitch, 0);
+  pad_value_planes(grid, field);
+  for (size_t row = 0; row < field.row_counts[0]; row += strip_row_count) {
+    const size_t end_row = std::min<size_t>(row + strip_row_count, field.row_counts[0]);
+    load_value_rows(grid, field, row, end_row);
+    find_ends(grid, field, row, end_row);
+    check_rules(grid, calls, field, row, end_row, violations.data());
+  }
   return std::countr_one(std::reduce(violations.data(), violations.data() + grid.sample_count,
                                      uint8_t{0}, std::bit_or<uint8_t>()));
 }
@@ -142,11 +159,7 @@ void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlane
                     FieldPlanes& field) {
   const Grid& grid = coder.get_grid();
   field.ends = grid.allocate_plane<uint8_t>(field.row_counts[0]);
-  int32_t rule = kNoRule;
-  if (coder.is_encoding()) {
-    find_ends(grid, field);
-    rule = find_rule(grid, calls, field);
-  }
+  int32_t rule = coder.is_encoding() ? load_cells(grid, calls, field) : kNoRule;
   coder.code_site_column(&rule, 1);
   if (rule == kNoRule) {
     const Plane<uint8_t> contexts = find_end_contexts(grid, calls, source, field);

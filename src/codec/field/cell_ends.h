@@ -28,7 +28,8 @@ class ValueSlot {
   uint8_t missing_bit_;
 };
 
-/// Codes `field.ends`. When encoding, padding lanes have no values. `source` may be null.
+/// Codes `field.ends`. Encoding first fills them and `field.values` from `field.cells`; padding
+/// lanes get no values. `source` may be null.
 void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
                     FieldPlanes& field);
 

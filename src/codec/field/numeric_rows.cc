@@ -102,11 +102,9 @@ void pad_value_planes(const Grid& grid, const FieldPlanes& field) {
                 kEndOfVector);
 }
 
-void load_value_planes(const Grid& grid, FieldPlanes& field) {
-  const size_t row_count = field.row_counts[0];
-  pad_value_planes(grid, field);
+void load_value_rows(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row) {
   for (size_t index = 0; index < field.values.size(); ++index) {
-    for (size_t row = 0; row < field.row_counts[index]; ++row) {
+    for (size_t row = first_row; row < std::min<size_t>(end_row, field.row_counts[index]); ++row) {
       const size_t first =
           static_cast<int32_t>(index) < field.numeric_counts[row] ? grid.sample_count : 0;
       if (first != grid.pitch)
@@ -114,22 +112,22 @@ void load_value_planes(const Grid& grid, FieldPlanes& field) {
                     kMissingValue);
     }
   }
-  run_vectorized(
-      [&field, row_count, sample_count = size_t{grid.sample_count}, pitch = size_t{grid.pitch}] {
-        for (size_t row = 0; row < row_count;) {
-          const int32_t key = field.row_keys[row];
-          if (key == kOpaqueRowKey) {
-            ++row;
-            continue;
-          }
-          visit_row_converter(field, row, [&](const auto& converter) {
-            for (; row < row_count && field.row_keys[row] == key; ++row) {
-              prefetch_cells(field, row, row_count, sample_count);
-              converter.load_cells(field.cells[row], sample_count, row * pitch);
-            }
-          });
+  run_vectorized([&field, first_row, end_row, sample_count = size_t{grid.sample_count},
+                  pitch = size_t{grid.pitch}] {
+    for (size_t row = first_row; row < end_row;) {
+      const int32_t key = field.row_keys[row];
+      if (key == kOpaqueRowKey) {
+        ++row;
+        continue;
+      }
+      visit_row_converter(field, row, [&](const auto& converter) {
+        for (; row < end_row && field.row_keys[row] == key; ++row) {
+          prefetch_cells(field, row, field.row_counts[0], sample_count);
+          converter.load_cells(field.cells[row], sample_count, row * pitch);
         }
       });
+    }
+  });
 }
 
 }  // namespace fidelis::codec

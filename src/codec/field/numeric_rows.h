@@ -33,7 +33,7 @@ void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_
 /// With one sample, a plane ends within a vector. Fills the rest of that vector with sentinels.
 void pad_value_planes(const Grid& grid, const FieldPlanes& field);
 
-/// Fills `field.values` from `field.cells`. Padding lanes become kMissingValue.
-void load_value_planes(const Grid& grid, FieldPlanes& field);
+/// Fills some rows of `field.values` from `field.cells`. Padding lanes become kMissingValue.
+void load_value_rows(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row);
 
 }  // namespace fidelis::codec

@@ -1,5 +1,7 @@
 #include "codec/field/plane_coder.h"
 
+#include <optional>
+
 #include "codec/entropy/bit_row_coder.h"
 #include "codec/entropy/residual.h"
 #include "codec/entropy/site_column.h"
@@ -22,14 +24,15 @@ class SampleStrip {
         contexts_(pitch_ * capacity_),
         symbols_(pitch_ * capacity_) {}
 
-  /// Calls `code_unit(unit, contexts, symbols, lane_count)` for each unit, in order.
+  /// Calls `code_unit(unit, contexts, symbols, lane_count)` for each unit, in order. It encodes the
+  /// symbols, or stores them if there is a `decoding_use`.
   template <typename UnitCoder>
-  void code_units(const uint8_t* contexts, int16_t* symbols, bool is_decoding,
+  void code_units(const uint8_t* contexts, int16_t* symbols, std::optional<SymbolUse> decoding_use,
                   UnitCoder code_unit) {
     for (uint32_t first = 0; first < grid_.sample_count; first += capacity_) {
       const uint32_t count = std::min(capacity_, grid_.sample_count - first);
       transpose_plane(contexts + first, grid_.pitch, row_count_, count, contexts_.data(), pitch_);
-      if (!is_decoding) {
+      if (!decoding_use) {
         transpose_plane(symbols + first, grid_.pitch, row_count_, count, symbols_.data(), pitch_);
       }
       for (uint32_t sample = 0; sample < count; sample += unit_sample_count_) {
@@ -38,13 +41,32 @@ class SampleStrip {
         code_unit((first + sample) / unit_sample_count_, &contexts_[sample * pitch_],
                   &symbols_[sample * pitch_], (end - sample - 1) * pitch_ + row_count_);
       }
-      if (is_decoding) {
+      if (decoding_use == SymbolUse::kAddPrediction) add_predictions(count, symbols + first);
+      if (decoding_use == SymbolUse::kStore)
         transpose_plane(symbols_.data(), pitch_, count, row_count_, symbols + first, grid_.pitch);
-      }
     }
   }
 
  private:
+  /// Transposes a few rows at a time, which the L1 cache holds until they are used.
+  void add_predictions(uint32_t sample_count, int16_t* output) const {
+    constexpr size_t kStepRowCount = 64;
+    const size_t width = round_up(sample_count, Grid::kVectorLaneCount);
+    const Plane<int16_t> rows(kStepRowCount * width);
+    for (size_t first = 0; first < row_count_; first += kStepRowCount) {
+      const size_t count = std::min(kStepRowCount, row_count_ - first);
+      transpose_plane(&symbols_[first], pitch_, sample_count, count, rows.data(), width);
+      run_vectorized([=, rows = rows.data(), pitch = size_t{grid_.pitch}] {
+        for (size_t row = 0; row < count; ++row) {
+          visit_lanes(width, [symbols = rows + row * width,
+                              lanes = output + (first + row) * pitch](size_t lane) {
+            lanes[lane] = add_prediction(symbols[lane], lanes[lane]);
+          });
+        }
+      });
+    }
+  }
+
   void skip_padding(uint32_t first_sample, uint32_t end_sample) {
     for (uint32_t sample = first_sample; sample + 1 < end_sample; ++sample) {
       std::fill_n(&contexts_[sample * pitch_ + row_count_], pitch_ - row_count_, kSkippedContext);
@@ -62,18 +84,6 @@ class SampleStrip {
 
 bool is_transposed(const Grid& grid, uint32_t unit_sample_count) {
   return unit_sample_count != 0 && grid.sample_count != 1;
-}
-
-/// The only step of coding in which the layouts differ.
-template <typename UnitCoder>
-void code_units(const PlaneCoder& coder, uint32_t unit_sample_count, uint32_t row_count,
-                const uint8_t* contexts, int16_t* symbols, UnitCoder code_unit) {
-  const Grid& grid = coder.get_grid();
-  if (!is_transposed(grid, unit_sample_count)) {
-    return code_unit(0, contexts, symbols, grid.get_lane_count(row_count));
-  }
-  SampleStrip(grid, row_count, unit_sample_count)
-      .code_units(contexts, symbols, coder.is_decoding(), code_unit);
 }
 
 }  // namespace
@@ -101,11 +111,16 @@ void PlaneEncoder::code_bits(const BitRows& rows) {
 
 void PlaneEncoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
                               int16_t* symbols, SymbolUse /*use*/) {
-  code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
-             [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
-               encode_symbols(model_.get_model(stream), unit_contexts, unit_symbols, count,
-                              streams_.cell_streams[unit]);
-             });
+  const auto encode_unit = [&](size_t unit, const uint8_t* unit_contexts,
+                               const int16_t* unit_symbols, size_t count) {
+    encode_symbols(model_.get_model(stream), unit_contexts, unit_symbols, count,
+                   streams_.cell_streams[unit]);
+  };
+  const Grid& grid = get_grid();
+  if (!is_transposed(grid, streams_.unit_sample_count))
+    return encode_unit(0, contexts, symbols, grid.get_lane_count(row_count));
+  SampleStrip(grid, row_count, streams_.unit_sample_count)
+      .code_units(contexts, symbols, std::nullopt, encode_unit);
 }
 
 void PlaneDecoder::code_site_column(int32_t* values, size_t count) {
@@ -125,18 +140,18 @@ bool PlaneDecoder::has_failed() const {
 
 void PlaneDecoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
                               int16_t* symbols, SymbolUse use) {
-  if (use == SymbolUse::kAddPrediction && is_transposed(get_grid(), streams_.unit_sample_count)) {
-    const Plane<int16_t> residuals = get_grid().allocate_plane<int16_t>(row_count);
-    code_plane(stream, row_count, contexts, residuals.data(), SymbolUse::kStore);
-    return for_each_lane(get_grid(), row_count, [=, residuals = residuals.data()](size_t lane) {
-      symbols[lane] = add_prediction(residuals[lane], symbols[lane]);
-    });
-  }
-  code_units(*this, streams_.unit_sample_count, row_count, contexts, symbols,
-             [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
-               decode_symbols(model_.get_model(stream), unit_contexts, count,
-                              streams_.cell_streams[unit], use, unit_symbols);
-             });
+  const Grid& grid = get_grid();
+  const SymbolModel& model = model_.get_model(stream);
+  if (!is_transposed(grid, streams_.unit_sample_count))
+    return decode_symbols(model, contexts, grid.get_lane_count(row_count), streams_.cell_streams[0],
+                          use, symbols);
+  SampleStrip(grid, row_count, streams_.unit_sample_count)
+      .code_units(
+          contexts, symbols, use,
+          [&](size_t unit, const uint8_t* unit_contexts, int16_t* unit_symbols, size_t count) {
+            decode_symbols(model, unit_contexts, count, streams_.cell_streams[unit],
+                           SymbolUse::kStore, unit_symbols);
+          });
 }
 
 void PlaneCounter::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,

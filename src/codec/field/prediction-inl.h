@@ -51,11 +51,18 @@ HWY_INLINE ByteMask find_present_lanes(ByteVector ends, size_t index) {
   return hn::Eq(hn::Max(ends, set_bytes(index * 2 + 2)), ends);
 }
 
+/// The inverse of add_prediction() in residual.h.
+HWY_INLINE Values subtract_predictions(Values values, Values predictions) {
+  const Values residuals = values - predictions;
+  return select_values(predictions == set_values(0), values,
+                       (residuals + residuals) ^ shift_right<15>(residuals));
+}
+
 /// Fills a PredictedPlane.
 class PredictionWriter {
  public:
   explicit PredictionWriter(const PredictedPlane& plane)
-      : contexts_(plane.get_contexts()), values_(plane.get_predictions()) {}
+      : contexts_(plane.get_contexts()), input_(plane.get_input()), output_(plane.get_output()) {}
 
   /// A lane without value `index` is predicted as its sentinel, and skipped.
   HWY_INLINE void store_predictions(size_t lane, size_t index, ByteVector ends,
@@ -65,14 +72,18 @@ class PredictionWriter {
         index == 0 ? set_values(kMissingValue)
                    : select_values(hn::TestBit(ends, set_bytes(1)), set_values(kMissingValue),
                                    set_values(kEndOfVector));
-    store_values(select_values(is_present, predictions.values, sentinels), values_ + lane);
+    const Values values = select_values(is_present, predictions.values, sentinels);
+    store_values(
+        input_ == nullptr ? values : subtract_predictions(load_values(input_ + lane), values),
+        output_ + lane);
     hn::StoreU(hn::IfThenElse(is_present, predictions.contexts, set_bytes(kSkippedContext)),
                ByteTag(), contexts_ + lane);
   }
 
  private:
   uint8_t* contexts_;
-  int16_t* values_;
+  const int16_t* input_;
+  int16_t* output_;
 };
 
 /// Codes value plane `index`. `predict` is called as for_each_vector() calls its visitor, and

@@ -1,7 +1,5 @@
 #include "codec/field/value_coder.h"
 
-#include "codec/entropy/residual.h"
-
 namespace fidelis::codec {
 
 PredictedPlane::PredictedPlane(const FieldContext& context, size_t index)
@@ -9,20 +7,12 @@ PredictedPlane::PredictedPlane(const FieldContext& context, size_t index)
       index_(index),
       contexts_(context.grid.allocate_plane<uint8_t>(context.field.get_row_capacity(index))) {
   if (context.coder.is_encoding())
-    predictions_ = context.grid.allocate_plane<int16_t>(context.field.get_row_capacity(index));
+    symbols_ = context.grid.allocate_plane<int16_t>(context.field.get_row_capacity(index));
 }
 
 void PredictedPlane::code_values(unsigned stream) const {
-  const uint32_t row_count = context_.field.row_counts[index_];
-  int16_t* predictions = get_predictions();
-  if (context_.coder.is_encoding()) {
-    for_each_lane(context_.grid, row_count,
-                  [=, values = context_.field.values[index_].data()](size_t lane) {
-                    predictions[lane] = subtract_prediction(values[lane], predictions[lane]);
-                  });
-  }
-  context_.coder.code_symbols(stream, row_count, contexts_.data(), predictions,
-                              SymbolUse::kAddPrediction);
+  context_.coder.code_symbols(stream, context_.field.row_counts[index_], contexts_.data(),
+                              get_output(), SymbolUse::kAddPrediction);
 }
 
 SourcePlane::SourcePlane(const Grid& grid, const FieldPlanes& field, size_t index,

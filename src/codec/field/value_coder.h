@@ -27,19 +27,22 @@ class PredictedPlane {
   PredictedPlane(const FieldContext& context, size_t index);
 
   uint8_t* get_contexts() const { return contexts_.data(); }
-  /// When decoding, this is the value plane itself.
-  int16_t* get_predictions() const {
-    return context_.coder.is_decoding() ? context_.field.values[index_].data()
-                                        : predictions_.data();
+  /// The values when encoding, and otherwise null.
+  const int16_t* get_input() const { return context_.coder.is_encoding() ? get_values() : nullptr; }
+  /// Takes the symbols when encoding. When decoding, the value plane takes the predictions.
+  int16_t* get_output() const {
+    return context_.coder.is_encoding() ? symbols_.data() : get_values();
   }
 
   void code_values(unsigned stream) const;
 
  private:
+  int16_t* get_values() const { return context_.field.values[index_].data(); }
+
   const FieldContext& context_;
   size_t index_;
   Plane<uint8_t> contexts_;
-  Plane<int16_t> predictions_;
+  Plane<int16_t> symbols_;
 };
 
 /// A value plane of another field, extended with sentinels where it has too few rows.

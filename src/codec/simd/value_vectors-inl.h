@@ -53,6 +53,7 @@ HWY_INLINE Values operator+(Values a, Values b) { return {a.low + b.low, a.high 
 HWY_INLINE Values operator-(Values a, Values b) { return {a.low - b.low, a.high - b.high}; }
 HWY_INLINE Values operator*(Values a, Values b) { return {a.low * b.low, a.high * b.high}; }
 HWY_INLINE Values operator&(Values a, Values b) { return {a.low & b.low, a.high & b.high}; }
+HWY_INLINE Values operator^(Values a, Values b) { return {a.low ^ b.low, a.high ^ b.high}; }
 HWY_INLINE ValueMask operator==(Values a, Values b) {
   return {hn::Eq(a.low, b.low), hn::Eq(a.high, b.high)};
 }
