@@ -17,7 +17,6 @@ namespace fidelis {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kSharedMappingBytes = 2 * kMinLargeAllocationBytes;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
 
@@ -125,6 +124,12 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
   return {address, [block = std::move(block)](uint8_t*) mutable {
             get_pool().release_block(std::move(block));
           }};
+}
+
+void populate_page(uint8_t* address) {
+  // Before Linux 5.14 it fails, and the first write takes the fault.
+  madvise(address - (reinterpret_cast<uintptr_t>(address) % kPageBytes), kPageBytes,
+          MADV_POPULATE_WRITE);
 }
 
 void retain_freed_memory() {

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/large_allocator.h"
+
 namespace fidelis {
 namespace {
 
@@ -73,7 +75,17 @@ Status BatchSegment::wait_for_stages() {
 
 void BatchSegment::help_decode() {
   std::call_once(allocation_flag_, [this] { allocate_cells(); });
+  populate_pages();
   jobs_.run_unclaimed_jobs([this](size_t job_index) { return run_job(job_list_[job_index]); });
+}
+
+void BatchSegment::populate_pages() {
+  page_jobs_.run_unclaimed_jobs([this](size_t page_index) {
+    const size_t offset = std::min(page_index * kHugePageBytes, cells_.storage.size());
+    populate_page(cells_.storage.data() + offset);
+    return Status();
+  });
+  FIDELIS_CHECK(page_jobs_.wait_for_jobs().is_ok());
 }
 
 Status BatchSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
@@ -94,6 +106,10 @@ void BatchSegment::allocate_cells() {
                                 allele_counts + range.count);
   }
   cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
+  // Every job writes to every page. The last page job covers an unaligned end.
+  if (job_list_.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
+    page_jobs_.set_job_count((cells_.storage.size() / kHugePageBytes) + 2);
+  }
   uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {
     FieldColumn& column = cells_.columns.emplace_back(

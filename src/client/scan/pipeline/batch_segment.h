@@ -50,6 +50,7 @@ class BatchSegment {
   };
 
   void allocate_cells();
+  void populate_pages();
   Status run_job(const Job& job) const;
   Status describe_error(const Status& status) const;
 
@@ -62,6 +63,8 @@ class BatchSegment {
   SharedJobs jobs_;
 
   std::once_flag allocation_flag_;
+  /// One per huge page of the cells.
+  SharedJobs page_jobs_;
   std::vector<uint32_t> site_indexes_;
   CellBlock cells_;
   /// Some columns of `cells_`, for the fields that come from different chunks. By first FieldId.

@@ -22,7 +22,12 @@ Status decode_segments(const BlockSlices& slices, ThreadPool& thread_pool,
   return thread_pool.run_parallel(thread_count, [&](size_t) -> Status {
     for (BatchSegment* segment : segments) segment->help_decode_stages();
     for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
-    for (BatchSegment* segment : segments) segment->help_decode();
+    // Workers start at different segments, so that few of them wait for one to be allocated.
+    const size_t first_index =
+        std::hash<std::thread::id>()(std::this_thread::get_id()) % segments.size();
+    for (size_t index = 0; index < segments.size(); ++index) {
+      segments[(first_index + index) % segments.size()]->help_decode();
+    }
     for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
     return {};
   });
