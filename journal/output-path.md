@@ -52,6 +52,27 @@ Not improved: with 4 samples from each of 25 batches, merging costs about 500 ns
 about what decoding them costs. BGZF at level 6 took 262 ns per cell and at level 1 took 100, so compressed
 output is bound by libdeflate.
 
+## One batch, straight from the columns
+
+For one sample, building and encoding an `OutputRecord` was a third of `view -Ou`, about 160 ns of
+480 per row on the loaded machine. The time went to calls and to stalls: a struct written member by
+member was then copied with wider loads.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| An inline row reader, a template per FORMAT, copies of 16 bytes, and runs of kept INFO pairs | One sample, BCF; ns per row, from profile shares | 160 | 60 |
+| The same reader under the other outputs; one reservation per VCF record and a cached FORMAT text | One sample, VCF; ns per row of the whole scan, on different stores and loads | About 800 | 490 |
+| Fields filled in place, and no INFO parse when no pair can be kept | A sample from each of 3 batches, BCF, 2.2 M sites | 3,354 ms | 2,812 ms |
+| Absent rows refer to one shared row of missing cells | A gene of 3 batches, 7% of rows absent | 672 ms | 654 ms, within the noise |
+
+The last matters more where most batches lack most rows, which the generator does not produce.
+
+Columnar blocks without row pointers were considered again and not built. Shapes and pointers are
+8% of a one-sample `view` and about 20% of a library scan with cached sites, but removing them changes
+the codec's output interface and every consumer. Keeping INFO split by key up to the writer would
+save an estimated 9% more. What is left of a row, in one profile: the writer 23%, site columns 25%,
+cells 17%, the kernel 13%.
+
 ## Floats
 
 htslib rounds ties up between 0.0001 and 999999, and uses `%g` outside. A float times a power of ten up to 1e9

@@ -124,3 +124,12 @@ the same machine. The target is 0.8 of the lowest limit.
 | Genome, GT | 66 (62 to 68) | Decoding, 770 | 0.09 | 5.4 |
 
 [single-scan.md](single-scan.md) has the causes and the later figures.
+
+## The mixed trace at the minimum size
+
+It had not ended after 100 s. With the same 2.2 M sites, 5 batches and 120 users, but 32 samples per
+batch, 30 queries a second ran without a hang or a failure on 2.1 client cores, and the 32 times
+larger regions would add 1 or 2 by arithmetic. So the client was not overloaded. Checking was slow:
+the 128 genomes of a 5 s sweep took 11 s on the loaded machine. The driver now
+generates each site once for all genomes of a trace. Whether the disk under the 47 GB was also too
+slow is not known.

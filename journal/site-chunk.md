@@ -34,3 +34,26 @@ Raw-pointer cursors and 16-byte copies took the generated file from 97 to 75 ns,
 ## Changed later
 
 The first format had no checksums, since chunk files have one per page. A range decoded from parity has none, so wrong parity would have decoded silently. Each part now ends with a CRC32C that starts from its offset.
+
+## Faster streams
+
+zstd was a tenth of a one-sample `view`. In a byte plane the values are independent draws, so its
+matches are accidents, which cost both time and size. Bits and ns per byte, for 4,096 geometric
+values:
+
+| Share of zeros | Level 3 | `minMatch` 7 | No matches |
+|---|---|---|---|
+| 0.95 | 0.75, 1.52 | 0.75, 1.45 | 1.10, 0.80 |
+| 0.5 | 2.85, 2.42 | 2.49, 1.45 | 2.06, 0.76 |
+| 0.15 | 4.39, 1.59 | 4.19, 0.91 | 4.19, 0.84 |
+| 0.02 | 7.23, 1.41 | 7.23, 1.41 | 7.23, 1.46 |
+
+The encoder now tries frames without matches, and lists the exceptions of a nearly constant column,
+where Huffman's bit per value is too much. Together they took the generated file from 9.22 to 8.71
+bytes per site, and 1000 Genomes from 15.02 to 14.23. With temporaries in the codec's scratch
+memory, decoding went from 83 to 67 ns in one pair of runs; other runs on the loaded machine varied
+by 2×, so the three changes were not separated.
+
+A Huffman decoder or a SIMD code of our own would save an estimated 4 to 6 ns per site, and was not
+built. I suspected that the hypervisor disabled speculative store bypass, because copying a
+dictionary value took 2 to 4 ns; the same loop alone takes 0.7 ns.

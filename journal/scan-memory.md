@@ -1,0 +1,62 @@
+# A scan's memory and its page faults
+
+## Problem
+
+`view` on 32 threads took 45,000 to 218,000 page faults, and 40 to 55% of its CPU time was in the
+kernel. A fault costs 4 to 5 µs in this virtual machine, so touching a fresh MiB costs as much as
+decoding 200,000 cells. The roofline is no fault after the first few blocks.
+
+All figures are from the 32-core development machine at a load of 25 to 180, so only large
+differences count. They are medians of 3 to 5 runs, in ms of CPU time.
+
+## Options
+
+| Change, 32 threads | Genome, 929,000 rows | 16,384 samples, all fields | The same, GT |
+|---|---|---|---|
+| None | 963; 71,000 faults | 2,990; 102,000 | 580; 70,000 |
+| mimalloc without decommit | 896; 66,000 | 3,083; 90,000 | 518; 61,000 |
+| `large_os_pages` alone, which does not reach a thread's first segment | 879; 69,000 | 2,991; 86,000 | 581; 66,000 |
+| Both, and no commit delay | 701; 1,100 | 2,642; 1,600 | 354; 1,100 |
+| In a later run: none, then those options with the buffer pool | 727, 596 | 2,330, 1,934 | 539, 287 |
+
+The pool (`Buffer::allocate_recycled`) hands out the most recently released block, cut from mappings
+on huge pages. It also serves programs without mimalloc, such as Python. It is opt-in, because one
+cached block would keep its whole mapping.
+
+## Wrong guess: huge pages for every heap
+
+mimalloc gives each size class of each thread its own 64 or 512 KiB, so on huge pages a thread clears
+about 6 MiB before it has used 1. Clearing is slow when the host has taken free pages back, which it
+does after 2 s: it was 46% of one profile. Single runs, 2.5 s apart, 3 batches of 4,096 samples:
+
+| Query, 32 threads | Heap on huge pages | On small pages |
+|---|---|---|
+| A gene | 543, 706, 1,094, 1,340; 500 MB | 538, 551, 923, 957; 315 MB |
+| A genome of 45,000 rows | 50, 57, 123, 343; 135 MB | 73, 73, 82, 92; 53 MB |
+
+The slowest runs decide T1b, so `view` uses huge pages for its heaps only with at most 4 threads.
+With a limit under 1 GiB it retains nothing: at 128M, huge heaps and retention had raised the peak
+from 155 to 340 MiB.
+
+## Faults on a shared segment
+
+Every job of a segment writes to every huge page of it. Workers that fault on one page together each
+clear a page of their own. The pages are now populated as jobs before the decoding. In one profile
+of each, clearing fell from 18% to under 5%; the CPU times (792 to 901 ms before, 831 to 1,101 after)
+do not resolve it.
+
+## Fewer blocks for wide rows
+
+A 13 MB segment was cut into 13 blocks, each of which woke the consumer. It is now cut into as many
+as there are threads. With one thread and 16,384 samples: all fields 1,099 to 1,018 ms, and 1,818 to
+583 context switches; GT 102 to 93 ms.
+
+## What is left
+
+- A window is at least 1 MiB per tile and two are prefetched, so a gene's compressed bytes all land
+  in fresh memory: 8 to 14% of a one-thread `view`. Shorter reads would cost disks more seeks.
+- A segment of 20,000 samples is 15 MB, so its stores miss the core's cache: 12 to 14%. The codec's
+  unit has 64 rows, and nothing can be consumed before all tiles have written theirs.
+- A sample-major unit over its memory cap is still decoded several times. A gene of 3 lagging batches
+  of 4,096 samples took 3.4 s against 0.68 s at the default limit, and 21 to 24 s at 128M. Doubling
+  the cap would trade a second decoding for as much time in page faults, by arithmetic.
