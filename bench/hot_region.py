@@ -29,6 +29,8 @@ def measure_hot_region(store: LoadedStore, hot_scan_count: int) -> None:
         flush=True,
     )
 
+    if not store.user_config_paths[other_users]:
+        return
     store.read_node_counters(drops_caches=True)
     normal = store.run_load(*OTHER_OPTIONS, users=other_users)
     store.read_node_counters(drops_caches=True)
@@ -49,7 +51,9 @@ def measure_hot_region(store: LoadedStore, hot_scan_count: int) -> None:
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--sharing", nargs="+", choices=("off", "on"), default=["off", "on"])
-    parser.add_argument("--hot-scans", type=int, default=80, help="each has a user of its own")
+    parser.add_argument(
+        "--hot-scans", type=int, default=80, help="one user each; other users run lookups"
+    )
     add_ingest_option(parser)
     arguments = parser.parse_args()
     with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:

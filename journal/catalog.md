@@ -182,6 +182,30 @@ measured one by one.
 | Before (load 90 to 130) | 3 of 30 | 94 s | 0.93, 27, 30 s; 2 failed | 15 to 21 |
 | Commit 603c919, without the probe change (load 110) | 0 | 31 s | 0.13, 2.1, 2.2 s | 4.0 to 6.6 |
 | With it, idle machine | 0 | 26 s | 0.08, 1.4, 2.0 s | 2.9 to 5.7 |
+| Plans wait only for required revisions, idle machine | 0 | 28 s | 0.05, 0.31, 0.35 s | 3.3 to 5.0 |
+
+Each row is one run. With a core per voter the total was 10 s on the idle machine, and 21 s before these
+changes on the loaded one.
 
 The largest cost that remains is a commit's survey of the records on all nodes, and the 1,000 handshakes
 of a coordinator's first one.
+
+## Planning speed, second pass
+
+The target includes the client's parsing. A gene across all samples, 4 clients in a closed loop, on an
+idle 32-core machine; p99 until parsed, one run per row:
+
+| Version | Manifests cached | With manifests |
+|---|---|---|
+| Votes instead of an etcd read, contigs serialized once, batches parsed in parallel; one shared connection | 25.8 ms | 21.9 ms |
+| A connection per client, as users have; two runs | 22.7, 23.3 ms | 26.4, 33.0 ms |
+| mimalloc keeps freed memory (`MIMALLOC_ALLOW_DECOMMIT=0`) | **17.4 ms** | **19.3 ms** |
+
+The planner's CPU time is 1.3 ms and the median latency 9 to 12 ms, so the rest is copies, TLS, 100,000
+allocations in the client and thread wake-ups. Wrong guess: that etcd's read or the serial parse made the
+tail. Page faults and `madvise` took 14% of the profile, and they stall all threads of a process. The
+coordinator now keeps freed memory, as `fidelis view` does. The benchmark process, which holds both sides,
+ended at 2.3 GB instead of 1.7 GB. The margin is thin; a columnar plan without per-slot messages would be
+the next step.
+
+The first plan that names a sample after an event takes 0.2 to 0.4 s, to build the sample table.

@@ -120,7 +120,7 @@ Probing 8 or 16 positions instead of the sweep gave 1.65 and 1.61 in the middle 
 The third row is better for regions, but with real processes it left a node with 18 secondaries where
 the mean was 15.1, and the next restart moved 1% of the store. With the last row the most was 17, and
 disks were within 0.97 to 1.04 of the mean. With real processes, 400 nodes and 64 sample groups, the hot
-region's busiest node sent 1.24 times the mean.
+region's busiest node sent 1.24 and 1.23 times the mean in two runs.
 
 "Outside the stripe" now starts at 100 machines, not 37. On 48 it excluded 20 nodes for each tile, and
 the last tiles of a position could not reach the nodes that lacked one.

@@ -5,6 +5,7 @@
 #include <deque>
 #include <fstream>
 
+#include "base/large_allocator.h"
 #include "base/text.h"
 #include "client/catalog_queries.h"
 #include "coordinator/maintenance/cluster_placer.h"
@@ -356,6 +357,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--clients", options.client_count, "Concurrent requests")
       ->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
+  // As `fidelis coordinator` and `fidelis view` do.
+  fidelis::retain_freed_memory();
   const fidelis::Status status = fidelis::run_benchmark(options);
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
   return status ? 0 : 1;

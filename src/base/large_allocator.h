@@ -24,7 +24,7 @@ void populate_page(uint8_t* address);
 /// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,
 /// keep freed memory. That saves the page faults of taking it again: 15% of a long scan's CPU time.
 /// It is off by default because the memory is then never returned, so call it in a process that
-/// ends with its job. See journal/scan-memory.md.
+/// ends with its job or reuses its peak. See journal/scan-memory.md.
 void retain_freed_memory();
 
 /// As retain_freed_memory(), and puts the heaps of threads that start later on huge pages. That
