@@ -102,3 +102,20 @@ have lost both layouts, and those make up over half of the degraded bytes: the r
 All of a lost tile's reads go to the one disk of its counterpart. `tail_latency --machines 48 --batches
 3 --samples 1024 --sites 120000 --users 30 --disk-rate 3 --seconds 15` is the worst case, with one
 tile per machine and caches of 3 MB: the exon lists alone ask that disk for 3 times its bandwidth.
+p99 in seconds at 11.6 queries/s, one run each on the loaded machine, with 10 to 24 queries per class:
+
+| Class | Healthy | Killed | Paused | Partitioned | Then: healthy | Killed | Paused |
+|---|---|---|---|---|---|---|---|
+| One variant, GT | 0.05 | 4.6 | 4.7 | 3.3 | 0.23 | 0.66 | 1.2 |
+| Region of 100 samples | 0.43 | 5.2 | 5.6 | 3.9 | 0.76 | 1.5 | 1.8 |
+| One variant, all fields | 0.55 | 6.9 | 7.2 | 6.8 | 0.56 | 6.0 | 7.0 |
+| Exon list | 1.2 | 26 | 14 | 12 | 1.6 | 11 | 14 |
+
+The three faults cost about the same. The last three columns have three changes, which were not
+measured apart: a user who was idle gets 2 MiB ahead of the busy ones, the scans of one connection
+share the disk equally, and the emulated disk has no request cost, as the manual advises. Before, a
+lookup of 64 small ranges took turns with every export. The reads that exceed the credit gain nothing.
+
+Not built: giving repair a larger share of a disk that serves degraded lookups. The 15 MB chunk costs
+as much as 12 lookups, and waits for its 5% share behind them. That would shorten the degraded period,
+but raise the latencies within it, which decide the p99.
