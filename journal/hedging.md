@@ -116,6 +116,9 @@ measured apart: a user who was idle gets 2 MiB ahead of the busy ones, the scans
 share the disk equally, and the emulated disk has no request cost, as the manual advises. Before, a
 lookup of 64 small ranges took turns with every export. The reads that exceed the credit gain nothing.
 
+With `--machines 400` the benchmark divides its 120 users between 4 drivers. A trial with a partition
+failed no scan. Its ratios, 1.2 to 11, were taken at a load average of 110 to 160 and say nothing.
+
 Not built: giving repair a larger share of a disk that serves degraded lookups. The 15 MB chunk costs
 as much as 12 lookups, and waits for its 5% share behind them. That would shorten the degraded period,
 but raise the latencies within it, which decide the p99.

@@ -54,5 +54,9 @@ commit also has the VAES cipher, recycled buffers and a new GT codec, and starts
 A call takes 0.2 ms here, most of it waking threads, and a cold scan needs four in sequence and a page
 decode before its first block. No scan of a few milliseconds can reach 0.8.
 
+A region of 300 MB (`--samples 1024 --sites 1000000 --genes 6`) reached 0.67 of the disk's 1,124 MB/s,
+with scans from 0.61 to 1.09. That is one run at a load average of 150 and a raised priority, so
+`docs/performance.md` has the figures that count.
+
 The decode limit is one thread's rate times 32. Six concurrent genome scans, which keep the cores
 busy, reach only 0.5 to 0.7 of it, so the benchmark prints that rate too.

@@ -8,6 +8,8 @@
 namespace fidelis {
 namespace {
 
+constexpr Duration kWakeTimeout = 10ms;
+
 /// Shared with pool tasks that may start only after run_parallel() has returned.
 struct ParallelLoop {
   size_t count;
@@ -62,9 +64,15 @@ ThreadPool::~ThreadPool() {
 
 void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   std::unique_lock lock(mutex_);
-  tasks_.emplace_hint(tasks_.end(), Clock::now() + deferral, std::move(task));
+  const TimePoint now = Clock::now();
+  tasks_.emplace_hint(tasks_.end(), now + deferral, std::move(task));
   // Waking a thread takes as long as preparing a task, so the workers wake each other.
-  if (waking_thread_count_ == 0) wake_workers(lock, 1);
+  if (waking_thread_count_ == 0) return wake_workers(lock, 1);
+  // glibc can lose a notification (its bug 25847), which would stop the pool for good.
+  if (notification_count_ > 0 && now > wake_time_ + kWakeTimeout) {
+    wake_time_ = now;
+    condition_.notify_all();
+  }
 }
 
 void ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) {
@@ -76,6 +84,7 @@ void ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) 
   notification_count_ += notify_count;
   thread_count_ += start_count;
   waking_thread_count_ += notify_count + start_count;
+  wake_time_ = Clock::now();
 
   ++unlocked_call_count_;
   lock.unlock();

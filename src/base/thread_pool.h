@@ -49,6 +49,7 @@ class ThreadPool {
   size_t waking_thread_count_ = 0;
   /// Notifications that no worker has taken yet.
   size_t notification_count_ = 0;
+  TimePoint wake_time_;
   /// Calls of wake_workers() that have released the lock.
   size_t unlocked_call_count_ = 0;
   bool is_stopping_ = false;

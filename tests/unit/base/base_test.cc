@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <barrier>
 
 #include "base/byte_io.h"
 #include "base/compression.h"
@@ -64,6 +65,26 @@ TEST(Compression, RefusesContentPastTheLimit) {
   const Bytes frame = compress_zstd(Bytes(1000, 7));
   EXPECT_EQ(decompress_zstd(frame, 1000)->size(), 1000U);
   EXPECT_TRUE(decompress_zstd(frame, 999).has_code(ErrorCode::kCorruption));
+}
+
+TEST(ThreadPool, BlockedTasksDoNotDelayOthersWhileThreadsAreFree) {
+  constexpr int kThreadCount = 8;
+  std::barrier barrier(kThreadCount + 1);
+  std::atomic<int> finished_count = 0;
+  {
+    ThreadPool pool(kThreadCount);
+    // The first round starts the threads, and the others wake them.
+    for (int round = 0; round < 100; ++round) {
+      for (int index = 0; index < kThreadCount; ++index) {
+        pool.submit_task([&] {
+          barrier.arrive_and_wait();
+          ++finished_count;
+        });
+      }
+      barrier.arrive_and_wait();
+    }
+  }
+  EXPECT_EQ(finished_count, 100 * kThreadCount);
 }
 
 TEST(ThreadPool, NestedLoopsRunEveryIndexOnce) {
