@@ -39,8 +39,21 @@ their sources.
 Wrong guess: that OpenSSL's tables of legacy names, 5% of a lookup, could be left out with
 `OPENSSL_INIT_NO_ADD_ALL_DIGESTS`. It then rates every certificate as "ca md too weak".
 
+## Result: missed
+
+36 rows of 256 samples on 7 machines, at a load average of 70. The medians of two series of 40
+interleaved runs.
+
+| | Wall, ms | CPU, ms |
+|---|---|---|
+| bcftools | 8.1 and 8.3 | 7.4 and 7.5 |
+| 305747b | 48 and 50 | 49 and 51 |
+| 7b97b36 | 38 and 40 | 38 and 41 |
+
+Of 36 ms in a later series, `--version` took 12 and `view -h` 26.
+
 ## What is left
 
-The profile is flat: page faults 30% (a fifth of them clear the huge pages of new threads' heaps),
+The profile is flat: page faults 30%, many of them in the heaps of new threads,
 the loader 13%, OpenSSL's set-up 15%, handshakes 6%. Matching bcftools needs a process that stays
 connected, as the C++ and Python clients are. A resident agent for the CLI was not built.
