@@ -44,6 +44,28 @@ The least extent was first 32 KiB, to spread one genome over more nodes. Roundin
 
 The first default narrowed the sample groups whatever the fields. For GT alone that cost 17% of storage and 3.5 times the region's bytes, to spread a read of half a megabyte. Each tile has its own per-site data and index, and the site chunk became larger than the tiles, so it set the size of its stripe's parity. The rule of 768 bytes per site came from this table.
 
+## Wide tiles for GT alone
+
+With 20,000 samples by 50,000 sites, a tile of 256 samples has 136 KB and the site chunk 540 KB. The site chunk set its stripe's parity, and trailers and page padding added about 12 KB per tile. More site groups trade one for the other.
+
+| Samples per tile, site groups | Units | du ÷ BCF | du ÷ one layout | Tile bytes of one genome |
+|---|---|---|---|---|
+| 254, 1 | | 0.988 | 2.460 | 24 KiB |
+| 254, 2 | | 0.972 | 2.397 | 32 KiB |
+| 400, 1 | | 0.960 | 2.341 | 24 KiB |
+| 607, 1 | Shrink with the width | 0.978 | 2.233 | 24 KiB |
+| 1,250, 1 | Shrink with the width | 1.031 | 2.047 | 28 KiB |
+| 607, 1 | 4,096 and 256 sites | 0.901 | 2.340 | 24 KiB |
+| 1,250, 1 (the default now) | 4,096 and 256 sites | 0.852 | 2.238 | 24 KiB |
+
+Width alone made things worse, because a unit had a fixed number of cells: the sample-major chunk grew by 27%, which flatters the last ratio. With long units in both layouts, 16 tiles and their site chunk fill one stripe. The payload is then 2.192 times one layout; the rest is 0.5 MB outside the payload, in trailers, page padding and commit records, on a batch of 24 MB. With 190,764 sites the ratios are 0.818 and 2.220: the position-major chunks are then 2.5% larger than the sample-major ones, and 2.2 allows about 2%.
+
+The cost is that a region of this batch comes from 16 machines instead of 79. So only inputs under 4 GiB are widened. Above that, by arithmetic, site chunks can fill stripes of their own beside tiles of megabytes.
+
+## Widths that fill vectors
+
+The codec pads a tile to a multiple of 64 samples, so one group per machine gave 2,000 samples 24 tiles of 83, each as slow as 128. The default now takes more, narrower groups where that saves a tenth of the lanes: 32 tiles of 63. The sample-major bytes grew by 0.02%.
+
 ## Not done
 
-A batch with one or two site groups whose site chunk is larger than its tiles still pays 3 to 4% of padding. More site groups would shrink that chunk, but each tile costs about 16 KB of trailers and page padding in its two files. By arithmetic the best count gains 0.7% for 20,000 samples by 200,000 sites, and nothing at full size, where site chunks fill stripes of their own.
+A batch of GT with fewer than about 4,000 samples has a site chunk larger than its tiles at any width, and pays that parity until it has 17 site groups. Splitting the site chunk over several slots would remove it.
