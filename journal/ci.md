@@ -32,7 +32,7 @@ so set-up and tear-down are 12% of the test time. Eight workers therefore left h
 | `atexit_sleep_ms=0` for TSan | Chosen. The default is a second for each process that exits with a running thread |
 | A smaller ASan quarantine and shorter allocation stacks | Rejected: no measurable gain, and less detection |
 | `-O0` or outlined ASan checks | Rejected: 10% to 40% less compile time on two files, at the cost of slower tests |
-| Repeating a failed test | Rejected: three of the four cases below were defects of the product |
+| Repeating a failed test | Rejected: three of the five cases below were defects of the product |
 
 ## Intermittent failures
 
@@ -41,6 +41,7 @@ so set-up and tear-down are 12% of the test time. Eight workers therefore left h
 | `test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending` | The test listed a killed client's chunks while a node was finishing a write: 2 of 60 trials | The test lists them later |
 | `test_killed_machines_with_several_nodes` | A pause blocked the repair that a commit waits for | [fault-suite.md](fault-suite.md#a-commit-while-maintenance-is-paused) |
 | `test_periodic_scrub_repairs_without_a_command` | A stripe verification overlapped the repair of a corrupt chunk, and marked the new copy as corrupt | The mark names the generation that was verified |
+| `test_short_windows_do_not_read_their_boundary_pages_again` | Under load a hedged read came from the other layout, whose bytes differ. Stalling a node for 0.6 s changed the count in 3 of 3 scans, and in none with the layout forced | The test forces the layout that the scan chooses anyway |
 | `test_random_faults`, slow but passing | A cut-off coordinator retried unreachable nodes for every record | [fault-suite.md](fault-suite.md#a-coordinator-that-is-cut-off-during-a-commit) |
 
 A second model reviewed each test that was replaced, and found it as strict as before.

@@ -126,8 +126,9 @@ def test_memory_limit_does_not_change_the_answer(shared_store, layout, memory_li
 
 
 def test_short_windows_do_not_read_their_boundary_pages_again(shared_store):
-    whole = shared_store.check_scan("matrix")
-    windowed = shared_store.check_scan("matrix", *SMALL_BUFFERS)
+    # A hedged read from the other layout would change both counts.
+    whole = shared_store.check_scan("matrix", "--layout=position")
+    windowed = shared_store.check_scan("matrix", "--layout=position", *SMALL_BUFFERS)
     assert windowed["useful_bytes"] == whole["useful_bytes"]
     # A page between two fields is still read twice: by a tile's first window and by its last.
     assert windowed["bytes_read"]["total"] < 1.25 * whole["bytes_read"]["total"]
