@@ -51,6 +51,25 @@ A 13 MB segment was cut into 13 blocks, each of which woke the consumer. It is n
 as there are threads. With one thread and 16,384 samples: all fields 1,099 to 1,018 ms, and 1,818 to
 583 context switches; GT 102 to 93 ms.
 
+With 32 threads that still left 9 workers on each 9 MB of segments, and half of their decoding time
+was waiting. Blocks of a quarter of the segments, up to 3 MiB, took a gene of 3 batches from 695 and
+720 ms to 618 and 659 ms, with a third fewer context switches and 8% more memory. Halves gave 620
+and 644 ms.
+
+## Peak memory against length (T10)
+
+`bench/scan_memory.py`, 1,024 samples, 2 and 20 contigs of 19,000 sites, 8 nodes; MiB.
+
+| `view` | Client | Ratio | Largest node | Ratio |
+|---|---|---|---|---|
+| 32 threads | 282, 422 | 1.50 | 32, 37 | 1.15 |
+| 4 threads, a limit of 512M | 114, 239 | 2.09 | 32, 33 | 1.04 |
+| One sample, 2 threads | 49, 67 | 1.38 | 27, 29 | 1.07 |
+
+The client misses 1.2. The shorter scan has about 80 MB of compressed bytes and ends before its
+windows have grown; as they grow, the pool keeps up to 64 MiB of the smaller blocks that no longer
+fit. At 2, 6 and 20 contigs the second case peaked at 110, 171 and 215 MiB.
+
 ## What is left
 
 - A window is at least 1 MiB per tile and two are prefetched, so a gene's compressed bytes all land

@@ -21,8 +21,13 @@ void BlockWindow::add_block(uint64_t size_bytes, uint64_t segment_bytes) {
 }
 
 uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
-  return std::max(limits_.target_block_size_bytes,
-                  std::min(segment_bytes_, limits_.max_output_size_bytes / 4) / thread_count);
+  // Workers that share a segment wait for each other, so few should.
+  constexpr uint64_t kSharingBlockCount = 4;
+  const uint64_t segment_bytes = std::min(segment_bytes_, limits_.max_output_size_bytes / 4);
+  // Up to this size, the window still holds a block for every thread.
+  const uint64_t share_bytes = limits_.min_output_size_bytes / (thread_count + 2);
+  return std::max({limits_.target_block_size_bytes, segment_bytes / thread_count,
+                   std::min(segment_bytes / kSharingBlockCount, share_bytes)});
 }
 
 bool BlockWindow::finish_processing() {
