@@ -34,7 +34,7 @@ nothing with `tests/fault/`.
   `wait` returns. From seed 5 on, a machine may also stay down through a `wait`, which replaces a
   voter, and odd seeds have 2 nodes on each machine. Every fourth round kills all machines, and 3 return empty or old.
 - **End.** All etcd data is deleted, 3 disks are rolled back, and the catalog is recovered.
-- **Not covered.** Partitions, lost unsynced writes and full disks.
+- **Not covered.** Lost unsynced writes and full disks. Partitions came with the second check, below.
 
 ## Runs
 
@@ -52,8 +52,7 @@ Scans are `view` and `count` commands. The ingests include those killed, paused 
 | 8 | 23 | 642 | 76 | 50 | 9.2 | No violation, at `d0320b7`, after all of the changes below |
 
 No run lost a batch, returned a wrong or stale cell, or returned a withdrawn sample. Outside the
-outages of the whole cluster, the slowest command took 7.6 s. The checker was not itself tested on a
-build with a guard removed.
+outages of the whole cluster, the slowest command took 7.6 s.
 
 ## Findings
 
@@ -105,3 +104,73 @@ withdrawal, which is why it did not meet finding 7.
 On bf41bb0, seed 31. The first run reported one `view` that ended by SIGHUP, 77 s in. That was when the
 shell that had started the check in the background ended, and the scan had returned nothing wrong. The
 same seed in the foreground checked 19.8 M cells and found no violation.
+
+## Second check: the speed work after 305747b
+
+The checker, again a model that wrote none of the code, read the changes to the catalog, ingest, scans
+and TLS as they landed, and parts of the codec. They added these promises, or changed what keeps them:
+
+| Change | Promise | Checked by |
+|---|---|---|
+| Plans come from a majority of coordinators | P2, P3 and withdrawal hold at a coordinator that lags or is cut off, and across voter replacements, cold starts and a recovery | Reading, record |
+| A position-major chunk gets its digest when first built | Each layout re-encodes the other byte for byte, on every CPU | Transposition check |
+| New GT, site and predictor codecs; streamed ingest | Cells return as they were ingested, under any geometry and memory limit | Random inputs, shared inputs |
+| Columnar output, recycled buffers, reused pages | No answer changes | Comparison with 305747b |
+| A position-major chunk may share its stripe's machines | 37 machines survive any 4 losses, or 3 and a corrupt chunk | Every combination, from the file listing of 84 stripes |
+| A TLS provider and cipher of its own | The cipher is AES-128-GCM, and refuses a changed record | Reading: [library-review.md](library-review.md) |
+
+### Additions to the record
+
+- **Partitions**, by nftables in a private network namespace. Clients still reach a machine that is cut
+  off. The cut is total or one-way, or covers only etcd's peers or only the coordinators' calls to each
+  other; a machine may stay cut off until its voter is replaced.
+- **Pinned scans.** Right after each acknowledged ingest or withdrawal, a scan goes to each faulty
+  coordinator alone. It may be refused, but must not be stale.
+- Seeds that are 3 modulo 4 have 39 nodes, enough for heartbeats to be relayed.
+- The exemptions for the first check's finding 7 are gone.
+
+On a build whose plans skipped the majority, 12 s of faults gave 114 violations: missing batches,
+returned withdrawn samples, and batches that disappeared.
+
+| Commit | Seed | Faults | Scans | Pinned scans answered | Ingests | Withdrawals | Cells (M) | Outcome |
+|---|---|---|---|---|---|---|---|---|
+| b94c916 | 101 | 26 | 823 | | 93 | 57 | 16.0 | No violation; before the additions |
+| b94c916 | 102 | 26 | 921 | 247 of 383 | 83 | 46 | 19.8 | No violation |
+| 07da814 | 105 | 20 | 763 | 191 of 387 | 84 | 53 | 15.8 | No violation |
+| 09a1f5c | 107 | 17 | 475 | 275 of 359 | 75 | 45 | 11.4 | The recorder dropped the output of 5 pinned scans that ended at their timeout, and was corrected |
+| 09a1f5c | 107 | 17 | 512 | 307 of 383 | 73 | 53 | 10.7 | One ingest was aborted: finding 10 |
+| be134c5 | 108 | 20 | 618 | 228 of 392 | 86 | 56 | 12.4 | 4 scans that overlapped `withdraw --batch` had only some of that batch's sites, with the warning. That is documented, and the checker now allows exactly that |
+| be134c5 | 110 | 10 | 546 | 193 of 323 | 71 | 43 | 8.4 | No violation; only replacements, partitions, and old and empty disks |
+| 6c40c0a | 108 | 17 | 556 | 196 of 300 | 71 | 40 | 7.4 | No violation |
+| d810f2e | 111 | 17 | 517 | 227 of 319 | 65 | 42 | 9.7 | No violation |
+| 60cfe0f | 113 | 23 | 832 | 243 of 347 | 62 | 50 | 14.2 | No violation |
+| de2c6a6 | 115 | 37 | 1,192 | 589 of 913 | 194 | 125 | 38.0 | No violation; 200 s of faults instead of 75 |
+| f78ff2c | 203 | 16 | 618 | 295 of 353 | 78 | 47 | 9.8 | No violation, after the last product change |
+| f78ff2c | 206 | 26 | 880 | 219 of 375 | 78 | 49 | 15.3 | No violation, after the last product change |
+
+No run lost a batch, returned a wrong or stale cell, or returned a withdrawn sample.
+
+### Inputs
+
+| Check | Method | Result |
+|---|---|---|
+| Random inputs | 877 files, spread over the commits, of 1 to 5,000 samples and up to 70,000 sites, with fields, ploidy and contigs that change at segment boundaries, up to 130 alleles, reserved integers, NaN and cells of 1,500 values. Random geometry, memory limit, `--position-fields`, instruction set and withdrawal; some split into several files, and some read while 3 machines' nodes were paused, killed or damaged. Views and counts were compared with bcftools | No difference in 7,509 views and 1,639 counts. 6 ingests had an option out of range, and were refused |
+| Transposition | 3,628 of those tiles, transposed there and back under AVX-512, AVX2 and the baseline. 216 were written by d810f2e and transposed by 4a95a68 | Finding 9 |
+| Comparison with 305747b | 2,075 random `view` and `count` commands over 1 to 5 batches, on a cluster of each commit | The same bytes, and the same refusals |
+| Shared inputs | 52 files, in both layouts, as VCF, as BCF and for one sample | 48 equal bcftools. Two truncated files and two whose contigs interleave are refused, as documented |
+
+The Python arrays were only read, not run. Corrupt chunks under valid checksums were left to the chunk
+fuzzer, and nothing ran on ARM.
+
+### Findings
+
+| | Finding | Found by | Change |
+|---|---|---|---|
+| 9 | **Lost redundancy on mixed CPUs.** With AD and PL, tiles of 128 or more samples were encoded to other bytes without AVX-512, so a node with another CPU could not have rebuilt such a chunk from its counterpart. The values were right. Highway's `FirstN` converts its count to the lane type, where 128 is negative | Transposition check, minutes after fa628fe | c8934e9 bounds the count, before the format was fixed |
+| 10 | The delayed first request of a killed ingest replaced its own rerun, which then failed. Nothing was lost | Record, seed 107 | 6c40c0a: a request whose client has disconnected reserves nothing |
+| 11 | The cipher's key was aligned only by chance, and its CPU test ignored the operating system | Reading | `alignas(64)`, and the codec's CPU test as well |
+
+Left as it is: `view --memory-limit` bounds the buffered data, and each thread's working memory comes on
+top. At 07da814, 32 threads and a limit of 128 MiB took 340 MiB for 10,000 samples, and 1,080 MiB with
+`--layout sample`; 305747b took 155 and 593 MiB. At 60cfe0f it takes 146 and 661 MiB, and
+`docs/scans.md` states the memory per thread.
