@@ -34,6 +34,23 @@ so set-up and tear-down are 12% of the test time. Eight workers therefore left h
 | `-O0` or outlined ASan checks | Rejected: 10% to 40% less compile time on two files, at the cost of slower tests |
 | Repeating a failed test | Rejected: three of the five cases below were defects of the product |
 
+## Result
+
+One run of `.ci/run` on a fresh clone of f78ff2c, with 32 cores and an empty ccache, passed in 1,136 s.
+The aim was 1,080 s. The options were not timed one by one.
+
+| Stage | Seconds | Beside it | Seconds |
+|---|---|---|---|
+| Release build and wheel | 106 | | |
+| `make test` | 228 | ASan and TSan builds | 316 |
+| `make test-asan` | 357 | `make lint` | 372 |
+| `make test-tsan` | 274 | `make fuzz test-install` | 342 |
+
+The run used 29,600 CPU seconds, so 32 cores need at least 925 s. The tests waited 171 s in all for the
+background targets; only `build-asan` has to end before the next stage. Not tried: one background
+queue across the stages, and sanitizer builds without the benchmark programs that no test runs.
+On 2 cores the same work would take over 4 hours.
+
 ## Intermittent failures
 
 | Test | Cause | Fix |
