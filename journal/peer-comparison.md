@@ -19,7 +19,7 @@ have the changes to the client.
 
 ## Where a gene's latency goes
 
-An idle 32-core sandbox, commit 2fafcb1, 3 batches of 4,096 samples, 47 M cells, 92 MB read. Medians
+An idle 32-core AMD Zen 3 machine, commit 2fafcb1, 3 batches of 4,096 samples, 47 M cells, 92 MB read. Medians
 of 5, in ms, from the quietest of 3 runs; the host delayed the noisiest to twice these.
 
 | `view -Ou` | Process | First block | Scan | Decoding, all threads | User CPU | System CPU |
@@ -38,7 +38,7 @@ larger blocks have since reduced. Starting and ending the process take 15 to 30 
 
 ## Intermediate figures
 
-The same sandbox, commit 6f63c4d; three runs, as ratios to the best peer.
+The same kind of machine, commit 6f63c4d; three runs, as ratios to the best peer.
 
 | Scan | `view` | Library |
 |---|---|---|
@@ -50,6 +50,61 @@ The same sandbox, commit 6f63c4d; three runs, as ratios to the best peer.
 | T1b, region | 1.02, 1.01, 1.00 | |
 | T1b, genome | 0.039, 0.033, 0.033 | |
 
-On the loaded development machine the all-field region had given 1.8 to 2.1 and 2.5 to 2.7. In the
-sandbox AVX2 was as fast as AVX-512, so there the scan was not bound by the codec's instructions;
-the cause was not found.
+On the loaded development machine, a Zen 5, the all-field region had given 1.8 to 2.1 and 2.5 to 2.7.
+Wrong guess: since the AVX2 rows were as fast as the AVX-512 rows, I took the scan for memory-bound.
+The idle machine has no AVX-512, so both rows ran AVX2.
+
+## Final figures, AVX2
+
+An idle 32-core AMD Zen 3 virtual machine, commit f78ff2c. Each cell has three runs.
+
+### T3
+
+`decode_speed.py --peers pgenlib --repeats 1`, in M cells per core-second with the nodes' CPU. Each run
+measured `view` and the library twice; this is the first measurement, and the second was within 22%.
+Savvy, zarr-python and plink2 were slower than bcftools in a small run, and were left out. Ratios are
+medians of the runs' ratios.
+
+| Scan, and options | `view` | Library | bcftools | pgenlib | Ratios | Target |
+|---|---|---|---|---|---|---|
+| Region, all fields | 73.5, 74.5, 74.5 | 75.3, 76.6, 78.9 | 43.3, 44.7, 44.0 | | 1.69, 1.74 | 4 |
+| Region, GT | 956, 906, 856 | 2,710, 2,763, 2,452 | 1,089, 1,149, 1,052 | 4,090, 4,105, 3,992 | 0.22, 0.66 | 2 |
+| GT-only batch: `--profile gt --sites 40000 --genes 2` | 2,760, 2,718, 2,699 | 5,358, 5,713, 4,402 | 950, 856, 878 | 4,358, 4,305, 3,850 | 0.63, 1.23 | 2 |
+| Genome, all fields: `--scan genome` | 4.0, 4.2, 4.1 | 5.9, 5.7, 5.7 | 2.6, 2.5, 2.6 | | 1.6, 2.3 | 2 |
+| Genome, GT | 5.8, 5.7, 5.1 | 8.2, 8.3, 7.7 | 3.1, 3.0, 3.1 | | 1.9, 2.6 | 2 |
+| Small region, all fields: `--samples 2000` | 53.4, 52.1, 40.5 | 69.1, 76.8, 71.6 | 35.1, 37.5, 34.6 | | 1.39, 2.05 | 4 |
+| Small region, GT | 145, 168, 150 | 1,164, 1,337, 1,092 | 493, 666, 437 | 3,305, 3,341, 3,302 | 0.05, 0.35 | 2 |
+| Small genome, all fields: `--scan genome --sites 100000` | 1.2, 1.3, 1.5 | 4.2, 4.4, 4.4 | 1.6, 1.6, 2.3 | | 0.75, 2.6 | 2 |
+| Small genome, GT | 1.3, 1.5, 1.5 | 5.5, 5.7, 5.6 | 2.0, 1.9, 2.0 | | 0.75, 2.8 | 2 |
+
+Only the library's genome scans meet the target. Four times bcftools is 5.7 ns per cell, and the
+scan takes 13; decoding alone took 9.5 on this machine. A `view` of a region's GT is mostly the
+process's start and its connections.
+
+### T1b
+
+`peer_latency.py --machines 12 --batches 3 --samples 4096 --sites 48000 --no-vcztools
+--region-queries 30 --genome-queries 3`. With so few queries, p99 is the maximum.
+
+| Scan | p99, ms | bcftools, ms | Ratio | Target |
+|---|---|---|---|---|
+| Region | 170, 149, 152 | 185, 152, 147 | 0.92, 0.98, 1.04 | 0.5 |
+| Genome | 49, 32, 37 | 1,324, 1,141, 1,251 | 0.037, 0.028, 0.030 | 0.02 |
+
+bcftools reads the three batches in parallel, with 6 threads each, and does not merge them. Its
+genome time grows with the batch's cells, while ours is mostly start-up at 45,000 rows.
+
+### T2b and T6
+
+`single_scan.py --batches 1`, with `--samples 1024 --sites 1000000 --genes 6 --queries 5` for regions
+and `--samples 64 --sites 16000000 --genes 90 --queries 3` for the genome. The target is 0.8.
+
+| Scan | Useful MB/s | Lowest limit, MB/s | Ratio |
+|---|---|---|---|
+| Region, all fields | 1,490, 1,366, 1,423 | Disk: 2,613, 2,867, 2,707 | 0.57, 0.48, 0.53 |
+| Region, GT | 206, 219, 208 | Decoding: 1,364, 1,355, 1,705 | 0.15, 0.16, 0.12 |
+| Genome, all fields | 348, 382, 378 | Decoding: 1,240, 1,126, 1,251 | 0.28, 0.34, 0.30 |
+
+`ingest_speed.py --cells 3e8 --repeats 2 --samples 20000` gave 1.96, 2.00; 1.99, 2.10; and 1.97, 1.81
+times the speed of `bcftools view -Ob`, against a target of 2. An ingest took 2.25 to 2.59 s, 159 to
+171 ns of CPU per cell, and 4.3 to 4.6 GB.
