@@ -69,8 +69,8 @@ no write outside the range. So short tails need no padding. Lengths are cut to 6
 
 The RPC library context has a provider of its own, which offers part of the default provider's tables
 and replaces AES-128-GCM. It was read against provider-cipher(7), and intel-ipsec-mb's header and
-disassembly. One deviation stays: the manual lets a caller pass a null list to `get_ctx_params`, which
-the cipher would dereference. Only libssl uses this cipher, and no run has had it pass one.
+disassembly. The manual lets a caller pass a null list to `get_ctx_params`, which the cipher
+would have dereferenced. No run had libssl pass one; it is now accepted.
 
 | Rule | In the code |
 |---|---|

@@ -145,7 +145,7 @@ bool get_constant(OSSL_PARAM& parameter) {
 }
 
 int get_algorithm_parameters(OSSL_PARAM* parameters) {
-  for (; parameters->key != nullptr; ++parameters) {
+  for (; parameters != nullptr && parameters->key != nullptr; ++parameters) {
     if (!get_constant(*parameters)) return 0;
   }
   return 1;
