@@ -108,3 +108,26 @@ and `--samples 64 --sites 16000000 --genes 90 --queries 3` for the genome. The t
 `ingest_speed.py --cells 3e8 --repeats 2 --samples 20000` gave 1.96, 2.00; 1.99, 2.10; and 1.97, 1.81
 times the speed of `bcftools view -Ob`, against a target of 2. An ingest took 2.25 to 2.59 s, 159 to
 171 ns of CPU per cell, and 4.3 to 4.6 GB.
+
+## Final figures, AVX-512
+
+The development machine, a 32-core Zen 5, with nothing else running; the same code, and stores on a
+RAM disk. Medians of 3, in M cells per core-second, with the ratio to the best peer. The AVX2 columns
+are ratios.
+
+| Scan | `view` | Library | Best peer | `view`, AVX2 | Library, AVX2 |
+|---|---|---|---|---|---|
+| Region, all fields | 104 (70 to 113); 2.61 | 112 (99 to 124); 2.80 | bcftools 39.8 | 1.75 | 1.75 |
+| Region, GT | 587 (322 to 666); 0.17 | 3,220 (3,121 to 3,484); 0.95 | pgenlib 3,391 | 0.22 | 0.76 |
+| GT-only batch | 1,323 (1,271 to 2,579); 0.40 | 7,237 (6,513 to 7,375); 2.17 | pgenlib 3,338 | 0.70 | 1.69 |
+| Genome, all fields | 4.1 (3.7 to 4.8); 1.80 | 5.8 (5.7 to 6.3); 2.52 | bcftools 2.3 | 2.11 | 2.59 |
+| Genome, GT | 4.3 (3.8 to 4.8); 1.50 | 7.2 (7.2 to 7.8); 2.48 | bcftools 2.9 | 1.72 | 2.56 |
+| Small region, all fields | 57 (53 to 57); 1.98 | 109 (104 to 131); 3.79 | bcftools 28.6 | 1.40 | 2.46 |
+| Small region, GT | 104 (69 to 105); 0.04 | 1,082 (980 to 1,155); 0.47 | pgenlib 2,310 | 0.04 | 0.44 |
+| Small genome, all fields | 1.0 (0.8 to 1.0); 0.51 | 4.1 (4.0 to 4.2); 2.12 | bcftools 1.9 | 0.49 | 2.03 |
+| Small genome, GT | 0.9 (0.8 to 1.1); 0.38 | 5.3 (5.1 to 5.8); 2.30 | bcftools 2.3 | 0.41 | 2.22 |
+
+`view` is often slower with AVX-512 than with AVX2. It is the first reader of each round, so it
+probably pays for memory that the host has taken back; that was not checked.
+
+T1b, one run: regions 119 ms against 143, a ratio of 0.84; genomes 47 ms against 1,218, or 0.039.
