@@ -13,9 +13,10 @@ import time
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from concurrent_ingest import add_ingest_option, open_concurrently_loaded_store
 from fault.network import PacketFilter, enter_private_network
 from load_records import LoadResult
-from loaded_store import QUERY_MIX, LoadedStore, finish_load, make_parser, open_loaded_store
+from loaded_store import QUERY_MIX, LoadedStore, finish_load, make_parser
 
 from harness import Cluster
 
@@ -123,7 +124,8 @@ def merge_results(results: Sequence[LoadResult]) -> LoadResult:
 
 
 def measure_faults(arguments: argparse.Namespace, packet_filter: PacketFilter | None) -> None:
-    with open_loaded_store(arguments) as store:
+    with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
+        store.restart_nodes()
         run = TailLatencyRun(store, arguments.warmup_seconds, packet_filter)
         rate = arguments.rate
         if not rate:
@@ -141,6 +143,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
     parser.add_argument("--rate", type=float, default=0, help="queries/s; 0 for half of saturation")
     parser.add_argument("--warmup-seconds", type=float, default=15, help="load before each run")
+    add_ingest_option(parser)
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         packet_filter = None
