@@ -77,7 +77,7 @@ of the rest is the writer's merge of the site columns. Peak memory was 314 and 4
 
 ## Against the targets
 
-An otherwise idle 32-core AMD EPYC sandbox, commit 882383d. Medians of 3, with ranges.
+An otherwise idle 32-core AMD EPYC virtual machine, commit 882383d. Medians of 3, with ranges.
 
 ### Gain over the baseline
 

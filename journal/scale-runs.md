@@ -108,3 +108,59 @@ Regions then reached 2,429 MB/s, 0.77 of 1,000 × 3 MiB/s, with no failed scan. 
 the moment at which the last caps took effect were not read. The machines were released before the
 genome run had been checked: the 8 clients that had finished read 38 MB/s each, and none of the 16,170
 checked scans was wrong. Nor did this run confirm that the placement change ends the repeated rebalancing.
+
+## After the second pass over the read path
+
+Everything above is from commit 305747b or before. The runs below are at f78ff2c, unless stated.
+
+### 24 machines
+
+| Run | Region, 32 MiB/s | Genome | With 150 requests/s: region, genome |
+|---|---|---|---|
+| 09a1f5c | 0.95 | 0.46 and 0.50 at 32 MiB/s, bound by the clients; amplification 1.13 | 0.88, 0.45 |
+| f78ff2c, another seed | 0.92 | 0.92 at 12 MiB/s; amplification 1.05 | 0.87, 0.43 |
+
+The 1.13 came from false alarms of silence (`hedging.md`). In a profile of a client, a genome's 90 ns
+per row went to the driver's checksum (16%), storing rows and their pointers (22%) and the kernel (12%);
+the entropy stage was 3%. The second run's disk counters were not retrieved.
+
+At 09a1f5c, partitioning 3 of the 24 at half of saturation, with an ingest, doubled the read amplification
+to 3.1 and overloaded the cluster: p99 went from 1.1 s to 10.3 s. No scan failed.
+
+The recorder ran for 165 s through: power loss on 3 machines, one of which returned empty; a partition of 3
+voters from the other servers; a one-way partition of 3; a pause of 2; power loss on all 24; and power loss
+on 3 voters that all returned empty. Of 1,014 scans, 59 ingests and 29 withdrawals none failed, and the
+checker found no violation. The slowest took 9.3 s. An earlier run of the same schedule also had no failed
+command, but its machines were released before the checker had ended, so it counts for nothing.
+
+### 100 machines
+
+25 batches from 4 concurrent ingests moved no chunk, and the busiest disk read 1.04 to 1.09 times the mean.
+Regions gave 0.87 at 8 MiB/s, near the clients' links, and 0.89 at 6. That is about what the busiest disk and
+an amplification of 1.06 allow.
+
+T1 was 2.5, against 1.06 on 400 machines. That earlier figure was flattered by the clients' links. Here the
+disks were the limit, and planning no longer stalled. Every slow query had a degraded read:
+
+| With 3 destroyed | Slowest without a degraded read | With one | Mean MB read, without and with |
+|---|---|---|---|
+| One variant, all fields | 0.7 s | 4.1 s | 14, 20 |
+| Exon list, all fields | 1.3 s | 11.2 s | 112, 155 |
+| Region, all fields | 2.9 s | 10.5 s | 224, 232 |
+
+The ingest was meant to span the fault, and ended a second before it.
+
+### Why a few more bytes cost so much time
+
+They all come from one disk, that of the lost tile's counterpart. On 400 emulated disks with the default
+geometry, T1 was 14 to 18. A batch there has 3 or 4 tiles per sample group, so each counterpart serves
+over a quarter of all queries, at up to 18 times the bytes, and its queue grows until the repair ends.
+
+The test of that explanation was to cut the same cells into tiles an eighth as long, which spreads the
+lost tiles' counterparts over eight times as many disks. T1 fell to 1.9. Saturation also fell, from 51 to 38
+queries/s, so that run had a quarter less load. A full-size node has thousands of tiles, but a popular
+gene's tile still has one counterpart, and only that node's cache protects its disk.
+
+Not built, and the next things to try: rebuilding a position-major chunk at once and at scan priority when
+degraded reads ask for it, instead of after a grace period and at the background share; and letting the
+counterpart's node keep the decoded range.
