@@ -1,5 +1,6 @@
 """T10 for ingest: peak memory of client and servers at 10 times the sites, over that at 1 time."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 from ingest_runs import BenchmarkStore, make_parser, open_store
@@ -29,6 +30,15 @@ def measure_peaks(store: BenchmarkStore, cohort: Cohort, options: list[str]) -> 
     return peaks
 
 
+def print_peak_ratios(small_peaks: Mapping[str, float], large_peaks: Mapping[str, float]) -> None:
+    for kind, small_bytes in small_peaks.items():
+        large_bytes = large_peaks[kind]
+        print(
+            f"  {kind}: {small_bytes / 2**20:.0f} and {large_bytes / 2**20:.0f} MiB; "
+            f"ratio {large_bytes / small_bytes:.2f}"
+        )
+
+
 def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--samples", type=int, default=2000, help="samples of the batch")
@@ -43,12 +53,7 @@ def main() -> None:
             cohort = Cohort(arguments.samples, count, seed=arguments.seed)
             peaks.append(measure_peaks(store, cohort, options))
     print(f"{site_count // 10} and {site_count} sites, {' '.join(options)}")
-    for kind, small_bytes in peaks[0].items():
-        large_bytes = peaks[1][kind]
-        print(
-            f"  {kind}: {small_bytes / 2**20:.0f} and {large_bytes / 2**20:.0f} MiB; "
-            f"ratio {large_bytes / small_bytes:.2f}"
-        )
+    print_peak_ratios(*peaks)
 
 
 if __name__ == "__main__":

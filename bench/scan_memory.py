@@ -5,7 +5,7 @@ The nodes restart before each scan, with caches that the shorter scan already fi
 
 import statistics
 
-from ingest_memory import read_peak_memory
+from ingest_memory import print_peak_ratios, read_peak_memory
 from ingest_runs import measure_process
 from loaded_store import LoadedStore, make_parser, open_loaded_store
 
@@ -40,12 +40,7 @@ def main() -> None:
         for contig_count in CONTIG_COUNTS:
             regions = ",".join(f"chr{index + 1}" for index in range(contig_count))
             peaks.append(measure_peaks(store, ["-r", regions, *arguments.view_options.split()]))
-    for kind, short_bytes in peaks[0].items():
-        long_bytes = peaks[1][kind]
-        print(
-            f"{kind}: {short_bytes / 2**20:.0f} and {long_bytes / 2**20:.0f} MiB; "
-            f"ratio {long_bytes / short_bytes:.2f}"
-        )
+    print_peak_ratios(*peaks)
 
 
 if __name__ == "__main__":
