@@ -38,8 +38,7 @@ struct MeasuredBlock {
 /// Whether the output rows are one batch's rows, with its cells as they are stored. They are then
 /// converted by column: with one sample, an OutputRecord per row costs several times the decoding.
 inline bool returns_stored_rows(const ViewPlan& plan) {
-  return plan.batches.size() == 1 && plan.sample_order.empty() &&
-         !plan.options.is_non_reference_only;
+  return plan.keeps_stored_cells() && !plan.options.is_non_reference_only;
 }
 
 /// Errors: those of visit_block_records().

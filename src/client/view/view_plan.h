@@ -102,6 +102,8 @@ struct ViewPlan {
 
   /// Errors: kCorruption when no batch header defines the contig.
   Status check_contig_index(uint32_t snapshot_index) const;
+  /// Whether the output has one batch's cells in their stored order.
+  bool keeps_stored_cells() const { return batches.size() == 1 && sample_order.empty(); }
   InfoAction get_info_action(int32_t key_index) const {
     return find_info_action(info_actions, key_index);
   }
