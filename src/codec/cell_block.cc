@@ -2,13 +2,21 @@
 
 namespace fidelis {
 
-void CellBlock::allocate_rows() {
+size_t CellBlock::sum_cell_sizes() const {
   size_t size_bytes = 0;
   for (const FieldColumn& column : columns) {
     for (const FieldShape& shape : column.shapes) size_bytes += shape.get_cell_size();
   }
-  storage = Buffer::allocate(size_bytes * sample_count);
-  uint8_t* next_row = storage.data();
+  return size_bytes;
+}
+
+void CellBlock::allocate_rows() {
+  storage = Buffer::allocate(sum_cell_sizes() * sample_count);
+  assign_rows(storage.data());
+}
+
+void CellBlock::assign_rows(uint8_t* first_row) {
+  uint8_t* next_row = first_row;
   for (FieldColumn& column : columns) {
     column.rows.resize(site_count);
     for (uint32_t site = 0; site < site_count; ++site) {

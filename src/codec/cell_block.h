@@ -58,6 +58,10 @@ struct CellBlock {
 
   /// Points every row at uninitialized storage of the size that `shapes` and `sample_count` give.
   void allocate_rows();
+  /// Points the rows at consecutive bytes from `first_row` on, by field and then by site.
+  void assign_rows(uint8_t* first_row);
+  /// Returns the bytes of one sample's cells.
+  size_t sum_cell_sizes() const;
 };
 
 /// Returns a view of some samples of `cells`.

@@ -8,7 +8,7 @@ namespace fidelis {
 namespace {
 
 Buffer copy_rows(const CellBlock& cells) {
-  const Buffer bytes = Buffer::allocate(sum_cell_sizes(cells) * cells.sample_count);
+  const Buffer bytes = Buffer::allocate(cells.sum_cell_sizes() * cells.sample_count);
   uint8_t* end = bytes.data();
   for (const FieldColumn& column : cells.columns) {
     for (uint32_t site = 0; site < cells.site_count; ++site) {
@@ -17,16 +17,6 @@ Buffer copy_rows(const CellBlock& cells) {
     }
   }
   return bytes;
-}
-
-/// Points the rows of `cells` at a result of copy_rows().
-void assign_rows(uint8_t* row, CellBlock& cells) {
-  for (FieldColumn& column : cells.columns) {
-    for (const FieldShape& shape : column.shapes) {
-      column.rows.push_back(row);
-      row += shape.get_cell_size() * cells.sample_count;
-    }
-  }
 }
 
 /// `cells` already has the site count of all parts.
@@ -51,7 +41,8 @@ void InputSegment::add_block(AssembledBlock records, CellBlock cells) {
 }
 
 Status InputSegment::spill_block(CellBlock cells, SpillStore& store) {
-  SpillWriter writer = FIDELIS_TRY(store.create_writer(sum_cell_sizes(cells) * cells.sample_count));
+  SpillWriter writer =
+      FIDELIS_TRY(store.create_writer(cells.sum_cell_sizes() * cells.sample_count));
   std::vector<uint32_t> checksums(sample_group_starts_.size() - 1);
   for (size_t group = 0; group < checksums.size(); ++group) {
     const Buffer rows =
@@ -68,7 +59,7 @@ Status InputSegment::spill_block(CellBlock cells, SpillStore& store) {
 }
 
 Result<Buffer> InputSegment::load_rows(const Block& block, size_t sample_group) const {
-  const uint64_t sample_size_bytes = sum_cell_sizes(block.cells);
+  const uint64_t sample_size_bytes = block.cells.sum_cell_sizes();
   Buffer rows = FIDELIS_TRY(
       block.spilled_rows.load_range({sample_group_starts_[sample_group] * sample_size_bytes,
                                      get_sample_count(sample_group) * sample_size_bytes}));
@@ -92,19 +83,11 @@ Result<CellBlock> InputSegment::load_cells(size_t sample_group) const {
     }
     CellBlock part = block.cells;
     part.sample_count = cells.sample_count;
-    assign_rows(unused, part);
+    part.assign_rows(unused);
     append_sites(part, cells);
     unused = std::ranges::copy(FIDELIS_TRY(load_rows(block, sample_group)).get_span(), unused).out;
   }
   return cells;
-}
-
-size_t sum_cell_sizes(const CellBlock& cells) {
-  size_t size_bytes = 0;
-  for (const FieldColumn& column : cells.columns) {
-    for (const FieldShape& shape : column.shapes) size_bytes += shape.get_cell_size();
-  }
-  return size_bytes;
 }
 
 }  // namespace fidelis

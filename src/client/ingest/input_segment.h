@@ -51,7 +51,4 @@ class InputSegment {
   size_t memory_size_bytes_ = 0;
 };
 
-/// Returns the bytes of one sample's cells.
-size_t sum_cell_sizes(const CellBlock& cells);
-
 }  // namespace fidelis

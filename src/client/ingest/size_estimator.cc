@@ -1,7 +1,5 @@
 #include "client/ingest/size_estimator.h"
 
-#include "client/ingest/input_segment.h"
-
 namespace fidelis {
 namespace {
 
@@ -14,7 +12,7 @@ constexpr double kProbeRetention = 31.0 / 32;
 Result<uint64_t> SizeEstimator::estimate_size(const TileSchema& schema, const CellBlock& cells) {
   const size_t group_count = sample_group_starts_.size() - 1;
   // A site without cells still stores its allele count.
-  const auto sample_size_bytes = static_cast<double>(sum_cell_sizes(cells) + 1);
+  const auto sample_size_bytes = static_cast<double>(cells.sum_cell_sizes() + 1);
   if (part_count_ >= probe_count_ * kPartsPerProbe) {
     const size_t group = probe_count_++ % group_count;
     const uint32_t sample_count = sample_group_starts_[group + 1] - sample_group_starts_[group];
