@@ -4,9 +4,9 @@
 #include <atomic>
 #include <optional>
 
+#include "base/memory_budget.h"
 #include "client/ingest/ingest_attempt.h"
 #include "client/ingest/ingest_options.h"
-#include "client/ingest/memory_budget.h"
 #include "client/ingest/stripe_parity.h"
 #include "client/ingest/task_window.h"
 #include "storage/stripe_record.h"

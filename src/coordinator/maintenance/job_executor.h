@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/ingest/memory_budget.h"
+#include "base/memory_budget.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/maintenance/call_group.h"
 #include "coordinator/maintenance/maintenance_keys.h"

@@ -52,8 +52,11 @@ Reconciler::~Reconciler() {
 }
 
 Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusRequest& request) {
+  // While the etcd member restarts, the snapshot is empty and has revision 0.
+  int64_t min_revision = term_.revision;
   if (request.is_fresh()) {
     const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+    min_revision = snapshot->get_revision();
     if (snapshot->get_mod_revision(kMaintenanceLeaderKey) != term_.revision) {
       return make_error(ErrorCode::kUnavailable, "the maintenance leader has changed");
     }
@@ -65,8 +68,8 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   if (request.is_fresh() || !is_refreshed) {
     const uint64_t refresh = poller_.request_refresh();
     events_.post_event();
-    is_refreshed = round_condition_.wait_for(
-        lock, kRefreshTimeout, [&] { return poller_.get_completed_refresh() >= refresh; });
+    is_refreshed = wait_for_rounds(lock, kRefreshTimeout,
+                                   [&] { return poller_.get_completed_refresh() >= refresh; });
   }
   if (poller_.get_completed_refresh() == 0) {
     return make_error(ErrorCode::kUnavailable, "the maintenance leader is reading the inventories");
@@ -74,6 +77,11 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   if (request.waits_until_settled() && is_refreshed &&
       round_condition_.wait_for(lock, kSettleTimeout, [&] { return is_settled(); })) {
     grace_suspension_end_time_ = {};
+  }
+  if (snapshot_->get_revision() < min_revision) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the maintenance leader is behind: revision={}, expected at least {}",
+                      snapshot_->get_revision(), min_revision);
   }
 
   proto::ClusterStatus status;
@@ -88,6 +96,16 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   // A scan that follows a fresh status must find the chunks that it reports.
   if (request.is_fresh()) FIDELIS_TRY(context_.quorum.confirm_revision(revision));
   return status;
+}
+
+bool Reconciler::wait_for_rounds(std::unique_lock<std::mutex>& lock, Duration timeout,
+                                 const std::function<bool()>& condition) {
+  // In steps, so that a stall of this process uses up one step and not the whole timeout.
+  for (Duration remainder = timeout; remainder > Duration::zero();
+       remainder -= kIdleRoundInterval) {
+    if (round_condition_.wait_for(lock, kIdleRoundInterval, condition)) return true;
+  }
+  return false;
 }
 
 Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {

@@ -17,7 +17,8 @@ class Reconciler {
   Reconciler(const CoordinatorContext& context, LeaderTerm term, const MaintenanceConfig& config);
   ~Reconciler();
 
-  /// Leaves `scrub` empty. Errors: kUnavailable without etcd, or before the first round.
+  /// Leaves `scrub` empty. A fresh status has every change that was acknowledged before the call.
+  /// Errors: kUnavailable without etcd, or until a round has seen those changes.
   Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request);
 
   /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.
@@ -28,6 +29,8 @@ class Reconciler {
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
  private:
+  bool wait_for_rounds(std::unique_lock<std::mutex>& lock, Duration timeout,
+                       const std::function<bool()>& condition);
   void run_round(const std::vector<EventQueue::Event>& events);
   void apply_catalog_changes();
   void apply_node_changes(const proto::MaintenanceSettings& settings);
