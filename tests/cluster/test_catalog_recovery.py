@@ -1,6 +1,7 @@
 """The catalog after etcd has lost acknowledged keys."""
 
 import shutil
+import signal
 import subprocess
 
 import pytest
@@ -176,6 +177,27 @@ def test_recovery_survives_lost_quorum_and_a_crash(start_cluster, add_batch, tmp
     cluster.start_cluster("--no-wait")
     cluster.run_command("admin", "recover-catalog", "--timeout=120")
     assert (tmp_path / "recovery_before_end.hit").exists()
+    assert read_visible_state(cluster) == expected
+
+
+def test_delayed_copy_of_a_recovery_changes_nothing(start_cluster, add_batch, tmp_path):
+    cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
+    add_batch(cluster, "early")
+    cluster.run_command("freeze", "create", "first")
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.start_cluster()
+    (tmp_path / "recovery_before_fence").write_text("pause")
+    try:
+        cluster.run_command("admin", "recover-catalog")
+        assert (tmp_path / "recovery_before_fence.hit").exists()
+        cluster.run_command("withdraw", "--yes", "early_0")
+        add_batch(cluster, "late")
+        expected = read_visible_state(cluster)
+    finally:
+        cluster.signal_machines(cluster.get_machine_names(), signal.SIGCONT)
+    cluster.wait_for_chunks()
     assert read_visible_state(cluster) == expected
 
 

@@ -32,8 +32,13 @@ class CatalogRecovery {
     FIDELIS_TRY(tolerate_loss(check_survey_coverage(survey_, snapshot_, context_.registry)));
     const uint64_t last_sequence = std::max(snapshot_.get_last_sequence(), recorded_sequence);
     FIDELIS_TRY(read_events(last_sequence));
-    fence_revision_ = FIDELIS_TRY(etcd_.commit_transaction(
-        Transaction().put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
+    hit_failpoint("recovery_before_fence");
+    // A delayed copy of the request must not restore its snapshot over a later catalog.
+    fence_revision_ = snapshot_.get_mod_revision(kRecoveryKey);
+    fence_revision_ = FIDELIS_TRY(commit_fenced_transaction(
+        Transaction()
+            .require_revision(kHeadKey, snapshot_.get_mod_revision(kHeadKey))
+            .put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
     for (const proto::HeartbeatRequest& node : survey_.get_nodes()) {
       FIDELIS_TRY(
           put_value(make_node_key(node.node_id()), make_node_record(node).SerializeAsString()));
@@ -204,12 +209,16 @@ class CatalogRecovery {
 
   Status flush_writes() {
     pending_bytes_ = 0;
-    const Result<int64_t> revision = etcd_.commit_transaction(
-        std::exchange(pending_, {}).require_revision(kRecoveryKey, fence_revision_));
-    if (revision.has_code(ErrorCode::kConflict)) {
-      return make_error(ErrorCode::kFailedPrecondition, "another recovery has taken over");
-    }
-    return revision ? Status() : revision.get_error();
+    FIDELIS_TRY(commit_fenced_transaction(std::exchange(pending_, {})));
+    return {};
+  }
+
+  /// The other recovery is usually a copy of the same request, so the error is retryable.
+  Result<int64_t> commit_fenced_transaction(Transaction transaction) {
+    Result<int64_t> revision =
+        etcd_.commit_transaction(transaction.require_revision(kRecoveryKey, fence_revision_));
+    if (!revision.has_code(ErrorCode::kConflict)) return revision;
+    return make_error(ErrorCode::kUnavailable, "another recovery has taken over");
   }
 
   const CoordinatorContext& context_;
