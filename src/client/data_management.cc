@@ -20,12 +20,14 @@ Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal
                                          withdrawal.sample_names.end());
   request.set_batch_name(withdrawal.batch_name);
   request.set_is_dry_run(true);
-  const auto scope = FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
+  auto scope = FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
   if (withdrawal.is_dry_run) return scope;
   if (withdrawal.confirm_scope) FIDELIS_TRY(withdrawal.confirm_scope(scope));
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
-  return session.call_coordinator<proto::WithdrawResponse>(request);
+  // The response of a request that ran twice may be the second, which withdrew nothing.
+  FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
+  return scope;
 }
 
 }  // namespace fidelis
