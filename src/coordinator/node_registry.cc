@@ -58,7 +58,7 @@ void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heart
   const auto known = contacts_.find(heartbeat.node_id());
   if (known == contacts_.end() ||
       known->second.heartbeat.incarnation_id() == heartbeat.incarnation_id() ||
-      Clock::now() - known->second.time > liveness_timeout_ / 2) {
+      clock_.get_time() - known->second.time > liveness_timeout_ / 2) {
     store_contact(heartbeat);
   }
 }
@@ -66,7 +66,7 @@ void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heart
 void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
   Contact& contact = contacts_[heartbeat.node_id()];
   contact.heartbeat = heartbeat;
-  contact.time = Clock::now();
+  contact.time = clock_.get_time();
   if (!first_contact_time_) first_contact_time_ = contact.time;
 }
 
@@ -80,7 +80,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(snapshot->get_nodes().size());
   const std::lock_guard lock(mutex_);
-  const TimePoint now = Clock::now();
+  const TimePoint now = clock_.get_time();
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     NodeStatus& status = nodes.emplace_back();
     status.record = node.record;
@@ -96,7 +96,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
   const std::lock_guard lock(mutex_);
-  const TimePoint now = Clock::now();
+  const TimePoint now = clock_.get_time();
   for (const auto& [node_id, contact] : contacts_) {
     if (now - contact.time < liveness_timeout_) nodes.push_back(contact.heartbeat);
   }
@@ -105,7 +105,7 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
 
 Status NodeRegistry::check_first_contact() const {
   const std::lock_guard lock(mutex_);
-  if (first_contact_time_ && Clock::now() >= *first_contact_time_ + kFirstContactDuration)
+  if (first_contact_time_ && clock_.get_time() >= *first_contact_time_ + kFirstContactDuration)
     return {};
   return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
 }
@@ -122,7 +122,7 @@ void NodeRegistry::add_endpoints(
   // A coordinator that has just started reports every node as live, so that its clients do not
   // read from parity for no reason.
   const std::lock_guard lock(mutex_);
-  const TimePoint now = Clock::now();
+  const TimePoint now = clock_.get_time();
   for (proto::NodeEndpoint& endpoint : endpoints) {
     endpoint.set_is_live(get_silence_duration(endpoint.node_id(), now) < liveness_timeout_);
   }
@@ -140,7 +140,7 @@ void NodeRegistry::register_nodes() {
   Transaction transaction;
   {
     const std::lock_guard lock(mutex_);
-    const TimePoint now = Clock::now();
+    const TimePoint now = clock_.get_time();
     for (const auto& [node_id, contact] : contacts_) {
       const auto node = snapshot->get_nodes().find(node_id);
       const bool is_new = node == snapshot->get_nodes().end();

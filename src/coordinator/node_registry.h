@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/periodic_task.h"
+#include "base/running_clock.h"
 #include "catalog/catalog.h"
 #include "proto/coordinator.pb.h"
 
@@ -62,6 +63,8 @@ class NodeRegistry {
   Catalog& catalog_;
   const std::string cluster_id_;
   const Duration liveness_timeout_;
+  /// After a pause, a coordinator must not take every node for dead.
+  RunningClock clock_;
   mutable std::mutex mutex_;
   /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.
   std::optional<TimePoint> first_contact_time_;
