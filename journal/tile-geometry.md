@@ -66,6 +66,31 @@ The cost is that a region of this batch comes from 16 machines instead of 79. So
 
 The codec pads a tile to a multiple of 64 samples, so one group per machine gave 2,000 samples 24 tiles of 83, each as slow as 128. The default now takes more, narrower groups where that saves a tenth of the lanes: 32 tiles of 63. The sample-major bytes grew by 0.02%.
 
+## A tile for every machine
+
+On 400 machines, a batch of 2,048 samples by 200,000 sites had 96 tiles, and six such batches left 1.4
+tiles of a layout on each disk. The counterpart of a lost tile then carried several times the mean load,
+and T1 was 14 to 18 ([scale-runs.md](scale-runs.md)). These are the costs of shorter extents for that
+batch, on 24 machines. Amplification is bytes read ÷ useful bytes for 40 scans of one client.
+
+| Extent | Tiles | Stored ÷ one layout | Genome amplification | GT genome, kB | Region amplification | Lookup, kB |
+|---|---|---|---|---|---|---|
+| 128 KiB | About 100 | 2.130 | 1.086 | 48 | 1.120 | 2,087 |
+| 64 KiB | About 200 | 2.130 | 1.136 | 68 | 1.120 | 2,103 |
+| 32 KiB | About 400 | 2.123 | 1.200 | 95 | 1.133 | 2,100 |
+| 16 KiB | About 800 | 2.123 | 1.420 | 180 | 1.131 | 2,059 |
+
+Only genomes pay, for whole pages and for an index per tile. So a batch now aims at one tile per machine:
+
+1. Sample groups narrow first, down to 64 samples, which costs a genome nothing. The limit of 32 groups
+   remains only where full extents already reach every machine, so a full batch keeps 256 samples.
+2. Extents then shrink, down to 32 KiB and to tiles of 1 MiB.
+
+Two tiles per machine would have given this batch the 16 KiB at which T1 was 1.9. That was rejected: it
+would also shorten the extents of the targets' minimum store (5 batches of 1,024 samples by 2 M sites) on
+400 machines to 80 KiB, and a genome would miss T2. That store has 500 tiles per batch and is unchanged.
+Tiles under 64 samples were rejected too, because the codec pads them to 64.
+
 ## Not done
 
 A batch of GT with fewer than about 4,000 samples has a site chunk larger than its tiles at any width, and pays that parity until it has 17 site groups. Splitting the site chunk over several slots would remove it.

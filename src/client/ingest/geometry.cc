@@ -10,8 +10,10 @@ constexpr double kMinDefaultSamplesPerTile = 64;
 /// Uncompressed bytes per site and tile. Below this, what each tile stores per site outweighs the
 /// cells, so GT alone keeps 256 samples per tile.
 constexpr double kMinTileRowBytes = 768;
-/// Later batches spread a region over the remaining machines.
-constexpr uint32_t kMaxSpreadGroupCount = 32;
+/// Enough for a batch whose site groups reach every machine. Later batches spread each region.
+constexpr uint32_t kLongBatchSpreadGroupCount = 32;
+/// About the compressed BCF of one sample that fills an extent of the largest default size.
+constexpr uint64_t kInputBytesPerFullExtent = uint64_t{3} << 20;
 /// A smaller input is read faster from few large chunks than from many machines.
 constexpr uint64_t kMinSpreadInputBytes = uint64_t{16} << 20;
 
@@ -23,6 +25,10 @@ constexpr uint32_t kMaxWidenedSamplesPerTile = 2048;
 constexpr double kMaxDefaultExtentBytes = 1 << 20;
 /// Shorter extents lose more than 3% of a sample scan to whole-page reads.
 constexpr double kMinSpreadExtentBytes = 128 << 10;
+/// A batch with fewer tiles than machines puts much of the load on few disks, above all on the
+/// counterparts of lost tiles. It gets shorter extents, down to these sizes of extent and tile.
+constexpr double kMinCoveringExtentBytes = 32 << 10;
+constexpr double kMinCoveringTileBytes = 1 << 20;
 /// Smaller tiles lose more to indexes and page padding than a full stripe saves in parity.
 constexpr double kMinTileBytes = 64 << 10;
 
@@ -69,6 +75,16 @@ uint32_t choose_widened_group_count(const GeometryParameters& parameters) {
          1;
 }
 
+/// Returns the number of sample groups that gives each machine a tile. Narrow tiles reach more
+/// machines without the read amplification of short extents.
+uint32_t choose_spread_group_count(const GeometryParameters& parameters) {
+  const uint64_t site_group_count =
+      std::max<uint64_t>(1, parameters.input_size_bytes.value_or(UINT64_MAX) /
+                                (kInputBytesPerFullExtent * parameters.sample_count));
+  return std::max<uint32_t>(std::min(parameters.machine_count, kLongBatchSpreadGroupCount),
+                            parameters.machine_count / site_group_count);
+}
+
 uint32_t choose_group_count(const GeometryParameters& parameters) {
   const uint32_t sample_count = parameters.sample_count;
   if (parameters.samples_per_tile != 0)
@@ -84,8 +100,8 @@ uint32_t choose_group_count(const GeometryParameters& parameters) {
       static_cast<uint32_t>(sample_count * std::min(1 / kMinDefaultSamplesPerTile,
                                                     parameters.cell_size_bytes / kMinTileRowBytes));
   return fit_count_to_vectors(
-      sample_count, std::max(group_count, std::min({parameters.machine_count, kMaxSpreadGroupCount,
-                                                    max_spread_count})));
+      sample_count,
+      std::max(group_count, std::min(choose_spread_group_count(parameters), max_spread_count)));
 }
 
 }  // namespace
@@ -111,10 +127,15 @@ double SiteGroupCutter::choose_group_size(double batch_size_bytes) const {
   const double min_count = std::ceil(batch_size_bytes / max_group_bytes);
   const double spread_count = std::min<double>(
       parameters_.machine_count, batch_size_bytes / (kMinSpreadExtentBytes * sample_count));
+  const double covering_count =
+      std::min({parameters_.machine_count / sample_group_count_,
+                batch_size_bytes / (kMinCoveringExtentBytes * sample_count),
+                batch_size_bytes / (kMinCoveringTileBytes * sample_group_count_)});
   const double stripe_filling_count =
       std::min(static_cast<double>(parameters_.data_slot_count), batch_size_bytes / kMinTileBytes) /
       sample_group_count_;
-  const double count = std::floor(std::max({1.0, min_count, spread_count, stripe_filling_count}));
+  const double count =
+      std::floor(std::max({1.0, min_count, spread_count, covering_count, stripe_filling_count}));
   return batch_size_bytes / fit_count_to_stripes(count, std::max(min_count, count * 0.7),
                                                  sample_group_count_, parameters_.data_slot_count);
 }

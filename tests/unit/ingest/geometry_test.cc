@@ -73,6 +73,24 @@ TEST(Geometry, SmallBatchSpreadsOverTheMachinesInBothDirections) {
   EXPECT_LE(std::ranges::max(extent_sizes), 1.03 * std::ranges::min(extent_sizes));
 }
 
+TEST(Geometry, WideBatchOnALargeClusterGetsNarrowTilesFirst) {
+  constexpr uint64_t kInputBytes = 12000 * kMebibyte;
+  const GeometryParameters parameters = make_parameters(20480, 400, kInputBytes);
+  EXPECT_EQ(choose_sample_groups(parameters).size() - 1, 320);
+  EXPECT_GE(std::ranges::min(cut_batch(parameters, kInputBytes, 400)), 128 << 10);
+}
+
+TEST(Geometry, ExtentsShrinkUntilEachMachineHasATile) {
+  const auto count_site_groups = [](uint32_t machine_count) {
+    constexpr uint64_t kInputBytes = 2500 * kMebibyte;
+    return cut_batch(make_parameters(2048, machine_count, kInputBytes), kInputBytes, 800).size();
+  };
+  // The batch has 32 sample groups, and 416 KiB per sample.
+  EXPECT_NEAR(count_site_groups(32), 3, 1);
+  EXPECT_NEAR(count_site_groups(256), 8, 1);
+  EXPECT_NEAR(count_site_groups(1000), 13, 1);
+}
+
 TEST(Geometry, GenotypesAloneKeepFullSampleGroups) {
   GeometryParameters parameters = make_parameters(2048, 24, 9000 * kMebibyte);
   parameters.cell_size_bytes = 2;
