@@ -15,6 +15,9 @@ from typing import Any
 
 from harness import Cluster, get_program_path, run_program, wait_until
 
+# A gene that every cohort has.
+REGION = ("-r", "chr17:43000001-43200000")
+
 
 @dataclass(frozen=True)
 class ProcessUsage:
@@ -22,6 +25,10 @@ class ProcessUsage:
     cpu_seconds: float
     system_seconds: float
     peak_memory_bytes: int
+
+    def format_usage(self) -> str:
+        memory = f"{self.peak_memory_bytes / 2**20:.0f} MiB"
+        return f"{self.seconds:.2f} s, {self.cpu_seconds:.2f} CPU s, peak memory {memory}"
 
 
 def measure_process(
@@ -74,24 +81,34 @@ class BenchmarkStore:
         stats_path = self.directory / "stats.json"
         usage = self.measure_command("ingest", "--batch=a", "--stats", stats_path, *options, path)
         yield usage, json.loads(stats_path.read_text())
+        self.delete_batch()
+
+    def delete_batch(self) -> None:
+        """Also resumes maintenance, which deletes the chunks."""
         self.cluster.run_command("withdraw", "--yes", "--batch=a")
+        self.cluster.run_command("admin", "resume-maintenance")
         self.cluster.wait_for_chunks()
         wait_until(
             lambda: not any(self.cluster.directory.glob("machines/*/chunks/**/*.chunk")),
             timeout=600,
         )
 
+    def check_view(self, expected_digest: int, *view_options: object) -> None:
+        """Raises RuntimeError unless `view` returns records with `expected_digest`."""
+        command = [get_program_path(), "view", "-Ou", *view_options]
+        digest = compute_record_digest(command, self.cluster.environment)
+        if digest != expected_digest:
+            raise RuntimeError(f"view {view_options}: {digest=} differs from {expected_digest=}")
+
     def check_batch(self, path: Path, *view_options: object) -> None:
         """Raises RuntimeError unless the store returns the records of `path`, as BCF."""
-        digests = [
-            compute_record_digest(command, self.cluster.environment)
-            for command in (
-                [get_program_path(), "view", "-Ou", *view_options],
-                ["bcftools", "view", "--threads=8", "-Ou", path],
-            )
-        ]
-        if digests[0] != digests[1]:
-            raise RuntimeError(f"view {view_options} differs from {path}")
+        self.check_view(compute_input_digest(path), *view_options)
+
+
+def compute_input_digest(path: Path, *selection: object) -> int:
+    """`selection` has options of `bcftools view`."""
+    command = ["bcftools", "view", "--threads=8", "-Ou", *selection, path]
+    return compute_record_digest(command, os.environ)
 
 
 def compute_record_digest(command: Sequence[object], environment: Mapping[str, str]) -> int:

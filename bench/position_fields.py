@@ -4,11 +4,9 @@ import hashlib
 import json
 from pathlib import Path
 
-from ingest_runs import BenchmarkStore, make_parser, open_store
+from ingest_runs import REGION, BenchmarkStore, make_parser, open_store
 
 from harness import Cohort, run_program
-
-REGION = ("-r", "chr17:43000001-43200000")
 
 
 def list_queries(path: Path, cohort: Cohort) -> dict[str, tuple[str, ...]]:

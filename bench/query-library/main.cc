@@ -1,9 +1,11 @@
 // Times one query through the C++ library, for bench/query_interfaces.py. Each line on stdin runs
-// it once and prints the seconds, so that the caller can alternate with other interfaces.
+// it once and prints the seconds, so that the caller can alternate with other interfaces. With
+// --ingest it stores one batch through the library instead, for bench/ingest_speed.py.
 #include <CLI/CLI.hpp>
 #include <iostream>
 
 #include "client/arrays/array_scan.h"
+#include "client/ingest/ingester.h"
 #include "client/selection/selection.h"
 
 namespace fidelis {
@@ -13,6 +15,7 @@ struct Arguments {
   Selection selection;
   ViewOptions view{.includes_info = false};
   unsigned thread_count = get_cpu_count();
+  IngestOptions ingest;
 };
 
 Status run_query(const View& view, ThreadPool& pool, const std::string& mode) {
@@ -22,9 +25,7 @@ Status run_query(const View& view, ThreadPool& pool, const std::string& mode) {
   return {};
 }
 
-Status run_queries(const Arguments& arguments) {
-  const std::shared_ptr<Session> session = FIDELIS_TRY(Session::create_session(
-      FIDELIS_TRY(SessionConfig::load_file("")), choose_io_thread_count(arguments.thread_count)));
+Status run_queries(const std::shared_ptr<Session>& session, const Arguments& arguments) {
   const auto pool = std::make_shared<ThreadPool>(arguments.thread_count);
   ScanClient client(session, {.thread_pool = pool});
   for (std::string mode; std::getline(std::cin, mode);) {
@@ -34,6 +35,15 @@ Status run_queries(const Arguments& arguments) {
         run_query(FIDELIS_TRY(open_view(client, std::move(request), arguments.view)), *pool, mode));
     std::cout << get_elapsed_seconds(start) << std::endl;
   }
+  return {};
+}
+
+Status run_benchmark(Arguments arguments) {
+  const std::shared_ptr<Session> session = FIDELIS_TRY(Session::create_session(
+      FIDELIS_TRY(SessionConfig::load_file("")), choose_io_thread_count(arguments.thread_count)));
+  if (arguments.ingest.paths.empty()) return run_queries(session, arguments);
+  arguments.ingest.thread_count = arguments.thread_count;
+  FIDELIS_TRY(Ingester(session, std::move(arguments.ingest)).ingest_batch());
   return {};
 }
 
@@ -47,8 +57,10 @@ int main(int argument_count, char** values) {
   application.add_option("--samples", arguments.selection.sample_names)->delimiter(',');
   application.add_option("--fields", arguments.view.field_names)->delimiter(',');
   application.add_option("--threads", arguments.thread_count);
+  application.add_option("--ingest", arguments.ingest.paths, "Files of the batch to store");
+  application.add_option("--batch", arguments.ingest.batch_name, "Name of that batch");
   CLI11_PARSE(application, argument_count, values);
-  const fidelis::Status status = fidelis::run_queries(arguments);
+  const fidelis::Status status = fidelis::run_benchmark(std::move(arguments));
   if (!status) std::cerr << status.get_error().message << '\n';
   return status ? 0 : 1;
 }
