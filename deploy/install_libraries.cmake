@@ -11,8 +11,4 @@ foreach(library IN LISTS libraries)
        FILES ${library_file})
   list(APPEND library_files ${library_file})
 endforeach()
-# One header of each library that is compiled into the program.
-set(headers CLI/CLI.hpp boost/version.hpp google/protobuf/message.h intel-ipsec-mb.h
-    nlohmann/json.hpp spdlog/spdlog.h toml++/toml.h)
-list(TRANSFORM headers PREPEND /usr/include/)
-install_licenses(${library_files} ${headers})
+install_licenses(share/licenses ${library_files} ${compiled_headers})

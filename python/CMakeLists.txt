@@ -14,3 +14,5 @@ nanobind_add_module(fidelis_python NOMINSIZE NB_SUPPRESS_WARNINGS ${source_files
 target_link_libraries(fidelis_python PRIVATE fidelis_client)
 set_target_properties(fidelis_python PROPERTIES OUTPUT_NAME _native)
 install(TARGETS fidelis_python LIBRARY DESTINATION fidelis COMPONENT python)
+install(SCRIPT ${PROJECT_SOURCE_DIR}/deploy/install_licenses.cmake COMPONENT python)
+install(CODE "install_licenses(fidelis/licenses \${compiled_headers})" COMPONENT python)
