@@ -11,8 +11,10 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-/// After this process was itself paused, its timers fire before it has read its sockets.
-constexpr Duration kConfirmationDelay = 100ms;
+constexpr Duration kSilenceCheckInterval = 100ms;
+/// A check that is later than this shows that the I/O thread has stalled, alone or with its process
+/// or machine. It has read nothing meanwhile, so the rest of the delay is not the server's silence.
+constexpr Duration kMaxCheckDelay = 50ms;
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
     if (error) return;
     self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
   });
-  if (!is_watching_silence_) watch_silence(silence_timeout_, false);
+  if (stall_start_.load() == TimePoint::max()) watch_silence();
   if (!channel_) open_channel();
   if (channel_) channel_->send_frame(std::move(request));
 }
@@ -62,8 +64,10 @@ void ClientConnection::stop_connection() {
 }
 
 Duration ClientConnection::get_silence_duration() const {
-  const TimePoint start = silence_start_;
-  return start == TimePoint::max() ? Duration::zero() : Clock::now() - start;
+  // In this order, a concurrent check_silence() can only shorten the result.
+  const TimePoint now = Clock::now();
+  const TimePoint end = std::min(now, stall_start_.load());
+  return end - std::min(end, silence_start_.load());
 }
 
 Status ClientConnection::handle_handshake(const PeerIdentity& peer) {
@@ -134,18 +138,24 @@ void ClientConnection::finish_call(uint64_t call_id, Result<Reply<Buffer>> reply
   call.mapped().callback(std::move(reply));
 }
 
-void ClientConnection::watch_silence(Duration delay, bool is_confirmation) {
-  is_watching_silence_ = true;
-  silence_timer_.expires_after(delay);
-  silence_timer_.async_wait([self = shared_from_this(), is_confirmation](error_code) {
-    self->is_watching_silence_ = false;
-    if (self->pending_calls_.empty()) return;
-    const Duration remaining = self->silence_timeout_ - self->get_silence_duration();
-    if (remaining > Duration::zero()) return self->watch_silence(remaining, false);
-    if (!is_confirmation) return self->watch_silence(kConfirmationDelay, true);
-    self->fail_connection(make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
-                                     convert_to_seconds(self->silence_timeout_)));
-  });
+void ClientConnection::watch_silence() {
+  silence_timer_.expires_after(kSilenceCheckInterval);
+  stall_start_ = silence_timer_.expiry() + kMaxCheckDelay;
+  silence_timer_.async_wait([self = shared_from_this()](error_code) { self->check_silence(); });
+}
+
+void ClientConnection::check_silence() {
+  if (pending_calls_.empty()) {
+    stall_start_ = TimePoint::max();
+    return;
+  }
+  const TimePoint now = Clock::now();
+  const Duration silence = get_silence_duration();
+  if (now > stall_start_.load()) silence_start_ = now - silence;
+  watch_silence();
+  if (silence < silence_timeout_) return;
+  fail_connection(make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
+                             convert_to_seconds(silence_timeout_)));
 }
 
 }  // namespace fidelis

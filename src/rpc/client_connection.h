@@ -41,7 +41,8 @@ class ClientConnection : public Channel::Listener,
   void connect_to_endpoints(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
   void fail_connection(const Error& error);
   void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
-  void watch_silence(Duration delay, bool is_confirmation);
+  void watch_silence();
+  void check_silence();
 
   boost::asio::io_context& context_;
   const std::shared_ptr<TlsContext> tls_;
@@ -52,7 +53,8 @@ class ClientConnection : public Channel::Listener,
   std::map<uint64_t, PendingCall> pending_calls_;
   /// When the server last sent something or a call began to wait; max() when none waits.
   std::atomic<TimePoint> silence_start_ = TimePoint::max();
-  bool is_watching_silence_ = false;
+  /// From when the next silence check is overdue; max() when none is scheduled.
+  std::atomic<TimePoint> stall_start_ = TimePoint::max();
   bool is_stopped_ = false;
 };
 

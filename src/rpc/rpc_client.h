@@ -77,6 +77,7 @@ class RpcClient {
 
   /// Returns for how long `address` has sent nothing although calls are pending, else zero. A
   /// live peer sends keepalives even while its disk is busy, so this tells paused from slow.
+  /// A stall of this process adds at most 150 ms.
   Duration get_silence_duration(const std::string& address) const;
 
   template <typename Response>

@@ -180,6 +180,21 @@ TEST_F(RpcTest, SilentServerIsUnavailable) {
   EXPECT_THAT(reply.get_error().message, HasSubstr("no response"));
 }
 
+TEST_F(RpcTest, StallOfTheClientIsNotSilenceOfTheServer) {
+  const auto client = create_client();
+  client->submit_call<proto::Empty>(address_, HoldRequest());
+  std::latch done(1);
+  client->start_call<EchoRequest>(address_, EchoRequest(), {}, [&](const auto&) {
+    // The sleeps stall the connection's I/O thread.
+    std::this_thread::sleep_for(200ms);
+    const Duration silence = client->get_silence_duration(address_);
+    std::this_thread::sleep_for(10ms);
+    EXPECT_EQ(client->get_silence_duration(address_), silence);
+    done.count_down();
+  });
+  done.wait();
+}
+
 TEST_F(RpcTest, ClientReconnectsAfterServerRestart) {
   const auto client = create_client();
   auto pending = client->submit_call<proto::Empty>(address_, HoldRequest());
