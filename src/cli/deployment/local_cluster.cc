@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/running_clock.h"
 #include "base/text.h"
 #include "cli/deployment/cluster_readiness.h"
 #include "cli/deployment/local_layout.h"
@@ -105,19 +106,20 @@ class ServerLauncher {
   Status wait_until_ready(double timeout_seconds) {
     const auto session = FIDELIS_TRY(
         Session::create_session(FIDELIS_TRY(SessionConfig::load_file(root_ / "client.toml"))));
-    const TimePoint start_time = Clock::now();
-    TimePoint spawn_time = start_time;
+    const RunningClock clock;
+    const TimePoint start_time = clock.get_time();
+    TimePoint spawn_time = Clock::now();
     const std::vector<ServerProcess> awaited_servers = list_unpaused_servers();
     while (true) {
+      const Duration elapsed_time = clock.get_time() - start_time;
       const Status status = check_cluster_readiness(*session, awaited_servers);
       if (status) return {};
-      if (status.has_code(ErrorCode::kFailedPrecondition) &&
-          Clock::now() > start_time + kRecoveryWarningDelay) {
+      if (status.has_code(ErrorCode::kFailedPrecondition) && elapsed_time > kRecoveryWarningDelay) {
         print_diagnostic("warning: the processes run, but the catalog does not serve: {}\n",
                          status.get_error().message);
         return {};
       }
-      if (get_elapsed_seconds(start_time) > timeout_seconds) {
+      if (convert_to_seconds(elapsed_time) > timeout_seconds) {
         return status.get_error().add_context(
             fmt::format("the cluster is not ready after {} s (see {})", timeout_seconds,
                         (root_ / "logs").string()));

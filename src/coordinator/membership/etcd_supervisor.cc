@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <condition_variable>
+#include <optional>
 #include <thread>
 
 #include "base/files.h"
@@ -46,9 +47,7 @@ struct EtcdSupervisor::State {
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
     const uint64_t epoch = directory->get_membership().epoch();
     if (is_member_corrupt) member.replace_corrupt_data(reports);
-    const bool can_form_quorum = member.try_start(reports);
-    if (can_form_quorum || epoch != assessed_epoch) quorum_possible_time = Clock::now();
-    assessed_epoch = epoch;
+    record_assessment(epoch, member.try_start(reports));
     const auto has_more_changes = replacer->reconcile_members(admin);
     if (!has_more_changes) {
       log_info("cannot change the etcd members yet: {}", has_more_changes.get_error().message);
@@ -60,10 +59,19 @@ struct EtcdSupervisor::State {
            (own_report.has_leader() && has_more_changes && !*has_more_changes);
   }
 
+  /// Only the time between two rounds that both found too few logs counts towards a reset: a round
+  /// that is late, behind a slow disk or a pause, says nothing about the peers.
+  void record_assessment(uint64_t epoch, bool can_form_quorum) {
+    const TimePoint now = directory->get_time();
+    if (can_form_quorum || epoch != assessed_epoch) log_shortage_start_time.reset();
+    if (!can_form_quorum && !log_shortage_start_time) log_shortage_start_time = now;
+    is_reset_due = now - log_shortage_start_time.value_or(now) > kResetDelay;
+    assessed_epoch = epoch;
+  }
+
   /// False from the moment that another coordinator's reset is heard of.
   bool needs_reset() const {
-    return directory->get_membership().epoch() == assessed_epoch &&
-           Clock::now() - quorum_possible_time.load() > kResetDelay;
+    return directory->get_membership().epoch() == assessed_epoch && is_reset_due;
   }
 
   EtcdConfig config;
@@ -71,7 +79,8 @@ struct EtcdSupervisor::State {
   std::unique_ptr<VoterReplacer> replacer;
   /// Without a leader, a standby may hold a newer membership than any member that answers.
   bool has_seen_leader = false;
-  std::atomic<TimePoint> quorum_possible_time = Clock::now();
+  std::optional<TimePoint> log_shortage_start_time;
+  std::atomic<bool> is_reset_due = false;
   std::atomic<uint64_t> assessed_epoch = 0;
   std::atomic<TimePoint> urgency_deadline;
   std::atomic<bool> is_member_corrupt = false;

@@ -158,7 +158,7 @@ void PeerDirectory::record_report(const Report& report) {
   merge_cold_start(report, own_report_);
   PeerState& peer = peers_[report.candidate().supervisor_address()];
   peer.report = report;
-  peer.report_time = Clock::now();
+  peer.report_time = get_time();
   if (report.has_leader()) peer.healthy_time = peer.report_time;
   if (!find_member(own_report_.membership(), report.candidate().supervisor_address())) {
     peer.standby_time = peer.report_time;

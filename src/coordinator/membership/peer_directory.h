@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/running_clock.h"
 #include "catalog/revision_quorum.h"
 #include "coordinator/membership/etcd_config.h"
 #include "proto/membership.pb.h"
@@ -14,6 +15,7 @@
 
 namespace fidelis {
 
+/// The times are those of PeerDirectory::get_time().
 struct PeerState {
   proto::SupervisorReport report;
   TimePoint report_time;
@@ -48,6 +50,8 @@ class PeerDirectory {
 
   /// Every supervisor that has been heard from, this one included, by supervisor address.
   std::map<std::string, PeerState> list_peers() const;
+  /// Excludes stalls of this process, during which it cannot hear from a peer.
+  TimePoint get_time() const { return clock_.get_time(); }
 
  private:
   explicit PeerDirectory(const EtcdConfig& config);
@@ -56,6 +60,7 @@ class PeerDirectory {
   void save_membership();
 
   const EtcdConfig& config_;
+  RunningClock clock_;
   mutable std::mutex mutex_;
   proto::SupervisorReport own_report_;
   /// Zero for the initial membership.

@@ -12,15 +12,13 @@ constexpr Duration kReportLifetime = 3s;
 /// A learner may have to fetch a snapshot of several gigabytes.
 constexpr Duration kLearnerTimeout = 10min;
 
-bool is_recent(TimePoint time) { return Clock::now() - time < kReportLifetime; }
-
 }  // namespace
 
 Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   const proto::SupervisorReport own_report = directory_.get_own_report();
   if (!own_report.has_leader()) {
     const std::lock_guard lock(mutex_);
-    observation_start_ = Clock::now();
+    observation_start_ = directory_.get_time();
   }
   if (!own_report.is_leader()) {
     FIDELIS_TRY(adopt_unsupervised_leadership(admin));
@@ -51,7 +49,7 @@ Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
   });
   if (successor == members.end() || std::ranges::any_of(members, &MemberHealth::is_leader) ||
       successor->member.candidate().supervisor_address() != config_.supervisor_address) {
-    supervised_time_ = Clock::now();
+    supervised_time_ = directory_.get_time();
   }
   if (is_recent(supervised_time_)) return {};
   const MemberStatus status = FIDELIS_TRY(admin.get_status(config_.client_address));
@@ -78,6 +76,10 @@ int VoterReplacer::count_healthy_voters() const {
       [](const auto& health) { return health.is_healthy && !health.member.is_learner(); }));
 }
 
+bool VoterReplacer::is_recent(TimePoint time) const {
+  return directory_.get_time() - time < kReportLifetime;
+}
+
 VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
   const proto::Membership membership = directory_.get_membership();
   auto peers = directory_.list_peers();
@@ -96,12 +98,13 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
     const PeerState& peer = peers[member.candidate().supervisor_address()];
     const bool is_reachable = is_recent(peer.report_time);
     const Duration unhealthy_duration =
-        Clock::now() - std::max(peer.healthy_time, observation_start_);
+        directory_.get_time() - std::max(peer.healthy_time, observation_start_);
     const bool is_healthy = is_reachable && peer.report.has_leader();
     const bool has_timed_out =
         member.is_learner()
             ? !is_reachable ||
-                  Clock::now() - std::max(peer.standby_time, observation_start_) > kLearnerTimeout
+                  directory_.get_time() - std::max(peer.standby_time, observation_start_) >
+                      kLearnerTimeout
             : unhealthy_duration > timeout;
     assessment.members.push_back(
         {.member = member,

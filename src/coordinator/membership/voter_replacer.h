@@ -30,6 +30,7 @@ class VoterReplacer {
     std::vector<proto::Candidate> standbys;
   };
 
+  bool is_recent(TimePoint time) const;
   Assessment assess_candidates() const;
   Status adopt_unsupervised_leadership(EtcdAdmin& admin);
   Status publish_members(EtcdAdmin& admin);
@@ -39,11 +40,11 @@ class VoterReplacer {
   const EtcdConfig& config_;
   PeerDirectory& directory_;
   /// When this supervisor last had no reason to take the leadership.
-  TimePoint supervised_time_ = Clock::now();
+  TimePoint supervised_time_ = directory_.get_time();
   mutable std::mutex mutex_;
   std::set<std::string> drained_machines_;
   /// No member counts as unhealthy from before this: an outage of the quorum is not its fault.
-  TimePoint observation_start_ = Clock::now();
+  TimePoint observation_start_ = directory_.get_time();
 };
 
 }  // namespace fidelis
