@@ -191,7 +191,8 @@ def test_member_with_a_corrupt_database_serves_nothing_wrong_and_is_replaced(clu
     cluster.ingest_batch("only", write_small_vcf(tmp_path / "batch.vcf", ["sample"]))
     cluster.run_command("freeze", "create", "intact-name")
     path = cluster.get_machine_directory(RETURNING) / "etcd/member/snap/db"
-    # etcd flushes its database when it ends in order, and does not replay those entries.
+    # etcd flushes its database periodically, and does not replay those entries.
+    wait_until(lambda: b"intact-name" in path.read_bytes())
     end_servers(cluster, [RETURNING], "coordinator", signal.SIGTERM)
     wait_until(lambda: RETURNING not in list_etcd_machines(cluster))
     content = path.read_bytes()
