@@ -27,7 +27,8 @@ LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener l
       task_(kProbeInterval, [this] { run_election(); }) {}
 
 bool LeaderElection::is_leader_healthy() const {
-  return context_.catalog.get_epoch() && Clock::now() < quorum_time_.load() + kMaxQuorumSilence;
+  return context_.catalog.get_epoch() &&
+         clock_.get_time() < quorum_time_.load() + kMaxQuorumSilence;
 }
 
 void LeaderElection::run_election() {
@@ -36,7 +37,8 @@ void LeaderElection::run_election() {
   const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
   if (term_revision_ != 0) has_reached_successor_ = false;
   set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
-  if (term_revision_ != 0 && context_.catalog.synchronize_snapshot()) quorum_time_ = Clock::now();
+  if (term_revision_ != 0 && context_.catalog.synchronize_snapshot())
+    quorum_time_ = clock_.get_time();
   if (term_revision_ != 0 || snapshot->get_revision() == 0) return;
   if (!has_leader_failed(leader, leader_revision)) return;
 
@@ -68,7 +70,7 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
 void LeaderElection::set_term(int64_t revision) {
   const int64_t previous_revision = std::exchange(term_revision_, revision);
   if (previous_revision == revision) return;
-  quorum_time_ = revision != 0 ? Clock::now() : TimePoint::min();
+  quorum_time_ = revision != 0 ? clock_.get_time() : TimePoint::min();
   if (previous_revision != 0) {
     log_info("no longer the maintenance leader: term_revision={}", previous_revision);
     listener_(std::nullopt);

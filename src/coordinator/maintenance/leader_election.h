@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/periodic_task.h"
+#include "base/running_clock.h"
 #include "coordinator/coordinator_context.h"
 #include "coordinator/maintenance/maintenance_keys.h"
 
@@ -39,6 +40,8 @@ class LeaderElection {
   bool has_reached_successor_ = true;
   int64_t probed_revision_ = 0;
   unsigned failed_probe_count_ = 0;
+  /// A pause of the whole machine must not end the term of a leader that answers again.
+  RunningClock clock_;
   /// When this process, as the leader, last reached etcd's quorum.
   std::atomic<TimePoint> quorum_time_ = TimePoint::min();
   PeriodicTask task_;
