@@ -39,13 +39,14 @@ Result<asio::ssl::context> load_tls_context(const TlsFiles& tls) {
 }  // namespace
 
 /// Each operation runs the connection's own io_context until it completes or is interrupted. A
-/// connection is unusable after an error.
+/// connection is unusable after an error. Deadlines are times of `clock`.
 class HttpsClient::Connection {
  public:
   using ResponseParser = http::response_parser<http::string_body>;
 
-  Connection(std::string address, asio::ssl::context tls_context)
+  Connection(std::string address, asio::ssl::context tls_context, const RunningClock& clock)
       : address_(std::move(address)),
+        clock_(clock),
         tls_context_(std::move(tls_context)),
         stream_(io_context_, tls_context_) {
     buffer_.reserve(kReadBufferBytes);
@@ -104,9 +105,9 @@ class HttpsClient::Connection {
     start_operation([&outcome](error_code error, auto&&...) { outcome = error; });
     io_context_.restart();
     do {
-      io_context_.run_until(std::min(deadline, Clock::now() + kStopCheckInterval));
+      io_context_.run_for(std::min(deadline - clock_.get_time(), kStopCheckInterval));
       if (outcome) return *outcome ? Status(describe_error(*outcome)) : Status();
-    } while (Clock::now() < deadline && !(should_stop && should_stop()));
+    } while (clock_.get_time() < deadline && !(should_stop && should_stop()));
     // Closing cancels the operation, whose handler must run before `outcome` is destroyed.
     error_code close_error;
     close_error = stream_.next_layer().close(close_error);
@@ -119,6 +120,7 @@ class HttpsClient::Connection {
   }
 
   const std::string address_;
+  const RunningClock& clock_;
   asio::io_context io_context_{1};
   asio::ssl::context tls_context_;
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
@@ -132,7 +134,7 @@ HttpsClient::~HttpsClient() = default;
 
 Result<std::string> HttpsClient::post_request(std::string_view path, std::string body,
                                               Duration timeout) {
-  const TimePoint deadline = Clock::now() + timeout;
+  const TimePoint deadline = clock_.get_time() + timeout;
   std::unique_ptr<Connection> connection = FIDELIS_TRY(take_connection(deadline));
   FIDELIS_TRY(connection->send_request(path, std::move(body), deadline));
   Connection::ResponseParser parser;
@@ -148,7 +150,7 @@ Result<std::string> HttpsClient::post_request(std::string_view path, std::string
 Status HttpsClient::stream_lines(std::string_view path, std::string body, Duration timeout,
                                  const std::function<Status(std::string_view)>& consume_line,
                                  const std::function<bool()>& should_stop) {
-  const TimePoint deadline = Clock::now() + timeout;
+  const TimePoint deadline = clock_.get_time() + timeout;
   const std::unique_ptr<Connection> connection = FIDELIS_TRY(open_connection(deadline));
   FIDELIS_TRY(connection->send_request(path, std::move(body), deadline));
   Connection::ResponseParser parser;
@@ -171,7 +173,8 @@ Status HttpsClient::stream_lines(std::string_view path, std::string body, Durati
 
 Result<std::unique_ptr<HttpsClient::Connection>> HttpsClient::open_connection(
     TimePoint deadline) const {
-  auto connection = std::make_unique<Connection>(address_, FIDELIS_TRY(load_tls_context(tls_)));
+  auto connection =
+      std::make_unique<Connection>(address_, FIDELIS_TRY(load_tls_context(tls_)), clock_);
   FIDELIS_TRY(connection->connect_server(deadline));
   return connection;
 }

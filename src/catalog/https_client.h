@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/running_clock.h"
 #include "base/time.h"
 #include "rpc/identity.h"
 
@@ -37,6 +38,8 @@ class HttpsClient {
 
   const std::string address_;
   const TlsFiles tls_;
+  /// A request that times out has an unknown outcome, so a stall of this process does not count.
+  RunningClock clock_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Connection>> idle_connections_;
 };
