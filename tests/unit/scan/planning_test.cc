@@ -109,7 +109,7 @@ TEST(BatchPlan, MissingSlotIsAnErrorAndNotAGap) {
   EXPECT_TRUE(plan_batch(batch, kContigIndexes, {}).has_code(ErrorCode::kCorruption));
 }
 
-TEST(ScanLimits, WindowsGrowWithTheScanAndWithTheCostOfASeek) {
+TEST(ScanLimits, WindowsGrowWithTheCostOfASeek) {
   const ScanBatch batch = make_batch(1, {0});
   std::vector<BatchPlan> plans;
   plans.push_back(plan_batch(batch, kContigIndexes, {}).take_value());
@@ -117,12 +117,11 @@ TEST(ScanLimits, WindowsGrowWithTheScanAndWithTheCostOfASeek) {
   ReadSizer sizer;
   sizer.record_request_cost(16 << 10);
   // One tile and the site chunk.
-  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes(), 0), 2 << 20);
-  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes(), 1 << 30), 8 << 20);
+  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes()), 2 << 20);
 
   sizer.record_request_cost(1 << 20);
   sizer.record_request_cost(0);
-  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes(), 0), 128 << 20);
+  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes()), 128 << 20);
   EXPECT_EQ(sizer.get_request_page_count(), kMaxReadPageCount);
 }
 

@@ -49,13 +49,13 @@ bool BatchStream::request_windows() {
   const size_t previous_count = requested_count_;
   const uint64_t min_read_bytes = context_.fetch.resources.read_sizer.get_min_tile_read_bytes();
   const uint64_t prefetch_bytes = context_.limits.get_prefetch_size(min_read_bytes);
+  const uint64_t window_bytes = context_.limits.get_window_size(min_read_bytes);
   while (requested_count_ < open_count_) {
     GroupReader& group = groups_[requested_count_];
     if (!group.has_unrequested_sites()) {
       ++requested_count_;
       continue;
     }
-    const uint64_t window_bytes = context_.limits.get_window_size(min_read_bytes, requested_bytes_);
     if (buffered_bytes_ > 0 && buffered_bytes_ + window_bytes / 2 > prefetch_bytes) break;
     request_window(group, window_bytes);
   }
@@ -67,7 +67,6 @@ void BatchStream::request_window(GroupReader& group, uint64_t max_size_bytes) {
   const uint64_t size_bytes =
       group.request_window(max_size_bytes, 1.0 * requested_site_count_ / estimated_site_count_);
   requested_site_count_ += group.get_requested_site_count() - first_rank;
-  requested_bytes_ += size_bytes;
   buffered_bytes_ += size_bytes;
   if (size_bytes >= kMinSeparateWindowBytes) context_.fetch.fetcher.close_requests();
 }

@@ -44,7 +44,6 @@ class BatchStream {
   uint64_t buffered_bytes_ = 0;
   uint64_t estimated_site_count_ = 0;
   /// Of all the windows so far.
-  uint64_t requested_bytes_ = 0;
   uint64_t requested_site_count_ = 0;
 };
 

@@ -13,9 +13,6 @@ constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
 constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
 /// About what a thread decodes in 100 ms.
 constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
-/// A window is at most this fraction of the bytes before it, or this multiple of the shortest one.
-constexpr uint64_t kWindowGrowthDivisor = 16;
-constexpr uint64_t kMaxWindowFactor = 4;
 constexpr size_t kMaxOpenGroupCount = 32;
 
 uint64_t estimate_site_size(const BatchPlan& plan) {
@@ -49,11 +46,8 @@ uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
                    std::max(decoder_prefetch_size_bytes, two_window_bytes)});
 }
 
-uint64_t BatchLimits::get_window_size(uint64_t min_read_bytes, uint64_t requested_bytes) const {
-  const uint64_t min_size_bytes = source_count * min_read_bytes;
-  return std::min(get_prefetch_size(min_read_bytes) / 2,
-                  std::clamp(requested_bytes / kWindowGrowthDivisor, min_size_bytes,
-                             kMaxWindowFactor * min_size_bytes));
+uint64_t BatchLimits::get_window_size(uint64_t min_read_bytes) const {
+  return std::min(get_prefetch_size(min_read_bytes) / 2, source_count * min_read_bytes);
 }
 
 ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,

@@ -32,9 +32,8 @@ struct BatchLimits {
 
   /// `min_read_bytes` is ReadSizer::get_min_tile_read_bytes().
   uint64_t get_prefetch_size(uint64_t min_read_bytes) const;
-  /// Windows grow with the `requested_bytes` before them: short ones let decoding overlap the reads
-  /// of a short scan, and long ones cost fewer requests.
-  uint64_t get_window_size(uint64_t min_read_bytes, uint64_t requested_bytes) const;
+  /// The same throughout a scan, so that each window reuses the buffers of an earlier one.
+  uint64_t get_window_size(uint64_t min_read_bytes) const;
 };
 
 struct ScanLimits {
