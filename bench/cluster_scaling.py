@@ -5,46 +5,31 @@ The store grows with the cluster, so every server holds the same amount in tiles
 
 import argparse
 import math
-import statistics
 
 from concurrent_ingest import open_concurrently_loaded_store
-from loaded_store import LoadedStore, make_parser
+from loaded_store import make_parser
+from scan_throughput import add_throughput_options, measure_throughput
 
 MACHINES_PER_BATCH = 24
-# About 10 tiles per server and layout from the default batch.
+# About 10 tiles per server and layout from the default batch. Such short extents cost a genome
+# scan about 1.4 times its bytes at every cluster size.
 INGEST_OPTIONS = ("--samples-per-tile=16", "--extent-size=12K")
-# Holds the site columns of all batches, as it does those of the one batch on 24 machines.
-SITE_CACHE_BYTES = 4 << 30
-
-
-def measure_direction(store: LoadedStore, query_class: str, concurrency: int) -> float:
-    """Returns the useful bytes per second over the disks' bandwidth."""
-    before = store.read_node_counters(drops_caches=True)
-    options = [f"--classes={query_class}", f"--concurrency={concurrency}", "--warmup-seconds=5"]
-    result = store.run_load(*options, "--sweep", f"--site-cache={SITE_CACHE_BYTES}")
-    after = store.read_node_counters()
-    sent_bytes = [after[node].bytes_sent - before[node].bytes_sent for node in after]
-    ratio = result.get_rate("useful_bytes") / (store.disk_bytes_per_second * len(after))
-    print(
-        f"  {query_class}: useful / bandwidth = {ratio:.3f}; busiest / mean = "
-        f"{max(sent_bytes) / statistics.mean(sent_bytes):.2f}; {result.format_throughput()}",
-        flush=True,
-    )
-    return ratio
 
 
 def measure_cluster(arguments: argparse.Namespace, machine_count: int) -> dict[str, float]:
     print(f"{machine_count} machines", flush=True)
-    size = {"machines": machine_count, "batches": math.ceil(machine_count / MACHINES_PER_BATCH)}
-    sized_arguments = argparse.Namespace(**vars(arguments) | size)
+    sized_arguments = argparse.Namespace(**vars(arguments))
+    sized_arguments.machines = machine_count
+    sized_arguments.batches = math.ceil(machine_count / MACHINES_PER_BATCH)
+    sized_arguments.store = arguments.store and arguments.store / str(machine_count)
     with open_concurrently_loaded_store(sized_arguments, INGEST_OPTIONS) as store:
-        # The scans of a sweep have no cells in common, so every cell then comes from a disk.
-        store.restart_nodes({"cache_size_bytes": 0})
-        concurrencies = {
-            "region/all": arguments.genes,
-            "genome/all": machine_count,
+        store.restart_nodes({"share_reads": False})
+        # A region spans the cluster, while a genome has the same few tiles at every size.
+        concurrencies = {"region/all": arguments.users, "genome/all": machine_count}
+        return {
+            name: measure_throughput(store, name, concurrencies[name], arguments)
+            for name in arguments.classes
         }
-        return {name: measure_direction(store, name, n) for name, n in concurrencies.items()}
 
 
 def main() -> None:
@@ -56,7 +41,8 @@ def main() -> None:
         default=[24, 400, 1000],
         help="machine counts, the reference first; they override --machines and --batches",
     )
-    parser.set_defaults(samples=256, sites=96_000, genes=6, users=1, seconds=8, disk_rate=0.125)
+    add_throughput_options(parser)
+    parser.set_defaults(samples=256, sites=96_000, genes=3, users=6, seconds=20, disk_rate=0.25)
     arguments = parser.parse_args()
     results = {size: measure_cluster(arguments, size) for size in arguments.sizes}
     reference_size, *other_sizes = arguments.sizes

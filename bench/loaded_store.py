@@ -3,9 +3,11 @@
 import argparse
 import contextlib
 import json
+import math
 import subprocess
 import tempfile
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,6 +20,8 @@ QUERY_MIX = (
     "region/all=10,region/gt=10,genome/all=3,genome/gt=3,variant/all=10,variant/gt=10,exons/all=5,"
     "exons/gt=5,region-subset/all=5,region-subset/gt=5,genome-subset/all=1,genome-subset/gt=1"
 )
+# A driver has a socket for each of its users on each machine.
+MAX_DRIVER_SOCKET_COUNT = 12_000
 
 
 def make_parser(description: str | None) -> argparse.ArgumentParser:
@@ -107,6 +111,24 @@ class LoadedStore:
             [*map(str, command), *map(str, options)], stdout=subprocess.PIPE, text=True
         )
 
+    def start_drivers(
+        self, user_indexes: range, driver_count: int, *options: object
+    ) -> list[subprocess.Popen[str]]:
+        """Divides the users between processes that draw different queries."""
+        return [
+            self.start_load(
+                *options,
+                f"--shard-count={driver_count}",
+                f"--shard-index={index}",
+                users=slice(user_indexes.start + index, user_indexes.stop, driver_count),
+            )
+            for index in range(driver_count)
+        ]
+
+    def count_drivers(self, user_count: int) -> int:
+        """Returns the fewest processes that can hold the sockets of `user_count` users."""
+        return math.ceil(user_count * self.cluster.machine_count / MAX_DRIVER_SOCKET_COUNT)
+
     def run_load(self, *options: object, users: slice = slice(None)) -> LoadResult:
         return finish_load(self.start_load(*options, users=users))
 
@@ -134,6 +156,18 @@ def finish_load(process: subprocess.Popen[str]) -> LoadResult:
         errors = sorted({record.error for record in result.records if record.error})
         raise RuntimeError(f"fidelis-load: exit code {process.returncode}: {errors[:5]}")
     return result
+
+
+def finish_drivers(drivers: Sequence[subprocess.Popen[str]]) -> LoadResult:
+    """As finish_load. The result has the interval in which all drivers were measuring."""
+    with ThreadPoolExecutor(len(drivers)) as executor:
+        results = list(executor.map(finish_load, drivers))
+    return LoadResult(
+        [record for result in results for record in result.records],
+        max(result.start_time for result in results),
+        min(result.end_time for result in results),
+        sum(result.client_core_count for result in results),
+    )
 
 
 @contextlib.contextmanager

@@ -2,6 +2,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "base/files.h"
 #include "client/session.h"
@@ -11,15 +12,12 @@
 namespace fidelis::bench {
 namespace {
 
-Status print_node_stats(const std::string& config_path, const proto::GetNodeStatsRequest& request) {
-  const auto session =
-      FIDELIS_TRY(Session::create_session(FIDELIS_TRY(SessionConfig::load_file(config_path)), 4));
-  const auto listing =
-      FIDELIS_TRY(session->call_coordinator<proto::ListNodesResponse>(proto::ListNodesRequest()));
+Status print_node_stats(Session& session, const proto::ListNodesResponse& listing,
+                        const proto::GetNodeStatsRequest& request) {
   std::vector<std::future<Result<Reply<proto::GetNodeStatsResponse>>>> replies;
   for (const proto::NodeEndpoint& node : listing.nodes()) {
-    replies.push_back(session->get_rpc_client().submit_call<proto::GetNodeStatsResponse>(
-        node.address(), request));
+    replies.push_back(
+        session.get_rpc_client().submit_call<proto::GetNodeStatsResponse>(node.address(), request));
   }
   google::protobuf::util::JsonPrintOptions options;
   options.always_print_primitive_fields = true;
@@ -35,6 +33,23 @@ Status print_node_stats(const std::string& config_path, const proto::GetNodeStat
   return {};
 }
 
+/// The later samples use the first one's connections, so all nodes answer at nearly the same time.
+Status print_samples(const std::string& config_path, const proto::GetNodeStatsRequest& request,
+                     const std::vector<double>& repeat_unix_seconds) {
+  const auto session =
+      FIDELIS_TRY(Session::create_session(FIDELIS_TRY(SessionConfig::load_file(config_path)), 4));
+  const auto listing =
+      FIDELIS_TRY(session->call_coordinator<proto::ListNodesResponse>(proto::ListNodesRequest()));
+  FIDELIS_TRY(print_node_stats(*session, listing, request));
+  for (const double seconds : repeat_unix_seconds) {
+    std::this_thread::sleep_until(std::chrono::system_clock::time_point() +
+                                  convert_from_seconds(seconds));
+    fmt::print("\n");
+    FIDELIS_TRY(print_node_stats(*session, listing, {}));
+  }
+  return {};
+}
+
 }  // namespace
 }  // namespace fidelis::bench
 
@@ -42,13 +57,17 @@ int main(int argument_count, char** arguments) {
   fidelis::raise_descriptor_limit();
   std::string config_path;
   fidelis::proto::GetNodeStatsRequest request;
+  std::vector<double> repeat_unix_seconds;
   CLI::App application("Prints the traffic counters of every node");
   application.add_option("--config", config_path, "client.toml; default $FIDELIS_CONFIG");
   application.add_flag_callback(
       "--drop-caches", [&] { request.set_drops_cache(true); }, "Empty the nodes' RAM caches");
+  application.add_option("--repeat-at", repeat_unix_seconds,
+                         "Unix times of further samples, each after an empty line");
   CLI11_PARSE(application, argument_count, arguments);
 
-  const fidelis::Status status = fidelis::bench::print_node_stats(config_path, request);
+  const fidelis::Status status =
+      fidelis::bench::print_samples(config_path, request, repeat_unix_seconds);
   if (!status) fmt::print(stderr, "fidelis-node-stats: {}\n", status.get_error().message);
   return status ? 0 : 1;
 }
