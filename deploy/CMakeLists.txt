@@ -4,9 +4,12 @@ if(SKBUILD)
   return()
 endif()
 
-# DT_RPATH, unlike DT_RUNPATH, also finds the dependencies of the bundled libraries.
+# DT_RPATH, unlike DT_RUNPATH, also finds the dependencies of the bundled libraries. Without
+# BUILD_WITH_INSTALL_RPATH, CMake reserves its space with empty entries, which make the programs of
+# the build tree load libraries from the working directory.
 function(install_program target component)
-  set_target_properties(${target} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib")
+  set_target_properties(${target} PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
+                                             BUILD_WITH_INSTALL_RPATH ON)
   set_property(TARGET ${target} APPEND PROPERTY LINK_OPTIONS -Wl,--disable-new-dtags)
   install(TARGETS ${target} RUNTIME DESTINATION bin COMPONENT ${component} ${ARGN})
   install(CODE "set(program \"$<TARGET_FILE:${target}>\")" COMPONENT ${component} ${ARGN})
