@@ -11,4 +11,7 @@ foreach(library IN LISTS libraries)
        FILES ${library_file})
   list(APPEND library_files ${library_file})
 endforeach()
-install_licenses(share/licenses ${library_files} ${compiled_headers})
+# The programs link these statically, unlike the Python module.
+set(static_headers htslib/vcf.h libdeflate.h lzma.h openssl/ssl.h zlib.h zstd.h)
+list(TRANSFORM static_headers PREPEND /usr/include/)
+install_licenses(share/licenses ${library_files} ${compiled_headers} ${static_headers})

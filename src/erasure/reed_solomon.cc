@@ -32,14 +32,17 @@ Result<Bytes> compute_coefficients(uint32_t data_slot_count, std::span<const uin
                       fmt::join(source_slots, ","));
   }
 
+  // Each target's generator row times the inverse. Not with gf_mul(), which a statically linked
+  // OpenSSL also defines.
+  std::vector<uint8_t*> inverse_rows;
+  for (size_t row = 0; row < width; ++row) inverse_rows.push_back(&inverse[row * width]);
   Bytes coefficients(target_slots.size() * width);
+  Bytes tables(width * kTableBytesPerCoefficient);
+  const auto count = static_cast<int>(width);
   for (size_t row = 0; row < target_slots.size(); ++row) {
-    for (size_t column = 0; column < width; ++column) {
-      for (size_t term = 0; term < width; ++term) {
-        coefficients[row * width + column] ^=
-            gf_mul(generator[target_slots[row] * width + term], inverse[term * width + column]);
-      }
-    }
+    uint8_t* product = &coefficients[row * width];
+    ec_init_tables(count, 1, &generator[target_slots[row] * width], tables.data());
+    ec_encode_data_base(count, count, 1, tables.data(), inverse_rows.data(), &product);
   }
   return coefficients;
 }
