@@ -8,6 +8,7 @@
 
 #include "base/text.h"
 #include "cli/standard_streams.h"
+#include "rpc/crypto_library.h"
 
 namespace fidelis {
 namespace {
@@ -67,8 +68,7 @@ sigset_t get_termination_signals() {
 
 }  // namespace
 
-CommandLine::CommandLine(CLI::App& application, std::string default_config_path)
-    : application_(application), config_path_(std::move(default_config_path)) {
+CommandLine::CommandLine(CLI::App& application) : application_(application) {
   add_config_option(application, config_path_);
   application.failure_message(describe_parse_error);
 }
@@ -86,6 +86,7 @@ CLI::App& CommandLine::add_command(const std::string& path, const std::string& d
 }
 
 Result<std::shared_ptr<Session>> CommandLine::open_session(unsigned worker_thread_count) const {
+  skip_openssl_defaults();
   return Session::create_session(FIDELIS_TRY(SessionConfig::load_file(config_path_)),
                                  choose_io_thread_count(worker_thread_count));
 }

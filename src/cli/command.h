@@ -14,7 +14,7 @@ namespace fidelis {
 /// Builds the command tree, and holds what all commands share.
 class CommandLine {
  public:
-  CommandLine(CLI::App& application, std::string default_config_path);
+  explicit CommandLine(CLI::App& application);
 
   /// Adds the command at `path`, such as "view" or "admin scrub", with the option --config.
   /// `action` runs after parsing; its error is printed and makes the exit code 1. Add the
@@ -23,7 +23,7 @@ class CommandLine {
                         std::function<Status()> action);
 
   /// Returns --config, else $FIDELIS_CONFIG, else "".
-  const std::string& get_config_path() const { return config_path_; }
+  std::filesystem::path get_config_path() const { return resolve_config_path(config_path_); }
   /// The session has enough I/O threads for `worker_thread_count` decoders or encoders.
   Result<std::shared_ptr<Session>> open_session(
       unsigned worker_thread_count = get_cpu_count()) const;

@@ -10,8 +10,7 @@ int main(int argument_count, char** arguments) {
   CLI::App application("A distributed store for a genotype matrix", "fidelis");
   application.set_version_flag("--version", "fidelis " FIDELIS_VERSION);
   application.require_subcommand(1);
-  const char* const environment_path = std::getenv("FIDELIS_CONFIG");
-  fidelis::CommandLine command_line(application, environment_path ? environment_path : "");
+  fidelis::CommandLine command_line(application);
   fidelis::add_registered_commands(command_line);
   CLI11_PARSE(application, argument_count, arguments);
 

@@ -57,6 +57,11 @@ struct Attempts {
 
 }  // namespace
 
+std::filesystem::path resolve_config_path(const std::filesystem::path& path) {
+  const char* const environment_path = std::getenv("FIDELIS_CONFIG");
+  return path.empty() && environment_path != nullptr ? environment_path : path;
+}
+
 Result<SessionConfig> SessionConfig::parse_config(const ConfigFile& file) {
   SessionConfig config;
   config.coordinator_addresses = FIDELIS_TRY(file.get_strings("coordinators"));
@@ -68,13 +73,12 @@ Result<SessionConfig> SessionConfig::parse_config(const ConfigFile& file) {
 }
 
 Result<SessionConfig> SessionConfig::load_file(const std::filesystem::path& path) {
-  const char* const environment_path = std::getenv("FIDELIS_CONFIG");
-  if (path.empty() && (environment_path == nullptr || *environment_path == '\0')) {
+  const std::filesystem::path resolved_path = resolve_config_path(path);
+  if (resolved_path.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "no client configuration: pass --config FILE or set FIDELIS_CONFIG");
   }
-  const ConfigFile file =
-      FIDELIS_TRY(ConfigFile::load_file(path.empty() ? environment_path : path));
+  const ConfigFile file = FIDELIS_TRY(ConfigFile::load_file(resolved_path));
   SessionConfig config = FIDELIS_TRY(parse_config(file));
   FIDELIS_TRY(file.check_unknown_keys());
   return config;

@@ -11,6 +11,9 @@
 
 namespace fidelis {
 
+/// Returns `path`, or $FIDELIS_CONFIG if `path` is empty and that is set.
+std::filesystem::path resolve_config_path(const std::filesystem::path& path);
+
 /// The keys that the configuration files of clients, nodes and coordinators share.
 struct SessionConfig {
   /// `coordinators`: addresses, of which one must answer.

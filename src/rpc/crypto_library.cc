@@ -122,4 +122,10 @@ OSSL_LIB_CTX* get_crypto_library() {
   return context;
 }
 
+void skip_openssl_defaults() {
+  OPENSSL_init_crypto(
+      OPENSSL_INIT_NO_ATEXIT | OPENSSL_INIT_NO_LOAD_CONFIG | OPENSSL_INIT_NO_ADD_ALL_CIPHERS,
+      nullptr);
+}
+
 }  // namespace fidelis

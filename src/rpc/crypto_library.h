@@ -13,4 +13,9 @@ namespace fidelis {
 /// are OpenSSL's own, except for the cipher of rpc/vector_gcm.h.
 OSSL_LIB_CTX* get_crypto_library();
 
+/// Keeps OpenSSL from reading openssl.cnf and from registering the legacy names of its ciphers.
+/// RPC connections use neither, and they are a third of OpenSSL's set-up (journal/start-up.md). It
+/// applies to the whole process, so only a program may call it, before its first use of OpenSSL.
+void skip_openssl_defaults();
+
 }  // namespace fidelis

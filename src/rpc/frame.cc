@@ -1,6 +1,10 @@
 #include "rpc/frame.h"
 
+#include <cxxabi.h>
+
 #include <algorithm>
+#include <cstdlib>
+#include <typeinfo>
 
 #include "base/byte_io.h"
 
@@ -27,6 +31,19 @@ Status check_header(const FrameHeader& header) {
   return check_sizes(header.message_size, header.attachment_size);
 }
 
+/// Returns `request.GetTypeName()` for a top-level message. That function would first build the
+/// descriptors of the message's file and of its imports, which takes a millisecond.
+std::string get_method_name(const google::protobuf::MessageLite& request) {
+  const std::unique_ptr<char, decltype(&std::free)> class_name(
+      abi::__cxa_demangle(typeid(request).name(), nullptr, nullptr, nullptr), std::free);
+  FIDELIS_CHECK(class_name != nullptr);
+  std::string name = class_name.get();
+  for (size_t index = name.find("::"); index != std::string::npos; index = name.find("::", index)) {
+    name.replace(index, 2, ".");
+  }
+  return name;
+}
+
 /// Returns the header followed by `prefix` and room for the rest of the body.
 Buffer allocate_frame(const FrameHeader& header, std::string_view prefix) {
   Buffer buffer = Buffer::allocate(kHeaderSize + header.method_size + header.message_size);
@@ -46,7 +63,7 @@ Error Frame::get_error() const {
 Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
                                           const google::protobuf::MessageLite& message,
                                           Attachment attachment) {
-  const std::string method = kind == FrameKind::kRequest ? message.GetTypeName() : "";
+  const std::string method = kind == FrameKind::kRequest ? get_method_name(message) : "";
   const size_t message_size = message.ByteSizeLong();
   size_t attachment_size = 0;
   for (const Buffer& part : attachment) attachment_size += part.size();

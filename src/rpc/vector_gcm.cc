@@ -15,6 +15,17 @@
 
 #include "codec/simd/dispatch.h"
 
+// The header declares only the AVX2 variants, and offers these through an IMB_MGR, which links and
+// initializes every algorithm of the library (journal/start-up.md).
+extern "C" {
+decltype(aes_gcm_pre_128_avx_gen4) aes_gcm_pre_128_vaes_avx512;
+decltype(aes_gcm_init_128_avx_gen4) aes_gcm_init_128_vaes_avx512;
+decltype(aes_gcm_enc_128_update_avx_gen4) aes_gcm_enc_128_update_vaes_avx512;
+decltype(aes_gcm_dec_128_update_avx_gen4) aes_gcm_dec_128_update_vaes_avx512;
+decltype(aes_gcm_enc_128_finalize_avx_gen4) aes_gcm_enc_128_finalize_vaes_avx512;
+decltype(aes_gcm_dec_128_finalize_avx_gen4) aes_gcm_dec_128_finalize_vaes_avx512;
+}
+
 namespace fidelis {
 namespace {
 
@@ -22,19 +33,9 @@ constexpr size_t kKeyBytes = 16;
 constexpr size_t kNonceBytes = 12;
 constexpr size_t kTagBytes = 16;
 
-/// Returns the library's function table, or null without VAES. Its GCM functions keep no state in
-/// the table, so all threads share it.
-IMB_MGR* get_manager() {
-  static IMB_MGR* const manager = []() -> IMB_MGR* {
-    if (codec::get_simd_level() != codec::SimdLevel::kAvx512 ||
-        (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) != IMB_CPUFLAGS_AVX512_T2) {
-      return nullptr;
-    }
-    IMB_MGR* const created = alloc_mb_mgr(0);
-    if (created != nullptr) init_mb_mgr_avx512(created);
-    return created;
-  }();
-  return manager;
+bool has_vector_instructions() {
+  return codec::get_simd_level() == codec::SimdLevel::kAvx512 &&
+         (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
 }
 
 /// One direction of one connection. Its methods return false on a misuse or a wrong tag.
@@ -56,7 +57,7 @@ class GcmCipher {
       return false;
     }
     is_encrypting_ = is_encrypting;
-    if (key != nullptr) IMB_AES128_GCM_PRE(manager_, key, &key_);
+    if (key != nullptr) aes_gcm_pre_128_vaes_avx512(key, &key_);
     has_key_ |= key != nullptr;
     if (nonce == nullptr) return true;
     std::copy_n(nonce, kNonceBytes, nonce_.begin());
@@ -66,7 +67,7 @@ class GcmCipher {
 
   bool start_message(const uint8_t* associated_data, size_t size_bytes) {
     if (!has_key_ || state_ != State::kHasNonce) return false;
-    IMB_AES128_GCM_INIT(manager_, &key_, &message_, nonce_.data(), associated_data, size_bytes);
+    aes_gcm_init_128_vaes_avx512(&key_, &message_, nonce_.data(), associated_data, size_bytes);
     state_ = State::kStarted;
     return true;
   }
@@ -74,8 +75,8 @@ class GcmCipher {
   bool transform_bytes(uint8_t* output, const uint8_t* input, size_t size_bytes) {
     if (state_ != State::kStarted) return false;
     is_encrypting_
-        ? IMB_AES128_GCM_ENC_UPDATE(manager_, &key_, &message_, output, input, size_bytes)
-        : IMB_AES128_GCM_DEC_UPDATE(manager_, &key_, &message_, output, input, size_bytes);
+        ? aes_gcm_enc_128_update_vaes_avx512(&key_, &message_, output, input, size_bytes)
+        : aes_gcm_dec_128_update_vaes_avx512(&key_, &message_, output, input, size_bytes);
     return true;
   }
 
@@ -83,12 +84,12 @@ class GcmCipher {
   bool finish_message() {
     if (std::exchange(state_, State::kIdle) != State::kStarted) return false;
     if (is_encrypting_) {
-      IMB_AES128_GCM_ENC_FINALIZE(manager_, &key_, &message_, tag_.data(), kTagBytes);
+      aes_gcm_enc_128_finalize_vaes_avx512(&key_, &message_, tag_.data(), kTagBytes);
       has_tag_ = true;
       return true;
     }
     std::array<uint8_t, kTagBytes> actual_tag{};
-    IMB_AES128_GCM_DEC_FINALIZE(manager_, &key_, &message_, actual_tag.data(), kTagBytes);
+    aes_gcm_dec_128_finalize_vaes_avx512(&key_, &message_, actual_tag.data(), kTagBytes);
     return std::exchange(has_tag_, false) &&
            CRYPTO_memcmp(actual_tag.data(), tag_.data(), kTagBytes) == 0;
   }
@@ -113,7 +114,6 @@ class GcmCipher {
   /// The library needs the alignment, which its header declares only under a macro.
   alignas(64) gcm_key_data key_{};
   gcm_context_data message_{};
-  IMB_MGR* const manager_ = get_manager();
   std::array<uint8_t, kNonceBytes> nonce_{};
   std::array<uint8_t, kTagBytes> tag_{};
   State state_ = State::kIdle;
@@ -200,7 +200,7 @@ const OSSL_DISPATCH* get_vector_gcm_functions() {
       make_dispatch_entry(OSSL_FUNC_CIPHER_GET_CTX_PARAMS, get_context_parameters),
       make_dispatch_entry(OSSL_FUNC_CIPHER_SET_CTX_PARAMS, set_context_parameters),
       {}};
-  return get_manager() != nullptr ? kFunctions : nullptr;
+  return has_vector_instructions() ? kFunctions : nullptr;
 }
 
 }  // namespace fidelis
