@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "base/large_allocator.h"
 #include "cli/command.h"
@@ -54,6 +55,15 @@ void exit_on_closed_pipe() {
   std::raise(SIGPIPE);
 }
 
+/// Ends the process without joining its threads and freeing their memory, which takes a sixth of a
+/// short scan's time (journal/start-up.md). Sanitized builds return, so that they check those
+/// steps.
+void exit_without_teardown() {
+  if (!__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)) {
+    std::_Exit(EXIT_SUCCESS);
+  }
+}
+
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   FIDELIS_TRY(complete_arguments(arguments));
   configure_memory(arguments);
@@ -74,7 +84,11 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   }
   const Status stats_status = stats_file.write_json(format_stats_json(view.scan->get_stats()));
   if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
-  return status ? stats_status : status;
+  FIDELIS_TRY(status);
+  FIDELIS_TRY(stats_status);
+  // The report of a corrupt read may still be queued on its connection.
+  if (view.scan->get_stats().corrupt_read_count == 0) exit_without_teardown();
+  return {};
 }
 
 void add_content_options(CLI::App& command, ViewArguments& arguments) {
