@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import Cohort, read_bcftools_records, split_records
+from harness.scan_stats import wait_for_unhedged_scan
 
 COHORT = Cohort(samples_per_batch=48, site_count=20_000)
 GEOMETRY = ("--samples-per-tile=16", "--extent-size=8K")
@@ -32,6 +33,9 @@ class Store:
         arguments = (*SELECTIONS[selection], *options, "--stats", self.stats_path)
         assert_same_records(self.cluster.view_records(*arguments), self.expected[selection])
         return json.loads(self.stats_path.read_text())
+
+    def check_unhedged_scan(self, selection, *options):
+        return wait_for_unhedged_scan(lambda: self.check_scan(selection, *options))
 
     def check_interrupted_scan(self, selection, inject_fault):
         """As check_scan, with `inject_fault` called after the first rows."""
@@ -106,15 +110,15 @@ def store(shared_store):
 
 @pytest.mark.parametrize("selection", SELECTIONS)
 def test_both_layouts_return_the_input(shared_store, selection):
-    position = shared_store.check_scan(selection, "--layout=position")["bytes_read"]
-    sample = shared_store.check_scan(selection, "--layout=sample")["bytes_read"]
+    position = shared_store.check_unhedged_scan(selection, "--layout=position")["bytes_read"]
+    sample = shared_store.check_unhedged_scan(selection, "--layout=sample")["bytes_read"]
     assert position["position_major"] > position["sample_major"] == 0
     assert sample["sample_major"] > sample["position_major"] == 0
 
 
 def test_each_direction_reads_its_own_layout(shared_store):
-    region = shared_store.check_scan("region")["bytes_read"]
-    sample = shared_store.check_scan("sample")["bytes_read"]
+    region = shared_store.check_unhedged_scan("region")["bytes_read"]
+    sample = shared_store.check_unhedged_scan("sample")["bytes_read"]
     assert region["position_major"] > 0
     assert sample["sample_major"] > 0
 
@@ -203,7 +207,8 @@ def test_scan_follows_chunks_that_move(start_cluster, reference):
         store.cluster.wait_for_chunks()
 
     stats = store.check_interrupted_scan("matrix", move_chunks)
-    assert stats["parity_read_count"] == 0
+    # Only a stall justifies a parity read.
+    assert stats["parity_read_count"] == 0 or stats["hedged_read_count"] > 0
     assert not set(machines) & set(store.find_busiest_machines("matrix"))
 
 

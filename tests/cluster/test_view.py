@@ -1,5 +1,6 @@
 """`fidelis view` against bcftools, on batches with different headers, sites and value widths."""
 
+import functools
 import gzip
 import json
 import signal
@@ -9,6 +10,7 @@ import pytest
 
 from harness import read_bcftools_records, run_program, split_records
 from harness.irregular_vcf import write_irregular_batch
+from harness.scan_stats import wait_for_unhedged_scan
 
 SAMPLES = [[f"a{i}" for i in range(40)], ["b0"], [f"c{i}" for i in range(21)]]
 BGZF_EOF_BLOCK = bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000")
@@ -170,14 +172,18 @@ def test_bcf_of_one_batch_has_the_records_of_its_vcf(store, tmp_path, selection)
 
 
 def test_layouts_give_identical_bytes_from_their_own_chunks(store, tmp_path):
-    outputs = []
-    for layout, other in (("position", "sample"), ("sample", "position")):
+    outputs = set()
+
+    def run_scan(layout):
         stats_path = tmp_path / "stats.json"
         options = ["-Ou", f"--layout={layout}", "--stats", stats_path]
-        outputs.append(store.run_command("view", *options, text=False).stdout)
-        bytes_read = json.loads(stats_path.read_text())["bytes_read"]
+        outputs.add(store.run_command("view", *options, text=False).stdout)
+        return json.loads(stats_path.read_text())
+
+    for layout, other in (("position", "sample"), ("sample", "position")):
+        bytes_read = wait_for_unhedged_scan(functools.partial(run_scan, layout))["bytes_read"]
         assert bytes_read[f"{layout}_major"] > 0 and bytes_read[f"{other}_major"] == 0
-    assert outputs[0] == outputs[1]
+    assert len(outputs) == 1
 
 
 def test_fields_and_no_info(store, paths):

@@ -1,6 +1,7 @@
 """Assertions about what an ingest stores or refuses."""
 
 import contextlib
+import functools
 import json
 from collections.abc import Iterator
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import Any
 from harness.cluster import Cluster
 from harness.cohort import split_records
 from harness.commands import run_program
+from harness.scan_stats import ScanStats, wait_for_unhedged_scan
 
 LAYOUT_CHUNK_KINDS = {"position": "position_major", "sample": "sample_major"}
 
@@ -41,10 +43,14 @@ def assert_both_layouts_return(cluster: Cluster, expected: list[str], *arguments
     """Also checks that each layout was read from its own kind of chunk alone."""
     cluster.wait_for_chunks()
     stats_path = cluster.directory / "view-stats.json"
-    for layout, expected_kind in LAYOUT_CHUNK_KINDS.items():
+
+    def check_scan(layout: str) -> ScanStats:
         options = ("--layout", layout, "--stats", stats_path, *arguments)
         assert cluster.view_records(*options) == expected, layout
-        bytes_read = json.loads(stats_path.read_text())["bytes_read"]
+        return dict(json.loads(stats_path.read_text()))
+
+    for layout, expected_kind in LAYOUT_CHUNK_KINDS.items():
+        bytes_read = wait_for_unhedged_scan(functools.partial(check_scan, layout))["bytes_read"]
         kinds = [kind for kind in (*LAYOUT_CHUNK_KINDS.values(), "parity") if bytes_read[kind]]
         assert kinds == ([expected_kind] if len(expected) > 1 else []), layout
 
