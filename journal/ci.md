@@ -24,7 +24,7 @@ so set-up and tear-down are 12% of the test time. Eight workers therefore left h
 
 | Option | Result |
 |---|---|
-| Builds, linters and fuzzers beside the tests, at the lowest priority | Chosen. They have no timeouts, and fill the idle cores and each stage's tail |
+| Builds, linters and fuzzers beside the tests, at the lowest priority | Chosen at first: they have no timeouts, and fill the idle cores. Withdrawn [later](#stalls-that-ci-caused-itself) |
 | One pytest worker per 3 cores instead of 4 | Chosen. The workers then need 22 of 32 cores |
 | ctest beside pytest under a sanitizer | Chosen. `tile_codec_test` alone took 158 s under ASan, before pytest could start |
 | Sharding the unit tests instead | Rejected: one test case takes 52 s |
@@ -34,7 +34,7 @@ so set-up and tear-down are 12% of the test time. Eight workers therefore left h
 | `-O0` or outlined ASan checks | Rejected: 10% to 40% less compile time on two files, at the cost of slower tests |
 | Repeating a failed test | Rejected: three of the five cases below were defects of the product |
 
-## Result
+## Result with overlapped stages
 
 One run of `.ci/run` on a fresh clone of f78ff2c, with 32 cores and an empty ccache, passed in 1,136 s.
 The aim was 1,080 s. The options were not timed one by one.
@@ -62,3 +62,55 @@ On 2 cores the same work would take over 4 hours.
 | `test_random_faults`, slow but passing | A cut-off coordinator retried unreachable nodes for every record | [fault-suite.md](fault-suite.md#a-coordinator-that-is-cut-off-during-a-commit) |
 
 A second model reviewed each test that was replaced, and found it as strict as before.
+
+## Failures under stalls
+
+Two more runs of CI failed, each on another rare race, the second in two tests at once. Rerunning the
+suite had not found them, so a supervisor ran the tests on 12 cores and stalled their processes at
+random times. The machine had a load of 150 to 570 from other work.
+
+| Stall | Method |
+|---|---|
+| Every process, pytest too; all servers; all etcd members; the clients; one server | SIGSTOP for 1 to 8 s, every few seconds; or for 1 s, every 0.3 s |
+| Every fsync, and optionally every rename, unlink and log write | A seccomp notification that is answered late, which reaches etcd too |
+| 3% to 30% of the threads, as when a host deschedules a virtual processor | `PTRACE_INTERRUPT` |
+
+Both failures of CI recurred within four minutes.
+
+| Test or symptom | Cause | Fix |
+|---|---|---|
+| `admin drain`: "was cancelled" (CI) | The drained machine was the maintenance leader. Removing its etcd member emptied its snapshot, and the status listed no machine. **Wrong guess:** that this needed a stalled server | A status that is older than the request is refused |
+| `admin recover-catalog`: "another recovery has taken over" (CI) | After 150 ms of silence the client sent copies to other coordinators, and the first error was final. A late copy could also restore its old snapshot over a later catalog | The error is retryable, the fence requires an unchanged head, and the silence limit is 3 s |
+| `test_members_with_old_empty_and_damaged_disks_rejoin_a_quorum` | After 8 s without a round, a supervisor reported a lost quorum. `cluster up` printed its warning and returned before the members ran | Only the time between rounds that found too few logs counts |
+| `test_coordinators_that_reach_only_etcd_do_not_keep_replacing_each_other` | After a pause of 5 s of the whole cluster, the leader called itself unhealthy and was replaced | `RunningClock` |
+| `assert_both_layouts_return`, 3 times | A stall of 250 ms makes a scan of the sample-major layout decode parity, which is correct | The exact assertion applies to the first scan without a hedge; every scan's answer is checked |
+| `test_paused_machines`, twice | Artifact: the injected stalls took about 20 of the 30 s that `status` waits for a new leader | None |
+
+Most share one mistake: a process took its own stall for a failure of its peer. Reading found it in
+more places, none of which failed a test.
+
+| Place | Effect of a stall | Fix |
+|---|---|---|
+| Node liveness | A coordinator took every node for dead | `RunningClock`, which stops during a stall of its process |
+| Voter health | `fidelis wait` could replace healthy voters | `RunningClock` |
+| Requests to etcd | They timed out at once, and left the outcome of a write unknown | `RunningClock` |
+| `cluster up` | Its delay before the recovery warning had passed | `RunningClock` |
+| Silence of an RPC server | Every node looked silent to a scan or a count | The connection checks every 100 ms, and subtracts the delay of a late check. `RunningClock`'s step of 500 ms exceeds the silence limit |
+| `withdraw` | A request that ran twice reported "Already withdrawn" | The client reports the scope of its dry run |
+| `test_member_with_a_corrupt_database_serves_nothing_wrong_and_is_replaced` | It expected etcd to flush within the 200 ms that it has to stop | It waits for the flush |
+
+No unit test draws a random seed.
+
+## Stalls that CI caused itself
+
+The second failure came while 32 clang-tidy processes ran beside the ASan tests. `nice` ranks
+processes only within a session when the kernel's autogroups are on, as they are there, and it does
+nothing for the disk or for memory. Each cluster also allocates and deletes 0.9 GB of etcd logs, on a
+disk that is mounted with `discard`. Which of these stalled the servers is not known.
+
+| Option | Result |
+|---|---|
+| Builds, linters and fuzzers before the tests | Chosen. The overlapped run already used 81% of 32 cores, so it gained little |
+| The tests' files on a tmpfs | Chosen, where `/dev/shm` has 32 GiB free. Power cuts are simulated above the file system. `make test` by itself still uses the disk |
+| `ionice` for the background targets | Not tried: writeback and journal commits do not carry it |
+| Fewer pytest workers | Not chosen: the stall tests ran 13 workers on 12 cores, and none failed from that load |
