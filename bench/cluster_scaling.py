@@ -7,13 +7,29 @@ import argparse
 import math
 
 from concurrent_ingest import open_concurrently_loaded_store
-from loaded_store import make_parser
-from scan_throughput import add_throughput_options, measure_throughput
+from loaded_store import LoadedStore, make_parser
+from scan_throughput import Workload, add_throughput_options, measure_throughput
 
 MACHINES_PER_BATCH = 24
 # About 10 tiles per server and layout from the default batch. Such short extents cost a genome
 # scan about 1.4 times its bytes at every cluster size.
 INGEST_OPTIONS = ("--samples-per-tile=16", "--extent-size=12K")
+
+
+def measure_class(store: LoadedStore, query_class: str, arguments: argparse.Namespace) -> float:
+    is_region = query_class.startswith("region")
+    disk_rate = arguments.disk_rate if is_region else arguments.genome_disk_rate
+    store.disk_bytes_per_second = int(disk_rate * 2**20)
+    # The few regions are scanned repeatedly, so sharing would leave the disks idle.
+    store.restart_nodes({"share_reads": not is_region})
+    # A region spans the cluster, but one process keeps only about 700 of its tiles in flight. A
+    # genome has the same few tiles at every size, and one process reads their indexes only once.
+    workload = (
+        Workload(query_class, arguments.users, arguments.users)
+        if is_region
+        else Workload(query_class, store.cluster.machine_count, 1)
+    )
+    return measure_throughput(store, workload, arguments)
 
 
 def measure_cluster(arguments: argparse.Namespace, machine_count: int) -> dict[str, float]:
@@ -23,13 +39,7 @@ def measure_cluster(arguments: argparse.Namespace, machine_count: int) -> dict[s
     sized_arguments.batches = math.ceil(machine_count / MACHINES_PER_BATCH)
     sized_arguments.store = arguments.store and arguments.store / str(machine_count)
     with open_concurrently_loaded_store(sized_arguments, INGEST_OPTIONS) as store:
-        store.restart_nodes({"share_reads": False})
-        # A region spans the cluster, while a genome has the same few tiles at every size.
-        concurrencies = {"region/all": arguments.users, "genome/all": machine_count}
-        return {
-            name: measure_throughput(store, name, concurrencies[name], arguments)
-            for name in arguments.classes
-        }
+        return {name: measure_class(store, name, arguments) for name in arguments.classes}
 
 
 def main() -> None:
@@ -40,6 +50,12 @@ def main() -> None:
         nargs="+",
         default=[24, 400, 1000],
         help="machine counts, the reference first; they override --machines and --batches",
+    )
+    parser.add_argument(
+        "--genome-disk-rate",
+        type=float,
+        default=0.0625,
+        help="--disk-rate for genome scans, whose bytes cost the clients more CPU time",
     )
     add_throughput_options(parser)
     parser.set_defaults(samples=256, sites=96_000, genes=3, users=6, seconds=20, disk_rate=0.25)

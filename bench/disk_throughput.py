@@ -5,7 +5,7 @@ The nodes get the settings that docs/node.md gives for the emulated disk.
 
 from concurrent_ingest import add_ingest_option, open_concurrently_loaded_store
 from loaded_store import make_parser
-from scan_throughput import add_throughput_options, measure_throughput
+from scan_throughput import Workload, add_throughput_options, measure_throughput
 
 MAX_REQUEST_BYTES = 16 << 20
 
@@ -28,12 +28,14 @@ def main() -> None:
     parser.set_defaults(users=2)
     arguments = parser.parse_args()
     with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
-        node_options: dict[str, object] = {"share_reads": False}
-        if arguments.disk_requests:
-            node_options |= get_seek_options(store.disk_bytes_per_second, arguments.disk_requests)
-        store.restart_nodes(node_options)
+        store.restart_nodes(
+            get_seek_options(store.disk_bytes_per_second, arguments.disk_requests)
+            if arguments.disk_requests
+            else {}
+        )
         for query_class in arguments.classes:
-            measure_throughput(store, query_class, arguments.concurrency, arguments)
+            workload = Workload(query_class, arguments.concurrency, arguments.users)
+            measure_throughput(store, workload, arguments)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from concurrent_ingest import add_ingest_option, open_concurrently_loaded_store
 from load_records import LoadResult
-from loaded_store import LoadedStore, finish_drivers, make_parser
+from loaded_store import LoadedStore, finish_drivers, make_parser, subtract_counters
 
 # So steep that every query draws the most popular gene.
 HOT_OPTIONS = ("--classes=region/all", "--zipf=100")
@@ -59,9 +59,9 @@ class HotRegionRun:
     def measure_burst(self) -> None:
         before = self.store.read_node_counters(drops_caches=True)
         records = finish_drivers(self.start_hot_scans(repeats=False)).records
-        after = self.store.read_node_counters()
-        disk_bytes = sum(after[n].disk_bytes_read - before[n].disk_bytes_read for n in after)
-        sent_bytes = [after[node].bytes_sent - before[node].bytes_sent for node in after]
+        nodes = subtract_counters(before, self.store.read_node_counters())
+        disk_bytes = sum(node.disk_bytes_read for node in nodes)
+        sent_bytes = [node.bytes_sent for node in nodes]
         print(
             f"  {len(records)} scans in {max(record.seconds for record in records):.2f} s; "
             f"disk bytes / region bytes = {disk_bytes / records[0].useful_bytes:.2f}, "

@@ -149,6 +149,19 @@ def parse_node_counters(output: str) -> dict[int, NodeCounters]:
     return counters
 
 
+def subtract_counters(
+    before: Mapping[int, NodeCounters], after: Mapping[int, NodeCounters]
+) -> list[NodeCounters]:
+    """Returns the traffic of each node between the two samples."""
+    return [
+        NodeCounters(
+            after[node].disk_bytes_read - before[node].disk_bytes_read,
+            after[node].bytes_sent - before[node].bytes_sent,
+        )
+        for node in before
+    ]
+
+
 def finish_load(process: subprocess.Popen[str]) -> LoadResult:
     """Raises RuntimeError when a query failed or returned a wrong answer."""
     result = LoadResult.parse_output(process.communicate()[0])

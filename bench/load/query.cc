@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numbers>
 #include <numeric>
 #include <set>
 
@@ -15,8 +16,14 @@ constexpr size_t kExonGeneCount = 10;
 constexpr uint32_t kSitesPerExon = 30;
 constexpr size_t kRegionSubsetSampleCount = 100;
 constexpr size_t kGenomeSubsetSampleCount = 10;
-/// A prime, so that a sweep visits every sample once, far from the previous one.
-constexpr uint64_t kSampleStride = 1'000'003;
+
+/// Returns a step with which a sweep visits every sample once. The golden ratio spreads any part of
+/// the sweep evenly over the sample groups.
+uint64_t choose_sample_stride(uint64_t sample_count) {
+  auto stride = static_cast<uint64_t>(sample_count / std::numbers::phi);
+  while (std::gcd(stride, sample_count) != 1) ++stride;
+  return stride;
+}
 
 }  // namespace
 
@@ -144,7 +151,7 @@ std::vector<uint32_t> QueryGenerator::draw_samples(size_t count) {
   std::set<uint32_t> indexes;
   while (indexes.size() < std::min<size_t>(count, sample_count_)) {
     indexes.insert(options_.is_sweep ? (take_sweep_index(swept_sample_count_) + options_.seed) *
-                                           kSampleStride % sample_count_
+                                           choose_sample_stride(sample_count_) % sample_count_
                                      : random_.draw_below(sample_count_));
   }
   return {indexes.begin(), indexes.end()};
