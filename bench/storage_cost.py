@@ -1,7 +1,7 @@
 """T4: the bytes on the nodes' disks, over one BCF, one VCF Zarr and one layout.
 
-Also T5's bytes written over bytes stored, and the time and peak memory of the ingest and of a region
-and a genome scan. Both layouts and both scans are compared with the input.
+Also T5's bytes written over bytes stored, and the time and peak memory of the ingest and of a
+region and a genome scan. Both layouts and both scans are compared with the input.
 """
 
 import itertools

@@ -2,8 +2,12 @@
 
 #include <bit>
 
+#include "codec/simd/prefetch.h"
+
 namespace fidelis::codec {
 namespace {
+
+constexpr uint32_t kPrefetchSiteCount = 16;
 
 using Halves = std::array<uint64_t, 2>;
 constexpr Halves kMultipliers = {0x9e3779b97f4a7c15, 0xd1342543de82ef95};
@@ -28,6 +32,8 @@ void CellDigest::add_cells(const CellBlock& cells) {
   }
   for (const FieldColumn& column : cells.columns) {
     for (uint32_t site = 0; site < cells.site_count; ++site) {
+      if (const uint32_t next = site + kPrefetchSiteCount; next < cells.site_count)
+        prefetch_row(column.rows[next], column.shapes[next].get_cell_size() * cells.sample_count);
       const FieldShape shape = column.shapes[site];
       if (shape == FieldShape()) continue;
       const uint64_t key = uint64_t{column.field_id} << 40 |

@@ -8,8 +8,8 @@ namespace fidelis::codec {
 namespace {
 
 uint32_t find_max_cell_size(const CellBlock& cells, FieldId field_id) {
-  const auto column = std::ranges::find(cells.columns, field_id, &FieldColumn::field_id);
-  if (column == cells.columns.end()) return 0;
+  const FieldColumn* column = find_column(cells, field_id);
+  if (column == nullptr) return 0;
   return std::ranges::max(column->shapes, {}, &FieldShape::get_cell_size).get_cell_size();
 }
 
@@ -28,7 +28,9 @@ SegmentTable describe_cells(const ChunkHeader& header, const CellBlock& cells) {
 Bytes encode_segment(const ChunkHeader& header, const CellBlock& cells) {
   const ScratchScope scratch_scope;
   SegmentTable table = describe_cells(header, cells);
+  // Few segments exceed a quarter of their cells' bytes, and the rest of the room is not touched.
   Bytes segment;
+  segment.reserve(cells.sum_cell_sizes() * cells.sample_count / 4);
   const auto move_stream = [&](size_t extent, BitWriter& writer) {
     const ByteSpan stream = writer.get_bytes();
     append_bytes(segment, stream);
@@ -41,26 +43,24 @@ Bytes encode_segment(const ChunkHeader& header, const CellBlock& cells) {
   const FieldStreams<BitWriter> streams{is_sample_major ? &site_writer : cell_writers.data(),
                                         cell_writers,
                                         is_sample_major ? header.unit_sample_count : 0};
-  visit_field_encoders(
-      header, cells, 0, cells.site_count, [&](size_t field, const FieldEncoder& encode) {
-        PlaneEncoder encoder(Grid(header.sample_count), header.needs_minimal_site_columns(),
-                             header.fields[field].model, streams);
-        encode(encoder);
-        if (is_sample_major) move_stream(field, site_writer);
-        for (uint32_t group = 0; group < cell_writers.size(); ++group)
-          move_stream(header.get_cell_extent(group, field), cell_writers[group]);
-      });
+  visit_field_encoders(header, cells, [&](size_t field, const auto& encode) {
+    PlaneEncoder encoder(Grid(header.sample_count), header.needs_minimal_site_columns(),
+                         header.fields[field].model, streams);
+    encode(encoder);
+    if (is_sample_major) move_stream(field, site_writer);
+    for (uint32_t group = 0; group < cell_writers.size(); ++group)
+      move_stream(header.get_cell_extent(group, field), cell_writers[group]);
+  });
   table.append_table(segment);
   return segment;
 }
 
 void ModelFitter::add_cells(const CellBlock& cells) {
-  visit_field_encoders(
-      header_, cells, 0, cells.site_count, [&](size_t field, const FieldEncoder& encode) {
-        PlaneCounter counter(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
-                             histograms_[field]);
-        encode(counter);
-      });
+  visit_field_encoders(header_, cells, [&](size_t field, const auto& encode) {
+    PlaneCounter counter(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
+                         histograms_[field]);
+    encode(counter);
+  });
 }
 
 void ModelFitter::fit_models(FitEffort effort) {

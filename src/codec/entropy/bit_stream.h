@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <memory>
 
 #include "base/byte_io.h"
 
@@ -76,12 +77,13 @@ class BitWriter {
   /// Returns a cursor with room for `max_bit_count` bits; pass it to close_cursor() afterwards.
   BitCursor open_cursor(size_t max_bit_count) {
     const size_t required_size = (bit_count_ + max_bit_count) / 8 + 24;
-    if (bytes_.size() < required_size) bytes_.resize(std::max(required_size, bytes_.size() * 2));
-    uint8_t* address = bytes_.data() + bit_count_ / 8;
+    if (capacity_bytes_ < required_size) [[unlikely]]
+      grow_storage(required_size);
+    uint8_t* address = bytes_.get() + bit_count_ / 8;
     const unsigned used_count = bit_count_ % 8;
     return BitCursor(address, *address & get_low_mask(used_count), used_count);
   }
-  void close_cursor(const BitCursor& cursor) { bit_count_ = cursor.flush_bits(bytes_.data()); }
+  void close_cursor(const BitCursor& cursor) { bit_count_ = cursor.flush_bits(bytes_.get()); }
 
   void write_bits(uint64_t bits, unsigned bit_count) {
     BitCursor cursor = open_cursor(bit_count);
@@ -100,11 +102,21 @@ class BitWriter {
   }
 
   /// The last byte is padded with zero bits. Valid until the next write.
-  ByteSpan get_bytes() const { return {bytes_.data(), (bit_count_ + 7) / 8}; }
+  ByteSpan get_bytes() const { return {bytes_.get(), (bit_count_ + 7) / 8}; }
   void clear_bits() { bit_count_ = 0; }
 
  private:
-  Bytes bytes_;
+  /// Most of the room of a cursor stays unused, so it is not initialized.
+  void grow_storage(size_t min_size_bytes) {
+    capacity_bytes_ = std::max(min_size_bytes, capacity_bytes_ * 2);
+    auto bytes = std::make_unique_for_overwrite<uint8_t[]>(capacity_bytes_);
+    std::ranges::copy(get_bytes(), bytes.get());
+    bytes[(bit_count_ + 7) / 8] = 0;
+    bytes_ = std::move(bytes);
+  }
+
+  std::unique_ptr<uint8_t[]> bytes_;
+  size_t capacity_bytes_ = 0;
   size_t bit_count_ = 0;
 };
 

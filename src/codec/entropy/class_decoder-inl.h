@@ -12,6 +12,24 @@
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
 
+#if !FIDELIS_HAS_AVX512
+/// Deposits the bits from `position` on at the set bits of `masks`, and advances `position`.
+/// `load_word(position)` returns as many bits as any 64 of `masks` have set.
+template <typename Tag, typename WordLoader>
+HWY_INLINE hn::Vec<Tag> deposit_fields(Tag tag, hn::Vec<Tag> masks, size_t& position,
+                                       WordLoader load_word) {
+  const hn::Repartition<uint64_t, Tag> word_tag;
+  HWY_ALIGN uint64_t words[hn::MaxLanes(word_tag)];
+  hn::Store(hn::BitCast(word_tag, masks), word_tag, words);
+  for (uint64_t& word : words) {
+    const uint64_t mask = word;
+    word = deposit_bits(load_word(position), mask);
+    position += std::popcount(mask);
+  }
+  return hn::BitCast(tag, hn::Load(word_tag, words));
+}
+#endif
+
 /// Returns one field of `widths` bits per lane from bit `position` on, and advances `position`.
 HWY_INLINE Words read_offsets(const uint8_t* bytes, Words widths, size_t& position) {
   const Words masks = get_width_masks(widths);
@@ -37,15 +55,8 @@ HWY_INLINE Words read_offsets(const uint8_t* bytes, Words widths, size_t& positi
                          _mm512_permutexvar_epi16(words, _mm512_loadu_si512(first + 2)), starts)};
   return fields & masks;
 #else
-  const hn::Repartition<uint64_t, WordTag> quad_tag;
-  HWY_ALIGN uint64_t quads[hn::MaxLanes(quad_tag)];
-  hn::Store(hn::BitCast(quad_tag, masks), quad_tag, quads);
-  for (uint64_t& quad : quads) {
-    const uint64_t mask = quad;
-    quad = deposit_bits(load_bits(bytes, position), mask);
-    position += std::popcount(mask);
-  }
-  return hn::BitCast(WordTag(), hn::Load(quad_tag, quads));
+  return deposit_fields(WordTag(), masks, position,
+                        [=](size_t first_bit) { return load_bits(bytes, first_bit); });
 #endif
 }
 
@@ -73,15 +84,9 @@ HWY_INLINE ByteVector read_narrow_offsets(const uint8_t* bytes, ByteVector width
   position += _mm_cvtsi128_si64(_mm512_castsi512_si128(_mm512_alignr_epi64(sums, sums, 7)));
   return ByteVector{_mm512_multishift_epi64_epi8(_mm512_sub_epi8(ends, widths.raw), words)} & masks;
 #else
-  const hn::Repartition<uint64_t, ByteTag> word_tag;
-  HWY_ALIGN uint64_t words[hn::MaxLanes(word_tag)];
-  hn::Store(hn::BitCast(word_tag, masks), word_tag, words);
-  for (uint64_t& word : words) {
-    const uint64_t mask = word;
-    word = deposit_bits(load_unaligned<uint64_t>(bytes + position / 8) >> position % 8, mask);
-    position += std::popcount(mask);
-  }
-  return hn::BitCast(ByteTag(), hn::Load(word_tag, words));
+  return deposit_fields(ByteTag(), masks, position, [=](size_t first_bit) {
+    return load_unaligned<uint64_t>(bytes + first_bit / 8) >> first_bit % 8;
+  });
 #endif
 }
 

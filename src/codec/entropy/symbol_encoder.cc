@@ -52,6 +52,10 @@ void encode_plane(const SymbolModel& model, const uint8_t* contexts, const int16
   }
   size_t coded_count = 0;
   for (size_t lane = 0; lane < count; lane += kGroupSize) {
+    // In a recorded plane the next sample follows, and comes from memory while this one is coded.
+    __builtin_prefetch(contexts + count + lane, 0, 2);
+    __builtin_prefetch(symbols + count + lane, 0, 2);
+    __builtin_prefetch(symbols + count + lane + kGroupSize / 2, 0, 2);
     int16_t masked_symbols[kGroupSize + 1];
     const int16_t* group = symbols + lane;
     if (model.has_xor_masks) {

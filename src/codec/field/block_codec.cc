@@ -1,9 +1,10 @@
 #include "codec/field/block_codec.h"
 
 #include "codec/field/genotype_codec.h"
+#include "codec/field/numeric_coder.h"
 #include "codec/field/numeric_rows.h"
 #include "codec/field/opaque_rows.h"
-#include "codec/field/predictors.h"
+#include "codec/field/strip_encoder.h"
 
 namespace fidelis::codec {
 namespace {
@@ -41,44 +42,14 @@ bool has_valid_shapes(const SiteOrder& order, const FieldPlanes& field, uint32_t
   });
 }
 
-void code_value_planes(const FieldContext& context) {
-  switch (context.field.role) {
-    case FieldRole::kAlleleDepths:
-    case FieldRole::kLocalAlleleDepths:
-      return code_allele_depths(context);
-    case FieldRole::kDepth:
-      return code_depths(context);
-    case FieldRole::kLikelihoods:
-    case FieldRole::kLocalLikelihoods:
-      return code_likelihoods(context);
-    case FieldRole::kGenotypeQuality:
-      return code_genotype_qualities(context);
-    case FieldRole::kLocalAlleles:
-      return code_local_alleles(context);
-    case FieldRole::kDosages:
-      return code_dosages(context);
-    case FieldRole::kProbabilities:
-      return code_probabilities(context);
-    default:
-      return code_generic_values(context);
-  }
-}
-
 }  // namespace
 
 FieldPlanes& BlockCodec::create_field(size_t field_index) {
-  const uint32_t row_count = order_.row_count;
-  return fields_[field_index] = {.role = roles_[field_index],
-                                 .types = Plane<int32_t>(row_count),
-                                 .value_counts = Plane<int32_t>(row_count),
-                                 .forms = Plane<int32_t>(row_count),
-                                 .numeric_counts = Plane<int32_t>(row_count),
-                                 .row_keys = Plane<int32_t>(row_count),
-                                 .cells = Plane<const uint8_t*>(row_count)};
+  return fields_[field_index] = FieldPlanes::allocate_shapes(roles_[field_index], order_.row_count);
 }
 
-void BlockCodec::encode_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
-                              PlaneCoder& coder) {
+void BlockCodec::load_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
+                            bool has_minimal_site_columns) {
   FieldPlanes& field = create_field(field_index);
   int32_t preferred_form = kIntegerForm;
   for (uint32_t row = 0; row < order_.row_count; ++row) {
@@ -89,15 +60,41 @@ void BlockCodec::encode_field(size_t field_index, const FieldColumn* column, uin
     field.cells[row] = column != nullptr ? column->rows[site] : nullptr;
     field.forms[row] = choose_row_form(field.role, shape, order_.allele_counts[row],
                                        field.cells[row], grid_.sample_count, preferred_form);
-    if (coder.has_minimal_site_columns())
-      preferred_form = std::max(preferred_form, field.forms[row]);
+    if (has_minimal_site_columns) preferred_form = std::max(preferred_form, field.forms[row]);
   }
   if (field.role == FieldRole::kGeneric &&
       has_categorical_cells(field, order_.row_count, grid_.sample_count)) {
     std::fill_n(field.forms.data(), order_.row_count, kOpaqueForm);
   }
-  code_shapes(field, coder);
+  classify_rows(order_.row_count, field);
+}
+
+void BlockCodec::encode_field(size_t field_index, PlaneCoder& coder) {
+  code_shapes(fields_[field_index], coder);
   code_cells(field_index, coder);
+  release_field(field_index);
+}
+
+void BlockCodec::encode_field(size_t field_index, PlaneEncoder& encoder) {
+  // Parameters that are fitted site by site, and a source in the first field, need whole planes.
+  if (field_index == 0 || roles_[0] != FieldRole::kGenotype ||
+      !encoder.has_minimal_site_columns() || !encoder.has_unit_per_sample() ||
+      order_.row_count <= choose_strip_row_count(grid_)) {
+    return encode_field(field_index, static_cast<PlaneCoder&>(encoder));
+  }
+  if (recorders_.empty()) {
+    // Generic fields predict nothing, so only one of them takes memory at a time.
+    const auto roles = roles_.subspan(field_index);
+    const size_t count =
+        std::max<size_t>(std::ranges::find(roles, FieldRole::kGeneric) - roles.begin(), 1);
+    recorders_ = record_strips(grid_, order_, {first_field_, site_offset_},
+                               std::span(fields_).subspan(field_index, count));
+    std::ranges::reverse(recorders_);
+  }
+  code_shapes(fields_[field_index], encoder);
+  recorders_.back().write_recording(encoder);
+  recorders_.pop_back();
+  code_opaque_cells(fields_[field_index], encoder);
   release_field(field_index);
 }
 
@@ -110,8 +107,11 @@ const FieldPlanes& BlockCodec::decode_shapes(size_t field_index, uint32_t max_ce
 }
 
 const FieldPlanes& BlockCodec::decode_cells(size_t field_index, PlaneCoder& coder) {
-  if (!coder.has_failed()) code_cells(field_index, coder);
-  return fields_[field_index];
+  FieldPlanes& field = fields_[field_index];
+  if (coder.has_failed()) return field;
+  classify_rows(order_.row_count, field);
+  code_cells(field_index, coder);
+  return field;
 }
 
 void BlockCodec::release_field(size_t field_index) {
@@ -128,25 +128,12 @@ void BlockCodec::code_shapes(FieldPlanes& field, PlaneCoder& coder) const {
 
 void BlockCodec::code_cells(size_t field_index, PlaneCoder& coder) {
   FieldPlanes& field = fields_[field_index];
-  const auto [max_count, opaque_count] =
-      run_vectorized([types = field.types.data(), counts = field.value_counts.data(),
-                      forms = field.forms.data(), numeric_counts = field.numeric_counts.data(),
-                      keys = field.row_keys.data(), row_count = order_.row_count] {
-        int32_t maximum = 0;
-        uint32_t other_count = 0;
-        visit_lanes(row_count, [=, &maximum, &other_count](size_t row) {
-          const int32_t value_count = counts[row];
-          const int32_t count = forms[row] != kOpaqueForm ? value_count : 0;
-          const int32_t key = count << 8 | types[row] << 4 | forms[row];
-          numeric_counts[row] = count;
-          keys[row] = count != 0 ? key : kOpaqueRowKey;
-          maximum = count > maximum ? count : maximum;
-          other_count += count != value_count;
-        });
-        return std::pair(maximum, other_count);
-      });
-  if (max_count != 0) code_numeric_cells(field_index, max_count, coder);
-  if (opaque_count != 0) code_opaque_rows(coder, order_.row_count, field);
+  if (!field.row_counts.empty()) code_numeric_cells(field_index, coder);
+  code_opaque_cells(field, coder);
+}
+
+void BlockCodec::code_opaque_cells(FieldPlanes& field, PlaneCoder& coder) const {
+  if (field.has_opaque_rows) code_opaque_rows(coder, order_.row_count, field);
 }
 
 const FieldPlanes* BlockCodec::find_source(FieldRole role) const {
@@ -157,20 +144,22 @@ const FieldPlanes* BlockCodec::find_source(FieldRole role) const {
   return source.values.empty() ? nullptr : &source;
 }
 
-void BlockCodec::code_numeric_cells(size_t field_index, uint32_t max_value_count,
-                                    PlaneCoder& coder) {
+void BlockCodec::code_numeric_cells(size_t field_index, PlaneCoder& coder) {
   FieldPlanes& field = fields_[field_index];
   if (field.role == FieldRole::kGenotype) return code_genotypes(coder, order_, field);
-  allocate_value_planes(grid_, order_.row_count, max_value_count, field);
-  if (!calls_) calls_ = summarize_calls(grid_, order_, {first_field_, site_offset_});
-  const bool is_local = has_local_alleles(field.role);
-  const CallPlanes local_calls =
-      is_local ? localize_calls(grid_, order_.row_count, *calls_) : CallPlanes();
-  const FieldContext context{coder, grid_, is_local ? local_calls : *calls_,
-                             find_source(field.role), field};
-  code_cell_ends(coder, context.calls, context.source, field);
-  code_value_planes(context);
-  if (coder.is_decoding()) pad_value_planes(grid_, field);
+  allocate_value_planes(grid_, field);
+  if (!calls_) {
+    calls_ = summarize_calls(grid_, {order_.site_of_row.data(), order_.row_count},
+                             {first_field_, site_offset_});
+  }
+  FieldEncoding encoding;
+  const NumericCoder numeric_coder({coder, grid_, *calls_, find_source(field.role), field,
+                                    coder.is_encoding() ? &encoding : nullptr});
+  if (coder.is_encoding()) {
+    load_cells(grid_, field);
+    numeric_coder.survey_cells();
+  }
+  numeric_coder.code_cells();
 }
 
 }  // namespace fidelis::codec

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "codec/field/call_planes.h"
-#include "codec/field/plane_coder.h"
+#include "codec/field/plane_recorder.h"
 
 namespace fidelis::codec {
 
@@ -23,9 +23,13 @@ class BlockCodec {
         first_field_(first_codec != nullptr ? first_codec->fields_[0] : fields_[0]),
         site_offset_(site_offset) {}
 
-  /// Encodes sites from `first_site` on of `column`, which is null if the field is absent.
-  void encode_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
-                    PlaneCoder& coder);
+  /// Takes the sites from `first_site` on of `column`, which is null if the field is absent. All
+  /// fields of this codec are loaded before the first is encoded.
+  void load_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
+                  bool has_minimal_site_columns);
+  void encode_field(size_t field_index, PlaneCoder& coder);
+  /// Writes the same bits, and works on strips of rows if the block is a long sample-major one.
+  void encode_field(size_t field_index, PlaneEncoder& encoder);
 
   /// Decodes only the shapes, which are the start of a field's site stream. Fails `coder` if a
   /// cell is larger than `max_cell_size`.
@@ -41,9 +45,10 @@ class BlockCodec {
   FieldPlanes& create_field(size_t field_index);
   void code_shapes(FieldPlanes& field, PlaneCoder& coder) const;
   void code_cells(size_t field_index, PlaneCoder& coder);
+  void code_opaque_cells(FieldPlanes& field, PlaneCoder& coder) const;
   /// Returns the field that predicts one of `role` besides GT, or null.
   const FieldPlanes* find_source(FieldRole role) const;
-  void code_numeric_cells(size_t field_index, uint32_t max_value_count, PlaneCoder& coder);
+  void code_numeric_cells(size_t field_index, PlaneCoder& coder);
 
   const Grid& grid_;
   const SiteOrder& order_;
@@ -52,6 +57,8 @@ class BlockCodec {
   const FieldPlanes& first_field_;
   uint32_t site_offset_;
   std::optional<CallPlanes> calls_;
+  /// Of the fields that were encoded in strips and are not written yet, the next one last.
+  std::vector<PlaneRecorder> recorders_;
 };
 
 }  // namespace fidelis::codec

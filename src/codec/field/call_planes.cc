@@ -57,11 +57,11 @@ HWY_INLINE void summarize_row(const SiteBits& site, size_t pitch, CallLanes call
 
 /// As summarize_row(), for all rows of a grid of one sample. A scalar loop only gathers the bits.
 template <bool kIsPlain>
-HWY_NOINLINE void summarize_cells(const SiteOrder& order, GenotypeSource source, CallLanes calls) {
+HWY_NOINLINE void summarize_cells(std::span<const uint32_t> sites, GenotypeSource source,
+                                  CallLanes calls) {
   const SiteLocator locator(source.field.genotypes);
   const int32_t* ploidies = source.field.numeric_counts.data();
-  const uint32_t* sites = order.site_of_row.data();
-  const size_t row_count = order.row_count;
+  const size_t row_count = sites.size();
   const Plane<uint32_t> cell_plane(row_count);
   uint32_t* cells = cell_plane.data();
   for (size_t row = 0; row < row_count; ++row) {
@@ -89,13 +89,12 @@ void clear_calls(CallLanes calls, size_t first_lane, size_t count) {
 }
 
 template <bool kIsPlain>
-HWY_INLINE void summarize_rows_as(size_t pitch, const SiteOrder& order, GenotypeSource source,
-                                  CallLanes calls) {
-  if (pitch == 1) return summarize_cells<kIsPlain>(order, source, calls);
+HWY_INLINE void summarize_rows_as(size_t pitch, std::span<const uint32_t> sites,
+                                  GenotypeSource source, CallLanes calls) {
+  if (pitch == 1) return summarize_cells<kIsPlain>(sites, source, calls);
   const SiteLocator locator(source.field.genotypes);
   const int32_t* ploidies = source.field.numeric_counts.data();
-  const uint32_t* sites = order.site_of_row.data();
-  for (size_t row = 0, row_count = order.row_count; row < row_count; ++row) {
+  for (size_t row = 0, row_count = sites.size(); row < row_count; ++row) {
     const size_t site = source.first_site + sites[row];
     if (ploidies[site] == 0) {
       clear_calls(calls, row * pitch, pitch);
@@ -107,15 +106,15 @@ HWY_INLINE void summarize_rows_as(size_t pitch, const SiteOrder& order, Genotype
   }
 }
 
-void summarize_rows(const Grid& grid, const SiteOrder& order, GenotypeSource source,
+void summarize_rows(const Grid& grid, std::span<const uint32_t> sites, GenotypeSource source,
                     const CallPlanes& planes) {
   const CallLanes calls{planes.states.data(), planes.low_alleles.data(),
                         planes.high_alleles.data()};
   if (!source.field.has_genotype_bits())
-    return clear_calls(calls, 0, grid.get_lane_count(order.row_count));
+    return clear_calls(calls, 0, grid.get_lane_count(sites.size()));
   if (source.field.genotypes.is_plain())
-    return summarize_rows_as<true>(grid.pitch, order, source, calls);
-  summarize_rows_as<false>(grid.pitch, order, source, calls);
+    return summarize_rows_as<true>(grid.pitch, sites, source, calls);
+  summarize_rows_as<false>(grid.pitch, sites, source, calls);
 }
 
 }  // namespace
@@ -133,9 +132,10 @@ CallPlanes allocate_calls(const Grid& grid, uint32_t row_count) {
 
 }  // namespace
 
-CallPlanes summarize_calls(const Grid& grid, const SiteOrder& order, GenotypeSource source) {
-  CallPlanes calls = allocate_calls(grid, order.row_count);
-  FIDELIS_DISPATCH(summarize_rows)(grid, order, source, calls);
+CallPlanes summarize_calls(const Grid& grid, std::span<const uint32_t> sites,
+                           GenotypeSource source) {
+  CallPlanes calls = allocate_calls(grid, sites.size());
+  FIDELIS_DISPATCH(summarize_rows)(grid, sites, source, calls);
   return calls;
 }
 

@@ -20,8 +20,9 @@ struct GenotypeSource {
   uint32_t first_site;
 };
 
-/// Returns the calls in the rows of `order`. They are all missing unless the source is coded GT.
-CallPlanes summarize_calls(const Grid& grid, const SiteOrder& order, GenotypeSource source);
+/// Returns a row of calls for each of `sites`. They are all missing unless the source is coded GT.
+CallPlanes summarize_calls(const Grid& grid, std::span<const uint32_t> sites,
+                           GenotypeSource source);
 
 /// Returns `calls` with the alleles numbered as in LAD and LPL, assuming that LAA lists just them.
 CallPlanes localize_calls(const Grid& grid, uint32_t row_count, const CallPlanes& calls);

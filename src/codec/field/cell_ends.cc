@@ -2,8 +2,6 @@
 
 #include <numeric>
 
-#include "codec/field/numeric_rows.h"
-
 namespace fidelis::codec {
 namespace {
 
@@ -15,69 +13,6 @@ enum EndRule : int32_t { kAllComplete, kDotIfCallMissing, kAllMissingIfCallMissi
   const uint8_t missing_end =
       rule == kAllComplete ? complete_end : rule == kAllMissingIfCallMissing && value_count > 1;
   return state == kMissingCall ? missing_end : complete_end;
-}
-
-/// Moves the end of each cell of some rows from after its last value towards its first.
-void find_ends(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row) {
-  const size_t first_lane = grid.get_lane_count(first_row);
-  uint8_t* ends = &field.ends[first_lane];
-  const int32_t* counts = &field.numeric_counts[first_row];
-  for_each_cell<kByteLoop>(
-      grid, end_row - first_row, [=](size_t lane, int16_t count) { ends[lane] = count * 2; },
-      counts);
-  for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
-    if (field.row_counts[index] <= first_row) continue;
-    for_each_cell<kByteLoop>(
-        grid, std::min<size_t>(end_row, field.row_counts[index]) - first_row,
-        [=, values = &field.values[index][first_lane]](size_t lane, int16_t count) {
-          const uint8_t end = ends[lane];
-          const uint8_t next_end = index * 2 + 2;
-          const bool is_last = count == index + 1;
-          const bool is_missing = values[lane] == kMissingValue;
-          const bool extends_missing =
-              is_missing & (end == static_cast<uint8_t>(next_end + !is_last));
-          const bool extends_vector_end =
-              (values[lane] == static_cast<int16_t>(kEndOfVector - (index == 0))) &
-              (end == next_end);
-          ends[lane] = extends_vector_end ? next_end - 2 : extends_missing ? next_end - 1 : end;
-        },
-        counts);
-  }
-}
-
-/// Sets, for each sample, one bit of `violations` for each rule that a cell of these rows breaks.
-void check_rules(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field,
-                 size_t first_row, size_t end_row, uint8_t* violations) {
-  run_vectorized([=, pitch = size_t{grid.pitch}, counts = field.numeric_counts.data(),
-                  states = calls.states.data(), ends = field.ends.data()] {
-    for (size_t row = first_row; row < end_row; ++row) {
-      visit_lanes<kByteLoop>(pitch, [=, count = static_cast<uint8_t>(counts[row])](size_t sample) {
-        const size_t lane = row * pitch + sample;
-        uint8_t bits = violations[sample];
-#pragma unroll
-        for (int32_t rule = 0; rule < kNoRule; ++rule)
-          bits |= ends[lane] != apply_rule(rule, count, states[lane]) ? 1U << rule : 0;
-        violations[sample] = bits;
-      });
-    }
-  });
-}
-
-/// Fills the values and the ends from the cells, and returns the first rule that all cells follow.
-int32_t load_cells(const Grid& grid, const CallPlanes& calls, const FieldPlanes& field) {
-  // The planes of a sample-major block exceed the caches, so all steps run on one strip at a time.
-  constexpr size_t kStripLaneCount = 4096;
-  const size_t strip_row_count = std::max<size_t>(kStripLaneCount / grid.pitch, 1);
-  const Plane<uint8_t> violations(grid.pitch, 0);
-  pad_value_planes(grid, field);
-  for (size_t row = 0; row < field.row_counts[0]; row += strip_row_count) {
-    const size_t end_row = std::min<size_t>(row + strip_row_count, field.row_counts[0]);
-    load_value_rows(grid, field, row, end_row);
-    find_ends(grid, field, row, end_row);
-    check_rules(grid, calls, field, row, end_row, violations.data());
-  }
-  return std::countr_one(std::reduce(violations.data(), violations.data() + grid.sample_count,
-                                     uint8_t{0}, std::bit_or<uint8_t>()));
 }
 
 /// A symbol is 0 for a complete cell, 1 for ".", and otherwise counts the end from the back.
@@ -126,9 +61,9 @@ Plane<uint8_t> find_end_contexts(const Grid& grid, const CallPlanes& calls,
 }
 
 template <typename EndCode>
-void code_end_plane(PlaneCoder& coder, const Plane<uint8_t>& contexts, EndCode code,
-                    const FieldPlanes& field) {
-  const Grid& grid = coder.get_grid();
+void code_end_plane(const FieldContext& context, EndCode code) {
+  const auto& [coder, grid, calls, source, field, encoding] = context;
+  const Plane<uint8_t> contexts = find_end_contexts(grid, calls, source, field);
   const uint32_t row_count = field.row_counts[0];
   const Plane<int16_t> symbol_plane = grid.allocate_plane<int16_t>(row_count);
   const int32_t* counts = field.numeric_counts.data();
@@ -142,7 +77,7 @@ void code_end_plane(PlaneCoder& coder, const Plane<uint8_t>& contexts, EndCode c
         },
         counts);
   }
-  coder.code_symbols(kEndStream, row_count, contexts.data(), symbols);
+  context.code_symbols(kEndStream, 0, contexts.data(), symbols);
   if (coder.is_encoding()) return;
   for_each_cell<kByteLoop>(
       grid, row_count,
@@ -155,18 +90,65 @@ void code_end_plane(PlaneCoder& coder, const Plane<uint8_t>& contexts, EndCode c
 
 }  // namespace
 
-void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
-                    FieldPlanes& field) {
-  const Grid& grid = coder.get_grid();
-  field.ends = grid.allocate_plane<uint8_t>(field.row_counts[0]);
-  int32_t rule = coder.is_encoding() ? load_cells(grid, calls, field) : kNoRule;
-  coder.code_site_column(&rule, 1);
+// Moves the end of each cell of some rows from after its last value towards its first.
+void find_cell_ends(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row) {
+  const size_t first_lane = grid.get_lane_count(first_row);
+  uint8_t* ends = &field.ends[first_lane];
+  const int32_t* counts = &field.numeric_counts[first_row];
+  for_each_cell<kByteLoop>(
+      grid, end_row - first_row, [=](size_t lane, int16_t count) { ends[lane] = count * 2; },
+      counts);
+  for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
+    if (field.row_counts[index] <= first_row) continue;
+    for_each_cell<kByteLoop>(
+        grid, std::min<size_t>(end_row, field.row_counts[index]) - first_row,
+        [=, values = &field.values[index][first_lane]](size_t lane, int16_t count) {
+          const uint8_t end = ends[lane];
+          const uint8_t next_end = index * 2 + 2;
+          const bool is_last = count == index + 1;
+          const bool is_missing = values[lane] == kMissingValue;
+          const bool extends_missing =
+              is_missing & (end == static_cast<uint8_t>(next_end + !is_last));
+          const bool extends_vector_end =
+              (values[lane] == static_cast<int16_t>(kEndOfVector - (index == 0))) &
+              (end == next_end);
+          ends[lane] = extends_vector_end ? next_end - 2 : extends_missing ? next_end - 1 : end;
+        },
+        counts);
+  }
+}
+
+void survey_cell_ends(const FieldContext& context) {
+  const FieldPlanes& field = context.field;
+  // By sample, because padding lanes do not count.
+  const Plane<uint8_t> broken_rules(context.grid.pitch, 0);
+  run_vectorized([pitch = size_t{context.grid.pitch}, row_count = field.row_counts[0],
+                  counts = field.numeric_counts.data(), states = context.calls.states.data(),
+                  ends = field.ends.data(), broken_rules = broken_rules.data()] {
+    for (size_t row = 0; row < row_count; ++row) {
+      visit_lanes<kByteLoop>(pitch, [=, count = static_cast<uint8_t>(counts[row])](size_t sample) {
+        const size_t lane = row * pitch + sample;
+        uint8_t bits = broken_rules[sample];
+#pragma unroll
+        for (int32_t rule = 0; rule < kNoRule; ++rule)
+          bits |= ends[lane] != apply_rule(rule, count, states[lane]) ? 1U << rule : 0;
+        broken_rules[sample] = bits;
+      });
+    }
+  });
+  context.encoding->broken_end_rules |=
+      std::reduce(broken_rules.data(), broken_rules.data() + context.grid.sample_count, uint8_t{0},
+                  std::bit_or<uint8_t>());
+}
+
+void code_cell_ends(const FieldContext& context) {
+  const auto& [coder, grid, calls, source, field, encoding] = context;
+  int32_t rule = coder.is_encoding() ? std::countr_one(encoding->broken_end_rules) : kNoRule;
+  coder.code_parameter(rule);
   if (rule == kNoRule) {
-    const Plane<uint8_t> contexts = find_end_contexts(grid, calls, source, field);
-    if (!has_local_alleles(field.role))
-      return code_end_plane(coder, contexts, TrailingEndCode(), field);
-    const LocalEndCode code{calls.high_alleles.data(), field.role == FieldRole::kLocalLikelihoods};
-    return code_end_plane(coder, contexts, code, field);
+    if (!has_local_alleles(field.role)) return code_end_plane(context, TrailingEndCode());
+    return code_end_plane(context, LocalEndCode{calls.high_alleles.data(),
+                                                field.role == FieldRole::kLocalLikelihoods});
   }
   if (coder.is_encoding()) return;
   for_each_cell<kByteLoop>(

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "codec/field/call_planes.h"
-#include "codec/field/plane_coder.h"
+#include "codec/field/field_context.h"
 
 /// A cell's trailing sentinels need no values. Its end is twice the number of values before them,
 /// plus 1 if they are missing values rather than ends of vector. The end of "." is 0. A sentinel
@@ -13,8 +12,9 @@ constexpr unsigned kEndStream = 0;
 /// Value `index` of the cells of a field.
 class ValueSlot {
  public:
-  ValueSlot(const FieldPlanes& field, size_t index)
-      : ends_(field.ends.data()), limit_(index * 2 + 1), missing_bit_(index == 0) {}
+  ValueSlot(const uint8_t* ends, size_t index)
+      : ends_(ends), limit_(index * 2 + 1), missing_bit_(index == 0) {}
+  ValueSlot(const FieldPlanes& field, size_t index) : ValueSlot(field.ends.data(), index) {}
 
   bool is_present(size_t lane) const { return ends_[lane] > limit_; }
   /// The value of a cell for which is_present() is false.
@@ -28,9 +28,13 @@ class ValueSlot {
   uint8_t missing_bit_;
 };
 
-/// Codes `field.ends`. Encoding first fills them and `field.values` from `field.cells`; padding
-/// lanes get no values. `source` may be null.
-void code_cell_ends(PlaneCoder& coder, const CallPlanes& calls, const FieldPlanes* source,
-                    FieldPlanes& field);
+/// Sets some rows of `field.ends` from `field.values`.
+void find_cell_ends(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row);
+
+/// Most blocks follow a rule that gives the ends from the calls. Finds those that these rows break.
+void survey_cell_ends(const FieldContext& context);
+
+/// Codes `context.field.ends`.
+void code_cell_ends(const FieldContext& context);
 
 }  // namespace fidelis::codec

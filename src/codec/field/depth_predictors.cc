@@ -17,14 +17,13 @@ namespace {
 
 /// Sets `sums` to `input` plus `kSign` times the ALT depths, among which a sentinel counts as 0.
 template <int16_t kSign>
-HWY_INLINE void add_alternate_depths(const FieldContext& context, const int16_t* input,
-                                     int16_t* sums) {
-  const FieldPlanes& field = context.field;
-  const SourcePlane first_depths(context.grid, field, 1, field.row_counts[0]);
+HWY_INLINE void add_alternate_depths(const Grid& grid, const FieldPlanes& field,
+                                     const int16_t* input, int16_t* sums) {
+  const SourcePlane first_depths(grid, field, 1, field.row_counts[0]);
   for_each_vector(
-      context.grid, field.row_counts[0],
+      grid, field.row_counts[0],
       [=, first_depths = first_depths.data(),
-       later_depths = LaterPlanes(context.grid, field, 2)](size_t lane) HWY_ATTR {
+       later_depths = LaterPlanes(grid, field, 2)](size_t lane) HWY_ATTR {
         Values depths = clamp_values(load_values(first_depths + lane));
         later_depths.visit_values(lane, [&](size_t /*allele*/, Values values)
                                             HWY_ATTR { depths = depths + clamp_values(values); });
@@ -52,19 +51,28 @@ void code_alternate_depths(const FieldContext& context, size_t index) {
       });
 }
 
+int16_t* allocate_totals(const Grid& grid, FieldPlanes& field) {
+  field.total_depth_storage = grid.allocate_plane<int16_t>(field.row_counts[0]);
+  field.total_depths = field.total_depth_storage.data();
+  return field.total_depth_storage.data();
+}
+
+int16_t* compute_totals(const Grid& grid, FieldPlanes& field) {
+  int16_t* totals = allocate_totals(grid, field);
+  add_alternate_depths<1>(grid, field, field.values[0].data(), totals);
+  return totals;
+}
+
 void code_allele_depth_planes(const FieldContext& context) {
   FieldPlanes& field = context.field;
-  field.total_depth_storage = context.grid.allocate_plane<int16_t>(field.row_counts[0]);
-  int16_t* totals = field.total_depth_storage.data();
-  field.total_depths = totals;
-  int16_t* reference_depths = field.values[0].data();
-  if (context.coder.is_encoding()) add_alternate_depths<1>(context, reference_depths, totals);
-  code_along_genome(context, 0, kFirstValueStream, totals);
+  int16_t* totals =
+      (context.coder.is_encoding() ? compute_totals : allocate_totals)(context.grid, field);
+  code_along_genome(context, 0, kFirstValueStream, totals, compute_totals);
   for (size_t index = 1; index < field.values.size(); ++index)
     code_alternate_depths(context, index);
   if (context.coder.is_encoding()) return;
   pad_value_planes(context.grid, field);
-  add_alternate_depths<-1>(context, totals, reference_depths);
+  add_alternate_depths<-1>(context.grid, field, totals, field.values[0].data());
 }
 
 void code_depth_plane(const FieldContext& context) {

@@ -56,7 +56,7 @@ void code_dictionaries(PlaneCoder& coder, size_t row_count, std::vector<Dictiona
     coder.code_site_column(column.data(), count);
   };
   int32_t is_shared = dictionaries.size() == 1;
-  coder.code_site_column(&is_shared, 1);
+  coder.code_parameter(is_shared);
   dictionaries.resize(is_shared != 0 ? 1 : row_count);
   code_column(columns.entry_counts, dictionaries.size());
   size_t entry_count = 0;

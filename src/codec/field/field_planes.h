@@ -7,6 +7,7 @@
 #include "codec/field/field_role.h"
 #include "codec/field/genotype_bits.h"
 #include "codec/field/site_order.h"
+#include "codec/simd/prefetch.h"
 
 namespace fidelis::codec {
 
@@ -27,7 +28,21 @@ constexpr std::array<int16_t, 7> kScales = {1, 1, 10, 20, 100, 1000, 10000};
 
 /// One field of a block of sites. Site columns and planes are indexed by the rows of a SiteOrder.
 struct FieldPlanes {
+  /// Returns a field with uninitialized site columns and `cells`, and without planes.
+  static FieldPlanes allocate_shapes(FieldRole role, uint32_t row_count) {
+    return {.role = role,
+            .types = Plane<int32_t>(row_count),
+            .value_counts = Plane<int32_t>(row_count),
+            .forms = Plane<int32_t>(row_count),
+            .numeric_counts = Plane<int32_t>(row_count),
+            .row_keys = Plane<int32_t>(row_count),
+            .cells = Plane<const uint8_t*>(row_count)};
+  }
+
   FieldRole role = FieldRole::kGeneric;
+  /// In a strip of a block's rows: that block, and the first of those rows.
+  const FieldPlanes* block = nullptr;
+  uint32_t first_row = 0;
 
   Plane<int32_t> types;
   Plane<int32_t> value_counts;
@@ -36,9 +51,11 @@ struct FieldPlanes {
   Plane<int32_t> numeric_counts;
   /// Equal for numeric rows of the same shape and form; kOpaqueRowKey for the others.
   Plane<int32_t> row_keys;
+  bool has_opaque_rows = false;
 
   /// Plane `index` has each cell's value `index`, in its first `row_counts[index]` rows.
-  /// Sentinels fill the lanes without one. GT has `genotypes` instead.
+  /// Sentinels fill the lanes without one. GT has `genotypes` instead. `row_counts` is empty
+  /// without numeric rows.
   std::vector<Plane<int16_t>> values;
   std::vector<uint32_t> row_counts;
   GenotypeBits genotypes;
@@ -52,6 +69,7 @@ struct FieldPlanes {
   Plane<const uint8_t*> cells;
   Plane<uint8_t> opaque_storage;
 
+  const FieldPlanes& get_block() const { return block != nullptr ? *block : *this; }
   /// The rows for which plane `index` has room.
   uint32_t get_row_capacity(size_t index) const {
     return row_counts[index < kFullPlaneCount ? 0 : index];
@@ -62,16 +80,15 @@ struct FieldPlanes {
   }
 };
 
-/// Requests the input cells of a row shortly after `row`. A tile's rows are short slices of distant
-/// records, which the hardware does not prefetch.
-inline void prefetch_cells(const FieldPlanes& field, size_t row, size_t row_count,
-                           size_t sample_count) {
-  const size_t next_row = row + 4;
-  if (next_row >= row_count || field.numeric_counts[next_row] == 0) return;
-  const size_t size_bytes =
-      std::min<size_t>(field.get_shape(next_row).get_cell_size() * sample_count, 2048);
-  for (size_t offset = 0; offset < size_bytes; offset += 64)
-    __builtin_prefetch(field.cells[next_row] + offset);
+/// Requests the input cells of a later row of the block. A tile's rows are short slices of distant
+/// records, which the hardware does not prefetch. They take a whole strip's time to arrive.
+inline void prefetch_cells(const FieldPlanes& strip, size_t row, size_t sample_count) {
+  constexpr size_t kMinDistanceRowCount = 8;
+  const FieldPlanes& field = strip.get_block();
+  const size_t next_row =
+      strip.first_row + row + (strip.block != nullptr ? strip.row_counts[0] : kMinDistanceRowCount);
+  if (next_row >= field.row_counts[0] || field.numeric_counts[next_row] == 0) return;
+  prefetch_row(field.cells[next_row], field.get_shape(next_row).get_cell_size() * sample_count);
 }
 
 }  // namespace fidelis::codec

@@ -1,6 +1,7 @@
 #include "codec/field/genome_predictor.h"
 
 #include "codec/entropy/residual.h"
+#include "codec/field/numeric_rows.h"
 
 namespace fidelis::codec {
 namespace {
@@ -39,10 +40,12 @@ template <typename Visitor>
 /// Each sample's deviations from the centers of the preceding rows.
 class SampleHistory {
  public:
-  explicit SampleHistory(const Grid& grid) : averages_(grid.pitch, 0), lasts_(grid.pitch, 0) {}
+  /// `state` must outlive this.
+  explicit SampleHistory(const GenomeState& state)
+      : averages_(state.averages.data()), lasts_(state.lasts.data()) {}
 
-  int16_t* get_averages() const { return averages_.data(); }
-  int16_t* get_lasts() const { return lasts_.data(); }
+  int16_t* get_averages() const { return averages_; }
+  int16_t* get_lasts() const { return lasts_; }
 
   /// The moving average starts as a plain mean, and ends with weight 1/8.
   static int get_weight_shift(size_t row) { return row < 6 ? std::bit_width(row + 1) - 1 : 3; }
@@ -58,9 +61,13 @@ class SampleHistory {
   }
 
  private:
-  Plane<int16_t> averages_;
-  Plane<int16_t> lasts_;
+  int16_t* averages_;
+  int16_t* lasts_;
 };
+
+GenomeState create_state(const Grid& grid) {
+  return {Plane<int16_t>(grid.pitch, 0), Plane<int16_t>(grid.pitch, 0), 0, kAverageDeviation};
+}
 
 struct RowParameters {
   int16_t center = 0;
@@ -170,62 +177,93 @@ struct SiteColumns {
   residuals.magnitude_sum = magnitude_sum;
 }
 
-RowValues get_row_values(const FieldContext& context, size_t index, const int16_t* values,
-                         size_t row) {
-  const size_t lane = context.grid.get_lane_count(row);
-  return {values + lane, ValueSlot(context.field, index), lane, context.grid.pitch};
-}
+/// The values that stand for plane `index` of a field.
+struct PlaneValues {
+  RowValues get_row(size_t row) const {
+    return {values + row * pitch, ValueSlot(field, index), row * pitch, pitch};
+  }
+  size_t get_row_count() const { return field.row_counts[index]; }
 
-/// Returns the parameters that suit the last rows, for use in all of them.
-[[gnu::always_inline]] inline RowParameters fit_block(const FieldContext& context, size_t index,
-                                                      const int16_t* values) {
-  constexpr size_t kFitRowCount = 48;
-  const size_t row_count = context.field.row_counts[index];
-  const size_t first_row = row_count - std::min(row_count, kFitRowCount);
-  const SampleHistory history(context.grid);
-  const Plane<int16_t> symbols(context.grid.pitch);
+  const FieldPlanes& field;
+  size_t index;
+  const int16_t* values;
+  size_t pitch;
+};
+
+[[gnu::always_inline]] inline RowParameters fit_rows(const Grid& grid, const PlaneValues& plane) {
+  const GenomeState state = create_state(grid);
+  const SampleHistory history(state);
+  const Plane<int16_t> symbols(grid.pitch);
   RowResiduals residuals;
   std::vector<int16_t> centers;
-  for (size_t row = first_row; row < row_count; ++row) {
-    const int16_t center =
-        find_center(get_row_values(context, index, values, row), residuals.value_count);
+  for (size_t row = 0; row < plane.get_row_count(); ++row) {
+    const int16_t center = find_center(plane.get_row(row), residuals.value_count);
     if (residuals.value_count != 0) centers.push_back(center);
   }
   std::ranges::sort(centers);
   RowParameters parameters{centers.empty() ? int16_t{0} : centers[centers.size() / 2]};
   std::array<uint32_t, kBlendCount> sums{};
-  for (size_t row = first_row; row < row_count; ++row) {
-    const RowValues row_values = get_row_values(context, index, values, row);
+  for (size_t row = 0; row < plane.get_row_count(); ++row) {
+    const RowValues row_values = plane.get_row(row);
     std::ranges::transform(sums, sum_magnitudes(row_values, parameters.center, history),
                            sums.begin(), std::plus());
-    encode_row(row_values, parameters, SampleHistory::get_weight_shift(row - first_row), history,
+    encode_row(row_values, parameters, SampleHistory::get_weight_shift(row), history,
                symbols.data(), residuals);
   }
   parameters.blend = static_cast<int16_t>(std::ranges::min_element(sums) - sums.begin());
   return parameters;
 }
 
-void encode_rows(const FieldContext& context, size_t index, const int16_t* values,
-                 const SiteColumns& columns, int16_t* symbols) {
-  run_vectorized([&, is_per_block = context.coder.has_minimal_site_columns()] {
-    const SampleHistory history(context.grid);
-    RowParameters parameters = is_per_block ? fit_block(context, index, values) : RowParameters();
-    int16_t previous_center = 0;
+/// Returns the parameters that suit the last rows of the block, for use in all of them.
+RowParameters fit_block(const FieldContext& context, size_t index, ValueDeriver derive_values) {
+  constexpr uint32_t kFitRowCount = 48;
+  const Grid& grid = context.grid;
+  const FieldPlanes& block = context.field.get_block();
+  const uint32_t row_count = std::min(block.row_counts[index], kFitRowCount);
+  FieldPlanes strip = load_strip(grid, block, block.row_counts[index] - row_count, row_count);
+  const PlaneValues plane{
+      strip, index,
+      derive_values != nullptr ? derive_values(grid, strip) : strip.values[index].data(),
+      grid.pitch};
+  return run_vectorized([&] { return fit_rows(grid, plane); });
+}
+
+/// `parameters` are those of all rows if `is_per_block`.
+void encode_rows(const PlaneValues& plane, bool is_per_block, RowParameters parameters,
+                 GenomeState& state, const SiteColumns& columns, int16_t* symbols) {
+  run_vectorized([&, history = SampleHistory(state)] {
     int32_t row_context = kContextCount / 2;
-    for (size_t row = 0; row < context.field.row_counts[index]; ++row) {
-      const RowValues row_values = get_row_values(context, index, values, row);
+    for (size_t row = 0; row < plane.get_row_count(); ++row) {
+      const RowValues row_values = plane.get_row(row);
       RowResiduals residuals;
       if (!is_per_block)
         parameters = fit_row(row_values, history, parameters, residuals.value_count);
-      encode_row(row_values, parameters, SampleHistory::get_weight_shift(row), history,
+      encode_row(row_values, parameters,
+                 SampleHistory::get_weight_shift(plane.field.first_row + row), history,
                  symbols + row_values.first_lane, residuals);
       if (!is_per_block) row_context = classify_residuals(residuals, row_context);
-      columns.center_steps[row] = static_cast<int16_t>(
-          parameters.center - std::exchange(previous_center, parameters.center));
-      columns.blends[row] = parameters.blend;
+      columns.center_steps[row] =
+          static_cast<int16_t>(parameters.center - std::exchange(state.center, parameters.center));
+      columns.blends[row] = state.blend = parameters.blend;
       columns.contexts[row] = row_context;
     }
   });
+}
+
+Plane<int16_t> encode_values(const FieldContext& context, size_t index, const int16_t* values,
+                             ValueDeriver derive_values, const SiteColumns& columns) {
+  const bool is_per_block = context.coder.has_minimal_site_columns();
+  const bool starts_block = context.field.first_row == 0;
+  context.encoding->genome_states.resize(context.field.values.size());
+  GenomeState& state = context.encoding->genome_states[index];
+  if (starts_block) state = create_state(context.grid);
+  const RowParameters parameters = is_per_block && starts_block
+                                       ? fit_block(context, index, derive_values)
+                                       : RowParameters{state.center, state.blend};
+  Plane<int16_t> symbols = context.grid.allocate_plane<int16_t>(context.field.row_counts[index]);
+  encode_rows({context.field, index, values, context.grid.pitch}, is_per_block, parameters, state,
+              columns, symbols.data());
+  return symbols;
 }
 
 /// Replaces the symbols of a plane with its values.
@@ -239,7 +277,8 @@ class RowDecoder {
         values_(values) {}
 
   [[gnu::always_inline]] void decode_rows(const Grid& grid) const {
-    const SampleHistory history(grid);
+    const GenomeState state = create_state(grid);
+    const SampleHistory history(state);
     int16_t center = 0;
     for (size_t row = 0, pitch = grid.pitch; row < row_count_; ++row) {
       center = static_cast<int16_t>(center + center_steps_[row]);
@@ -321,17 +360,15 @@ int32_t classify_residuals(const RowResiduals& residuals, int32_t previous_conte
   return classify_scaled_residuals(residuals, 8);
 }
 
-void code_along_genome(const FieldContext& context, size_t index, unsigned stream,
-                       int16_t* values) {
+void code_along_genome(const FieldContext& context, size_t index, unsigned stream, int16_t* values,
+                       ValueDeriver derive_values) {
   PlaneCoder& coder = context.coder;
   const uint32_t row_count = context.field.row_counts[index];
   const SiteColumns columns{Plane<int32_t>(row_count), Plane<int32_t>(row_count),
                             Plane<int32_t>(row_count)};
-  Plane<int16_t> symbols;
-  if (coder.is_encoding()) {
-    symbols = context.grid.allocate_plane<int16_t>(row_count);
-    encode_rows(context, index, values, columns, symbols.data());
-  }
+  const Plane<int16_t> symbols = coder.is_encoding()
+                                     ? encode_values(context, index, values, derive_values, columns)
+                                     : Plane<int16_t>();
   coder.code_site_column(columns.center_steps.data(), row_count);
   coder.code_site_column(columns.blends.data(), row_count);
   coder.code_site_column(columns.contexts.data(), row_count);
@@ -345,8 +382,8 @@ void code_along_genome(const FieldContext& context, size_t index, unsigned strea
             slot.is_present(lane) ? row_context & (kContextCount - 1) : kSkippedContext;
       },
       columns.contexts.data());
-  coder.code_symbols(stream, row_count, contexts.data(),
-                     coder.is_encoding() ? symbols.data() : values);
+  context.code_symbols(stream, index, contexts.data(),
+                       coder.is_encoding() ? symbols.data() : values);
   if (coder.is_encoding()) return;
   const RowDecoder decoder(context, index, columns, values);
   if (context.grid.pitch == 1) return decoder.decode_one_sample();

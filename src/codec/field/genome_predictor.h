@@ -4,10 +4,15 @@
 
 namespace fidelis::codec {
 
+/// Returns the values that stand for a value plane of a loaded field.
+using ValueDeriver = int16_t* (*)(const Grid& grid, FieldPlanes& field);
+
 /// Codes `values`, which stand for value `index` of the field, along the genome: a value is
 /// predicted as its site's center plus the same sample's deviation at the preceding sites. Each
-/// site chooses its center, how to weigh those deviations, and its context.
-void code_along_genome(const FieldContext& context, size_t index, unsigned stream, int16_t* values);
+/// site chooses its center, how to weigh those deviations, and its context. Unless `values`
+/// are the value plane itself, `derive_values` gives them for other rows of the block.
+void code_along_genome(const FieldContext& context, size_t index, unsigned stream, int16_t* values,
+                       ValueDeriver derive_values = nullptr);
 
 /// How far the values of one row are from their predictions.
 struct RowResiduals {

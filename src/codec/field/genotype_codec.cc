@@ -46,7 +46,7 @@ void allocate_allele_rows(const Grid& grid, const SiteOrder& order, GenotypeBits
 void code_flags(PlaneCoder& coder, uint32_t site_count, GenotypeBits& bits) {
   for (uint32_t* flags : {&bits.constant_flags, &bits.varying_flags}) {
     auto code = static_cast<int32_t>(*flags);
-    coder.code_site_column(&code, 1);
+    coder.code_parameter(code);
     *flags = code & get_low_mask(kCellFlagCount);
   }
   if (bits.varying_flags == 0) return;
@@ -69,7 +69,7 @@ void code_irregular_words(PlaneCoder& coder, uint32_t site_count, FieldPlanes& f
     visit_set_samples(locator.locate_site(site).flag_words[kIrregularFlag], grid.sample_count,
                       [&](size_t sample) { contexts[grid.get_lane_count(site) + sample] = 0; });
   }
-  coder.code_symbols(kIrregularStream, site_count, contexts.data(), bits.irregular_words.data());
+  coder.code_symbols({kIrregularStream, site_count, contexts.data(), bits.irregular_words.data()});
 }
 
 }  // namespace

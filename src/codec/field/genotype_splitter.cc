@@ -76,7 +76,7 @@ class GenotypeSplitter {
 
   BitMatrix split_sites() {
     for (uint32_t site = 0; site < site_count_; ++site) {
-      prefetch_cells(field_, site, site_count_, grid_.sample_count);
+      prefetch_cells(field_, site, grid_.sample_count);
       if (field_.numeric_counts[site] != 0) split_site(site);
     }
     keep_varying_flags();

@@ -20,13 +20,6 @@ constexpr int32_t kInitialMismatchNoise = 3;
 /// Enough to fit a site's parameters.
 constexpr uint32_t kMaxFitLaneCount = 128;
 
-struct ErrorSums {
-  uint32_t cell_count = 0;
-  uint32_t read_count = 0;
-  uint32_t magnitude_sum = 0;
-  int32_t signed_sum = 0;
-};
-
 /// Sums the errors of the cells that have mismatching reads, or of those that have none.
 template <bool kHasMismatches>
 class ErrorCounter {
@@ -120,17 +113,30 @@ int32_t update_match_noise(const ErrorSums& sums, int32_t previous) {
       [](uint64_t metric) { return (metric >= 8) + (metric >= 36) + (metric >= 200); });
 }
 
-void fit_block(const FieldContext& context, const ReadLoader& loader,
-               const LikelihoodColumns& columns) {
+void survey_block_errors(const FieldContext& context) {
   constexpr size_t kFitRowCount = 32;
+  const FieldPlanes& field = context.field;
+  const size_t step = field.get_block().row_counts[0] / kFitRowCount + 1;
+  const SourcePlane alternate_depths(context.grid, *context.source, 1, field.row_counts[0]);
+  const ReadLoader loader(context, alternate_depths);
+  ErrorCounter<true> counter(context, loader, kInitialQuality);
+  for (size_t row = round_up(field.first_row, step) - field.first_row; row < field.row_counts[0];
+       row += step) {
+    counter.add_homozygous_errors(row);
+  }
+  context.encoding->quality_errors.add_sums(counter.get_sums());
+}
+
+/// Returns the quality before the first row.
+uint32_t fit_block(const FieldContext& context, const LikelihoodColumns& columns) {
   const size_t row_count = context.field.row_counts[0];
   std::fill_n(columns.qualities.data(), row_count, 0);
   std::fill_n(columns.match_noises.data(), row_count, kInitialMatchNoise);
   std::fill_n(columns.mismatch_noises.data(), row_count, kInitialMismatchNoise);
-  ErrorCounter<true> counter(context, loader, kInitialQuality);
-  for (size_t row = 0; row < row_count; row += row_count / kFitRowCount + 1)
-    counter.add_homozygous_errors(row);
-  columns.qualities[0] = fit_quality_step(counter.get_sums(), kInitialQuality);
+  const int32_t step = fit_quality_step(context.encoding->quality_errors, kInitialQuality);
+  if (context.field.first_row != 0) return kInitialQuality + step;
+  columns.qualities[0] = step;
+  return kInitialQuality;
 }
 
 void fit_sites(const FieldContext& context, const ReadLoader& loader,
@@ -162,15 +168,16 @@ LikelihoodColumns code_site_columns(const FieldContext& context,
   const uint32_t row_count = context.field.row_counts[0];
   LikelihoodColumns columns{Plane<int32_t>(row_count), Plane<int32_t>(row_count),
                             Plane<int32_t>(row_count)};
-  if (context.coder.is_encoding()) {
-    (context.coder.has_minimal_site_columns() ? fit_block : fit_sites)(
-        context, ReadLoader(context, alternate_depths), columns);
+  uint32_t quality = kInitialQuality;
+  if (context.coder.has_minimal_site_columns()) {
+    quality = fit_block(context, columns);
+  } else if (context.coder.is_encoding()) {
+    fit_sites(context, ReadLoader(context, alternate_depths), columns);
   }
   context.coder.code_site_column(columns.qualities.data(), row_count);
   context.coder.code_site_column(columns.match_noises.data(), row_count);
   context.coder.code_site_column(columns.mismatch_noises.data(), row_count);
   // The column holds steps from the preceding site.
-  uint32_t quality = kInitialQuality;
   for (int32_t& step : std::span(columns.qualities.data(), row_count))
     step = static_cast<int32_t>(quality += step);
   return columns;
@@ -182,6 +189,10 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace fidelis::codec {
+
+void LikelihoodColumns::survey_errors(const FieldContext& context) {
+  if (context.coder.has_minimal_site_columns()) FIDELIS_DISPATCH(survey_block_errors)(context);
+}
 
 LikelihoodColumns LikelihoodColumns::code_columns(const FieldContext& context,
                                                   const SourcePlane& alternate_depths) {

@@ -191,5 +191,11 @@ void code_likelihoods(const FieldContext& context) {
   FIDELIS_DISPATCH(code_likelihood_planes)(context);
 }
 
+void survey_likelihoods(const FieldContext& context) {
+  if (context.source == nullptr) return;
+  LikelihoodColumns::survey_errors(context);
+  LikelihoodShortcuts::survey_marks(context);
+}
+
 }  // namespace fidelis::codec
 #endif

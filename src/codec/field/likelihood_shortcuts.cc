@@ -6,6 +6,8 @@ namespace {
 constexpr unsigned kMarkStream = kFirstValueStream + kValueStreamCount + 5;
 enum Mark : int16_t { kNoMark, kCapMark, kRepeatMark };
 constexpr int16_t kCapFactor = 15;
+/// It divides the rows of a strip.
+constexpr size_t kSurveyRowStep = 8;
 
 [[gnu::always_inline]] inline int16_t clamp_value(int16_t value) {
   return std::max<int16_t>(value, 0);
@@ -19,92 +21,131 @@ constexpr int16_t kCapFactor = 15;
   return static_cast<int16_t>(get_step(1) + get_step(3) + get_step(5));
 }
 
-/// The first three planes.
-struct Likelihoods {
-  explicit Likelihoods(const FieldPlanes& field)
-      : planes{field.values[0].data(), field.values[1].data(), field.values[2].data()},
-        slot(field, 2) {}
-
-  /// `previous_lane` is the lane in the preceding row, or `lane` in the first row.
-  [[gnu::always_inline]] int16_t find_mark(size_t lane, size_t previous_lane) const {
-    const auto get_difference = [=](const int16_t* plane) {
-      return plane[lane] ^ plane[previous_lane];
-    };
-    const auto difference = static_cast<int16_t>(
-        get_difference(planes[0]) | get_difference(planes[1]) | get_difference(planes[2]));
-    const bool has_previous = slot.is_present(previous_lane);
-    const bool is_repeat = (difference == 0) & has_previous & (lane != previous_lane);
-    const bool is_capped = planes[2][lane] == static_cast<int16_t>(planes[1][lane] * kCapFactor);
-    return !slot.is_present(lane) ? kNoMark
-           : is_repeat            ? kRepeatMark
-           : is_capped            ? kCapMark
-                                  : kNoMark;
+/// What marks depend on, from some row on.
+struct LikelihoodRows {
+  static LikelihoodRows view_rows(const FieldContext& context, size_t row) {
+    const size_t lane = context.grid.get_lane_count(row);
+    const auto& values = context.field.values;
+    // A survey comes before the source has its totals.
+    const int16_t* total_depths = context.source->total_depths;
+    return {{&values[0][lane], &values[1][lane], &values[2][lane]},
+            total_depths != nullptr ? total_depths + lane : nullptr,
+            &context.field.ends[lane]};
   }
 
-  std::array<int16_t*, 3> planes;
-  ValueSlot slot;
+  [[gnu::always_inline]] bool is_present(size_t lane) const {
+    return ValueSlot(ends, 2).is_present(lane);
+  }
+
+  /// `previous` begins one row earlier.
+  [[gnu::always_inline]] int16_t find_mark(size_t lane, const LikelihoodRows& previous) const {
+    const auto get_difference = [&](size_t index) {
+      return planes[index][lane] ^ previous.planes[index][lane];
+    };
+    const auto difference =
+        static_cast<int16_t>(get_difference(0) | get_difference(1) | get_difference(2));
+    const bool is_repeat = (difference == 0) & previous.is_present(lane);
+    const bool is_capped = planes[2][lane] == static_cast<int16_t>(planes[1][lane] * kCapFactor);
+    return !is_present(lane) ? kNoMark : is_repeat ? kRepeatMark : is_capped ? kCapMark : kNoMark;
+  }
+
+  std::array<const int16_t*, 3> planes;
+  const int16_t* total_depths;
+  const uint8_t* ends;
 };
 
-/// Calls `visit(lane, previous_lane)`, as find_mark() takes them.
-template <typename Visitor>
-void for_each_lane_pair(const Grid& grid, size_t row_count, Visitor visit) {
-  for_each_lane(grid, 1, [=](size_t lane) { visit(lane, lane); });
-  for_each_lane(grid, row_count - 1,
-                [=, pitch = size_t{grid.pitch}](size_t lane) { visit(lane + pitch, lane); });
+/// Copies the last of `row_count` rows for the next strip.
+void keep_last_row(const FieldContext& context, size_t row_count) {
+  const size_t pitch = context.grid.pitch;
+  const LikelihoodRows row = LikelihoodRows::view_rows(context, row_count - 1);
+  FieldEncoding& encoding = *context.encoding;
+  encoding.last_likelihoods = Plane<int16_t>(4 * pitch);
+  int16_t* next = encoding.last_likelihoods.data();
+  for (const int16_t* plane : {row.planes[0], row.planes[1], row.planes[2], row.total_depths})
+    next = std::copy_n(plane, pitch, next);
+  encoding.last_ends = Plane<uint8_t>(pitch);
+  std::copy_n(row.ends, pitch, encoding.last_ends.data());
 }
 
-/// Decides by every eighth row whether more than 1 in 12 cells would have a mark.
-bool has_many_marks(const Grid& grid, uint32_t row_count, const Likelihoods& likelihoods) {
-  return run_vectorized([=] {
-    size_t mark_count = 0;
-    size_t cell_count = 0;
-    for (size_t row = 1; row < row_count; row += 8, cell_count += grid.sample_count) {
-      uint16_t count = 0;
-      const size_t previous_first = grid.get_lane_count(row - 1);
-      visit_lanes(grid.pitch,
-                  [&, likelihoods, previous_first, pitch = size_t{grid.pitch}](size_t sample) {
-                    count += likelihoods.find_mark(previous_first + pitch + sample,
-                                                   previous_first + sample) != kNoMark;
-                  });
-      mark_count += count;
-    }
-    return mark_count * 12 > cell_count;
-  });
+/// Calls `visit(first_lane, lane, rows, previous)` for each cell of `row_count` rows. `rows` begins
+/// at `first_lane`, and `previous` one row earlier. The first row of a block is preceded by one
+/// with the same depths and without PL.
+template <typename Visitor>
+void for_each_lane_pair(const FieldContext& context, size_t row_count, Visitor visit) {
+  if (row_count == 0) return;
+  const size_t pitch = context.grid.pitch;
+  const LikelihoodRows first = LikelihoodRows::view_rows(context, 0);
+  const Plane<uint8_t> no_ends(pitch, 0);
+  LikelihoodRows previous{first.planes, first.total_depths, no_ends.data()};
+  if (context.field.first_row != 0) {
+    const int16_t* last = context.encoding->last_likelihoods.data();
+    previous = {{last, last + pitch, last + 2 * pitch},
+                last + 3 * pitch,
+                context.encoding->last_ends.data()};
+  }
+  for_each_lane(context.grid, 1, [=](size_t lane) { visit(0, lane, first, previous); });
+  for_each_lane(context.grid, row_count - 1,
+                [=, second = LikelihoodRows::view_rows(context, 1)](size_t lane) {
+                  visit(pitch, lane, second, first);
+                });
+}
+
+/// Whether more than 1 in 12 of the surveyed cells would have a mark.
+bool has_many_marks(const FieldContext& context) {
+  const size_t row_count = context.field.get_block().row_counts[2];
+  const size_t surveyed_row_count = (row_count - 1 + kSurveyRowStep - 1) / kSurveyRowStep;
+  return context.encoding->mark_count * 12 > surveyed_row_count * context.grid.sample_count;
 }
 
 }  // namespace
 
+void LikelihoodShortcuts::survey_marks(const FieldContext& context) {
+  if (context.field.values.size() < 3) return;
+  context.encoding->mark_count += run_vectorized([&context, pitch = size_t{context.grid.pitch}] {
+    size_t mark_count = 0;
+    for (size_t row = 1; row < context.field.row_counts[2]; row += kSurveyRowStep) {
+      uint16_t count = 0;
+      visit_lanes(pitch, [&count, rows = LikelihoodRows::view_rows(context, row),
+                          previous = LikelihoodRows::view_rows(context, row - 1)](size_t sample) {
+        count += rows.find_mark(sample, previous) != kNoMark;
+      });
+      mark_count += count;
+    }
+    return mark_count;
+  });
+}
+
 LikelihoodShortcuts::LikelihoodShortcuts(const FieldContext& context) : context_(context) {
   if (context.field.values.size() < 3) return;
-  const uint32_t row_count = context.field.row_counts[2];
-  const Likelihoods likelihoods(context.field);
-  int32_t is_used =
-      context.coder.is_encoding() && has_many_marks(context.grid, row_count, likelihoods);
-  context.coder.code_site_column(&is_used, 1);
+  int32_t is_used = context.coder.is_encoding() && has_many_marks(context);
+  context.coder.code_parameter(is_used);
   if (is_used == 0) return;
-  row_count_ = row_count;
-  marks_ = context.grid.allocate_plane<int16_t>(row_count);
-  const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count);
+  row_count_ = context.field.row_counts[2];
+  marks_ = context.grid.allocate_plane<int16_t>(row_count_);
+  const Plane<uint8_t> contexts = context.grid.allocate_plane<uint8_t>(row_count_);
   for_each_lane_pair(
-      context.grid, row_count,
-      [slot = likelihoods.slot, totals = context.source->total_depths,
-       states = context.calls.states.data(),
-       contexts = contexts.data()](size_t lane, size_t previous_lane) {
-        const int16_t total = clamp_value(totals[lane]);
+      context, row_count_,
+      [states = context.calls.states.data(), contexts = contexts.data()](
+          size_t first_lane, size_t lane, const LikelihoodRows& rows,
+          const LikelihoodRows& previous) {
+        const int16_t total = clamp_value(rows.total_depths[lane]);
         const auto size = static_cast<int16_t>(
-            get_octave(total) + (total == clamp_value(totals[previous_lane]) ? 8 : 0));
-        const bool is_coded = slot.is_present(lane) & (states[lane] == kReferenceCall);
-        contexts[lane] = is_coded ? size : kSkippedContext;
+            get_octave(total) + (total == clamp_value(previous.total_depths[lane]) ? 8 : 0));
+        const bool is_coded = rows.is_present(lane) & (states[first_lane + lane] == kReferenceCall);
+        contexts[first_lane + lane] = is_coded ? size : kSkippedContext;
       });
-  if (context.coder.is_encoding()) {
-    for_each_lane_pair(context.grid, row_count,
-                       [likelihoods, contexts = contexts.data(), marks = marks_.data()](
-                           size_t lane, size_t previous_lane) {
-                         const int16_t mark = likelihoods.find_mark(lane, previous_lane);
-                         marks[lane] = contexts[lane] != kSkippedContext ? mark : int16_t{kNoMark};
+  if (context.coder.is_encoding() && row_count_ != 0) {
+    for_each_lane_pair(context, row_count_,
+                       [contexts = contexts.data(), marks = marks_.data()](
+                           size_t first_lane, size_t lane, const LikelihoodRows& rows,
+                           const LikelihoodRows& previous) {
+                         const int16_t mark = rows.find_mark(lane, previous);
+                         const bool is_coded = contexts[first_lane + lane] != kSkippedContext;
+                         marks[first_lane + lane] = is_coded ? mark : int16_t{kNoMark};
                        });
+    keep_last_row(context, row_count_);
   }
-  context.coder.code_symbols(kMarkStream, row_count, contexts.data(), marks_.data());
+  context.code_symbols(kMarkStream, 2, contexts.data(), marks_.data());
 }
 
 void LikelihoodShortcuts::skip_lanes(size_t index, uint8_t* contexts) const {
@@ -119,16 +160,18 @@ void LikelihoodShortcuts::skip_lanes(size_t index, uint8_t* contexts) const {
 
 void LikelihoodShortcuts::restore_values() const {
   if (row_count_ == 0 || context_.coder.is_encoding()) return;
-  const auto restore_lane = [planes = Likelihoods(context_.field).planes, marks = marks_.data()](
-                                size_t lane, size_t previous_lane) {
+  const auto& values = context_.field.values;
+  const auto restore_lane = [planes =
+                                 std::array{values[0].data(), values[1].data(), values[2].data()},
+                             marks = marks_.data()](size_t lane, size_t previous_lane) {
     const int16_t mark = marks[lane];
-    const std::array values = {
+    const std::array decoded = {
         planes[0][lane], planes[1][lane],
         mark == kCapMark ? static_cast<int16_t>(planes[1][lane] * kCapFactor) : planes[2][lane]};
 #pragma unroll
     for (size_t index = 0; index < planes.size(); ++index) {
       const int16_t previous_value = planes[index][previous_lane];
-      planes[index][lane] = mark == kRepeatMark ? previous_value : values[index];
+      planes[index][lane] = mark == kRepeatMark ? previous_value : decoded[index];
     }
   };
   run_vectorized([=, row_count = row_count_, pitch = size_t{context_.grid.pitch}] {

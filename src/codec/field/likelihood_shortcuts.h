@@ -9,6 +9,8 @@ namespace fidelis::codec {
 /// that have many, and their values are then not coded.
 class LikelihoodShortcuts {
  public:
+  /// Counts the cells of every eighth row that would have a mark.
+  static void survey_marks(const FieldContext& context);
   /// Codes the marks. `context` has a source, and must outlive this.
   explicit LikelihoodShortcuts(const FieldContext& context);
 

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <map>
 
+#include "codec/field/cell_ends.h"
 #include "codec/field/value_converter.h"
 
 namespace fidelis::codec {
@@ -23,6 +24,49 @@ bool is_lossless(Converter converter, const uint8_t* cells, size_t value_count) 
     }
     return difference == 0;
   });
+}
+
+void load_value_rows(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row) {
+  for (size_t index = 0; index < field.values.size(); ++index) {
+    for (size_t row = first_row; row < std::min<size_t>(end_row, field.row_counts[index]); ++row) {
+      const size_t first =
+          static_cast<int32_t>(index) < field.numeric_counts[row] ? grid.sample_count : 0;
+      if (first != grid.pitch)
+        std::fill_n(&field.values[index][row * grid.pitch + first], grid.pitch - first,
+                    kMissingValue);
+    }
+  }
+  run_vectorized([&field, first_row, end_row, sample_count = size_t{grid.sample_count},
+                  pitch = size_t{grid.pitch}] {
+    for (size_t row = first_row; row < end_row;) {
+      const int32_t key = field.row_keys[row];
+      if (key == kOpaqueRowKey) {
+        ++row;
+        continue;
+      }
+      visit_row_converter(field, row, [&](const auto& converter) {
+        for (; row < end_row && field.row_keys[row] == key; ++row) {
+          prefetch_cells(field, row, sample_count);
+          converter.load_cells(field.cells[row], sample_count, row * pitch);
+        }
+      });
+    }
+  });
+}
+
+void count_plane_rows(uint32_t row_count, uint32_t plane_count, FieldPlanes& field) {
+  // Predictors read the first plane in all rows.
+  field.row_counts = {row_count};
+  for (uint32_t end = row_count; field.row_counts.size() < plane_count;) {
+    end = run_vectorized([end, counts = field.numeric_counts.data(),
+                          index = static_cast<int32_t>(field.row_counts.size())] {
+      uint32_t last = 0;
+      for (uint32_t row = 0; row < end; ++row)
+        last = std::max(last, counts[row] > index ? row + 1 : 0);
+      return last;
+    });
+    field.row_counts.resize(field.numeric_counts[end - 1], end);
+  }
 }
 
 }  // namespace
@@ -77,23 +121,34 @@ bool has_categorical_cells(const FieldPlanes& field, uint32_t row_count, uint32_
          rare_count * 4 <= counts.size();
 }
 
-void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_count,
-                           FieldPlanes& field) {
-  // Predictors read the first plane in all rows.
-  field.row_counts = {row_count};
-  for (uint32_t end = row_count; field.row_counts.size() < plane_count;) {
-    end = run_vectorized([end, counts = field.numeric_counts.data(),
-                          index = static_cast<int32_t>(field.row_counts.size())] {
-      uint32_t last = 0;
-      for (uint32_t row = 0; row < end; ++row)
-        last = std::max(last, counts[row] > index ? row + 1 : 0);
-      return last;
-    });
-    field.row_counts.resize(field.numeric_counts[end - 1], end);
-  }
-  field.values.reserve(plane_count);
-  for (size_t index = 0; index < plane_count; ++index)
+void classify_rows(uint32_t row_count, FieldPlanes& field) {
+  const auto [max_count, opaque_count] = run_vectorized(
+      [types = field.types.data(), counts = field.value_counts.data(), forms = field.forms.data(),
+       numeric_counts = field.numeric_counts.data(), keys = field.row_keys.data(), row_count] {
+        int32_t maximum = 0;
+        uint32_t other_count = 0;
+        visit_lanes(row_count, [=, &maximum, &other_count](size_t row) {
+          const int32_t value_count = counts[row];
+          const int32_t count = forms[row] != kOpaqueForm ? value_count : 0;
+          const int32_t key = count << 8 | types[row] << 4 | forms[row];
+          numeric_counts[row] = count;
+          keys[row] = count != 0 ? key : kOpaqueRowKey;
+          maximum = count > maximum ? count : maximum;
+          other_count += count != value_count;
+        });
+        return std::pair(maximum, other_count);
+      });
+  field.has_opaque_rows = opaque_count != 0;
+  // GT has no value planes.
+  if (max_count != 0)
+    count_plane_rows(row_count, field.role == FieldRole::kGenotype ? 1 : max_count, field);
+}
+
+void allocate_value_planes(const Grid& grid, FieldPlanes& field) {
+  field.values.reserve(field.row_counts.size());
+  for (size_t index = 0; index < field.row_counts.size(); ++index)
     field.values.push_back(grid.allocate_plane<int16_t>(field.get_row_capacity(index)));
+  field.ends = grid.allocate_plane<uint8_t>(field.row_counts[0]);
 }
 
 void pad_value_planes(const Grid& grid, const FieldPlanes& field) {
@@ -102,32 +157,34 @@ void pad_value_planes(const Grid& grid, const FieldPlanes& field) {
                 kEndOfVector);
 }
 
-void load_value_rows(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row) {
-  for (size_t index = 0; index < field.values.size(); ++index) {
-    for (size_t row = first_row; row < std::min<size_t>(end_row, field.row_counts[index]); ++row) {
-      const size_t first =
-          static_cast<int32_t>(index) < field.numeric_counts[row] ? grid.sample_count : 0;
-      if (first != grid.pitch)
-        std::fill_n(&field.values[index][row * grid.pitch + first], grid.pitch - first,
-                    kMissingValue);
-    }
+void load_cells(const Grid& grid, const FieldPlanes& field) {
+  // The L1 cache holds the values of this many lanes until their ends are found.
+  constexpr size_t kStepLaneCount = 4096;
+  const size_t step = std::max<size_t>(kStepLaneCount / grid.pitch, 1);
+  pad_value_planes(grid, field);
+  for (size_t row = 0; row < field.row_counts[0]; row += step) {
+    const size_t end_row = std::min<size_t>(row + step, field.row_counts[0]);
+    load_value_rows(grid, field, row, end_row);
+    find_cell_ends(grid, field, row, end_row);
   }
-  run_vectorized([&field, first_row, end_row, sample_count = size_t{grid.sample_count},
-                  pitch = size_t{grid.pitch}] {
-    for (size_t row = first_row; row < end_row;) {
-      const int32_t key = field.row_keys[row];
-      if (key == kOpaqueRowKey) {
-        ++row;
-        continue;
-      }
-      visit_row_converter(field, row, [&](const auto& converter) {
-        for (; row < end_row && field.row_keys[row] == key; ++row) {
-          prefetch_cells(field, row, field.row_counts[0], sample_count);
-          converter.load_cells(field.cells[row], sample_count, row * pitch);
-        }
-      });
-    }
-  });
+}
+
+FieldPlanes load_strip(const Grid& grid, const FieldPlanes& block, uint32_t first_row,
+                       uint32_t row_count) {
+  FieldPlanes strip = FieldPlanes::allocate_shapes(block.role, row_count);
+  strip.block = &block;
+  strip.first_row = first_row;
+  for (const auto column : {&FieldPlanes::types, &FieldPlanes::value_counts, &FieldPlanes::forms,
+                            &FieldPlanes::numeric_counts, &FieldPlanes::row_keys}) {
+    std::copy_n(&(block.*column)[first_row], row_count, (strip.*column).data());
+  }
+  std::copy_n(&block.cells[first_row], row_count, strip.cells.data());
+  strip.row_counts = block.row_counts;
+  for (uint32_t& count : strip.row_counts)
+    count = std::min(count - std::min(count, first_row), row_count);
+  allocate_value_planes(grid, strip);
+  load_cells(grid, strip);
+  return strip;
 }
 
 }  // namespace fidelis::codec

@@ -26,14 +26,21 @@ int32_t choose_row_form(FieldRole role, FieldShape shape, int32_t allele_count,
 /// dictionary entries than as differences.
 bool has_categorical_cells(const FieldPlanes& field, uint32_t row_count, uint32_t sample_count);
 
-/// Allocates `field.values` for its `numeric_counts`, of which `plane_count` is the largest.
-void allocate_value_planes(const Grid& grid, uint32_t row_count, uint32_t plane_count,
-                           FieldPlanes& field);
+/// Sets the members of `field` that follow from its shapes and forms: the numeric counts, the row
+/// keys, the row counts and `has_opaque_rows`.
+void classify_rows(uint32_t row_count, FieldPlanes& field);
+
+/// Allocates the values and the ends of `field` for its row counts.
+void allocate_value_planes(const Grid& grid, FieldPlanes& field);
 
 /// With one sample, a plane ends within a vector. Fills the rest of that vector with sentinels.
 void pad_value_planes(const Grid& grid, const FieldPlanes& field);
 
-/// Fills some rows of `field.values` from `field.cells`. Padding lanes become kMissingValue.
-void load_value_rows(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row);
+/// Fills the values and the ends of `field` from its cells. Padding lanes become kMissingValue.
+void load_cells(const Grid& grid, const FieldPlanes& field);
+
+/// Returns `row_count` rows of a classified `block`, which must outlive them, with loaded cells.
+FieldPlanes load_strip(const Grid& grid, const FieldPlanes& block, uint32_t first_row,
+                       uint32_t row_count);
 
 }  // namespace fidelis::codec

@@ -55,7 +55,8 @@ class OpaqueCoder {
     coder_.code_site_column(row_contexts_.data(), rows_.size());
     const Plane<uint8_t> contexts =
         broadcast_column(grid_, rows_.size(), row_contexts_.data(), kContextCount - 1);
-    coder_.code_symbols(kSymbolStream, rows_.size(), contexts.data(), symbols_.data());
+    coder_.code_symbols(
+        {kSymbolStream, static_cast<uint32_t>(rows_.size()), contexts.data(), symbols_.data()});
     for (size_t row = 0; row < rows_.size() && coder_.is_decoding(); ++row) write_entries(row);
     code_literals();
     for (size_t row = 1; row < rows_.size() && coder_.is_decoding(); ++row) write_repeats(row);
@@ -146,7 +147,7 @@ class OpaqueCoder {
     return literals;
   }
 
-  void code_literal_plane(size_t row_count, std::span<const Literal> literals, size_t offset) {
+  void code_literal_plane(uint32_t row_count, std::span<const Literal> literals, size_t offset) {
     const Plane<uint8_t> contexts = grid_.allocate_plane<uint8_t>(row_count);
     const Plane<int16_t> symbols = grid_.allocate_zero_plane<int16_t>(row_count);
     // Symbol 0 always has the shortest code, so it goes to a frequent character.
@@ -160,8 +161,8 @@ class OpaqueCoder {
           is_after_text ? kAfterTextContext : std::min<size_t>(offset, kAfterTextContext - 1);
       symbols[lane] = static_cast<int16_t>(bytes[offset] ^ get_mask(lane));
     }
-    coder_.code_symbols(is_text_ ? kTextStream : kFirstNumberStream + offset % 4, row_count,
-                        contexts.data(), symbols.data());
+    const unsigned stream = is_text_ ? kTextStream : kFirstNumberStream + offset % 4;
+    coder_.code_symbols({stream, row_count, contexts.data(), symbols.data()});
     if (coder_.is_encoding()) return;
     for (const auto& [lane, bytes] : literals) bytes[offset] = symbols[lane] ^ get_mask(lane);
   }

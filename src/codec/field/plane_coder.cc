@@ -1,5 +1,6 @@
 #include "codec/field/plane_coder.h"
 
+#include <functional>
 #include <optional>
 
 #include "codec/entropy/bit_row_coder.h"
@@ -88,14 +89,14 @@ bool is_transposed(const Grid& grid, uint32_t unit_sample_count) {
 
 }  // namespace
 
-void PlaneCoder::code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts,
-                              int16_t* symbols, SymbolUse use) {
-  if (row_count == 0) return;
+void PlaneCoder::code_symbols(const SymbolPlane& plane) {
+  if (plane.block_row_count == 0) return;
   const size_t padding_count = grid_.pitch - grid_.sample_count;
-  for (size_t row = 0; row < row_count && padding_count != 0; ++row) {
-    std::fill_n(contexts + row * grid_.pitch + grid_.sample_count, padding_count, kSkippedContext);
+  for (size_t row = 0; row < plane.row_count && padding_count != 0; ++row) {
+    std::fill_n(plane.contexts + row * grid_.pitch + grid_.sample_count, padding_count,
+                kSkippedContext);
   }
-  code_plane(stream, row_count, contexts, symbols, use);
+  code_plane(plane);
 }
 
 void PlaneEncoder::code_site_column(int32_t* values, size_t count) {
@@ -109,18 +110,18 @@ void PlaneEncoder::code_bits(const BitRows& rows) {
   write_bit_runs(rows, parameter, streams_.unit_sample_count, streams_.cell_streams);
 }
 
-void PlaneEncoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                              int16_t* symbols, SymbolUse /*use*/) {
-  const auto encode_unit = [&](size_t unit, const uint8_t* unit_contexts,
-                               const int16_t* unit_symbols, size_t count) {
-    encode_symbols(model_.get_model(stream), unit_contexts, unit_symbols, count,
-                   streams_.cell_streams[unit]);
-  };
+void PlaneEncoder::encode_unit(unsigned stream, size_t unit, const uint8_t* contexts,
+                               const int16_t* symbols, size_t count) {
+  encode_symbols(model_.get_model(stream), contexts, symbols, count, streams_.cell_streams[unit]);
+}
+
+void PlaneEncoder::code_plane(const SymbolPlane& plane) {
   const Grid& grid = get_grid();
+  const auto encode = std::bind_front(&PlaneEncoder::encode_unit, this, plane.stream);
   if (!is_transposed(grid, streams_.unit_sample_count))
-    return encode_unit(0, contexts, symbols, grid.get_lane_count(row_count));
-  SampleStrip(grid, row_count, streams_.unit_sample_count)
-      .code_units(contexts, symbols, std::nullopt, encode_unit);
+    return encode(0, plane.contexts, plane.symbols, grid.get_lane_count(plane.row_count));
+  SampleStrip(grid, plane.row_count, streams_.unit_sample_count)
+      .code_units(plane.contexts, plane.symbols, std::nullopt, encode);
 }
 
 void PlaneDecoder::code_site_column(int32_t* values, size_t count) {
@@ -138,8 +139,8 @@ bool PlaneDecoder::has_failed() const {
          std::ranges::any_of(streams_.cell_streams, &BitReader::has_failed);
 }
 
-void PlaneDecoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                              int16_t* symbols, SymbolUse use) {
+void PlaneDecoder::code_plane(const SymbolPlane& plane) {
+  const auto [stream, row_count, contexts, symbols, use, block_row_count] = plane;
   const Grid& grid = get_grid();
   const SymbolModel& model = model_.get_model(stream);
   if (!is_transposed(grid, streams_.unit_sample_count))
@@ -154,10 +155,9 @@ void PlaneDecoder::code_plane(unsigned stream, uint32_t row_count, const uint8_t
           });
 }
 
-void PlaneCounter::code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                              int16_t* symbols, SymbolUse /*use*/) {
-  histogram_.get_histogram(stream).add_symbols(contexts, symbols,
-                                               get_grid().get_lane_count(row_count));
+void PlaneCounter::code_plane(const SymbolPlane& plane) {
+  histogram_.get_histogram(plane.stream)
+      .add_symbols(plane.contexts, plane.symbols, get_grid().get_lane_count(plane.row_count));
 }
 
 }  // namespace fidelis::codec

@@ -9,6 +9,19 @@
 
 namespace fidelis::codec {
 
+/// Symbols and their contexts. Both planes come from Grid::allocate_plane().
+struct SymbolPlane {
+  /// Selects the model.
+  unsigned stream;
+  uint32_t row_count;
+  uint8_t* contexts;
+  int16_t* symbols;
+  /// Applies to decoding.
+  SymbolUse use = SymbolUse::kStore;
+  /// More than `row_count` if these rows are a strip of the block's plane.
+  uint32_t block_row_count = row_count;
+};
+
 /// Moves one field's site columns and planes to or from bit streams. Field codecs are written once
 /// against this interface, for both directions and both layouts: an argument is an input when
 /// encoding and an output when decoding.
@@ -24,17 +37,17 @@ class PlaneCoder {
   bool is_decoding() const { return is_decoding_; }
   bool is_encoding() const { return !is_decoding_; }
 
-  /// Whether the encoder should choose parameters per block rather than per site.
+  /// Whether the encoder should choose parameters per block rather than per site. False when
+  /// decoding.
   bool has_minimal_site_columns() const { return has_minimal_site_columns_; }
 
   /// Codes one number per site. All samples of the tile share it. A decoded number is untrusted.
   virtual void code_site_column(int32_t* values, size_t count) = 0;
+  /// As code_site_column(), for one number per block.
+  virtual void code_parameter(int32_t& value) { code_site_column(&value, 1); }
 
-  /// Codes the first `row_count` rows of `symbols` with the model of `stream`. Both planes come
-  /// from Grid::allocate_plane(). Overwrites the contexts of padding lanes. `use` applies to
-  /// decoding.
-  void code_symbols(unsigned stream, uint32_t row_count, uint8_t* contexts, int16_t* symbols,
-                    SymbolUse use = SymbolUse::kStore);
+  /// Overwrites the contexts of padding lanes.
+  void code_symbols(const SymbolPlane& plane);
 
   /// Codes bits that are about equally likely to be set. Decoding needs rows of zeros.
   virtual void code_bits(const BitRows& rows) = 0;
@@ -44,8 +57,7 @@ class PlaneCoder {
   virtual bool has_failed() const { return has_failed_; }
 
  private:
-  virtual void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts,
-                          int16_t* symbols, SymbolUse use) = 0;
+  virtual void code_plane(const SymbolPlane& plane) = 0;
 
   Grid grid_;
   bool is_decoding_;
@@ -72,9 +84,13 @@ class PlaneEncoder final : public PlaneCoder {
   void code_site_column(int32_t* values, size_t count) override;
   void code_bits(const BitRows& rows) override;
 
+  bool has_unit_per_sample() const { return streams_.unit_sample_count == 1; }
+  /// Encodes the part of a plane that one cell stream holds, in that stream's order.
+  void encode_unit(unsigned stream, size_t unit, const uint8_t* contexts, const int16_t* symbols,
+                   size_t count);
+
  private:
-  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
-                  SymbolUse use) override;
+  void code_plane(const SymbolPlane& plane) override;
 
   const FieldModel& model_;
   FieldStreams<BitWriter> streams_;
@@ -90,8 +106,7 @@ class PlaneDecoder final : public PlaneCoder {
   bool has_failed() const override;
 
  private:
-  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
-                  SymbolUse use) override;
+  void code_plane(const SymbolPlane& plane) override;
 
   const FieldModel& model_;
   FieldStreams<BitReader> streams_;
@@ -107,8 +122,7 @@ class PlaneCounter final : public PlaneCoder {
   void code_bits(const BitRows& /*rows*/) override {}
 
  private:
-  void code_plane(unsigned stream, uint32_t row_count, const uint8_t* contexts, int16_t* symbols,
-                  SymbolUse use) override;
+  void code_plane(const SymbolPlane& plane) override;
 
   FieldHistogram& histogram_;
 };

@@ -1,5 +1,3 @@
-#include <numeric>
-
 #include "codec/field/predictors.h"
 #include "codec/simd/highway_targets.h"
 
@@ -42,13 +40,8 @@ class SmallestLikelihoods {
 
 /// Most callers cap GQ, at 99.
 int16_t code_cap(const FieldContext& context) {
-  int32_t cap = 0;
-  if (context.coder.is_encoding()) {
-    const int16_t* values = context.field.values[0].data();
-    cap = std::reduce(values, values + context.grid.get_lane_count(context.field.row_counts[0]),
-                      int16_t{0}, [](int16_t a, int16_t b) { return std::max(a, b); });
-  }
-  context.coder.code_site_column(&cap, 1);
+  int32_t cap = context.coder.is_encoding() ? context.encoding->max_value : 0;
+  context.coder.code_parameter(cap);
   return static_cast<int16_t>(cap);
 }
 
@@ -109,6 +102,16 @@ void code_genotype_qualities(const FieldContext& context) {
   if (context.source == nullptr || context.field.values.size() > 1)
     return code_generic_values(context);
   FIDELIS_DISPATCH(code_qualities)(context);
+}
+
+void survey_genotype_qualities(const FieldContext& context) {
+  int16_t& max_value = context.encoding->max_value;
+  max_value = run_vectorized([initial = max_value, values = context.field.values[0].data(),
+                              count = context.grid.get_lane_count(context.field.row_counts[0])] {
+    int16_t maximum = initial;
+    for (size_t lane = 0; lane < count; ++lane) maximum = std::max(maximum, values[lane]);
+    return maximum;
+  });
 }
 
 }  // namespace fidelis::codec

@@ -11,8 +11,7 @@ PredictedPlane::PredictedPlane(const FieldContext& context, size_t index)
 }
 
 void PredictedPlane::code_values(unsigned stream) const {
-  context_.coder.code_symbols(stream, context_.field.row_counts[index_], contexts_.data(),
-                              get_output(), SymbolUse::kAddPrediction);
+  context_.code_symbols(stream, index_, contexts_.data(), get_output(), SymbolUse::kAddPrediction);
 }
 
 SourcePlane::SourcePlane(const Grid& grid, const FieldPlanes& field, size_t index,

@@ -10,16 +10,6 @@ namespace fidelis::codec {
 constexpr unsigned kFirstValueStream = kEndStream + 1;
 constexpr unsigned kValueStreamCount = 8;
 
-/// Everything that the predictor of one field works with.
-struct FieldContext {
-  PlaneCoder& coder;
-  const Grid& grid;
-  const CallPlanes& calls;
-  /// The field that find_source_field() chose, or null.
-  const FieldPlanes* source;
-  FieldPlanes& field;
-};
-
 /// The predictions and contexts of value plane `index`, with room for all rows of the field if it
 /// is one of its first kFullPlaneCount.
 class PredictedPlane {

@@ -8,9 +8,12 @@
 #include <hwy/foreach_target.h>
 // NOLINTEND(bugprone-suspicious-include)
 
+#include <hwy/cache_control.h>
 #include <hwy/highway.h>
 
 #include <algorithm>
+
+#include "codec/simd/plane.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace fidelis::codec::HWY_NAMESPACE {
@@ -94,6 +97,36 @@ void transpose_rows(const T* source, size_t source_pitch, size_t row_count, size
                   column_count, destination + row, destination_pitch);
 }
 
+template <typename T>
+void stream_rows(const T* source, size_t source_pitch, size_t row_count, size_t column_count,
+                 T* destination, size_t destination_pitch) {
+  constexpr size_t kLineLaneCount = 64 / sizeof(T);
+  constexpr size_t kStepRowCount = 64;
+  constexpr size_t kStepColumnCount = 32;
+  const hn::CappedTag<T, kLineLaneCount> tag;
+  alignas(64) T buffer[kStepColumnCount * kStepRowCount] = {};
+  for (size_t row = 0; row < row_count; row += kStepRowCount) {
+    const size_t step_row_count = std::min(kStepRowCount, row_count - row);
+    const size_t lane_count = round_up(step_row_count, kLineLaneCount);
+    for (size_t column = 0; column < column_count; column += kStepColumnCount) {
+      const size_t step_column_count = std::min(kStepColumnCount, column_count - column);
+      const T* const first = source + row * source_pitch + column;
+      if (step_row_count == kStepRowCount) [[likely]] {
+        transpose_strip(tag, first, source_pitch, kStepRowCount, step_column_count, buffer,
+                        kStepRowCount);
+      } else {
+        transpose_rows(first, source_pitch, step_row_count, step_column_count, buffer,
+                       kStepRowCount);
+      }
+      for (size_t index = 0; index < step_column_count; ++index) {
+        T* output = destination + (column + index) * destination_pitch + row;
+        for (size_t lane = 0; lane < lane_count; lane += hn::MaxLanes(tag))
+          hn::Stream(hn::Load(tag, buffer + index * kStepRowCount + lane), tag, output + lane);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fidelis::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -108,6 +141,17 @@ void transpose_plane(const T* source, size_t source_pitch, size_t row_count, siz
                                       destination_pitch);
 }
 
+template <typename T>
+void stream_transposed_plane(const T* source, size_t source_pitch, size_t row_count,
+                             size_t column_count, T* destination, size_t destination_pitch) {
+  FIDELIS_DISPATCH(stream_rows<T>)(source, source_pitch, row_count, column_count, destination,
+                                   destination_pitch);
+}
+
+void finish_streamed_stores() { hwy::FlushStream(); }
+
+template void stream_transposed_plane(const uint8_t*, size_t, size_t, size_t, uint8_t*, size_t);
+template void stream_transposed_plane(const int16_t*, size_t, size_t, size_t, int16_t*, size_t);
 template void transpose_plane(const uint8_t*, size_t, size_t, size_t, uint8_t*, size_t);
 template void transpose_plane(const int16_t*, size_t, size_t, size_t, int16_t*, size_t);
 

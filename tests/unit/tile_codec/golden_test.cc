@@ -83,5 +83,17 @@ INSTANTIATE_TEST_SUITE_P(
                     GoldenTile{"irregular", generate_irregular_tile, 40, 20, 13}),
     [](const auto& case_info) { return case_info.param.name; });
 
+// These are encoded in strips of rows, and are too large to keep as files.
+TEST(GoldenDigest, LongSampleMajorChunksKeepTheirBytes) {
+  const auto get_digest = [](const TestTile& tile) {
+    const TileEncoder encoder =
+        expect_value(TileEncoder::create_encoder(complete_schema(tile), tile.cells));
+    const ByteSource segment = expect_value(encoder.encode_segment(tile.cells));
+    return expect_value(encoder.build_tile({segment})).sample_major.digest.format_hex();
+  };
+  EXPECT_EQ(get_digest(generate_realistic_tile(1, 2100, 66)), "56a30cf5563d7f26305805727b84840b");
+  EXPECT_EQ(get_digest(generate_irregular_tile(1, 2100, 9)), "94159f32460be38d432ecd6e03259cc2");
+}
+
 }  // namespace
 }  // namespace fidelis
