@@ -7,8 +7,8 @@ import subprocess
 
 import pytest
 
-from harness import Cohort, read_bcftools_records, run_program, wait_until
-from harness.cluster import is_process_running
+from harness import Cohort, read_bcftools_records, run_program
+from harness.deployment import end_servers
 from harness.ingest_checks import (
     assert_both_layouts_return,
     assert_refused,
@@ -228,10 +228,7 @@ def test_interrupt_frees_the_names_while_stdin_is_open(store, cohort_path):
 
 def kill_nodes(cluster, machines):
     """Leaves the coordinators running."""
-    process_ids = [pid for machine in machines for pid in cluster.get_process_ids(machine, "node*")]
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGKILL)
-    wait_until(lambda: not any(map(is_process_running, process_ids)))
+    end_servers(cluster, machines, "node*", signal.SIGKILL)
 
 
 def test_node_that_fails_after_placement_is_replaced(start_cluster, cohort_path, tmp_path):

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import Cluster, get_program_path, run_program
-from harness.cluster import is_process_running
 from harness.deployment import list_etcd_machines, read_server_config
 
 
@@ -38,14 +37,14 @@ def test_up_starts_only_what_is_not_running_and_down_ends_all(cluster):
             restarted = [name for name, ids in current_ids.items() if ids != former_ids[name]]
             assert restarted == ["machine-01", "machine-02"]
             assert all(len(ids) == 3 for ids in current_ids.values())
-            assert not any(map(is_process_running, former_ids["machine-02"]))
+            assert not any(map(cluster.is_process_running, former_ids["machine-02"]))
 
             pid_file.write_text(f"{unrelated_process.pid}\n")
             cluster.stop_cluster()
             assert unrelated_process.poll() is None
         finally:
             unrelated_process.kill()
-    assert not any(is_process_running(pid) for ids in current_ids.values() for pid in ids)
+    assert not any(cluster.is_process_running(pid) for ids in current_ids.values() for pid in ids)
     assert not list(cluster.directory.glob("machines/*/*.pid"))
 
 
@@ -67,7 +66,7 @@ def test_up_and_down_do_not_wait_for_a_paused_machine(cluster):
     assert cluster.get_process_ids("machine-03") == paused_ids
     assert len(cluster.get_process_ids("machine-04")) == 3
     cluster.stop_cluster()
-    assert not any(map(is_process_running, paused_ids))
+    assert not any(map(cluster.is_process_running, paused_ids))
 
 
 def test_clusters_that_start_at_once_or_are_down_share_no_port(tmp_path):

@@ -6,7 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import Any, Self
 
@@ -14,14 +14,14 @@ from harness.cohort import split_records
 from harness.commands import get_program_path, run_program, wait_until
 
 
-def is_process_running(process_id: int) -> bool:
-    """A zombie counts as running only while another of its threads still holds its files."""
+def read_start_time(process_id: int) -> int | None:
+    """Returns None for a process that has ended, as a zombie has once its other threads have."""
     try:
         fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
     except (FileNotFoundError, ProcessLookupError):
-        return False
-    state, thread_count = fields[0], int(fields[17])
-    return state not in "ZX" or thread_count > 1
+        return None
+    state, thread_count, start_time = fields[0], int(fields[17]), int(fields[19])
+    return start_time if state not in "ZX" or thread_count > 1 else None
 
 
 class Cluster:
@@ -42,6 +42,8 @@ class Cluster:
         self.node_options = dict(node_options or {})
         self.coordinator_options = dict(coordinator_options or {})
         self.config_path = directory / "client.toml"
+        # Of the processes that get_process_ids() has returned. A busy machine soon reuses an id.
+        self.start_times: dict[int, int] = {}
         # Of every command, and so of the servers that it starts.
         self.environment = {
             **os.environ,
@@ -109,17 +111,29 @@ class Cluster:
 
     def get_process_ids(self, machine: str, pattern: str = "*") -> list[int]:
         """Returns the running processes whose pid file matches `pattern`, such as "etcd"."""
+        directory = self.directory.resolve()
+        prefixes = [f"{directory}/{name}/{machine}/".encode() for name in ("config", "machines")]
         process_ids = []
         for path in sorted(self.get_machine_directory(machine).glob(f"{pattern}.pid")):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, ValueError):
                 process_id = int(path.read_text().split()[0])
-                # The id in a stale file may belong to an unrelated process by now.
-                if (
-                    bytes(self.directory.resolve())
-                    in Path(f"/proc/{process_id}/cmdline").read_bytes()
-                ):
+                start_time = read_start_time(process_id)
+                # The id in a stale file may belong to another machine's thread by now.
+                command_line = Path(f"/proc/{process_id}/cmdline").read_bytes()
+                if start_time is not None and any(prefix in command_line for prefix in prefixes):
+                    self.start_times[process_id] = start_time
                     process_ids.append(process_id)
         return process_ids
+
+    def is_process_running(self, process_id: int) -> bool:
+        """`process_id` is from get_process_ids()."""
+        return read_start_time(process_id) == self.start_times[process_id]
+
+    def wait_for_exit(self, process_ids: Collection[int]) -> None:
+        wait_until(
+            lambda: not any(map(self.is_process_running, process_ids)),
+            description=f"the exit of process_ids={process_ids}",
+        )
 
     def signal_machines(self, machines: Iterable[str], signal_number: int) -> list[int]:
         """Signals every process of `machines`, and returns their ids."""
@@ -130,8 +144,7 @@ class Cluster:
         return process_ids
 
     def kill_machines(self, machines: Iterable[str]) -> None:
-        process_ids = self.signal_machines(machines, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_process_running, process_ids)), description="exit")
+        self.wait_for_exit(self.signal_machines(machines, signal.SIGKILL))
 
     def wipe_machines(self, machines: Iterable[str]) -> None:
         """Kills `machines` and deletes their disks."""

@@ -7,8 +7,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import Cluster, is_process_running
-from harness.commands import run_program, wait_until
+from harness.cluster import Cluster
+from harness.commands import run_program
 
 
 def read_server_config(cluster: Cluster, machine: str, server: str) -> dict[str, Any]:
@@ -45,7 +45,7 @@ def end_servers(cluster: Cluster, machines: list[str], pattern: str, signal_numb
     assert process_ids, f"no process matches pattern={pattern} on machines={machines}"
     for process_id in process_ids:
         os.kill(process_id, signal_number)
-    wait_until(lambda: not any(map(is_process_running, process_ids)), description="exit")
+    cluster.wait_for_exit(process_ids)
 
 
 def run_etcdctl(

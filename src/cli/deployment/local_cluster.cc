@@ -82,7 +82,7 @@ class ServerLauncher {
         pids.push_back(process->second);
       }
     }
-    return stop_processes(std::move(pids));
+    return stop_processes(pids);
   }
 
   Status start_absent_servers() {
@@ -160,7 +160,7 @@ Status stop_cluster_processes(const std::filesystem::path& root) {
   for (int pass = 0; pass < 2; ++pass) {
     std::vector<pid_t> pids;
     for (const auto& [path, pid] : find_cluster_processes(root)) pids.push_back(pid);
-    FIDELIS_TRY(stop_processes(std::move(pids)));
+    FIDELIS_TRY(stop_processes(pids));
   }
   std::error_code error;
   for (const auto& machine : std::filesystem::directory_iterator(root / "machines", error)) {

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <csignal>
+#include <functional>
 #include <thread>
 
 #include "base/files.h"
@@ -28,21 +29,37 @@ std::string_view get_identifying_path(const std::vector<std::string_view>& argum
   return arguments[2].starts_with(kEtcdOption) ? arguments[2].substr(kEtcdOption.size()) : "";
 }
 
-/// A zombie has ended once its other threads have; in a container nothing may ever reap it.
-bool has_ended(pid_t pid) {
-  const auto status = read_file(fmt::format("/proc/{}/status", pid));
-  return !status || (status->find("\nState:\tZ") != std::string::npos &&
-                     status->find("\nThreads:\t1\n") != std::string::npos);
+/// Returns "" once the process has ended. A zombie has ended once its other threads have; in a
+/// container nothing may ever reap it.
+std::string read_start_time(pid_t pid) {
+  // The indexes count from the field after the command name, which may contain spaces.
+  constexpr size_t kThreadCountIndex = 17;
+  constexpr size_t kStartTimeIndex = 19;
+  const auto content = read_file(fmt::format("/proc/{}/stat", pid));
+  if (!content || content->empty()) return "";
+  const auto fields = split_text(std::string_view(*content).substr(content->rfind(')') + 2), ' ');
+  const bool has_ended = fields.at(0) == "Z" && fields.at(kThreadCountIndex) == "1";
+  return has_ended ? "" : std::string(fields.at(kStartTimeIndex));
 }
 
-void signal_and_wait(std::vector<pid_t>& pids, int signal_number, Duration timeout) {
-  for (const pid_t pid : pids) {
-    kill(pid, signal_number);
-    kill(pid, SIGCONT);
+/// On a busy machine another process or thread may get the pid between two polls.
+struct ProcessIdentity {
+  pid_t pid = 0;
+  std::string start_time;
+
+  bool has_ended() const { return start_time.empty() || read_start_time(pid) != start_time; }
+};
+
+void signal_and_wait(std::vector<ProcessIdentity>& processes, int signal_number, Duration timeout) {
+  std::erase_if(processes, std::mem_fn(&ProcessIdentity::has_ended));
+  for (const ProcessIdentity& process : processes) {
+    kill(process.pid, signal_number);
+    kill(process.pid, SIGCONT);
   }
-  const TimePoint deadline = Clock::now() + timeout;
-  while (std::erase_if(pids, has_ended), !pids.empty() && Clock::now() < deadline) {
+  for (const TimePoint deadline = Clock::now() + timeout;
+       !processes.empty() && Clock::now() < deadline;) {
     std::this_thread::sleep_for(20ms);
+    std::erase_if(processes, std::mem_fn(&ProcessIdentity::has_ended));
   }
 }
 
@@ -98,12 +115,15 @@ Result<pid_t> spawn_server(const ServerProcess& server) {
   return pid;
 }
 
-Status stop_processes(std::vector<pid_t> pids) {
-  signal_and_wait(pids, SIGTERM, kTerminationTimeout);
-  signal_and_wait(pids, SIGKILL, kKillTimeout);
-  if (pids.empty()) return {};
+Status stop_processes(const std::vector<pid_t>& pids) {
+  std::vector<ProcessIdentity> processes;
+  processes.reserve(pids.size());
+  for (const pid_t pid : pids) processes.push_back({pid, read_start_time(pid)});
+  signal_and_wait(processes, SIGTERM, kTerminationTimeout);
+  signal_and_wait(processes, SIGKILL, kKillTimeout);
+  if (processes.empty()) return {};
   return make_error(ErrorCode::kTimeout, "a process did not end after SIGKILL: pid={}",
-                    pids.front());
+                    processes.front().pid);
 }
 
 }  // namespace fidelis

@@ -35,6 +35,6 @@ bool is_process_paused(pid_t pid);
 Result<pid_t> spawn_server(const ServerProcess& server);
 
 /// Sends SIGTERM, later SIGKILL, and returns once the processes have released their files.
-Status stop_processes(std::vector<pid_t> pids);
+Status stop_processes(const std::vector<pid_t>& pids);
 
 }  // namespace fidelis
