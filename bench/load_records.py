@@ -23,6 +23,10 @@ class QueryRecord:
     read_bytes: int
     hedged_read_count: int
     degraded_read_count: int
+    # The node with the longest mean request time.
+    slowest_machine: str
+    slowest_request_seconds: float
+    slowest_machine_bytes: int
     error: str
 
 
@@ -64,13 +68,17 @@ class LoadResult:
             total += (getattr(record, field) if field else 1) * max(0, end - start) / record.seconds
         return total / self.get_seconds()
 
-    def get_latencies(self) -> dict[str, list[float]]:
-        """Returns the latencies of the queries that arrived in the window, by class and for all."""
+    def group_by_class(self) -> dict[str, list[QueryRecord]]:
+        """Returns the queries that arrived in the window, by class and for all."""
         records = [record for record in self.records if record.arrival_time >= self.start_time]
-        latencies: dict[str, list[float]] = {}
+        groups: dict[str, list[QueryRecord]] = {}
         for record in sorted(records, key=lambda record: record.query_class):
-            latencies.setdefault(record.query_class, []).append(record.seconds)
-        return {**latencies, "all": [record.seconds for record in records]}
+            groups.setdefault(record.query_class, []).append(record)
+        return {**groups, "all": records}
+
+    def get_latencies(self) -> dict[str, list[float]]:
+        groups = self.group_by_class()
+        return {name: [record.seconds for record in groups[name]] for name in groups}
 
     def format_throughput(self) -> str:
         useful_rate = self.get_rate("useful_bytes")
@@ -93,6 +101,20 @@ class LoadResult:
                 ratio = get_percentile(values, 99) / get_percentile(baselines[name], 99)
                 line += f"  p99 ratio {ratio:.2f}"
             lines.append(line)
+        return "\n".join(lines)
+
+    def format_slowest_queries(self) -> str:
+        """Returns a line for the slowest query of each class, with the machine that delayed it."""
+        lines = []
+        for name, records in self.group_by_class().items():
+            record = max(records, key=lambda record: record.seconds)
+            lines.append(
+                f"{name:20}at {record.arrival_time - self.start_time:4.1f} s: "
+                f"{record.seconds:.2f} s, plan {record.plan_seconds:.2f} s, "
+                f"{record.degraded_read_count} degraded reads; {record.slowest_machine} sent "
+                f"{record.slowest_machine_bytes / 1e6:.2f} MB, "
+                f"{record.slowest_request_seconds:.2f} s per request"
+            )
         return "\n".join(lines)
 
 

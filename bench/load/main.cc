@@ -41,8 +41,14 @@ struct QueryRecord {
   Duration latency{};
   Status status;
   Answer answer;
+  /// Without `nodes`.
   ScanStats stats;
+  NodeReadStats slowest_node;
 };
+
+double get_mean_request_seconds(const NodeReadStats& node) {
+  return node.request_seconds / static_cast<double>(std::max<uint64_t>(node.request_count, 1));
+}
 
 double get_unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -165,7 +171,10 @@ class LoadDriver {
           return {};
         });
     record.stats = scan->get_stats();
-    record.stats.nodes.clear();
+    for (const auto& [node_id, node] : std::exchange(record.stats.nodes, {})) {
+      record.slowest_node =
+          std::ranges::max(record.slowest_node, node, {}, get_mean_request_seconds);
+    }
     return status;
   }
 
@@ -191,6 +200,9 @@ class LoadDriver {
         {"read_bytes", stats.bytes_read.get_total()},
         {"hedged_read_count", stats.hedged_read_count},
         {"degraded_read_count", stats.degraded_read_count},
+        {"slowest_machine", record.slowest_node.machine},
+        {"slowest_request_seconds", get_mean_request_seconds(record.slowest_node)},
+        {"slowest_machine_bytes", record.slowest_node.bytes_read},
         {"error", error}};
     fmt::print("{}\n", line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   }
