@@ -26,6 +26,17 @@ class PageChecksummer {
 
 }  // namespace
 
+std::vector<PageRange> coalesce_runs(std::span<const PageRange> runs, uint64_t max_gap_pages) {
+  std::vector<ByteRange> ranges;
+  ranges.reserve(runs.size());
+  for (const PageRange& run : runs) ranges.push_back({run.first_page, run.page_count});
+  std::vector<PageRange> joined_runs;
+  for (const ByteRange& range : coalesce_ranges(std::move(ranges), max_gap_pages)) {
+    joined_runs.push_back({range.offset, range.size});
+  }
+  return joined_runs;
+}
+
 Buffer seal_pages(const ChunkKey& chunk, uint64_t first_page, ByteSpan payload) {
   const uint64_t page_count = get_page_count(payload.size());
   Buffer pages = Buffer::allocate_recycled(page_count * kPageBytes);

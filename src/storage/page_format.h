@@ -39,6 +39,9 @@ constexpr PageRange get_page_range(ByteRange payload_range) {
   return {first_page, get_page_count(payload_range.offset + payload_range.size) - first_page};
 }
 
+/// Returns sorted, disjoint runs that cover `runs` and the gaps of up to `max_gap_pages` in them.
+std::vector<PageRange> coalesce_runs(std::span<const PageRange> runs, uint64_t max_gap_pages);
+
 /// Returns the pages of `payload`, which starts at page `first_page` of the chunk.
 Buffer seal_pages(const ChunkKey& chunk, uint64_t first_page, ByteSpan payload);
 
