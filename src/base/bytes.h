@@ -45,7 +45,8 @@ class Buffer {
   /// The content is uninitialized. `alignment_bytes` is at most 4,096.
   static Buffer allocate(size_t size_bytes, size_t alignment_bytes = 64);
   /// As allocate(), for a short-lived buffer: from 128 KiB on it reuses recently released memory,
-  /// which costs no page faults. While it lives it may keep 8 MiB mapped, so do not cache it.
+  /// which costs no page faults. While it lives it may keep two huge pages resident, so do not
+  /// cache it.
   static Buffer allocate_recycled(size_t size_bytes, size_t alignment_bytes = 64);
   static Buffer copy_from(ByteSpan bytes);
 

@@ -16,8 +16,11 @@
 namespace fidelis {
 namespace {
 
-constexpr size_t kPageBytes = 4096;
-constexpr size_t kSharedMappingBytes = 2 * kMinLargeAllocationBytes;
+/// Changing a mapping waits for the page faults in its neighbours, and blocks those of other
+/// threads meanwhile, so blocks share few mappings (journal/scan-memory.md).
+constexpr size_t kSharedMappingBytes = size_t{128} << 20;
+/// A multiple of every page size in use, so that returning a block returns none of its neighbour.
+constexpr size_t kMinStepBytes = size_t{64} << 10;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
 
 /// A mapping, or a part of one.
@@ -26,12 +29,27 @@ struct Block {
   size_t size_bytes = 0;
 };
 
+/// Returns a mapping that starts at a huge page.
 Block map_huge_pages(size_t size_bytes) {
+  const size_t mapped_bytes = size_bytes + kHugePageBytes;
   void* const address =
-      mmap(nullptr, size_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();
-  madvise(address, size_bytes, MADV_HUGEPAGE);
-  return {{static_cast<uint8_t*>(address), [=](uint8_t* start) { munmap(start, size_bytes); }},
+  madvise(address, mapped_bytes, MADV_HUGEPAGE);
+  const size_t padding_bytes = (0 - reinterpret_cast<uintptr_t>(address)) % kHugePageBytes;
+  return {{static_cast<uint8_t*>(address) + padding_bytes,
+           [=](uint8_t*) { munmap(address, mapped_bytes); }},
+          size_bytes};
+}
+
+/// Takes a block from the start of `uncut`. Its memory returns to the kernel when it is destroyed,
+/// and its addresses with the last block of the mapping.
+Block cut_block(Block& uncut, size_t size_bytes) {
+  if (uncut.size_bytes < size_bytes) uncut = map_huge_pages(kSharedMappingBytes);
+  const std::shared_ptr<uint8_t> rest = uncut.memory;
+  uncut = {{rest, rest.get() + size_bytes}, uncut.size_bytes - size_bytes};
+  return {{rest.get(),
+           [rest, size_bytes](uint8_t* start) { madvise(start, size_bytes, MADV_DONTNEED); }},
           size_bytes};
 }
 
@@ -47,8 +65,7 @@ class BlockPool {
     });
     Block block;
     if (found == free_.rend()) {
-      block = size_bytes < kMinLargeAllocationBytes ? cut_shared_block(size_bytes)
-                                                    : map_huge_pages(size_bytes);
+      block = create_block(size_bytes);
     } else {
       block = std::move(*found);
       free_.erase(std::next(found).base());
@@ -89,18 +106,18 @@ class BlockPool {
     return surplus;
   }
 
-  Block cut_shared_block(size_t size_bytes) {
-    if (uncut_.size_bytes < size_bytes) uncut_ = map_huge_pages(kSharedMappingBytes);
-    Block block{uncut_.memory, size_bytes};
-    uncut_ = {{block.memory, block.memory.get() + size_bytes}, uncut_.size_bytes - size_bytes};
-    return block;
+  Block create_block(size_t size_bytes) {
+    if (size_bytes > kSharedMappingBytes / 4) return map_huge_pages(size_bytes);
+    return cut_block(size_bytes < kMinLargeAllocationBytes ? uncut_pages_ : uncut_huge_pages_,
+                     size_bytes);
   }
 
   std::mutex mutex_;
   /// The oldest first.
   std::deque<Block> free_;
-  /// The rest of the latest shared mapping.
-  Block uncut_;
+  /// The rest of the latest shared mappings, for multiples of a page and of a huge page.
+  Block uncut_pages_;
+  Block uncut_huge_pages_;
   size_t free_bytes_ = 0;
   size_t used_bytes_ = 0;
   bool keeps_peak_ = false;
@@ -117,8 +134,9 @@ BlockPool& get_pool() {
 
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
   // Rounding to one of 8 sizes per power of two lets similar requests share blocks.
-  const size_t step = std::max(size_bytes < kMinLargeAllocationBytes ? kPageBytes : kHugePageBytes,
-                               std::bit_floor(size_bytes) / 8);
+  const size_t step =
+      std::max(size_bytes < kMinLargeAllocationBytes ? kMinStepBytes : kHugePageBytes,
+               std::bit_floor(size_bytes) / 8);
   Block block = get_pool().acquire_block((size_bytes + step - 1) / step * step);
   uint8_t* const address = block.memory.get();
   return {address, [block = std::move(block)](uint8_t*) mutable {
@@ -126,22 +144,17 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
           }};
 }
 
-void populate_page(uint8_t* address) {
-  // Before Linux 5.14 it fails, and the first write takes the fault.
-  madvise(address - (reinterpret_cast<uintptr_t>(address) % kPageBytes), kPageBytes,
-          MADV_POPULATE_WRITE);
-}
-
 void retain_freed_memory() {
   get_pool().keep_peak();
-  if (mi_option_set != nullptr) mi_option_set(mi_option_allow_decommit, 0);
+  if (mi_option_set == nullptr) return;
+  mi_option_set(mi_option_allow_decommit, 0);
+  // Otherwise a new thread calls mprotect(2) each time that its heap grows.
+  mi_option_set(mi_option_eager_commit_delay, 0);
 }
 
 void configure_heap_for_throughput() {
   retain_freed_memory();
-  if (mi_option_set == nullptr) return;
-  mi_option_set(mi_option_large_os_pages, 1);
-  mi_option_set(mi_option_eager_commit_delay, 0);
+  if (mi_option_set != nullptr) mi_option_set(mi_option_large_os_pages, 1);
 }
 
 }  // namespace fidelis

@@ -11,15 +11,11 @@ inline constexpr size_t kMinLargeAllocationBytes = size_t{4} << 20;
 
 /// Returns uninitialized, page-aligned memory on huge pages, and recycles it after its release, the
 /// most recently released first. The process keeps 64 MiB of released memory, or as much as it has
-/// in use while that does not raise its peak. Allocations under 4 MiB share a mapping of 8 MiB,
-/// which stays until the last of them is gone. Thread-safe.
+/// in use while that does not raise its peak. Allocations under 4 MiB share huge pages.
+/// Thread-safe.
 std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes);
 
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
-
-/// Takes the page fault of the writable page at `address` now, if it has not been taken. Threads
-/// that fault on one huge page together each clear a page of their own, and all but one discard it.
-void populate_page(uint8_t* address);
 
 /// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,
 /// keep freed memory. That saves the page faults of taking it again: 15% of a long scan's CPU time.

@@ -61,6 +61,7 @@ BatchSegment::BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
     }
     if (tile.stage) stages_.push_back(tile.stage.get());
   }
+  allocation_job_.set_job_count(1);
   jobs_.set_job_count(job_list_.size());
 }
 
@@ -74,18 +75,22 @@ Status BatchSegment::wait_for_stages() {
 }
 
 void BatchSegment::help_decode() {
-  std::call_once(allocation_flag_, [this] { allocate_cells(); });
-  populate_pages();
+  const auto finish_step = [](SharedJobs& jobs, const auto& run_job) {
+    const Status status = jobs.finish_jobs([&](size_t job_index) {
+      run_job(job_index);
+      return Status();
+    });
+    FIDELIS_CHECK(status.is_ok());
+  };
+  finish_step(allocation_job_, [this](size_t) { allocate_cells(); });
+  finish_step(page_jobs_, [this](size_t page_index) { populate_page(page_index); });
   jobs_.run_unclaimed_jobs([this](size_t job_index) { return run_job(job_list_[job_index]); });
 }
 
-void BatchSegment::populate_pages() {
-  page_jobs_.run_unclaimed_jobs([this](size_t page_index) {
-    const size_t offset = std::min(page_index * kHugePageBytes, cells_.storage.size());
-    populate_page(cells_.storage.data() + offset);
-    return Status();
-  });
-  FIDELIS_CHECK(page_jobs_.wait_for_jobs().is_ok());
+/// Threads that fault on one huge page together each clear a page, and all but one discard it.
+/// MADV_POPULATE_WRITE would hold the lock of the address space meanwhile.
+void BatchSegment::populate_page(size_t page_index) {
+  cells_.storage.data()[std::min(page_index * kHugePageBytes, cells_.storage.size() - 1)] = 0;
 }
 
 Status BatchSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
@@ -108,7 +113,7 @@ void BatchSegment::allocate_cells() {
   cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
   // Every job writes to every page. The last page job covers an unaligned end.
   if (job_list_.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
-    page_jobs_.set_job_count((cells_.storage.size() / kHugePageBytes) + 2);
+    page_jobs_.set_job_count(((cells_.storage.size() - 2) / kHugePageBytes) + 2);
   }
   uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
@@ -50,7 +49,7 @@ class BatchSegment {
   };
 
   void allocate_cells();
-  void populate_pages();
+  void populate_page(size_t page_index);
   Status run_job(const Job& job) const;
   Status describe_error(const Status& status) const;
 
@@ -62,7 +61,8 @@ class BatchSegment {
   std::vector<Job> job_list_;
   SharedJobs jobs_;
 
-  std::once_flag allocation_flag_;
+  /// One job, which allocates the cells.
+  SharedJobs allocation_job_;
   /// One per huge page of the cells.
   SharedJobs page_jobs_;
   std::vector<uint32_t> site_indexes_;

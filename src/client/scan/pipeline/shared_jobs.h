@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -21,13 +22,19 @@ class SharedJobs {
   /// Call it after run_unclaimed_jobs(). Returns the first error.
   Status wait_for_jobs();
 
+  /// Both of the above.
+  Status finish_jobs(const std::function<Status(size_t job_index)>& run_job);
+
  private:
+  size_t job_count_ = 0;
+  std::atomic<size_t> next_index_ = 0;
+  /// Includes the jobs that were skipped after a failure.
+  std::atomic<size_t> finished_count_ = 0;
+  /// The thread that sets it writes `status_`, before its job counts as finished.
+  std::atomic<bool> has_failed_ = false;
+  Status status_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  size_t job_count_ = 0;
-  size_t claimed_count_ = 0;
-  size_t running_count_ = 0;
-  Status status_;
 };
 
 }  // namespace fidelis
