@@ -75,7 +75,7 @@ class Session {
 /// Returns how many I/O threads a Session needs to supply `worker_thread_count` decoders or
 /// encoders.
 constexpr unsigned choose_io_thread_count(unsigned worker_thread_count) {
-  return (worker_thread_count + 3) / 4;
+  return (worker_thread_count + 1) / 2;
 }
 
 }  // namespace fidelis
