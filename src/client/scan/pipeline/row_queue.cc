@@ -6,9 +6,8 @@ namespace fidelis {
 namespace {
 
 uint32_t count_sites_before(const SiteSlice& slice, RowPosition end) {
-  if (slice.page->contig_index != end.contig_index) {
-    return slice.page->contig_index < end.contig_index ? slice.range.count : 0;
-  }
+  if (slice.get_position(0) >= end) return 0;
+  if (slice.get_position(slice.range.count - 1) < end) return slice.range.count;
   const auto first = slice.page->sites->positions.begin() + slice.range.first;
   return std::lower_bound(first, first + slice.range.count, end.position) - first;
 }
@@ -36,12 +35,15 @@ RowPosition RowQueue::find_size_limit(uint64_t size_bytes) const {
   return frontier_;
 }
 
-RowPosition RowQueue::find_segment_end() const {
+std::optional<RowPosition> RowQueue::find_segment_end(uint64_t max_size_bytes) const {
   // The first rows may be left over from the previous segment, whose last position continued.
   const RowPosition first_position = get_first_position();
+  uint64_t size_bytes = 0;
   for (const RowSlice& slice : slices_) {
     const RowPosition position = slice.sites.get_position(0);
     if (slice.first_segment_site == 0 && position > first_position) return position;
+    size_bytes += slice.sites.get_size_bytes(model_);
+    if (size_bytes > max_size_bytes) return std::nullopt;
   }
   return frontier_;
 }
@@ -50,8 +52,7 @@ RowPosition RowQueue::propose_block_end(uint64_t target_size_bytes,
                                         bool prefers_segment_end) const {
   if (!has_complete_position()) return frontier_;
   if (prefers_segment_end) {
-    const RowPosition segment_end = find_segment_end();
-    if (segment_end <= find_size_limit(2 * target_size_bytes)) return segment_end;
+    if (const auto segment_end = find_segment_end(2 * target_size_bytes)) return *segment_end;
   }
   RowPosition min_end = get_first_position();
   ++min_end.position;

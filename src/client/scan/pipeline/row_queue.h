@@ -47,7 +47,8 @@ class RowQueue {
  private:
   /// Returns the position of the first row past `size_bytes`, or the frontier.
   RowPosition find_size_limit(uint64_t size_bytes) const;
-  RowPosition find_segment_end() const;
+  /// Returns nothing when the rows before that end take more than `max_size_bytes`.
+  std::optional<RowPosition> find_segment_end(uint64_t max_size_bytes) const;
 
   RowSizeModel model_;
   std::deque<RowSlice> slices_;

@@ -29,6 +29,7 @@ void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
   uint64_t sum = 0;
   uint64_t* next_sum = selected.cell_size_sums.data() + 1;
   for (const uint32_t format : sites.format_indexes) *next_sum++ = sum += format_sizes[format];
+  selected.cell_size_sum = sum;
 }
 
 }  // namespace
@@ -44,7 +45,10 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
     for (const SiteRange range : ranges) sites->append_sites(*page, range.first, range.count);
     selected.sites = std::move(sites);
   }
-  selected.site_indexes.resize(selected.sites->get_site_count());
+  selected.site_count = selected.sites->get_site_count();
+  selected.first_position = selected.sites->positions.front();
+  selected.last_position = selected.sites->positions.back();
+  selected.site_indexes.resize(selected.site_count);
   auto next_index = selected.site_indexes.begin();
   for (const SiteRange range : ranges) {
     std::iota(next_index, next_index + range.count, first_site_index + range.first);
@@ -56,7 +60,9 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
 
 uint64_t SiteSlice::measure_sites(const RowSizeModel& model, uint32_t site_count) const {
   const uint64_t* sums = page->cell_size_sums.data() + range.first;
-  return (sums[site_count] - sums[0]) * model.sample_count + site_count * model.site_size_bytes;
+  const uint64_t cell_bytes =
+      site_count == page->site_count ? page->cell_size_sum : sums[site_count] - sums[0];
+  return cell_bytes * model.sample_count + site_count * model.site_size_bytes;
 }
 
 uint32_t SiteSlice::count_fitting_sites(const RowSizeModel& model, uint64_t size_bytes) const {

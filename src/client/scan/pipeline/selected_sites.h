@@ -26,6 +26,12 @@ struct SelectedSites {
   /// Index into ScanSnapshot::contigs.
   uint32_t contig_index = 0;
   uint32_t site_group_index = 0;
+  /// These repeat the ends of the columns. The control thread mostly needs no other element, and
+  /// each would be a miss in its cache.
+  uint32_t site_count = 0;
+  int64_t first_position = 0;
+  int64_t last_position = 0;
+  uint64_t cell_size_sum = 0;
   /// Per site, its index in the site group.
   std::vector<uint32_t> site_indexes;
   /// Element column_index * format_count + format_index is the shape of a selected field.
@@ -34,8 +40,8 @@ struct SelectedSites {
   std::vector<uint64_t> cell_size_sums;
 };
 
-/// Keeps `ranges` of `page`, whose first site has `first_site_index` in its site group. The last
-/// two arguments are those of the ScanBatch.
+/// Keeps the non-empty `ranges` of `page`, whose first site has `first_site_index` in its site
+/// group. The last two arguments are those of the ScanBatch.
 SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
                            std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
                            bool has_alternate_counts = false);
@@ -54,7 +60,10 @@ struct SiteSlice {
 
   /// `offset` is relative to the slice.
   RowPosition get_position(uint32_t offset) const {
-    return {page->contig_index, page->sites->positions[range.first + offset]};
+    const uint32_t index = range.first + offset;
+    if (index == 0) return {page->contig_index, page->first_position};
+    if (index + 1 == page->site_count) return {page->contig_index, page->last_position};
+    return {page->contig_index, page->sites->positions[index]};
   }
   /// Of the first `site_count` sites.
   uint64_t measure_sites(const RowSizeModel& model, uint32_t site_count) const;

@@ -55,7 +55,7 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page() const {
 
 void SitePageTask::cache_page(ScanResources& resources,
                               std::shared_ptr<const SiteBlock> decoded) const {
-  if (!data) return;
+  if (!data || resources.options.site_cache_bytes == 0) return;
   const size_t size_bytes = decoded->get_memory_size();
   resources.site_pages.insert_value({data->digest, page_index, columns}, std::move(decoded),
                                     size_bytes);
