@@ -1,6 +1,7 @@
 #include "node/read_service.h"
 
 #include <future>
+#include <numeric>
 
 #include "node/connection_quota.h"
 
@@ -124,6 +125,7 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
     const proto::ChunkRead& read = request.reads(read_index);
     PageReadRequest page_read{.flow = flow};
+    page_read.flow.amplification = read.amplification();
     for (int index = 0; index < read.first_pages_size(); ++index) {
       page_read.runs.push_back({read.first_pages(index), read.page_counts(index)});
     }
@@ -134,6 +136,19 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
     start_chunk_read(context, make_chunk_key(read.chunk_id()), std::move(page_read));
   }
   return {};
+}
+
+void record_degraded_reads(const ChunkStore& store, const proto::ReadChunksRequest& request,
+                           DegradedReadLog& log) {
+  for (const proto::ChunkRead& read : request.reads()) {
+    if (read.amplification() <= 1) continue;
+    const ChunkKey key = make_chunk_key(read.chunk_id());
+    // Stored chunks only, which bounds the log.
+    if (!store.find_chunk(key)) continue;
+    const auto& page_counts = read.page_counts();
+    log.record_read(key,
+                    std::reduce(page_counts.begin(), page_counts.end(), uint64_t{0}) * kPageBytes);
+  }
 }
 
 /// Copies the payload of `run` from the buffers at `next_pages`, and advances past them.
@@ -158,13 +173,14 @@ void verify_suspect_chunk(const NodeContext& context, const ChunkKey& key) {
 
 }  // namespace
 
-void add_read_methods(const NodeContext& context) {
+void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads) {
   const auto quota = std::make_shared<ConnectionQuota>(kMaxPendingBytesPerConnection);
   context.server.add_async_method<proto::ReadChunksRequest>(
-      Access::kAnyRole, [context, quota](const auto& request, const auto& call) {
+      Access::kAnyRole, [context, quota, &degraded_reads](const auto& request, const auto& call) {
         if (const Status status = start_reads(context, *quota, request, call); !status) {
-          call->send_error(status.get_error());
+          return call->send_error(status.get_error());
         }
+        record_degraded_reads(context.store, request, degraded_reads);
       });
   context.server.add_async_method<proto::ReportCorruptionRequest>(
       Access::kAnyRole, [context](const auto& request, const auto& call) {

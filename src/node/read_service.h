@@ -1,11 +1,12 @@
 #pragma once
 
+#include "node/degraded_read_log.h"
 #include "node/node_context.h"
 
 namespace fidelis {
 
 /// Registers ReadChunksRequest and ReportCorruptionRequest, for every role.
-void add_read_methods(const NodeContext& context);
+void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads);
 
 /// Returns the total time between the arrival and the answer of scan-class reads.
 double get_scan_request_seconds();

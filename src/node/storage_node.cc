@@ -75,7 +75,7 @@ Status StorageNode::start_components() {
                             compute_pool_,   config_.node_id,
                             incarnation_id_, config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
-  add_read_methods(context);
+  add_read_methods(context, degraded_reads_);
   add_build_methods(context);
   add_count_methods(context);
   add_erasure_methods(context, session_);
@@ -95,7 +95,7 @@ StorageNode::~StorageNode() {
   if (store_) store_->get_reader().wait_for_pending_reads();
 }
 
-proto::HeartbeatRequest StorageNode::make_heartbeat() const {
+proto::HeartbeatRequest StorageNode::make_heartbeat() {
   const ChunkStoreSummary summary = store_->get_summary();
   const TrafficCounters& scans = get_traffic_counters(proto::TRAFFIC_CLASS_SCAN);
   proto::HeartbeatRequest heartbeat;
@@ -113,6 +113,7 @@ proto::HeartbeatRequest StorageNode::make_heartbeat() const {
   heartbeat.set_scan_request_seconds(get_scan_request_seconds());
   heartbeat.set_corrupt_chunk_count(static_cast<uint64_t>(get_corrupt_chunk_counter().get_value()));
   heartbeat.set_is_writable(store_->is_writable());
+  *heartbeat.mutable_degraded_chunks() = degraded_reads_.take_report();
   publish_gauges(heartbeat, summary);
   return heartbeat;
 }

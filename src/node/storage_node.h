@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/degraded_read_log.h"
 #include "node/heartbeat_sender.h"
 #include "node/node_config.h"
 #include "node/write_service.h"
@@ -21,13 +22,14 @@ class StorageNode {
  private:
   StorageNode(NodeConfig config, DataDirectory directory);
   Status start_components();
-  proto::HeartbeatRequest make_heartbeat() const;
+  proto::HeartbeatRequest make_heartbeat();
 
   /// Each member may use those above it.
   const NodeConfig config_;
   const DataDirectory directory_;
   const uint64_t incarnation_id_;
   RecordStore records_;
+  DegradedReadLog degraded_reads_;
   std::unique_ptr<ChunkStore> store_;
   std::shared_ptr<Session> session_;
   std::unique_ptr<RpcServer> server_;

@@ -1,6 +1,7 @@
 #include "placement/repair_scheduler.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace fidelis {
 namespace {
@@ -23,7 +24,8 @@ void keep_commit_repairs(StripeAssessment& assessment) {
 
 }  // namespace
 
-std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolicy policy) {
+std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolicy policy,
+                                                  std::span<const ChunkDemand> demands) {
   table_.assess_changes();
   const uint64_t topology_version = table_.get_topology_version();
   const bool has_new_topology =
@@ -34,13 +36,11 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   requeue_deferred_stripes(now, has_new_topology || has_new_policy);
 
   std::vector<StripeJob> jobs;
-  size_t limited_count = 0;
-  const std::set<StripePriority>& queue = table_.get_queue();
-  for (auto next = queue.begin(); next != queue.end() && limited_count < kMaxLimitedStripeCount &&
-                                  get_job_count() < options_.get_max_job_count() &&
-                                  !limiter_.is_cluster_busy();) {
-    if (!plan_stripe(*next++, now, jobs)) ++limited_count;
+  if (!policy.is_paused && !demands.empty()) {
+    plan_queued_stripes(kUrgentMargin, now, jobs);
+    for (const ChunkDemand& demand : demands) plan_demand(demand, jobs);
   }
+  plan_queued_stripes(std::numeric_limits<int>::max(), now, jobs);
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
   return jobs;
 }
@@ -82,6 +82,36 @@ void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all)
   }
   if (requeues_all) backoffs_.clear();
   table_.assess_changes();
+}
+
+bool RepairScheduler::has_job_capacity() const {
+  return get_job_count() < options_.get_max_job_count() && !limiter_.is_cluster_busy();
+}
+
+void RepairScheduler::plan_queued_stripes(int max_margin, TimePoint now,
+                                          std::vector<StripeJob>& jobs) {
+  size_t limited_count = 0;
+  const std::set<StripePriority>& queue = table_.get_queue();
+  for (auto next = queue.begin(); next != queue.end() && next->margin <= max_margin &&
+                                  limited_count < kMaxLimitedStripeCount && has_job_capacity();) {
+    if (!plan_stripe(*next++, now, jobs)) ++limited_count;
+  }
+}
+
+void RepairScheduler::plan_demand(ChunkDemand demand, std::vector<StripeJob>& jobs) {
+  const StripeRecord* const record = table_.find_record(demand.stripe_id);
+  if (record == nullptr || !has_job_capacity() || running_stripe_ids_.contains(demand.stripe_id) ||
+      backoffs_.contains(demand.stripe_id)) {
+    return;
+  }
+  proto::Stripe stripe = record->parse_stripe();
+  const StripeAssessment assessment = table_.assess_record(stripe, record->revision);
+  const bool is_missing = assessment.substitute_node_ids.contains(demand.position);
+  if (!is_missing || !assessment.unconfirmed_node_ids.empty()) return;
+  JobPlanner planner(std::move(stripe), record->revision, assessment, table_.get_mutable_load(),
+                     limiter_, failing_node_ids_);
+  planner.add_transfer(*std::ranges::find(assessment.needs, demand.position, &ChunkNeed::position));
+  start_job(planner, jobs);
 }
 
 bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,

@@ -31,6 +31,12 @@ struct SchedulingPolicy {
   bool operator==(const SchedulingPolicy&) const = default;
 };
 
+/// A chunk whose counterpart scans are reading in its place.
+struct ChunkDemand {
+  StripeId stripe_id;
+  ChunkPosition position;
+};
+
 struct JobOutcome {
   bool has_failed = false;
   std::vector<uint32_t> failed_target_node_ids;
@@ -48,8 +54,10 @@ class RepairScheduler {
   const StripeTable& get_table() const { return table_; }
 
   /// Returns the jobs to start. Each must be passed to finish_job(), once the table has the last
-  /// record that it wrote.
-  std::vector<StripeJob> plan_jobs(TimePoint now, SchedulingPolicy policy);
+  /// record that it wrote. The missing chunks among `demands` are built in that order and without
+  /// a grace period, ahead of every stripe with a margin above kUrgentMargin.
+  std::vector<StripeJob> plan_jobs(TimePoint now, SchedulingPolicy policy,
+                                   std::span<const ChunkDemand> demands = {});
   void finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
 
   /// Whether every chunk is intact on a reachable node, and nothing is running or due.
@@ -65,6 +73,9 @@ class RepairScheduler {
   };
 
   void requeue_deferred_stripes(TimePoint now, bool requeues_all);
+  bool has_job_capacity() const;
+  void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
+  void plan_demand(ChunkDemand demand, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
   void plan_rebalancing(std::vector<StripeJob>& jobs);

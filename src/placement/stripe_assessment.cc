@@ -8,9 +8,6 @@
 namespace fidelis {
 namespace {
 
-/// With this margin or less, a repair does not wait for a node to return.
-constexpr int kUrgentMargin = 1;
-
 Total get_storage_total(const proto::Slot& slot, bool is_secondary) {
   if (slot.kind() == proto::SLOT_KIND_PARITY) return Total::kParityBytes;
   if (slot.kind() == proto::SLOT_KIND_SITE) {

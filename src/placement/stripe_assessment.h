@@ -10,6 +10,9 @@
 
 namespace fidelis {
 
+/// With this margin or less, a repair waits neither for a node to return nor for other work.
+inline constexpr int kUrgentMargin = 1;
+
 /// The quantities that `status` sums over all stripes.
 enum class Total : uint8_t {
   kChunkCount,

@@ -20,18 +20,9 @@ namespace {
 constexpr size_t kMaxOpenFileCount = 512;
 /// For pages that have been read and not sent, beside the cached ones.
 constexpr uint64_t kUnsentPageBytes = 16 << 20;
-
-/// Joins runs whose gap is cheaper to read than to skip.
-std::vector<PageRange> coalesce_runs(const std::vector<PageRange>& runs, uint64_t max_gap_pages) {
-  std::vector<ByteRange> ranges;
-  ranges.reserve(runs.size());
-  for (const PageRange& run : runs) ranges.push_back({run.first_page, run.page_count});
-  std::vector<PageRange> joined_runs;
-  for (const ByteRange& range : coalesce_ranges(std::move(ranges), max_gap_pages)) {
-    joined_runs.push_back({range.offset, range.size});
-  }
-  return joined_runs;
-}
+/// The pages of such a degraded read are protected at once, because they hold the neighboring
+/// sites too. An export is hardly amplified, so it still cannot flush the cache.
+constexpr uint32_t kMinProtectedAmplification = 4;
 
 std::vector<Buffer> slice_runs(const PendingRead& read) {
   std::vector<Buffer> slices;
@@ -77,6 +68,7 @@ void ChunkReader::wait_for_pending_reads() {
 
 void ChunkReader::start_read(PageReadRequest request) {
   const auto read = std::make_shared<PendingRead>(PendingRead{.request = std::move(request)});
+  // Such a gap is cheaper to read than to skip.
   const std::vector<PageRange> joined_runs =
       coalesce_runs(read->request.runs, get_request_cost_bytes() / kPageBytes);
 
@@ -155,6 +147,9 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
     answered_reads = std::exchange(extent->waiting_reads, {});
     if (bytes) extent->bytes = *bytes;
     bytes ? cache_.admit_extent(extent) : cache_.remove_extent(extent);
+    if (read->request.flow.amplification >= kMinProtectedAmplification) {
+      cache_.record_hit(extent, extent->pages.page_count);
+    }
     cached_bytes_.set_value(static_cast<double>(cache_.get_size_bytes()));
   }
 

@@ -43,9 +43,7 @@ Result<File> open_direct_file(const std::filesystem::path& path, int flags) {
   return file;
 }
 
-Status Disk::run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
-                          const std::function<Status()>& transfer) {
-  get_traffic_counters(traffic_class).disk_request_count.add_value();
+TimePoint Disk::reserve_emulated_time(uint64_t size_bytes, TimePoint start_time) {
   double emulated_seconds = 0;
   if (options_.emulated_bytes_per_second > 0) {
     emulated_seconds += static_cast<double>(size_bytes) / options_.emulated_bytes_per_second;
@@ -53,15 +51,21 @@ Status Disk::run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class
   if (options_.emulated_requests_per_second > 0) {
     emulated_seconds += 1 / options_.emulated_requests_per_second;
   }
-  if (emulated_seconds == 0) return transfer();
+  if (emulated_seconds == 0) return start_time;
+  const std::lock_guard lock(mutex_);
+  emulated_busy_until_ =
+      std::max(emulated_busy_until_, start_time) + convert_from_seconds(emulated_seconds);
+  return emulated_busy_until_;
+}
 
-  std::unique_lock lock(mutex_);
-  const TimePoint end_time =
-      std::max(emulated_busy_until_, Clock::now()) + convert_from_seconds(emulated_seconds);
-  emulated_busy_until_ = end_time;
-  lock.unlock();
+Status Disk::run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
+                          const std::function<Status()>& transfer) {
+  get_traffic_counters(traffic_class).disk_request_count.add_value();
+  const TimePoint start_time = Clock::now();
+  const TimePoint earliest_end_time = reserve_emulated_time(size_bytes, start_time);
   Status status = transfer();
-  std::this_thread::sleep_until(end_time);
+  std::this_thread::sleep_until(earliest_end_time);
+  scheduler_.record_transfer(size_bytes, start_time, Clock::now());
   return status;
 }
 

@@ -50,6 +50,8 @@ class Disk {
   Status write_pages(const File& file, uint64_t first_page, ByteSpan pages, const DiskFlow& flow);
 
  private:
+  /// Returns when the emulated disk would finish a request that is submitted at `start_time`.
+  TimePoint reserve_emulated_time(uint64_t size_bytes, TimePoint start_time);
   /// Runs `transfer`, and returns no sooner than the emulated disk would.
   Status run_transfer(uint64_t size_bytes, proto::TrafficClass traffic_class,
                       const std::function<Status()>& transfer);

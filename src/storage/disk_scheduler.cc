@@ -7,6 +7,13 @@ namespace {
 
 constexpr Duration kScanActivityDuration = 2s;
 constexpr uint64_t kBackgroundSizeDivisor = 4;
+/// A request at the device cannot be reordered or preempted, so on a slow disk these times bound
+/// the device's queue and a background request (journal/tail-latency.md).
+constexpr Duration kMaxDeviceQueueTime = 50ms;
+constexpr Duration kMaxBackgroundRequestTime = 20ms;
+constexpr uint64_t kMinBackgroundRequestBytes = 64 << 10;
+/// Bounds the share that a client gains by declaring its reads degraded.
+constexpr uint32_t kMaxAmplification = 32;
 /// One request transfers while the next one waits at the device.
 constexpr uint64_t kFullSizeRequestCount = 2;
 /// A user who was idle goes first for this many full-size requests. That covers a lookup in a
@@ -23,9 +30,12 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
   const bool is_scan = flow.traffic_class == proto::TRAFFIC_CLASS_SCAN;
   if (is_scan) scans_active_until_ = Clock::now() + kScanActivityDuration;
   const double weight = is_scan ? 1 - options_.background_share : options_.background_share / 2;
+  // A degraded read is charged as the read that it replaces. It would otherwise finish last on its
+  // disk, while the rest of its scan waits for it.
+  const double cost = static_cast<double>(size_bytes + options_.request_cost_bytes) /
+                      std::clamp<uint32_t>(flow.amplification, 1, kMaxAmplification);
   // A background request counts as a full-size one, so that small ones cannot fill the queue.
-  Request request{static_cast<double>(size_bytes + options_.request_cost_bytes),
-                  is_scan ? size_bytes : options_.request_size_bytes, std::move(perform_io)};
+  Request request{cost, is_scan ? size_bytes : options_.request_size_bytes, std::move(perform_io)};
 
   const std::lock_guard lock(mutex_);
   queue_.get_flow_queue(flow.traffic_class, weight)
@@ -36,17 +46,29 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
   start_workers();
 }
 
+void DiskScheduler::record_transfer(uint64_t size_bytes, TimePoint start_time, TimePoint end_time) {
+  const std::lock_guard lock(mutex_);
+  rate_.record_transfer(size_bytes + options_.request_cost_bytes, start_time, end_time);
+}
+
 uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class) const {
-  const bool yields_to_scans =
-      traffic_class != proto::TRAFFIC_CLASS_SCAN && Clock::now() < scans_active_until_.load();
-  const uint64_t size_bytes =
-      options_.request_size_bytes / (yields_to_scans ? kBackgroundSizeDivisor : 1);
+  uint64_t size_bytes = options_.request_size_bytes;
+  if (traffic_class != proto::TRAFFIC_CLASS_SCAN && Clock::now() < scans_active_until_.load()) {
+    size_bytes /= kBackgroundSizeDivisor;
+    const uint64_t min_bytes =
+        std::max(kMinBackgroundRequestBytes, 2 * options_.request_cost_bytes);
+    const std::lock_guard lock(mutex_);
+    size_bytes = std::max(rate_.estimate_bytes(kMaxBackgroundRequestTime, size_bytes),
+                          std::min(min_bytes, size_bytes));
+  }
   return std::max<uint64_t>(1, size_bytes / kPageBytes);
 }
 
 std::optional<DiskScheduler::Request> DiskScheduler::admit_request() {
-  if (active_request_count_ >= options_.queue_depth ||
-      occupied_bytes_ >= kFullSizeRequestCount * options_.request_size_bytes || queue_.is_empty()) {
+  const uint64_t max_occupied_bytes = rate_.estimate_bytes(
+      kMaxDeviceQueueTime, kFullSizeRequestCount * options_.request_size_bytes);
+  if (active_request_count_ >= options_.queue_depth || queue_.is_empty() ||
+      (active_request_count_ > 0 && occupied_bytes_ >= max_occupied_bytes)) {
     return std::nullopt;
   }
   Request request = queue_.pop_item();

@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "proto/stripe.pb.h"
 #include "storage/fair_queue.h"
+#include "storage/rate_estimator.h"
 
 namespace fidelis {
 
@@ -21,13 +22,15 @@ struct DiskFlow {
   uint64_t connection_id = 0;
   /// Chosen by the caller, to tell its concurrent scans apart.
   uint32_t scan_id = 0;
+  /// As in proto::ChunkRead.
+  uint32_t amplification = 1;
 };
 
 struct DiskSchedulerOptions {
   /// The most requests at the device at once.
   uint64_t queue_depth = 8;
-  /// The largest request. About twice this is at the device at once, which bounds the wait of a
-  /// newly arrived lookup.
+  /// The largest request. About twice this is at the device at once, or less on a slow disk, which
+  /// bounds the wait of a newly arrived lookup.
   uint64_t request_size_bytes = 1 << 20;
   /// What the disk could transfer in the time that starting one request takes.
   uint64_t request_cost_bytes = 16 << 10;
@@ -44,6 +47,9 @@ class DiskScheduler {
 
   /// Calls `perform_io` on a thread of the scheduler when the request's turn comes.
   void submit_request(const DiskFlow& flow, uint64_t size_bytes, std::function<void()> perform_io);
+
+  /// Reports a finished transfer, so that the scheduler knows the disk's rate.
+  void record_transfer(uint64_t size_bytes, TimePoint start_time, TimePoint end_time);
 
   /// Returns the size into which a transfer should be split. Background requests are smaller
   /// while scans run, because a request at the device cannot be preempted.
@@ -67,7 +73,8 @@ class DiskScheduler {
 
   const DiskSchedulerOptions options_;
   std::atomic<TimePoint> scans_active_until_{};
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
+  RateEstimator rate_;
   FairQueue<proto::TrafficClass, UserQueues> queue_;
   uint64_t active_request_count_ = 0;
   uint64_t occupied_bytes_ = 0;

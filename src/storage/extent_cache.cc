@@ -5,9 +5,11 @@ namespace {
 
 constexpr uint64_t kProtectedPercent = 75;
 
-/// Alignment wastes up to a page of each allocation.
+/// An extent's own memory and its entries in the index and in a segment.
+constexpr uint64_t kExtentOverheadBytes = 512;
+
 uint64_t get_charged_bytes(const Extent& extent) {
-  return (extent.pages.page_count + 1) * kPageBytes;
+  return (extent.pages.page_count * kPageBytes) + kExtentOverheadBytes;
 }
 
 std::pair<uint64_t, uint64_t> get_index_key(const Extent& extent) {

@@ -6,7 +6,7 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kInventoryTimeout = 20s;
-/// Limits the polls that heartbeats cause.
+/// Limits the polls that heartbeats and degraded reads cause.
 constexpr Duration kMinPollInterval = 250ms;
 
 }  // namespace
@@ -24,6 +24,10 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
     completed_refresh = std::min(completed_refresh, state.completed_refresh);
   }
   completed_refresh_ = std::max(completed_refresh_, completed_refresh);
+}
+
+void InventoryPoller::request_liveness_check(uint32_t node_id) {
+  if (Clock::now() - states_[node_id].poll_time >= kMinPollInterval) request_poll(node_id);
 }
 
 bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state) const {

@@ -30,6 +30,9 @@ class InventoryPoller {
     if (states_[node_id].poll_revision < revision) request_poll(node_id);
   }
 
+  /// As request_poll(), unless a request has just been sent.
+  void request_liveness_check(uint32_t node_id);
+
   /// Makes poll_nodes() send every node a new request, except those known to be down. Returns a
   /// number that get_completed_refresh() reaches once all of them have ended.
   uint64_t request_refresh() { return ++requested_refresh_; }

@@ -1,5 +1,6 @@
 #include "coordinator/maintenance/reconciler.h"
 
+#include "coordinator/maintenance/chunk_demand.h"
 #include "coordinator/maintenance/cluster_placer.h"
 #include "coordinator/maintenance/status_report.h"
 
@@ -198,7 +199,12 @@ void Reconciler::start_due_work(bool is_paused) {
       .skips_grace_period = is_awaited,
       .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),
       .is_paused = is_paused};
-  for (StripeJob& job : scheduler_.plan_jobs(now, policy)) start_job(std::move(job));
+  const std::vector<ChunkDemand> demands = list_chunk_demands(nodes_);
+  // Scans notice a dead node seconds before its heartbeat is missed.
+  for (const ChunkDemand& demand : demands) {
+    poller_.request_liveness_check(find_demanded_node(scheduler_.get_table(), demand));
+  }
+  for (StripeJob& job : scheduler_.plan_jobs(now, policy, demands)) start_job(std::move(job));
   if (policy.starts_erasures) collector_.start_deletions(*snapshot_);
 }
 

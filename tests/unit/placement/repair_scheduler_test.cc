@@ -128,6 +128,49 @@ TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
   EXPECT_EQ(get_stripe_id(jobs[0].stripe), get_stripe_id(stripe));
 }
 
+class ChunkDemandTest : public testing::Test {
+ protected:
+  void fail_chunk_machine(uint32_t slot_index, bool is_secondary) {
+    const uint32_t node_id = get_chunk(stripe_, slot_index, is_secondary).node_id();
+    cluster_.set_machine_state(cluster_.get_machine(node_id), false);
+  }
+
+  std::vector<StripeJob> plan_jobs(ChunkDemand demand, SchedulingPolicy policy = {}) {
+    cluster_.poll_nodes();
+    return cluster_.scheduler.plan_jobs(cluster_.now, policy, {&demand, 1});
+  }
+
+  SimulatedCluster cluster_ = make_settled_cluster(100, {.limits = {.max_transfer_count = 1}});
+  const proto::Stripe stripe_ = get_first_stripe(cluster_);
+  const ChunkDemand demand_{get_stripe_id(stripe_), {5, true}};
+};
+
+TEST_F(ChunkDemandTest, MissingChunkIsBuiltFirstAndWithoutGracePeriod) {
+  fail_chunk_machine(5, true);
+  // These stripes have less margin.
+  cluster_.ingest_batch({});
+  EXPECT_TRUE(plan_jobs(demand_, {.is_paused = true}).empty());
+  const std::vector<StripeJob> jobs = plan_jobs(demand_);
+  ASSERT_EQ(jobs.size(), 1);
+  EXPECT_EQ(get_stripe_id(jobs[0].stripe), demand_.stripe_id);
+  EXPECT_EQ(jobs[0].transfers.at(0).position, demand_.position);
+}
+
+TEST_F(ChunkDemandTest, IntactAndUnknownChunksStartNoJob) {
+  EXPECT_TRUE(plan_jobs(demand_).empty());
+  EXPECT_TRUE(plan_jobs({demand_.stripe_id, {99, true}}).empty());
+  EXPECT_TRUE(plan_jobs({{}, demand_.position}).empty());
+}
+
+TEST_F(ChunkDemandTest, UrgentRepairGoesFirst) {
+  fail_chunk_machine(5, true);
+  for (uint32_t slot_index = 17; slot_index < 20; ++slot_index)
+    fail_chunk_machine(slot_index, false);
+  const std::vector<StripeJob> jobs = plan_jobs(demand_);
+  ASSERT_EQ(jobs.size(), 1);
+  EXPECT_FALSE(jobs[0].transfers.at(0).position.is_secondary);
+}
+
 TEST(RepairScheduler, RepairsOnlyThePrimariesOfAnOpenIngestDuringAPause) {
   SimulatedCluster cluster(24, 1, {}, 1);
   cluster.ingest_batch({});

@@ -36,6 +36,12 @@ TEST(SourceChoice, SampleScanFallsBackToParity) {
   EXPECT_THAT(rank_sources(1 << 20, 1), ElementsAre(kPrimary, kParity, kSecondary, kRecovery));
 }
 
+TEST(SourceChoice, AmplificationIsRelativeToTheFirstSource) {
+  const std::vector<RankedSource> ranking = {{kSecondary, 100}, {kPrimary, 1750}};
+  EXPECT_EQ(estimate_amplification(ranking, kSecondary), 1);
+  EXPECT_EQ(estimate_amplification(ranking, kPrimary), 18);
+}
+
 TEST(SourceChoice, ForcedLayoutAndPartialChunkRemoveSources) {
   EXPECT_THAT(rank_sources(1 << 20, 1, Layout::kPositionMajor), ElementsAre(kSecondary));
   EXPECT_THAT(rank_sources(1, 256, Layout::kSampleMajor),

@@ -17,12 +17,10 @@ class ChunkReaderTest : public StoreFixture {
   }
 
   PagesFuture start_read(std::vector<PageRange> runs, bool is_cancelled = false,
-                         proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN) {
+                         DiskFlow flow = {proto::TRAFFIC_CLASS_SCAN}) {
     auto promise = std::make_shared<std::promise<Result<std::vector<Buffer>>>>();
     PagesFuture future = promise->get_future();
-    store_->get_reader().start_read({chunk_,
-                                     std::move(runs),
-                                     {traffic_class},
+    store_->get_reader().start_read({chunk_, std::move(runs), std::move(flow),
                                      [=] { return is_cancelled; },
                                      [promise](auto pages) { promise->set_value(pages); }});
     return future;
@@ -123,9 +121,17 @@ TEST_F(ChunkReaderTest, ExportDoesNotEvictAHotRange) {
   EXPECT_EQ(read_and_count({{30, 10}}), 10);
 }
 
+TEST_F(ChunkReaderTest, ExportDoesNotEvictARangeOfOneDegradedLookup) {
+  open_reader({.cache_size_bytes = 100 * kPageBytes});
+  const DiskFlow flow{.traffic_class = proto::TRAFFIC_CLASS_SCAN, .amplification = 18};
+  check_pages(start_read({{0, 20}}, false, flow), {{0, 20}});
+  for (uint64_t page = 30; page < 580; page += 10) read_and_count({{page, 10}});
+  EXPECT_EQ(read_and_count({{0, 20}}), 0);
+}
+
 TEST_F(ChunkReaderTest, MaintenanceReadsAreNotCached) {
   open_reader();
-  check_pages(start_read({{0, 20}}, false, proto::TRAFFIC_CLASS_MAINTENANCE), {{0, 20}});
+  check_pages(start_read({{0, 20}}, false, {proto::TRAFFIC_CLASS_MAINTENANCE}), {{0, 20}});
   EXPECT_EQ(read_and_count({{0, 20}}), 20);
 }
 

@@ -56,6 +56,20 @@ TEST_F(DiskSchedulerTest, IdleUserGoesFirstUntilTheCreditIsSpent) {
   EXPECT_EQ(run_requests().substr(10, 18), "iiiiiiiiiiiieiiiie");
 }
 
+TEST_F(DiskSchedulerTest, DegradedReadIsChargedAsTheReadThatItReplaces) {
+  submit_requests('h', 100, {proto::TRAFFIC_CLASS_SCAN, "alice"});
+  submit_requests(
+      'd', 100,
+      {.traffic_class = proto::TRAFFIC_CLASS_SCAN, .user_name = "bob", .amplification = 4});
+  submit_requests('x', 100,
+                  {.traffic_class = proto::TRAFFIC_CLASS_SCAN,
+                   .user_name = "carol",
+                   .amplification = UINT32_MAX});
+  const std::string order = run_requests().substr(0, 2 * (1 + 4 + 32));
+  EXPECT_EQ(std::ranges::count(order, 'h'), 2);
+  EXPECT_EQ(std::ranges::count(order, 'd'), 8);
+}
+
 TEST_F(DiskSchedulerTest, ScansOfOneConnectionShareEqually) {
   submit_requests('a', 50, {proto::TRAFFIC_CLASS_SCAN, "alice", 1, 1});
   submit_requests('b', 50, {proto::TRAFFIC_CLASS_SCAN, "alice", 1, 2});
@@ -94,6 +108,33 @@ TEST_F(DiskSchedulerTest, FlowWithOneRequestAtATimeGetsOnlyItsShare) {
   scheduler_->submit_request({}, kLargeBytes, submit_next);
   submit_requests('s', 200, {proto::TRAFFIC_CLASS_SCAN});
   EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 190), 'm'), 10, 1);
+}
+
+TEST(DiskScheduler, SlowDiskGetsOneLargeRequestAtATime) {
+  std::string order;
+  std::promise<void> release;
+  {
+    DiskScheduler scheduler({});
+    scheduler.record_transfer(kLargeBytes, {}, TimePoint() + 1s);
+    const DiskFlow exporter{proto::TRAFFIC_CLASS_SCAN, "exporter"};
+    scheduler.submit_request(exporter, kLargeBytes,
+                             [released = release.get_future().share()] { released.wait(); });
+    scheduler.submit_request({}, kLargeBytes, [&] { order += 'm'; });
+    scheduler.submit_request(exporter, kLargeBytes, [&] { order += 'e'; });
+    release.set_value();
+  }
+  EXPECT_EQ(order, "em");
+}
+
+TEST(RateEstimator, CountsOverlappingTimeOnceAndIdleTimeNotAtAll) {
+  RateEstimator estimator;
+  EXPECT_EQ(estimator.estimate_bytes(1s, 5000), 5000);
+  const TimePoint start_time;
+  estimator.record_transfer(1000, start_time, start_time + 1s);
+  estimator.record_transfer(1000, start_time, start_time + 2s);
+  estimator.record_transfer(1000, start_time + 10s, start_time + 11s);
+  EXPECT_NEAR(estimator.estimate_bytes(2s, 5000), 2000, 1);
+  EXPECT_EQ(estimator.estimate_bytes(1min, 5000), 5000);
 }
 
 }  // namespace

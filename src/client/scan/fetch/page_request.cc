@@ -47,17 +47,9 @@ uint64_t sum_range_sizes(std::span<const ByteRange> ranges) {
 }
 
 std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges) {
-  std::vector<PageRange> runs;
-  for (const ByteRange& range : ranges) {
-    const PageRange pages = get_page_range(range);
-    if (pages.page_count == 0) continue;
-    if (!runs.empty() && pages.first_page <= runs.back().get_end_page()) {
-      runs.back().page_count = pages.get_end_page() - runs.back().first_page;
-    } else {
-      runs.push_back(pages);
-    }
-  }
-  return runs;
+  std::vector<PageRange> runs(ranges.size());
+  std::ranges::transform(ranges, runs.begin(), get_page_range);
+  return coalesce_runs(runs, 0);
 }
 
 RequestPlan plan_requests(const ChunkKey& chunk, ChunkKind kind, std::span<const PageRange> runs,
@@ -90,6 +82,7 @@ proto::ReadChunksRequest make_read_message(const PageRequest& request) {
   for (const RequestPart& part : request.parts) {
     proto::ChunkRead& read = *message.add_reads();
     *read.mutable_chunk_id() = make_chunk_id(part.chunk);
+    read.set_amplification(part.amplification);
     for (const PageRun& run : part.runs) {
       read.add_first_pages(run.pages.first_page);
       read.add_page_counts(run.pages.page_count);

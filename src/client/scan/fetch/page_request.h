@@ -24,6 +24,8 @@ struct RequestPart {
   ChunkKind kind = ChunkKind::kSampleMajor;
   std::vector<PageRun> runs;
   uint64_t page_count = 0;
+  /// As in proto::ChunkRead.
+  uint32_t amplification = 1;
 };
 
 struct PageRequest {

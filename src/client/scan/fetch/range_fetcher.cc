@@ -87,6 +87,7 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
         make_error(ErrorCode::kUnavailable, "no address for node_id={}", location.node_id));
   }
   for (RequestPart& part : parts) {
+    part.amplification = order.amplification;
     queue_part(found->second, std::move(part), read, order.output_fraction);
   }
   return read;

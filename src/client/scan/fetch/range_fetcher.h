@@ -20,6 +20,8 @@ struct ReadOrder {
   double output_fraction = 0;
   /// An earlier read whose pages are not requested again, or null.
   std::shared_ptr<RangeRead> predecessor;
+  /// As in proto::ChunkRead.
+  uint32_t amplification = 1;
 };
 
 /// Reads verified byte ranges from nodes, with one request per node for all the reads between two

@@ -129,7 +129,7 @@ void SlotRead::start_source(Source source) {
   if (!is_direct(source) && !state_.record) return request_record(TimePoint::min());
   tried_source_mask_ |= get_source_bit(source);
   const auto attempt = std::make_shared<SourceRead>(
-      context_, state_, source, plan_,
+      context_, state_, source, estimate_amplification(sources_->ranking, source), plan_,
       bind_weakly(*this, [source](SlotRead& read, Result<SlotData> data) {
         read.finish_source(source, std::move(data));
       }));

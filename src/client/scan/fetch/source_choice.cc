@@ -1,6 +1,7 @@
 #include "client/scan/fetch/source_choice.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fidelis {
 namespace {
@@ -59,6 +60,11 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
     sources.push_back({Source::kRecovery, kParityCostFactor * chunk_size_bytes});
   }
   return sources;
+}
+
+uint32_t estimate_amplification(std::span<const RankedSource> ranking, Source source) {
+  const double cost_bytes = std::ranges::find(ranking, source, &RankedSource::source)->cost_bytes;
+  return static_cast<uint32_t>(std::ceil(cost_bytes / std::max(ranking.front().cost_bytes, 1.0)));
 }
 
 std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "codec/tile_reader.h"
@@ -46,6 +47,9 @@ struct TileReadShape {
 /// cannot.
 std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileReadShape& shape,
                                             std::optional<Layout> forced_layout);
+
+/// Returns the cost of `source` divided by that of the first of `ranking`, rounded up.
+uint32_t estimate_amplification(std::span<const RankedSource> ranking, Source source);
 
 /// `prefers_replica` spreads the reads of a hot site chunk over both copies.
 std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica);

@@ -2,10 +2,11 @@
 
 namespace fidelis {
 
-SourceRead::SourceRead(FetchContext& context, SlotState& state, Source source, const ReadPlan& plan,
-                       Callback callback)
+SourceRead::SourceRead(FetchContext& context, SlotState& state, Source source,
+                       uint32_t amplification, const ReadPlan& plan, Callback callback)
     : context_(context),
       state_(state),
+      amplification_(amplification),
       plan_(plan),
       callback_(std::move(callback)),
       record_(state.record),
@@ -120,7 +121,7 @@ void SourceRead::fetch_planned_ranges() {
   std::weak_ptr<RangeRead>& latest_read = state_.latest_reads[location_.chunk.is_secondary];
   range_read_.reset();
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
-               {plan_.output_fraction, latest_read.lock()});
+               {plan_.output_fraction, latest_read.lock(), amplification_});
   if (range_read_) latest_read = range_read_;
 }
 

@@ -59,8 +59,9 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   using Callback = std::function<void(Result<SlotData>)>;
 
   /// Source::kParity and Source::kRecovery need `state.record`. The references must outlive it.
-  SourceRead(FetchContext& context, SlotState& state, Source source, const ReadPlan& plan,
-             Callback callback);
+  /// `amplification` is as in proto::ChunkRead.
+  SourceRead(FetchContext& context, SlotState& state, Source source, uint32_t amplification,
+             const ReadPlan& plan, Callback callback);
   ~SourceRead() { *is_cancelled_ = true; }
 
   /// The callback runs as a later event.
@@ -86,6 +87,7 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
 
   FetchContext& context_;
   SlotState& state_;
+  const uint32_t amplification_;
   const ReadPlan& plan_;
   const Callback callback_;
   const std::shared_ptr<const LocatedStripe> record_;

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "proto/coordinator.pb.h"
+#include "storage/stripe_record.h"
+
+namespace fidelis {
+
+/// Counts the degraded reads of a node's chunks between two heartbeats, so that the maintenance
+/// leader can build the counterparts that scans need first. Thread-safe.
+class DegradedReadLog {
+ public:
+  static constexpr size_t kMaxReportedChunkCount = 4;
+
+  void record_read(const ChunkKey& key, uint64_t size_bytes);
+
+  /// Returns the chunks with the most bytes read, the most first, and resets all counts.
+  google::protobuf::RepeatedPtrField<proto::DegradedChunk> take_report();
+
+ private:
+  std::mutex mutex_;
+  std::map<ChunkKey, uint64_t> bytes_read_;
+};
+
+}  // namespace fidelis
