@@ -14,12 +14,25 @@ constexpr Duration kRequestTimeout = 60s;
 /// A pause waits for the running transfers.
 constexpr Duration kPauseTimeout = 1h;
 
-Result<proto::ClusterStatus> poll_status(Session& session, Duration timeout) {
-  proto::GetStatusRequest request;
-  request.set_is_fresh(true);
-  request.set_waits_until_settled(true);
-  return session.call_coordinator<proto::ClusterStatus>(request, timeout);
-}
+/// The requests of one command that waits for the cluster to settle.
+class StatusPoller {
+ public:
+  explicit StatusPoller(Session& session) : session_(session) {}
+
+  Result<proto::ClusterStatus> poll_status(Duration timeout) {
+    proto::GetStatusRequest request;
+    request.set_is_fresh(true);
+    request.set_waits_until_settled(true);
+    request.set_wait_id(wait_id_);
+    request.set_poll_index(poll_count_++);
+    return session_.call_coordinator<proto::ClusterStatus>(request, timeout);
+  }
+
+ private:
+  Session& session_;
+  const uint64_t wait_id_ = generate_random_id();
+  uint64_t poll_count_ = 0;
+};
 
 /// Derives progress from the chunks that remain, whose number may also grow.
 class SettlingProgress {
@@ -63,12 +76,13 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
   // Even a zero timeout allows one answer.
   constexpr Duration kMinRequestTimeout = 5s;
   const TimePoint start_time = Clock::now();
+  StatusPoller poller(session);
   SettlingProgress settling_progress(progress);
   while (true) {
     const Duration request_timeout =
         timeout ? std::max(kMinRequestTimeout, *timeout - (Clock::now() - start_time))
                 : kRequestTimeout;
-    const proto::ClusterStatus status = FIDELIS_TRY(poll_status(session, request_timeout));
+    const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(request_timeout));
     if (status.is_settled()) return {};
     if (timeout && Clock::now() - start_time >= *timeout) {
       return make_error(ErrorCode::kTimeout, "the cluster has not settled: timeout_seconds={}: {}",
@@ -102,9 +116,10 @@ Result<proto::ScrubStatus> scrub_cluster(Session& session, const ProgressCallbac
 Status drain_machine(Session& session, const std::string& machine,
                      const ProgressCallback& progress) {
   FIDELIS_TRY(set_drained(session, machine, true));
+  StatusPoller poller(session);
   SettlingProgress settling_progress(progress);
   while (true) {
-    const proto::ClusterStatus status = FIDELIS_TRY(poll_status(session, kRequestTimeout));
+    const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(kRequestTimeout));
     const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
     if (found == status.machines().end() || !found->is_drained()) {
       return make_error(ErrorCode::kConflict, "the drain of machine \"{}\" was cancelled", machine);

@@ -31,6 +31,7 @@ Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
       poller_(context.session.get_rpc_client(), events_, scheduler_.get_table()),
       collector_(context.session.get_rpc_client(), events_,
                  scheduler_.get_table().get_inventories(), poller_),
+      grace_suspension_(kGraceSuspensionTime),
       job_calls_(context.session.get_rpc_client()),
       write_budget_(kMaxConcurrentWriteCount),
       job_pool_(config.scheduler.get_max_job_count()),
@@ -63,8 +64,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
     }
   }
   std::unique_lock lock(mutex_);
-  if (request.waits_until_settled())
-    grace_suspension_end_time_ = Clock::now() + kGraceSuspensionTime;
+  if (request.waits_until_settled()) grace_suspension_.record_request(request, Clock::now());
   bool is_refreshed = poller_.get_completed_refresh() != 0;
   if (request.is_fresh() || !is_refreshed) {
     const uint64_t refresh = poller_.request_refresh();
@@ -77,7 +77,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   }
   if (request.waits_until_settled() && is_refreshed &&
       round_condition_.wait_for(lock, kSettleTimeout, [&] { return is_settled(); })) {
-    grace_suspension_end_time_ = {};
+    grace_suspension_.record_settled_response(request);
   }
   if (snapshot_->get_revision() < min_revision) {
     return make_error(ErrorCode::kUnavailable,
@@ -194,7 +194,7 @@ void Reconciler::request_missing_inventories() {
 
 void Reconciler::start_due_work(bool is_paused) {
   const TimePoint now = Clock::now();
-  const bool is_awaited = !is_paused && now < grace_suspension_end_time_;
+  const bool is_awaited = !is_paused && grace_suspension_.is_active(now);
   const SchedulingPolicy policy{
       .skips_grace_period = is_awaited,
       .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),

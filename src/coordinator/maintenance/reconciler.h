@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "coordinator/maintenance/attempt_collector.h"
+#include "coordinator/maintenance/grace_suspension.h"
 #include "coordinator/maintenance/job_executor.h"
 #include "coordinator/maintenance/maintenance_config.h"
 
@@ -54,8 +55,7 @@ class Reconciler {
   InventoryPoller poller_;
   AttemptCollector collector_;
   proto::RepairStatus repair_totals_;
-  /// While a `wait` command is running, neither the grace period nor the erasure delay applies.
-  TimePoint grace_suspension_end_time_;
+  GraceSuspension grace_suspension_;
   int64_t withdrawal_revision_ = 0;
   TimePoint erasure_start_time_;
 
