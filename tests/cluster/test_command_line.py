@@ -56,6 +56,11 @@ def test_output_overwrites_no_other_file_of_the_command(store, tmp_path, command
     store.run_command(command, "--stats", "/dev/null", "-o", "/dev/null")
 
 
+def test_libraries_in_the_working_directory_are_not_loaded(tmp_path):
+    (tmp_path / "libm.so.6").write_text("not a library")
+    assert run_program(get_program_path(), "--version", cwd=tmp_path).stdout.startswith("fidelis")
+
+
 @pytest.mark.parametrize("redirection", [">/dev/full", ">&-"])
 @pytest.mark.parametrize("command", ["status", "samples", "user list", "view", "count"])
 def test_lost_output_fails_the_command(store, command, redirection):

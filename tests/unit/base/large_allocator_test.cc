@@ -33,5 +33,23 @@ TEST(LargeAllocator, LiveBlocksAreAlignedAndDisjoint) {
   }
 }
 
+TEST(LargeAllocator, ReturningBlocksToTheKernelKeepsTheirNeighbours) {
+  // The released blocks exceed the 64 MiB that the process keeps.
+  constexpr size_t kBlockBytes = 700'001;
+  constexpr size_t kBlockCount = 160;
+  constexpr size_t kKeptInterval = 8;
+  std::vector<std::shared_ptr<uint8_t>> blocks;
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    blocks.push_back(allocate_large_memory(kBlockBytes));
+    if (index % kKeptInterval == 0) std::fill_n(blocks.back().get(), kBlockBytes, 1);
+  }
+  for (size_t index = 0; index < kBlockCount; ++index) {
+    if (index % kKeptInterval != 0) blocks[index].reset();
+  }
+  for (size_t index = 0; index < kBlockCount; index += kKeptInterval) {
+    EXPECT_EQ(std::ranges::count(std::span(blocks[index].get(), kBlockBytes), 1), kBlockBytes);
+  }
+}
+
 }  // namespace
 }  // namespace fidelis
