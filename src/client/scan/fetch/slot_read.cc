@@ -70,9 +70,17 @@ const RankedSource* SlotRead::find_next_source(bool accepts_last_resort) {
 void SlotRead::advance_read() {
   if (has_ended_ || is_waiting_for_record_ || next_round_time_) return;
   if (!std::ranges::all_of(attempts_, &SourceRead::is_stalled)) return;
-  const RankedSource* next = find_next_source(attempts_.empty());
-  if (next != nullptr) return start_source(next->source);
-  if (attempts_.empty()) finish_round();
+  const size_t stalled_count = attempts_.size();
+  const RankedSource* next = find_next_source(stalled_count == 0);
+  if (next == nullptr) {
+    if (stalled_count == 0) finish_round();
+    return;
+  }
+  start_source(next->source);
+  if (stalled_count > 0 && attempts_.size() > stalled_count) {
+    ++context_.stats.hedged_read_count;
+    is_racing_stall_ = true;
+  }
 }
 
 bool SlotRead::check_progress(TimePoint now) {
@@ -82,12 +90,7 @@ bool SlotRead::check_progress(TimePoint now) {
     request_record(now);
   }
   cancel_needless_attempts();
-  const size_t attempt_count = attempts_.size();
   advance_read();
-  if (attempt_count > 0 && attempts_.size() > attempt_count) {
-    ++context_.stats.hedged_read_count;
-    is_racing_stall_ = true;
-  }
   if (is_urgent_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
   return true;
 }
