@@ -1,7 +1,6 @@
 #include "client/scan/fetch/range_read.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 namespace fidelis {
@@ -36,13 +35,22 @@ Duration RangeRead::get_age(TimePoint now) const {
 }
 
 void RangeRead::copy_reused_pages(const RangeRead& predecessor) {
-  for (const PageRun& run : std::exchange(reused_runs_, {})) {
+  for (const PageRun& run : reused_runs_) {
     const ByteRange range = run.pages.get_payload_range();
     const uint8_t* const bytes = predecessor.fragments_.find_range(range);
     FIDELIS_CHECK(bytes != nullptr);
-    std::memcpy(run.whole_payload.data(), bytes, range.size);
-    fragments_.add_fragment(range.offset, run.whole_payload);
+    reused_payloads_.push_back(Buffer::copy_from({bytes, range.size}));
   }
+}
+
+void RangeRead::store_reused_pages() {
+  for (size_t index = 0; index < reused_runs_.size(); ++index) {
+    const PageRun& run = reused_runs_[index];
+    std::ranges::copy(reused_payloads_[index], run.whole_payload.data());
+    fragments_.add_fragment(run.pages.get_payload_range().offset, run.whole_payload);
+  }
+  reused_runs_.clear();
+  reused_payloads_.clear();
 }
 
 void RangeRead::finish_part(const Result<std::vector<Fragment>>& fragments) {
@@ -52,7 +60,9 @@ void RangeRead::finish_part(const Result<std::vector<Fragment>>& fragments) {
     fragments_.add_fragment(fragment.offset, fragment.bytes);
   }
   if (pending_part_count_ > 0) --pending_part_count_;
-  if (is_complete()) finish_read({});
+  if (!is_complete()) return;
+  store_reused_pages();
+  finish_read({});
 }
 
 void RangeRead::finish_read(const Status& status) {

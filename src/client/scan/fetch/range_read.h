@@ -47,6 +47,7 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
 
  private:
   void copy_reused_pages(const RangeRead& predecessor);
+  void store_reused_pages();
   void finish_read(const Status& status);
 
   const ChunkLocation location_;
@@ -62,6 +63,9 @@ class RangeRead : public std::enable_shared_from_this<RangeRead> {
   bool has_failed_ = false;
 
   std::vector<PageRun> reused_runs_;
+  /// Their payloads. They are stored last, because the first write to a run's buffer may take a
+  /// page fault, and the I/O threads take those in parallel.
+  std::vector<Buffer> reused_payloads_;
   /// Kept alive until it has finished, so that its requests are not cancelled.
   std::shared_ptr<RangeRead> predecessor_;
   std::vector<std::weak_ptr<RangeRead>> successors_;
