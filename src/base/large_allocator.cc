@@ -21,6 +21,9 @@ namespace {
 constexpr size_t kSharedMappingBytes = size_t{128} << 20;
 /// A multiple of every page size in use, so that returning a block returns none of its neighbour.
 constexpr size_t kMinStepBytes = size_t{64} << 10;
+/// A short scan needs no more than this, and clearing a huge page that a hypervisor has reclaimed
+/// takes it several milliseconds.
+constexpr size_t kInitialSmallPageBytes = size_t{4} << 20;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
 
 /// A mapping, or a part of one.
@@ -55,6 +58,8 @@ Block cut_block(Block& uncut, size_t size_bytes) {
 
 class BlockPool {
  public:
+  BlockPool() { madvise(uncut_pages_.memory.get(), kInitialSmallPageBytes, MADV_NOHUGEPAGE); }
+
   /// Returns a block of `size_bytes` to 1.5 times that.
   Block acquire_block(size_t size_bytes) {
     // Declared first, so that it is unmapped after the unlock.
@@ -116,7 +121,7 @@ class BlockPool {
   /// The oldest first.
   std::deque<Block> free_;
   /// The rest of the latest shared mappings, for multiples of a page and of a huge page.
-  Block uncut_pages_;
+  Block uncut_pages_ = map_huge_pages(kSharedMappingBytes);
   Block uncut_huge_pages_;
   size_t free_bytes_ = 0;
   size_t used_bytes_ = 0;
