@@ -21,8 +21,8 @@ void BlockWindow::add_block(uint64_t size_bytes, uint64_t segment_bytes) {
 }
 
 uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
-  // Workers that share a segment wait for each other, but fewer segments are then in memory.
-  constexpr uint64_t kSharingBlockCount = 8;
+  // Workers that share a segment wait for each other, so few should.
+  constexpr uint64_t kSharingBlockCount = 4;
   const uint64_t segment_bytes = std::min(segment_bytes_, limits_.max_output_size_bytes / 4);
   // Up to this size, the window still holds a block for every thread.
   const uint64_t share_bytes = limits_.min_output_size_bytes / (thread_count + 2);
