@@ -63,9 +63,12 @@ ThreadPool::~ThreadPool() {
 }
 
 void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
-  std::unique_lock lock(mutex_);
   const TimePoint now = Clock::now();
-  tasks_.emplace_hint(tasks_.end(), now + deferral, std::move(task));
+  // Allocated and freed outside the lock, for which a scan's control thread would wait.
+  decltype(tasks_) new_tasks;
+  auto node = new_tasks.extract(new_tasks.emplace(now + deferral, std::move(task)));
+  std::unique_lock lock(mutex_);
+  tasks_.insert(tasks_.end(), std::move(node));
   // Waking a thread takes as long as preparing a task, so the workers wake each other.
   if (waking_thread_count_ == 0) return wake_workers(lock, 1);
   // glibc can lose a notification (its bug 25847), which would stop the pool for good.
@@ -114,11 +117,11 @@ void ThreadPool::run_worker() {
   while (true) {
     --waking_thread_count_;
     while (!tasks_.empty()) {
-      std::function<void()> task = std::move(tasks_.extract(tasks_.begin()).mapped());
+      auto node = tasks_.extract(tasks_.begin());
       wake_workers(lock, 2);
       lock.unlock();
-      task();
-      task = nullptr;
+      node.mapped()();
+      node = {};
       lock.lock();
     }
     ++idle_thread_count_;

@@ -2,36 +2,39 @@
 
 namespace fidelis {
 
-uint64_t ResultQueue::begin_block() {
-  const std::lock_guard lock(mutex_);
-  return begun_count_++;
-}
-
 void ResultQueue::finish_block(uint64_t sequence_number, Result<BlockResult> result) {
-  // Notified under the lock: the queue may be destroyed once the last block has finished.
-  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<std::condition_variable> condition = condition_;
+  std::unique_lock lock(mutex_);
   ++finished_count_;
   if (result) {
     results_.emplace(sequence_number, result.take_value());
-  } else if (status_) {
-    status_ = result.get_error();
+  } else {
+    record_error(result.get_error());
   }
-  if (!status_ || has_next_result() || finished_count_ == begun_count_) condition_.notify_all();
+  const bool must_notify = !status_ || has_next_result() || finished_count_ == begun_count_;
+  lock.unlock();
+  if (must_notify) condition->notify_all();
+}
+
+void ResultQueue::record_error(const Error& error) {
+  if (status_) status_ = error;
+  has_failed_ = true;
 }
 
 void ResultQueue::close_queue() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
-  condition_.notify_all();
+  condition_->notify_all();
 }
 
 void ResultQueue::fail_scan(const Error& error) {
   const std::lock_guard lock(mutex_);
-  if (status_) status_ = error;
-  condition_.notify_all();
+  record_error(error);
+  condition_->notify_all();
 }
 
 Status ResultQueue::get_status() const {
+  if (!has_failed_) return {};
   const std::lock_guard lock(mutex_);
   return status_;
 }
@@ -42,7 +45,7 @@ bool ResultQueue::has_next_result() const {
 
 std::optional<BlockResult> ResultQueue::take_result() {
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] {
+  condition_->wait(lock, [this] {
     return !status_ || has_next_result() || (is_closed_ && taken_count_ == begun_count_);
   });
   if (!status_ || !has_next_result()) return std::nullopt;
@@ -52,7 +55,7 @@ std::optional<BlockResult> ResultQueue::take_result() {
 
 void ResultQueue::drain_blocks() {
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] { return finished_count_ == begun_count_; });
+  condition_->wait(lock, [this] { return finished_count_ == begun_count_; });
   results_.clear();
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 
@@ -26,7 +28,7 @@ class ResultQueue {
   explicit ResultQueue(bool is_ordered) : is_ordered_(is_ordered) {}
 
   /// Announces a block. Returns its sequence number, for finish_block().
-  uint64_t begin_block();
+  uint64_t begin_block() { return begun_count_++; }
   /// An error fails the scan.
   void finish_block(uint64_t sequence_number, Result<BlockResult> result);
   /// Declares that no more blocks begin.
@@ -43,12 +45,18 @@ class ResultQueue {
 
  private:
   bool has_next_result() const;
+  /// Needs the lock.
+  void record_error(const Error& error);
 
   const bool is_ordered_;
   mutable std::mutex mutex_;
-  std::condition_variable condition_;
+  /// Shared, so that a worker can notify it after the unlock, when the queue may be gone.
+  const std::shared_ptr<std::condition_variable> condition_ =
+      std::make_shared<std::condition_variable>();
   std::map<uint64_t, BlockResult> results_;
-  uint64_t begun_count_ = 0;
+  /// These two are atomic, because the control thread would wait for the lock at every block.
+  std::atomic<uint64_t> begun_count_ = 0;
+  std::atomic<bool> has_failed_ = false;
   uint64_t finished_count_ = 0;
   uint64_t taken_count_ = 0;
   bool is_closed_ = false;
