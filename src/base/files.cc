@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -134,6 +135,12 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  // The kernel's table starts with 64 descriptors. Once the process has a second thread, each
+  // doubling waits for an RCU grace period, tens of milliseconds (journal/start-up.md).
+  constexpr rlim_t kTableSize = 4096;
+  const int last_descriptor = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC,
+                                    static_cast<int>(std::min(limit.rlim_cur, kTableSize) - 1));
+  if (last_descriptor >= 0) close(last_descriptor);
 }
 
 }  // namespace fidelis
