@@ -8,10 +8,7 @@
 namespace fidelis {
 namespace {
 
-/// 4 parts of 2 MiB keep a disk and a network link busy, and no call occupies either for long.
-constexpr uint64_t kPartPageCount = 512;
-constexpr size_t kMaxPendingPartCount = 4;
-static_assert((kMaxPendingPartCount + 1) * kPartPageCount * kPageBytes == kMaxTransferMemoryBytes);
+constexpr uint64_t kPartPageCount = kTransferPartBytes / kPageBytes;
 /// Long, because background classes wait behind scans; a dead peer fails much earlier.
 constexpr Duration kPartTimeout = 120s;
 
@@ -29,7 +26,8 @@ Status transfer_parts(PageRange pages, const TransferOptions& options, StartPart
     if (options.is_cancelled && options.is_cancelled()) {
       return make_error(ErrorCode::kCancelled, "transfer cancelled");
     }
-    while (next_page < pages.get_end_page() && pending_parts.size() < kMaxPendingPartCount) {
+    while (next_page < pages.get_end_page() &&
+           pending_parts.size() < options.max_pending_part_count) {
       const PageRange part{next_page, std::min(kPartPageCount, pages.get_end_page() - next_page)};
       pending_parts.emplace_back(part, FIDELIS_TRY(start_part(part)));
       next_page = part.get_end_page();

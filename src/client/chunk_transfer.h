@@ -14,8 +14,8 @@ namespace fidelis {
 
 using NodeEndpoints = google::protobuf::RepeatedPtrField<proto::NodeEndpoint>;
 
-/// The most that the parts of one transfer hold in memory.
-constexpr size_t kMaxTransferMemoryBytes = size_t{10} << 20;
+/// No call of this size occupies a disk or a network link for long.
+constexpr size_t kTransferPartBytes = size_t{2} << 20;
 
 struct TransferOptions {
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
@@ -25,6 +25,8 @@ struct TransferOptions {
   unsigned source_concurrency = 1;
   /// Holds the whole chunks that are read or built.
   ByteStorage storage = store_in_memory;
+  /// Parts in flight, and so in memory. 4 keep one disk and one network link busy.
+  size_t max_pending_part_count = 4;
 };
 
 /// Errors: kUnavailable when `nodes` lacks `node_id`.

@@ -81,7 +81,7 @@ MemoryPlan plan_memory(const IngestOptions& options) {
           .segment_bytes = limit / 8,
           .chunk_store_bytes = std::min(limit / 32, 64 * kMebibyte),
           .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
-          .transfer_bytes = std::min(limit / 8, 128 * kMebibyte),
+          .transfer_bytes = std::min(limit / 16, 48 * kMebibyte),
           .max_tile_size_bytes = limit / 48};
 }
 

@@ -150,7 +150,7 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
   const std::string address =
       FIDELIS_TRY(find_node_address(stripe.placement.nodes(), chunk.node_id()));
   const MemoryBudget::Reservation memory(transfer_budget_,
-                                         std::min(chunk.size_bytes(), kMaxTransferMemoryBytes));
+                                         std::min(chunk.size_bytes(), kTransferPartBytes));
   const ByteSource& source = slot_index < stripe.chunks.size()
                                  ? stripe.chunks[slot_index].payload
                                  : stripe.parity_chunks[slot_index - stripe.chunks.size()];
@@ -161,10 +161,12 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
     return bytes;
   });
   written_bytes_ += payload.get_size();
+  // The other chunks of the write window keep the link busy while a node stores a part.
   Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
                                /*is_secondary=*/false, payload,
                                {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
-                                .is_cancelled = [this] { return !attempt_.check_active(); }});
+                                .is_cancelled = [this] { return !attempt_.check_active(); },
+                                .max_pending_part_count = 1});
   FIDELIS_TRY(load_status);
   hit_failpoint("ingest.chunk_written");
   return outcome;

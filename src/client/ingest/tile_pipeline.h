@@ -37,7 +37,7 @@ class TilePipeline {
 
   /// `segment` has kSegmentSiteCount sites.
   Status add_segment(const TileSchema& schema, const std::shared_ptr<const InputSegment>& segment);
-  /// `last_segment` may be shorter, or null.
+  /// `last_segment` may be shorter, or null. With a tile for each thread, it waits for them.
   Status end_site_group(const TileSchema& schema,
                         const std::shared_ptr<const InputSegment>& last_segment,
                         std::shared_ptr<SiteGroupBuilder> sites);
