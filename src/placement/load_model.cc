@@ -42,7 +42,9 @@ bool has_same_chunk(const proto::Stripe& stripe, const proto::Stripe& other,
 }  // namespace
 
 ChunkClass get_chunk_class(const proto::Stripe& stripe, ChunkPosition position) {
-  if (get_slot(stripe, position).kind() != proto::SLOT_KIND_TILE) return kOtherClass;
+  const proto::SlotKind kind = get_slot(stripe, position).kind();
+  if (kind == proto::SLOT_KIND_SITE) return kSiteClass;
+  if (kind != proto::SLOT_KIND_TILE) return kParityClass;
   return position.is_secondary ? kPositionMajorClass : kSampleMajorClass;
 }
 

@@ -21,8 +21,14 @@ struct PlacementNode {
 };
 
 /// Concurrent scans in one direction read one layout, and are as fast as the node with the most
-/// of it. So each class is balanced by itself. kOtherClass is the site and parity chunks.
-enum ChunkClass : uint8_t { kSampleMajorClass, kPositionMajorClass, kOtherClass, kChunkClassCount };
+/// of it. Both directions read the site chunks. So each class is balanced by itself.
+enum ChunkClass : uint8_t {
+  kSampleMajorClass,
+  kPositionMajorClass,
+  kSiteClass,
+  kParityClass,
+  kChunkClassCount
+};
 
 ChunkClass get_chunk_class(const proto::Stripe& stripe, ChunkPosition position);
 

@@ -14,9 +14,9 @@ constexpr uint64_t kReservedBytes = 16 << 20;
 constexpr double kDiskCostFraction = 0.03;
 constexpr double kDiskCostChunkCount = 2;
 /// The cost of such a unit, where one more chunk in the same scan costs 1 (journal/placement.md).
-constexpr double kTileLayoutWeight = 1.1;
-constexpr double kTileDiskWeight = 0.3;
-constexpr double kOtherDiskWeight = 2;
+constexpr double kClassWeight = 1.1;
+constexpr double kDiskWeight = 0.3;
+constexpr double kParityDiskWeight = 2;
 /// A secondary avoids its stripe's machines only where that leaves most of the cluster to choose
 /// from. The margin does not need it (journal/placement.md).
 constexpr size_t kMinMachinesPerSlot = 5;
@@ -113,13 +113,36 @@ MachineRanks rank_for_secondary(const LoadModel& load, const StripeMachines& mac
   return ranks;
 }
 
-/// Tiles mostly even out their layout. The other chunks then even out the disks.
-double compute_disk_cost(const NodeLoad& node, ChunkClass chunk_class) {
-  const auto stored_bytes = static_cast<double>(node.stored_bytes);
-  if (chunk_class == kOtherClass) return kOtherDiskWeight * stored_bytes;
-  return (kTileDiskWeight * stored_bytes) +
-         (kTileLayoutWeight * static_cast<double>(node.class_bytes[chunk_class]));
-}
+/// Tiles and site chunks mostly even out their class. Parity then evens out the disks.
+class DiskCost {
+ public:
+  DiskCost(const LoadModel& load, ChunkClass chunk_class, double chunk_bytes)
+      : chunk_class_(chunk_class) {
+    const auto get_unit_bytes = [&](double mean_bytes) {
+      return std::max(kDiskCostFraction * mean_bytes, kDiskCostChunkCount * chunk_bytes);
+    };
+    disk_unit_bytes_ = class_unit_bytes_ = get_unit_bytes(load.compute_mean_stored_bytes());
+    if (chunk_class != kSiteClass) return;
+    // Site chunks are a large part of what a sample scan reads, but so small that many of them
+    // would gather on a disk that lacks one tile.
+    disk_unit_bytes_ =
+        std::max(disk_unit_bytes_, kDiskCostChunkCount * load.compute_typical_chunk_bytes());
+    class_unit_bytes_ = get_unit_bytes(
+        load.compute_mean([](const NodeLoad& node) { return node.class_bytes[kSiteClass]; }));
+  }
+
+  double compute_cost(const NodeLoad& node) const {
+    const double disk_unit_count = static_cast<double>(node.stored_bytes) / disk_unit_bytes_;
+    if (chunk_class_ == kParityClass) return kParityDiskWeight * disk_unit_count;
+    return (kDiskWeight * disk_unit_count) +
+           (kClassWeight * static_cast<double>(node.class_bytes[chunk_class_]) / class_unit_bytes_);
+  }
+
+ private:
+  ChunkClass chunk_class_;
+  double disk_unit_bytes_;
+  double class_unit_bytes_;
+};
 
 Error make_placement_error(const LoadModel& load, const proto::Stripe& stripe, uint64_t size_bytes,
                            size_t full_node_count) {
@@ -146,9 +169,7 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
   const std::vector<double> scan_bytes = load.compute_scan_bytes(stripe, position);
   const uint64_t size_bytes = get_chunk(stripe, position).size_bytes();
   const double chunk_bytes = std::max(1.0, static_cast<double>(size_bytes));
-  const double disk_unit_bytes = std::max(kDiskCostFraction * load.compute_mean_stored_bytes(),
-                                          kDiskCostChunkCount * chunk_bytes);
-  const ChunkClass chunk_class = get_chunk_class(stripe, position);
+  const DiskCost disk_cost(load, get_chunk_class(stripe, position), chunk_bytes);
   // The hash breaks ties differently for each chunk, so that coordinators with equal views of the
   // load do not send concurrent ingests to the same nodes.
   const uint64_t seed = std::hash<ChunkKey>()(make_chunk_key(stripe, position));
@@ -162,8 +183,8 @@ Result<NodeChoice> select_node(const LoadModel& load, const proto::Stripe& strip
       ++full_node_count;
       continue;
     }
-    const double cost = scan_bytes[node_index] / chunk_bytes +
-                        compute_disk_cost(node, chunk_class) / disk_unit_bytes + penalty(node);
+    const double cost =
+        scan_bytes[node_index] / chunk_bytes + disk_cost.compute_cost(node) + penalty(node);
     if (cost == kExcludedPenalty) continue;
     const std::tuple candidate(ranks.get_rank(node), cost, mix_bits(seed + node.node_id),
                                node.node_id);

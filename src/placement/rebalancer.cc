@@ -9,9 +9,9 @@ namespace {
 /// Deviations from the mean, as fractions of it, at which a run starts and ends.
 constexpr double kStartDeviation = 0.08;
 constexpr double kEndDeviation = 0.03;
-/// Placement itself leaves about a chunk of imbalance in each class, which is not worth rewriting
-/// data for.
-constexpr double kStartDeviationChunkCount = kChunkClassCount;
+/// Placement itself leaves about a chunk of imbalance in each layout and in the parity, which is
+/// not worth rewriting data for.
+constexpr double kStartDeviationChunkCount = 3;
 
 struct Pass {
   /// How many more chunks of the same scan the source must hold than the target.

@@ -70,6 +70,26 @@ TEST(StripePlacer, UnrecordedStripesDoNotShareNodes) {
   EXPECT_EQ(node_ids.size(), 40);
 }
 
+TEST(StripePlacer, SiteChunksOfAllBatchesSpreadOverUnevenDisks) {
+  StripePlacer placer;
+  placer.update_nodes(make_nodes(8));
+  // Leaves 8 of the 24 nodes empty.
+  for (uint32_t stripe_index = 0; stripe_index < 2; ++stripe_index) {
+    proto::Stripe stripe = make_stripe(stripe_index, 5);
+    ASSERT_TRUE(placer.place_primaries(stripe, {}));
+  }
+  std::set<uint32_t> node_ids;
+  for (uint64_t attempt_id = 2; attempt_id < 26; ++attempt_id) {
+    proto::Stripe stripe = make_stripe(0, 1);
+    stripe.set_attempt_id(attempt_id);
+    stripe.mutable_slots(0)->set_kind(proto::SLOT_KIND_SITE);
+    for (proto::Slot& slot : *stripe.mutable_slots()) slot.mutable_primary()->set_size_bytes(10);
+    ASSERT_TRUE(placer.place_primaries(stripe, {}));
+    node_ids.insert(stripe.slots(0).primary().node_id());
+  }
+  EXPECT_EQ(node_ids.size(), 24);
+}
+
 TEST(StripePlacer, MovesOnlyTheChunksOfFailedNodes) {
   StripePlacer placer;
   placer.update_nodes(make_nodes(7));
