@@ -125,9 +125,9 @@ TEST(ScanLimits, WindowsGrowWithTheCostOfASeek) {
   // One tile and the site chunk.
   EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes()), 2 << 20);
 
-  sizer.record_request_cost(1 << 20);
+  sizer.record_request_cost(256 << 10);
   sizer.record_request_cost(0);
-  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes()), 128 << 20);
+  EXPECT_EQ(limits.get_window_size(sizer.get_min_tile_read_bytes()), 122 << 20);
   EXPECT_EQ(sizer.get_request_page_count(), kMaxReadPageCount);
 }
 

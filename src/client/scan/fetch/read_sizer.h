@@ -23,7 +23,8 @@ class ReadSizer {
 
   /// Returns the shortest read of a tile that loses little to the seeks between its fields.
   uint64_t get_min_tile_read_bytes() const {
-    return std::max(kMinTileReadBytes, kTileReadCostFactor * cost_bytes_);
+    const uint64_t cost_bytes = std::max<uint64_t>(cost_bytes_, kOverlappedCostBytes);
+    return kMinTileReadBytes + (kTileReadCostFactor * (cost_bytes - kOverlappedCostBytes));
   }
 
   /// Returns the size into which longer reads are split, so that a node's disk, its TLS and the
@@ -34,7 +35,10 @@ class ReadSizer {
 
  private:
   static constexpr uint64_t kMinTileReadBytes = 1 << 20;
-  static constexpr uint64_t kTileReadCostFactor = 64;
+  /// An SSD's cost, which it overlaps with its other requests.
+  static constexpr uint64_t kOverlappedCostBytes = 16 << 10;
+  /// A read of 5 fields then loses 2% to 4%.
+  static constexpr uint64_t kTileReadCostFactor = 256;
 
   std::atomic<uint64_t> cost_bytes_ = 0;
 };
