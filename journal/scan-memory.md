@@ -45,6 +45,22 @@ clear a page of their own. The pages are now populated as jobs before the decodi
 of each, clearing fell from 18% to under 5%; the CPU times (792 to 901 ms before, 831 to 1,101 after)
 do not resolve it.
 
+## Few mappings
+
+A gene's scan made 1,080 calls that lock the address space, while other threads were clearing huge
+pages. In a test program on the idle machine, 32 new threads that each mapped and touched 4 MiB of huge
+pages took 20 to 58 ms, against 9 to 13 without the memory.
+
+| Change | Calls of a gene's scan that it removes |
+|---|---|
+| Pages are populated by a store. `MADV_POPULATE_WRITE` holds the lock while it clears, and ran for recycled pages too | 575 |
+| mimalloc commits a new thread's first segment at once | 250 |
+| Blocks up to 32 MiB are cut from mappings of 128 MiB, and returned by `MADV_DONTNEED` | Most `mmap` calls of the pool |
+
+[single-scan.md](single-scan.md) has the time of their sum. The first 4 MiB of the pool are on small
+pages: a huge page that the host has taken back costs 9 ms, and 512 small ones 1.3 ms. With warm
+pages a genome of 45,000 rows took 31.2 ms before that and 31.5 after.
+
 ## Fewer blocks for wide rows
 
 A 13 MB segment was cut into 13 blocks, each of which woke the consumer. It is now cut into as many

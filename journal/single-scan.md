@@ -60,3 +60,56 @@ with scans from 0.61 to 1.09. That is one run at a load average of 150 and a rai
 
 The decode limit is one thread's rate times 32. Six concurrent genome scans, which keep the cores
 busy, reach only 0.5 to 0.7 of it, so the benchmark prints that rate too.
+
+## The control thread of a genome
+
+The control thread used 22 us of CPU per site page of 4,096 rows, which 32 workers decode in 10 us, so
+it was the serial stage.
+
+`fidelis-load --classes=genome/all --threads=16`, 2.7 M rows. The machine had a load of over 300, so
+client and nodes ran at real-time priority on 20 cores. Medians of 21 scans, in three alternating runs.
+
+| Change | ms | CPU, ns per row |
+|---|---|---|
+| None | 27.9, 27.3, 27.5 | 111, 110, 111 |
+| Blocks are cut from a page's first and last position and total size, so the control thread reads no column that a worker wrote; with the allocator changes of [scan-memory.md](scan-memory.md) | 23.1, 22.4, 21.1 | 102, 99, 98 |
+| Workers wake the consumer after the unlock, and the control thread does not take that lock; the pool allocates outside its own | 17.3, 17.3, 17.3 | 87, 88, 87 |
+
+One thread takes 187 ms, so 16 threads went from 0.42 to 0.67 of their limit. The workers are now
+busy from the third millisecond to the end. The control thread still takes about 18 us per page of a
+GT scan, a third of it to submit two tasks, which by arithmetic limits 32 threads to about 0.55.
+
+Not built: one task that decodes several pages and their cells, cut by the site index alone. It would
+be a second path beside the merge of batches, for a ratio that the shared cores cap at 0.5 to 0.7.
+Shapes and row pointers are 15% of the workers' time; removing them would raise the limit as much as
+the rate.
+
+## A gene on 32 cores
+
+A timeline of `view -Ou` for 47 M cells on the idle Zen 3 machine: the first block began at 55 ms, 4 to
+9 cores worked until 96 ms, and about 18 until the end at 132 ms. The CPU time needs 30 ms.
+
+| Cause | Change |
+|---|---|
+| 575 calls of `MADV_POPULATE_WRITE`, 300 of `mprotect` and 200 of `mmap` shared one lock with the huge-page faults | [scan-memory.md](scan-memory.md) |
+| 12 nodes shared 8 I/O threads | One I/O thread per two workers |
+| The control thread copied each read's reused pages into a new buffer, and so took the page faults of the whole second window in turn: 60 ms in one trace | The pages are stored after the read's own |
+| A thread that sleeps often wakes on a busy core. 32 woken threads of a test program used 22 to 29 cores and took 6 to 10 ms; pinned, 5 to 8 | Workers that share a segment spin for 50 us first |
+
+The same gene on the development machine, at real-time priority on 20 cores; medians of 9 to 11.
+
+| Variant | Wall, ms | CPU, ms | Kept |
+|---|---|---|---|
+| Before these changes | 74.6 | 566 | |
+| The mappings, the I/O threads, the spin, and 8 blocks per segment instead of 4 | 70.9 | 643 | |
+| The reused pages too | 68.4 | 646 | Yes |
+| That in a second series | 68.6 | 620 | |
+| No spin; a spin of 300 us | 72.2; 70.8 | 639; 613 | No. At normal priority and a load of 230, 300 us and 8 blocks cost 25% more CPU time |
+| 4 blocks per segment again; without the spin | 63.9; 65.8 | 552; 563 | With the spin |
+| 8 blocks, and a first window of a quarter | 65.5 | 633 | No: within the noise, and it adds seeks |
+| 8 blocks, and all windows of a half; of a quarter | 68.0; 74.5 | 646; 689 | No |
+
+Wrong guesses, for one thread and 20,000 samples: prefetching output 8, 16 or 32 rows ahead instead
+of 4 changed neither GT (0.25 to 0.31 ns per cell) nor all fields (6.0 to 8.3), and windows of a
+quarter or an eighth, which stay in the retained memory, took 6.8 to 8.8 ns against 6.4 to 6.7.
+Prefetching in the BCF writer gained nothing for one sample either.
