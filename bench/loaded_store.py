@@ -48,6 +48,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
 class NodeCounters:
     disk_bytes_read: int
     bytes_sent: int
+    disk_request_count: int
 
 
 class LoadedStore:
@@ -144,7 +145,9 @@ def parse_node_counters(output: str) -> dict[int, NodeCounters]:
     for node in map(json.loads, output.splitlines()):
         scans = node["stats"]["traffic"][0]
         counters[node["node_id"]] = NodeCounters(
-            int(scans["disk_bytes_read"]), int(scans["bytes_sent"])
+            int(scans["disk_bytes_read"]),
+            int(scans["bytes_sent"]),
+            int(scans["disk_request_count"]),
         )
     return counters
 
@@ -157,6 +160,7 @@ def subtract_counters(
         NodeCounters(
             after[node].disk_bytes_read - before[node].disk_bytes_read,
             after[node].bytes_sent - before[node].bytes_sent,
+            after[node].disk_request_count - before[node].disk_request_count,
         )
         for node in before
     ]

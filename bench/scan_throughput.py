@@ -74,6 +74,13 @@ def run_sweep(store: LoadedStore, workload: Workload, arguments: argparse.Namesp
     )
 
 
+def get_busy_seconds(store: LoadedStore, node: NodeCounters) -> float:
+    """Returns the time that the emulated disk took for the traffic of `node`."""
+    request_rate = float(str(store.cluster.node_options["disk_requests_per_second"]))
+    seek_seconds = node.disk_request_count / request_rate if request_rate else 0
+    return seek_seconds + node.disk_bytes_read / store.disk_bytes_per_second
+
+
 def measure_throughput(
     store: LoadedStore, workload: Workload, arguments: argparse.Namespace
 ) -> float:
@@ -89,7 +96,9 @@ def measure_throughput(
     gap_factor = max(1, sum(run_bytes) / sum(node.bytes_sent for node in sweep.run_bytes))
     amplification = gap_factor * result.get_rate("read_bytes") / result.get_rate("useful_bytes")
     # While queues build up at the busiest disk, the others run at a rate that they cannot keep.
-    ratio = min(utilization, 1 / imbalance) / amplification
+    busy_seconds = max(get_busy_seconds(store, node) for node in sweep.run_bytes)
+    sustainable_utilization = sum(run_bytes) / (bandwidth * busy_seconds)
+    ratio = min(utilization, sustainable_utilization) / amplification
     cell_rate = ratio * bandwidth * result.get_rate("cell_count") / result.get_rate("useful_bytes")
     print(
         f"  {workload.query_class}: useful / bandwidth = {ratio:.3f}; disk bytes / bandwidth = "
