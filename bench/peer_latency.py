@@ -7,7 +7,6 @@ vcztools. Peers read each batch's own file and do not merge the batches, which f
 import subprocess
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from load_records import QueryRecord, get_percentile
@@ -20,10 +19,14 @@ Command = list[object]
 
 def time_commands(commands: list[Command]) -> float:
     """Runs `commands` concurrently, and returns the seconds until the last has ended."""
+    # No threads, and no timeout, with which subprocess polls: each would add about a millisecond.
     start_time = time.monotonic()
-    with ThreadPoolExecutor(len(commands)) as executor:
-        list(executor.map(lambda c: run_program(*c, stdout=subprocess.DEVNULL), commands))
-    return time.monotonic() - start_time
+    processes = [subprocess.Popen(list(map(str, c)), stdout=subprocess.DEVNULL) for c in commands]
+    exit_codes = [process.wait() for process in processes]
+    seconds = time.monotonic() - start_time
+    if any(exit_codes):
+        raise RuntimeError(f"exit codes {exit_codes} from {commands}")
+    return seconds
 
 
 def make_tools(

@@ -102,4 +102,5 @@ Found on the way:
 What is left of the genome's 26 ms: 6 before `main` ends parsing, 7 for OpenSSL's set-up, the
 coordinator's handshake and the plan, 6 for the node's handshake and two reads, and 7 for decoding
 on new threads and unmapping their memory. The last takes 8,000 page faults. Heaps on huge pages
-took 27.9 ms, and 4, 5 and 8 threads 27.3, 28.3 and 28.2.
+took 27.9 ms, and 4, 5 and 8 threads 27.3, 28.3 and 28.2. Starting the workers during the node's
+handshake gained nothing: 33.1 to 34.6 ms against 34.0 on the loaded machine.
