@@ -100,9 +100,9 @@ class BlockPool {
  private:
   std::vector<Block> take_surplus() {
     const size_t below_peak_bytes = peak_bytes_ - used_bytes_;
-    const size_t max_free_bytes = std::max(keeps_peak_ ? std::max(used_bytes_, below_peak_bytes)
-                                                       : std::min(used_bytes_, below_peak_bytes),
-                                           kMinRetainedBytes);
+    const size_t max_free_bytes =
+        std::max(keeps_peak_ ? below_peak_bytes : std::min(used_bytes_, below_peak_bytes),
+                 kMinRetainedBytes);
     std::vector<Block> surplus;
     while (free_bytes_ > max_free_bytes) {
       free_bytes_ -= surplus.emplace_back(std::move(free_.front())).size_bytes;
