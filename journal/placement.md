@@ -140,3 +140,27 @@ nodes, 17 and 25 concurrent ingests moved no chunk.
 
 Rebalancing now first makes the moves that also even out the chunk's layout. After 10 machines join 397
 (16 × 14), the position-major figure is 1.09 instead of 1.20.
+
+## Site chunks are a class of their own
+
+They were balanced with the parity, by the disks' totals. Being small, many gathered on each disk that
+lacked one tile, although every cold sample scan reads all site chunks of its batch. They now even out
+their own bytes, and the disk term counts in typical chunks. With real processes, 400 nodes and 17
+concurrent ingests, at a mean of 0.72 chunks of each kind per node:
+
+| | Most primaries on a node | Most replicas | Nodes with 11 or 12 sample-major tiles | Disks ÷ mean |
+|---|---|---|---|---|
+| Before | 4 | 6 | 371 | 0.95 to 1.08 |
+| After | 2 | 3 | 400 | 0.95 to 1.06 |
+
+Its effect on throughput was not isolated.
+
+A higher weight for the layout was simulated and rejected, because regions lose more than it gains.
+Region, then position-major bytes, as busiest ÷ mean:
+
+| Machines, batches, sample groups, site groups | Weight 1.1 (kept) | 2.2 | 4.4 |
+|---|---|---|---|
+| 24, 1, 16, 18 | 1.57, 1.082 | 1.57, 1.073 | 1.57, 1.080 |
+| 400, 25, 32, 14 | 1.56, 1.029 | 1.60, 1.029 | 1.88, 1.028 |
+| 400, 25, 78, 6 | 1.37, 1.045 | 1.40, 1.031 | 1.45, 1.029 |
+| 1,000, 42, 16, 18 | 2.13, 1.096 | 2.80, 1.075 | 3.05, 1.064 |

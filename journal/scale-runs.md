@@ -164,3 +164,52 @@ gene's tile still has one counterpart, and only that node's cache protects its d
 Not built, and the next things to try: rebuilding a position-major chunk at once and at scan priority when
 degraded reads ask for it, instead of after a grace period and at the background share; and letting the
 counterpart's node keep the decoded range.
+
+## T9 with emulated disks: the benchmark was the bottleneck
+
+`cluster_scaling` gave 0.99, 0.75 and 0.48 of the disks' bandwidth for regions on 24, 400 and 1,000 nodes.
+The product's read path was not changed for the figures below; the benchmark was.
+
+| Defect | Effect | Now |
+|---|---|---|
+| All scans ran in one process, which keeps 128 MiB in flight | About 700 requests of one tile each, so most of 1,000 disks were idle | A process per region scan. The bound stays: at 1 MiB a request it covers 128 real disks, far more than one link takes |
+| 6 or 7 scans were prorated into the interval, although the last ones speed up when the load ends | 0.99 at 24 nodes, over what the disks can deliver | The disks' counters are sampled at both ends of the interval, over open connections |
+| Queues at the busiest disk take many scans to build up | A short interval looks better than the steady state | The figure is also bounded by the busiest disk's time in the whole run |
+| A sweep's stride of 1,000,003 samples was close to 39/50 of 4,352 | A partial sweep visited few sample groups: busiest ÷ mean 1.49, against 1.23 | The golden ratio |
+
+Two wrong first versions: without read sharing, each of 400 genome scans read its site columns from disk
+(busiest ÷ mean 1.6), and six genome processes each read every index (amplification 1.61 against 1.42).
+
+| Nodes | Machine | Region: useful ÷ bandwidth; busiest ÷ mean; amplification | Genome |
+|---|---|---|---|
+| 24 | Load 150 to 400 | 0.863 and 0.864; 1.09; 1.07 | 0.67; 1.07; 1.40 |
+| 96 | Load 160 | 0.84; 1.11; 1.07 | |
+| 400 | Load 200, and 400 | 0.82 and 0.61; 1.14; 1.07 | 0.53 and 0.24; the client was short of CPU |
+| 1,000 | Idle, 3 runs at 4eb9071 | 0.83 to 0.85; 1.10; 1.07 | 0.57 to 0.62; 1.16 to 1.27; 1.38 |
+
+What is left is the size of this store. A node has 11.5 tiles of a layout, so one tile more is 9%, and a
+genome's 12 KiB extents cost 1.4 times their bytes in whole pages. At 1,000 nodes the disks were 99.6% to
+99.8% busy with genomes. A store with 20 tiles of 128 KiB extents on each of 1,000 nodes would take 350 GB.
+
+## T2 on seek-limited disks
+
+The emulated disk adds 1/150 s to each request. The stores are models at an eighth of the documented
+setting (512 samples by 4 MiB on a disk of 32 MiB/s): the disk has 4 MiB/s, and a read is an eighth as long.
+The machine was loaded.
+
+| Scan | Setting | Machines | Useful ÷ bandwidth | Busiest ÷ mean | Amplification |
+|---|---|---|---|---|---|
+| Region, 2.4 MB per tile | Windows of 64 seeks' bytes | 14 | 0.846 | 1.10 | 1.02 |
+| | Of about 150, which hold the region | 14 | 0.874 | 1.10 | 1.02 |
+| | The same, bounded by the busiest disk's time | 13 | 0.854 | 1.08 | 1.02 |
+| | As the second row, with a `--memory-limit` of 4G, not 16G | 14 | 0.836 | 1.10 | 1.02 |
+| Genome, 512 KiB extents | Short of CPU | 13 | 0.838 | 1.04 | 1.01 |
+| | The same disk, 4 times slower in both limits | 13 | 0.890 | 1.04 | 1.01 |
+
+The rows for 14 machines lack that bound, so they are up to 0.04 high. Seeks cost 5.5% of a region and 6.5%
+of a genome, as the arithmetic in `docs/ingest.md` predicts; the rest is 11 tiles per node. The former
+advice of 128 samples per tile allows a region only 0.78, so it is now 512. A real rotating disk transfers
+7 times as much per seek, and no geometry within the 4 Mi sites of a tile reaches 0.9 there.
+
+Not solved: ordered output needs a window of every tile at once. With 1,000 tiles and the default limit of
+4 GiB, a window has 256 KiB per tile in 5 fields, so a full-size region on rotating disks is bound by seeks.

@@ -82,9 +82,19 @@ and 644 ms.
 | 4 threads, a limit of 512M | 114, 239 | 2.09 | 32, 33 | 1.04 |
 | One sample, 2 threads | 49, 67 | 1.38 | 27, 29 | 1.07 |
 
-The client misses 1.2. The shorter scan has about 80 MB of compressed bytes and ends before its
-windows have grown; as they grow, the pool keeps up to 64 MiB of the smaller blocks that no longer
-fit. At 2, 6 and 20 contigs the second case peaked at 110, 171 and 215 MiB.
+The shorter scan has about 80 MB of compressed bytes and ended before its windows had grown; as they
+grew, the pool kept up to 64 MiB of the smaller blocks that no longer fitted. Windows now keep their
+size. Client MiB at 2, 6 and 20 contigs, medians of 3 on a loaded machine:
+
+| Version | 32 threads | 4 threads, 512M | One sample |
+|---|---|---|---|
+| Growing windows | 264, 351, 424 | 115, 169, 215 | 48, 52, 62 |
+| Fixed windows | 268, 319, 428 | 113, 134, 138 | 48, 56, 64 |
+| Also half the prefetch (rejected: it idles slow disks, and the ratio stays) | 282, 324, 374 | 91, 109, 112 | 48, 52, 60 |
+| Fixed windows, with the pool's and the blocks' later changes | 239, 254, 282 | 104, 118, 125 | 46, 50, 58 |
+
+The price is that a long scan keeps reading 1 MiB per tile, where it grew to 2 to 4; that was not timed.
+One sample's shorter scan has 0.1 MB of cells, and fills none of the buffers.
 
 ## What is left
 
