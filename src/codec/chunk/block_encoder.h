@@ -1,5 +1,6 @@
 #pragma once
 
+#include "codec/chunk/cell_digest.h"
 #include "codec/chunk/chunk_header.h"
 #include "codec/field/block_codec.h"
 
@@ -14,12 +15,16 @@ inline const FieldColumn* find_column(const CellBlock& cells, FieldId field_id) 
 /// As visit_field_encoders(), for the blocks that share one stream of the first field.
 template <typename Visitor>
 void visit_stream_blocks(const ChunkHeader& header, const CellBlock& cells, uint32_t first_site,
-                         uint32_t site_count, Visitor& visit) {
+                         uint32_t site_count, SiteHashes* hashes, Visitor& visit) {
   const Grid grid(header.sample_count);
   const std::vector<FieldRole> roles = header.get_roles();
   const auto load_field = [&](BlockCodec& codec, size_t field, uint32_t offset) {
-    codec.load_field(field, find_column(cells, header.fields[field].id), first_site + offset,
-                     header.needs_minimal_site_columns());
+    const FieldColumn* column = find_column(cells, header.fields[field].id);
+    codec.load_field(field, column, first_site + offset, header.needs_minimal_site_columns(),
+                     [=](std::span<const uint32_t> sites) {
+                       if (hashes != nullptr && column != nullptr)
+                         hashes->add_rows(*column, first_site + offset, sites);
+                     });
   };
   const Plane<int32_t> allele_counts(site_count);
   std::copy_n(&cells.allele_counts[first_site], site_count, allele_counts.data());
@@ -46,11 +51,14 @@ void visit_stream_blocks(const ChunkHeader& header, const CellBlock& cells, uint
 /// Calls `visit(field_index, encode)` for each block of `cells` and each field of `header`, in that
 /// order. `visit` calls `encode(coder)` once, which passes that field of that block to a
 /// PlaneCoder. `cells` begins at a multiple of `header.first_field_site_count` in the tile.
+/// Their rows are added to `hashes`, unless that is null.
 template <typename Visitor>
-void visit_field_encoders(const ChunkHeader& header, const CellBlock& cells, Visitor visit) {
+void visit_field_encoders(const ChunkHeader& header, const CellBlock& cells, SiteHashes* hashes,
+                          Visitor visit) {
   const uint32_t step = header.first_field_site_count;
   for (uint32_t site = 0; site < cells.site_count; site += step)
-    visit_stream_blocks(header, cells, site, std::min(step, cells.site_count - site), visit);
+    visit_stream_blocks(header, cells, site, std::min(step, cells.site_count - site), hashes,
+                        visit);
 }
 
 }  // namespace fidelis::codec

@@ -13,11 +13,9 @@ uint32_t find_max_cell_size(const CellBlock& cells, FieldId field_id) {
   return std::ranges::max(column->shapes, {}, &FieldShape::get_cell_size).get_cell_size();
 }
 
-/// Returns the table without its streams.
+/// Returns the table without its digest and its streams.
 SegmentTable describe_cells(const ChunkHeader& header, const CellBlock& cells) {
-  CellDigest digest;
-  digest.add_cells(cells);
-  SegmentTable table{cells.site_count, digest.get_digest()};
+  SegmentTable table{cells.site_count};
   for (const ChunkField& field : header.fields)
     table.max_cell_sizes.push_back(find_max_cell_size(cells, field.id));
   return table;
@@ -37,13 +35,14 @@ Bytes encode_segment(const ChunkHeader& header, const CellBlock& cells) {
     table.streams.push_back({extent, stream.size()});
     writer.clear_bits();
   };
+  SiteHashes hashes(cells);
   const bool is_sample_major = header.is_sample_major();
   BitWriter site_writer;
   std::vector<BitWriter> cell_writers(header.get_group_count());
   const FieldStreams<BitWriter> streams{is_sample_major ? &site_writer : cell_writers.data(),
                                         cell_writers,
                                         is_sample_major ? header.unit_sample_count : 0};
-  visit_field_encoders(header, cells, [&](size_t field, const auto& encode) {
+  visit_field_encoders(header, cells, &hashes, [&](size_t field, const auto& encode) {
     PlaneEncoder encoder(Grid(header.sample_count), header.needs_minimal_site_columns(),
                          header.fields[field].model, streams);
     encode(encoder);
@@ -51,12 +50,15 @@ Bytes encode_segment(const ChunkHeader& header, const CellBlock& cells) {
     for (uint32_t group = 0; group < cell_writers.size(); ++group)
       move_stream(header.get_cell_extent(group, field), cell_writers[group]);
   });
+  CellDigest digest;
+  digest.add_sites(hashes);
+  table.cell_digest = digest.get_digest();
   table.append_table(segment);
   return segment;
 }
 
 void ModelFitter::add_cells(const CellBlock& cells) {
-  visit_field_encoders(header_, cells, [&](size_t field, const auto& encode) {
+  visit_field_encoders(header_, cells, nullptr, [&](size_t field, const auto& encode) {
     PlaneCounter counter(Grid(header_.sample_count), header_.needs_minimal_site_columns(),
                          histograms_[field]);
     encode(counter);

@@ -49,8 +49,9 @@ FieldPlanes& BlockCodec::create_field(size_t field_index) {
 }
 
 void BlockCodec::load_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
-                            bool has_minimal_site_columns) {
+                            bool has_minimal_site_columns, SiteVisitor visit_sites) {
   FieldPlanes& field = create_field(field_index);
+  field.visit_sites = std::move(visit_sites);
   int32_t preferred_form = kIntegerForm;
   for (uint32_t row = 0; row < order_.row_count; ++row) {
     const uint32_t site = first_site + order_.site_of_row[row];
@@ -70,6 +71,7 @@ void BlockCodec::load_field(size_t field_index, const FieldColumn* column, uint3
 }
 
 void BlockCodec::encode_field(size_t field_index, PlaneCoder& coder) {
+  fields_[field_index].visit_sites({order_.site_of_row.data(), order_.row_count});
   code_shapes(fields_[field_index], coder);
   code_cells(field_index, coder);
   release_field(field_index);
@@ -157,7 +159,7 @@ void BlockCodec::code_numeric_cells(size_t field_index, PlaneCoder& coder) {
                                     coder.is_encoding() ? &encoding : nullptr});
   if (coder.is_encoding()) {
     load_cells(grid_, field);
-    numeric_coder.survey_cells();
+    numeric_coder.survey_cells(encoding.survey);
   }
   numeric_coder.code_cells();
 }

@@ -26,7 +26,7 @@ class BlockCodec {
   /// Takes the sites from `first_site` on of `column`, which is null if the field is absent. All
   /// fields of this codec are loaded before the first is encoded.
   void load_field(size_t field_index, const FieldColumn* column, uint32_t first_site,
-                  bool has_minimal_site_columns);
+                  bool has_minimal_site_columns, SiteVisitor visit_sites);
   void encode_field(size_t field_index, PlaneCoder& coder);
   /// Writes the same bits, and works on strips of rows if the block is a long sample-major one.
   void encode_field(size_t field_index, PlaneEncoder& encoder);

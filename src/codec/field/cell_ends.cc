@@ -100,6 +100,8 @@ void find_cell_ends(const Grid& grid, const FieldPlanes& field, size_t first_row
       counts);
   for (auto index = static_cast<uint8_t>(field.values.size()); index-- > 0;) {
     if (field.row_counts[index] <= first_row) continue;
+    // Computed in the loop, it would widen the comparison to 32 bits.
+    const int16_t vector_end = index == 0 ? kMissingValue : kEndOfVector;
     for_each_cell<kByteLoop>(
         grid, std::min<size_t>(end_row, field.row_counts[index]) - first_row,
         [=, values = &field.values[index][first_lane]](size_t lane, int16_t count) {
@@ -109,16 +111,14 @@ void find_cell_ends(const Grid& grid, const FieldPlanes& field, size_t first_row
           const bool is_missing = values[lane] == kMissingValue;
           const bool extends_missing =
               is_missing & (end == static_cast<uint8_t>(next_end + !is_last));
-          const bool extends_vector_end =
-              (values[lane] == static_cast<int16_t>(kEndOfVector - (index == 0))) &
-              (end == next_end);
+          const bool extends_vector_end = (values[lane] == vector_end) & (end == next_end);
           ends[lane] = extends_vector_end ? next_end - 2 : extends_missing ? next_end - 1 : end;
         },
         counts);
   }
 }
 
-void survey_cell_ends(const FieldContext& context) {
+void survey_cell_ends(const FieldContext& context, FieldSurvey& survey) {
   const FieldPlanes& field = context.field;
   // By sample, because padding lanes do not count.
   const Plane<uint8_t> broken_rules(context.grid.pitch, 0);
@@ -136,14 +136,14 @@ void survey_cell_ends(const FieldContext& context) {
       });
     }
   });
-  context.encoding->broken_end_rules |=
+  survey.broken_end_rules |=
       std::reduce(broken_rules.data(), broken_rules.data() + context.grid.sample_count, uint8_t{0},
                   std::bit_or<uint8_t>());
 }
 
 void code_cell_ends(const FieldContext& context) {
   const auto& [coder, grid, calls, source, field, encoding] = context;
-  int32_t rule = coder.is_encoding() ? std::countr_one(encoding->broken_end_rules) : kNoRule;
+  int32_t rule = coder.is_encoding() ? encoding->survey.choose_end_rule() : kNoRule;
   coder.code_parameter(rule);
   if (rule == kNoRule) {
     if (!has_local_alleles(field.role)) return code_end_plane(context, TrailingEndCode());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <vector>
 
 #include "codec/cell_block.h"
@@ -25,6 +26,9 @@ constexpr int32_t kOpaqueForm = 0;
 constexpr int32_t kIntegerForm = 1;
 constexpr int32_t kOpaqueRowKey = 0;
 constexpr std::array<int16_t, 7> kScales = {1, 1, 10, 20, 100, 1000, 10000};
+
+/// Takes sites of a block.
+using SiteVisitor = std::function<void(std::span<const uint32_t> sites)>;
 
 /// One field of a block of sites. Site columns and planes are indexed by the rows of a SiteOrder.
 struct FieldPlanes {
@@ -68,6 +72,8 @@ struct FieldPlanes {
   /// BCF bytes by row: every row when encoding, and the opaque rows when decoding.
   Plane<const uint8_t*> cells;
   Plane<uint8_t> opaque_storage;
+  /// An encoder passes each site to it once, at a time when its cells are needed in the cache.
+  SiteVisitor visit_sites;
 
   const FieldPlanes& get_block() const { return block != nullptr ? *block : *this; }
   /// The rows for which plane `index` has room.

@@ -191,10 +191,10 @@ void code_likelihoods(const FieldContext& context) {
   FIDELIS_DISPATCH(code_likelihood_planes)(context);
 }
 
-void survey_likelihoods(const FieldContext& context) {
+void survey_likelihoods(const FieldContext& context, FieldSurvey& survey) {
   if (context.source == nullptr) return;
-  LikelihoodColumns::survey_errors(context);
-  LikelihoodShortcuts::survey_marks(context);
+  LikelihoodColumns::survey_errors(context, survey);
+  LikelihoodShortcuts::survey_marks(context, survey);
 }
 
 }  // namespace fidelis::codec

@@ -26,7 +26,7 @@ struct LikelihoodRows {
   static LikelihoodRows view_rows(const FieldContext& context, size_t row) {
     const size_t lane = context.grid.get_lane_count(row);
     const auto& values = context.field.values;
-    // A survey comes before the source has its totals.
+    // A survey may come before the source has its totals.
     const int16_t* total_depths = context.source->total_depths;
     return {{&values[0][lane], &values[1][lane], &values[2][lane]},
             total_depths != nullptr ? total_depths + lane : nullptr,
@@ -90,34 +90,26 @@ void for_each_lane_pair(const FieldContext& context, size_t row_count, Visitor v
                 });
 }
 
-/// Whether more than 1 in 12 of the surveyed cells would have a mark.
-bool has_many_marks(const FieldContext& context) {
-  const size_t row_count = context.field.get_block().row_counts[2];
-  const size_t surveyed_row_count = (row_count - 1 + kSurveyRowStep - 1) / kSurveyRowStep;
-  return context.encoding->mark_count * 12 > surveyed_row_count * context.grid.sample_count;
-}
-
 }  // namespace
 
-void LikelihoodShortcuts::survey_marks(const FieldContext& context) {
+void LikelihoodShortcuts::survey_marks(const FieldContext& context, FieldSurvey& survey) {
   if (context.field.values.size() < 3) return;
-  context.encoding->mark_count += run_vectorized([&context, pitch = size_t{context.grid.pitch}] {
-    size_t mark_count = 0;
+  run_vectorized([&, pitch = size_t{context.grid.pitch}] {
     for (size_t row = 1; row < context.field.row_counts[2]; row += kSurveyRowStep) {
       uint16_t count = 0;
       visit_lanes(pitch, [&count, rows = LikelihoodRows::view_rows(context, row),
                           previous = LikelihoodRows::view_rows(context, row - 1)](size_t sample) {
         count += rows.find_mark(sample, previous) != kNoMark;
       });
-      mark_count += count;
+      survey.mark_count += count;
+      survey.mark_cell_count += context.grid.sample_count;
     }
-    return mark_count;
   });
 }
 
 LikelihoodShortcuts::LikelihoodShortcuts(const FieldContext& context) : context_(context) {
   if (context.field.values.size() < 3) return;
-  int32_t is_used = context.coder.is_encoding() && has_many_marks(context);
+  int32_t is_used = context.coder.is_encoding() && context.encoding->survey.has_many_marks();
   context.coder.code_parameter(is_used);
   if (is_used == 0) return;
   row_count_ = context.field.row_counts[2];

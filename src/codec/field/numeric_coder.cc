@@ -42,12 +42,12 @@ NumericCoder::NumericCoder(const FieldContext& context)
                context.field,
                context.encoding} {}
 
-void NumericCoder::survey_cells() const {
+void NumericCoder::survey_cells(FieldSurvey& survey) const {
   const FieldRole role = context_.field.role;
-  survey_cell_ends(context_);
+  survey_cell_ends(context_, survey);
   if (role == FieldRole::kLikelihoods || role == FieldRole::kLocalLikelihoods)
-    survey_likelihoods(context_);
-  if (role == FieldRole::kGenotypeQuality) survey_genotype_qualities(context_);
+    survey_likelihoods(context_, survey);
+  if (role == FieldRole::kGenotypeQuality) survey_genotype_qualities(context_, survey);
 }
 
 void NumericCoder::code_cells() const {

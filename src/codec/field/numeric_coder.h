@@ -10,9 +10,8 @@ class NumericCoder {
   /// All that `context` refers to must outlive this. Its field has allocated value planes.
   explicit NumericCoder(const FieldContext& context);
 
-  /// For a loaded field. Adds the rows to the results in `context.encoding`. The encoder needs
-  /// those of all rows of the block before it codes any.
-  void survey_cells() const;
+  /// Adds the rows of a loaded field to `survey`.
+  void survey_cells(FieldSurvey& survey) const;
   void code_cells() const;
 
  private:

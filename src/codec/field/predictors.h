@@ -15,10 +15,10 @@ void code_depths(const FieldContext& context);
 /// PL and LPL from GT and the source, AD or LAD.
 void code_likelihoods(const FieldContext& context);
 /// Adds the rows to the survey that code_likelihoods() encodes with.
-void survey_likelihoods(const FieldContext& context);
+void survey_likelihoods(const FieldContext& context, FieldSurvey& survey);
 /// GQ from the source: PL, LPL or DP.
 void code_genotype_qualities(const FieldContext& context);
-void survey_genotype_qualities(const FieldContext& context);
+void survey_genotype_qualities(const FieldContext& context, FieldSurvey& survey);
 /// LAA from GT.
 void code_local_alleles(const FieldContext& context);
 

@@ -10,41 +10,72 @@ class StripEncoder {
  public:
   StripEncoder(const Grid& grid, const SiteOrder& order, GenotypeSource genotypes,
                std::span<const FieldPlanes> fields)
-      : grid_(grid),
-        order_(order),
-        genotypes_(genotypes),
-        fields_(fields),
-        encodings_(fields.size()) {
-    for (const FieldPlanes& field : fields) {
-      roles_.push_back(field.role);
-      recorders_.emplace_back(grid);
-    }
+      : grid_(grid), order_(order), genotypes_(genotypes), fields_(fields) {
+    for (const FieldPlanes& field : fields) roles_.push_back(field.role);
+    reset_fields(std::vector<FieldSurvey>(fields.size()));
   }
 
-  /// Loads each strip from the input again, which is faster than keeping its planes.
-  void visit_strips(void (NumericCoder::*visit)() const) {
+  /// Returns surveys of a few rows, which nearly always give the choices of the whole block.
+  std::vector<FieldSurvey> survey_some_rows() {
+    constexpr uint32_t kRunRowCount = 8;
+    std::vector<FieldSurvey> surveys(fields_.size());
+    const uint32_t step = FieldSurvey::get_error_row_step(order_.row_count);
+    for (uint32_t first_row = 0; first_row < order_.row_count; first_row += step) {
+      visit_strip(
+          first_row, std::min(kRunRowCount, step),
+          [&](size_t field, const NumericCoder& coder) { coder.survey_cells(surveys[field]); });
+    }
+    return surveys;
+  }
+
+  /// Records all rows with the choices of `assumed`, and returns their surveys. Calls
+  /// `visit_sites` of the fields if `visits_sites`.
+  std::vector<FieldSurvey> record_rows(const std::vector<FieldSurvey>& assumed, bool visits_sites) {
+    reset_fields(assumed);
+    std::vector<FieldSurvey> surveys(fields_.size());
     const uint32_t step = choose_strip_row_count(grid_);
-    for (uint32_t first_row = 0; first_row < order_.row_count; first_row += step)
-      visit_strip(first_row, std::min(step, order_.row_count - first_row), visit);
+    for (uint32_t first_row = 0; first_row < order_.row_count; first_row += step) {
+      for (size_t field = 0; field < fields_.size() && visits_sites; ++field)
+        fields_[field].visit_sites(get_sites(first_row, step));
+      visit_strip(first_row, step, [&](size_t field, const NumericCoder& coder) {
+        recorders_[field].start_strip(first_row);
+        coder.survey_cells(surveys[field]);
+        coder.code_cells();
+      });
+    }
+    return surveys;
   }
 
   std::vector<PlaneRecorder> take_recorders() { return std::move(recorders_); }
 
  private:
-  void visit_strip(uint32_t first_row, uint32_t row_count, void (NumericCoder::*visit)() const) {
-    const CallPlanes calls =
-        summarize_calls(grid_, {&order_.site_of_row[first_row], row_count}, genotypes_);
+  void reset_fields(const std::vector<FieldSurvey>& surveys) {
+    encodings_.clear();
+    recorders_.clear();
+    for (const FieldSurvey& survey : surveys) {
+      encodings_.push_back({survey});
+      recorders_.emplace_back(grid_);
+    }
+  }
+
+  std::span<const uint32_t> get_sites(uint32_t first_row, uint32_t max_row_count) const {
+    return {&order_.site_of_row[first_row], std::min(max_row_count, order_.row_count - first_row)};
+  }
+
+  /// Loads some rows, and calls `visit(field_index, coder)` for each field that has numeric ones.
+  template <typename Visitor>
+  void visit_strip(uint32_t first_row, uint32_t max_row_count, Visitor visit) {
+    const std::span<const uint32_t> sites = get_sites(first_row, max_row_count);
+    const CallPlanes calls = summarize_calls(grid_, sites, genotypes_);
     std::vector<FieldPlanes> strips(fields_.size());
-    for (size_t index = 0; index < fields_.size(); ++index) {
-      if (fields_[index].row_counts.empty()) continue;
-      strips[index] = load_strip(grid_, fields_[index], first_row, row_count);
-      const std::optional<size_t> source_index = find_source_field(roles_[index], roles_);
-      const bool has_source = source_index && !strips[*source_index].values.empty();
-      recorders_[index].start_strip(first_row);
-      const NumericCoder coder({recorders_[index], grid_, calls,
-                                has_source ? &strips[*source_index] : nullptr, strips[index],
-                                &encodings_[index]});
-      (coder.*visit)();
+    for (size_t field = 0; field < fields_.size(); ++field) {
+      if (fields_[field].row_counts.empty()) continue;
+      strips[field] = load_strip(grid_, fields_[field], first_row, sites.size());
+      const std::optional<size_t> source = find_source_field(roles_[field], roles_);
+      const bool has_source = source && !strips[*source].values.empty();
+      visit(field,
+            NumericCoder({recorders_[field], grid_, calls, has_source ? &strips[*source] : nullptr,
+                          strips[field], &encodings_[field]}));
     }
   }
 
@@ -68,8 +99,11 @@ std::vector<PlaneRecorder> record_strips(const Grid& grid, const SiteOrder& orde
                                          GenotypeSource genotypes,
                                          std::span<const FieldPlanes> fields) {
   StripEncoder encoder(grid, order, genotypes, fields);
-  encoder.visit_strips(&NumericCoder::survey_cells);
-  encoder.visit_strips(&NumericCoder::code_cells);
+  // A survey of all rows beforehand would read the cells from memory twice.
+  const std::vector<FieldSurvey> assumed = encoder.survey_some_rows();
+  const std::vector<FieldSurvey> actual = encoder.record_rows(assumed, /*visits_sites=*/true);
+  if (!std::ranges::equal(assumed, actual, &FieldSurvey::has_same_choices))
+    encoder.record_rows(actual, /*visits_sites=*/false);
   return encoder.take_recorders();
 }
 

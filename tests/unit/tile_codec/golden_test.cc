@@ -91,7 +91,12 @@ TEST(GoldenDigest, LongSampleMajorChunksKeepTheirBytes) {
     const ByteSource segment = expect_value(encoder.encode_segment(tile.cells));
     return expect_value(encoder.build_tile({segment})).sample_major.digest.format_hex();
   };
-  EXPECT_EQ(get_digest(generate_realistic_tile(1, 2100, 66)), "56a30cf5563d7f26305805727b84840b");
+  const TestTile tile = generate_realistic_tile(1, 2100, 66);
+  EXPECT_EQ(get_digest(tile), "56a30cf5563d7f26305805727b84840b");
+  // The first survey omits the row of this largest GQ, so the block is encoded again.
+  constexpr size_t kQualityColumn = 3;
+  tile.cells.columns[kQualityColumn].rows[2000][5] = 120;
+  EXPECT_EQ(get_digest(tile), "cc9591ef55cb3e25ce762edf59fd163b");
   EXPECT_EQ(get_digest(generate_irregular_tile(1, 2100, 9)), "94159f32460be38d432ecd6e03259cc2");
 }
 
