@@ -88,6 +88,10 @@ Result<proto::PagedValue> Catalog::write_paged_value(const std::string& key_pref
   std::vector<Transaction::Put> page_writes;
   proto::PagedValue reference = split_into_pages(key_prefix, value, page_writes);
   for (Transaction::Put& page : page_writes) {
+    // Each copy of a slow request would otherwise send every page to every coordinator again.
+    const SnapshotPointer snapshot = get_snapshot();
+    const KeyValue* stored = snapshot->find_value(page.key);
+    if (stored != nullptr && stored->value == page.value) continue;
     Transaction transaction = guards;
     transaction.puts.push_back(std::move(page));
     FIDELIS_TRY(commit_transaction(std::move(transaction)));

@@ -49,7 +49,8 @@ class Catalog {
 
   /// Writes `value` in pages under `key_prefix` + its digest, each page in a copy of `guards`.
   /// The caller publishes the result in a key of its own, and deletes a replaced value with
-  /// delete_prefix(reference.key_prefix()).
+  /// delete_prefix(reference.key_prefix()). Pages that exist are skipped, so the publication needs
+  /// a guard that fails after such a deletion.
   Result<proto::PagedValue> write_paged_value(const std::string& key_prefix, std::string_view value,
                                               const Transaction& guards = {});
 

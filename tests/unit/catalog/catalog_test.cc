@@ -79,6 +79,9 @@ TEST_F(CatalogTest, PagedValueExceedsTheRequestLimit) {
   EXPECT_FALSE(catalog_.commit_transaction(Transaction().put_value("large", value)));
   const proto::PagedValue reference = catalog_.write_paged_value("large/", value).take_value();
   EXPECT_EQ(*catalog_.get_snapshot()->read_paged_value(reference), value);
+  const int64_t revision = catalog_.get_snapshot()->get_revision();
+  ASSERT_TRUE(catalog_.write_paged_value("large/", value));
+  EXPECT_EQ(catalog_.get_snapshot()->get_revision(), revision);
 
   put_value(make_page_key(reference.key_prefix(), 1), "other");
   EXPECT_TRUE((*catalog_.synchronize_snapshot())
