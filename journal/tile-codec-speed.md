@@ -153,8 +153,9 @@ Wrong guess: that halving the instructions would double the speed. It gave 1.5 t
 
 A defect: Highway's `FirstN` compares its count as a signed byte below AVX-512, so a count of 128 selected nothing, and PL's parameters were fitted differently there. The cells were right, but a chunk could not be rebuilt on another CPU. The cross-level tests stopped at 70 samples; they now have 130 and 300.
 
+The sample-major encoder has worked on strips of rows since; see [ingest-speed.md](ingest-speed.md).
+
 ## Not tried
 
-- The sample-major encoder works on 2 MiB planes and so runs from DRAM. Strips of 64 samples would still be 15 MB of planes, and would need a first pass for the choices that all samples share.
 - Coding only the two PL that are not the call's would remove one plane, for an estimated 7%.
 - Four class shapes per model, scaled per context, would shorten AVX2's lookups, for an estimated 7% there.

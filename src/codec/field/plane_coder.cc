@@ -90,7 +90,6 @@ bool is_transposed(const Grid& grid, uint32_t unit_sample_count) {
 }  // namespace
 
 void PlaneCoder::code_symbols(const SymbolPlane& plane) {
-  if (plane.block_row_count == 0) return;
   const size_t padding_count = grid_.pitch - grid_.sample_count;
   for (size_t row = 0; row < plane.row_count && padding_count != 0; ++row) {
     std::fill_n(plane.contexts + row * grid_.pitch + grid_.sample_count, padding_count,
