@@ -32,13 +32,17 @@ INGESTED_BATCH_INDEX = 1000
 COORDINATOR_OPTIONS = {"maintenance.grace_period_seconds": 10}
 # For the drivers to load their users' certificates.
 DRIVER_START_SECONDS = 2
+# A driver that checks its answers takes every core from the last queries of the other drivers.
+CHECK_DELAY_SECONDS = 3
 # The packet filter knows the victims' connections by this group, and all others by mark 0.
 VICTIM_GROUP_ID = 61000
 
 
-def get_victims(cluster: Cluster) -> list[str]:
-    """The first machines hold catalog members too."""
-    return cluster.get_machine_names()[:3]
+def choose_victims(cluster: Cluster) -> list[str]:
+    """Returns the 3 fullest machines with a catalog voter, and so no earlier victim."""
+    status = cluster.get_status()
+    sizes = {machine["name"]: machine["nodes"][0]["stored_bytes"] for machine in status["machines"]}
+    return sorted(status["voter_machines"], key=lambda machine: sizes[machine])[-3:]
 
 
 def get_ports(cluster: Cluster, machines: Iterable[str]) -> set[int]:
@@ -50,8 +54,8 @@ def get_ports(cluster: Cluster, machines: Iterable[str]) -> set[int]:
     }
 
 
-def restart_victims(cluster: Cluster, group_id: int) -> None:
-    cluster.kill_machines(get_victims(cluster))
+def restart_in_group(cluster: Cluster, machines: Iterable[str], group_id: int) -> None:
+    cluster.kill_machines(machines)
     original_group_id = os.getgid()
     os.setgid(group_id)
     try:
@@ -70,6 +74,7 @@ class TailLatencyRun:
         self.packet_filter = packet_filter
         # The Unix time at which the latest trace began.
         self.start_time = 0.0
+        self.victims: list[str] = []
 
     def start_trace(self, option_name: str, total: float) -> list[subprocess.Popen[str]]:
         """Divides the users, and `total` of the option, between as many drivers as they need."""
@@ -80,6 +85,7 @@ class TailLatencyRun:
         self.start_time = time.time() + DRIVER_START_SECONDS
         options = [f"--classes={QUERY_MIX}", f"--{option_name}={share}"]
         options += [f"--warmup-seconds={self.warmup_seconds}", f"--start-time={self.start_time}"]
+        options.append(f"--check-delay={CHECK_DELAY_SECONDS}")
         return self.store.start_drivers(range(user_count), count, *options)
 
     def sleep_until(self, trace_seconds: float) -> None:
@@ -92,7 +98,7 @@ class TailLatencyRun:
         return cohort.write_batch(self.cluster.directory.parent, INGESTED_BATCH_INDEX, index=False)
 
     def inject_fault(self, fault: str) -> None:
-        victims = get_victims(self.cluster)
+        victims = self.victims
         if fault != "partition":
             signal_number = signal.SIGKILL if fault == "kill" else signal.SIGSTOP
             self.cluster.signal_machines(victims, signal_number)
@@ -117,8 +123,9 @@ class TailLatencyRun:
 
     def run_with_fault(self, fault: str, rate: float, batch_path: Path) -> LoadResult:
         """The ingest starts during the warm-up, and 3 machines fail as the measurement begins."""
+        self.victims = choose_victims(self.cluster)
         if fault == "partition":
-            restart_victims(self.cluster, VICTIM_GROUP_ID)
+            restart_in_group(self.cluster, self.victims, VICTIM_GROUP_ID)
         with ThreadPoolExecutor() as executor:
             load = executor.submit(finish_drivers, self.start_trace("rate", rate))
             self.sleep_until(self.warmup_seconds / 2)
@@ -127,7 +134,7 @@ class TailLatencyRun:
             self.inject_fault(fault)
             fault_time = time.time()
             # Not earlier, because `status` makes the leader notice the failures.
-            self.sleep_until(self.warmup_seconds + self.store.seconds)
+            self.sleep_until(self.warmup_seconds + self.store.seconds + CHECK_DELAY_SECONDS)
             repair_seconds = self.wait_for_repair() - fault_time
             print(
                 f"{fault}: the ingest ended after {ingest.result() - fault_time:.0f} s, "
@@ -139,7 +146,7 @@ class TailLatencyRun:
         if self.packet_filter:
             self.packet_filter.remove_rules()
         self.cluster.run_command("withdraw", "--yes", "--batch", batch_path.stem)
-        self.cluster.kill_machines(get_victims(self.cluster))
+        self.cluster.kill_machines(self.victims)
         self.store.restart_nodes({"disk_bytes_per_second": 0})
 
 

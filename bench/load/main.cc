@@ -26,6 +26,7 @@ struct Options {
   double duration_seconds = 10;
   size_t max_query_count = SIZE_MAX;
   double start_unix_seconds = 0;
+  double check_delay_seconds = 0;
   unsigned thread_count = get_cpu_count();
   size_t memory_limit_bytes = ScanRequest().memory_limit_bytes;
   size_t site_cache_bytes = size_t{256} << 20;
@@ -95,6 +96,7 @@ class LoadDriver {
          start_unix_seconds_ + std::min(seconds, convert_to_seconds(end_time_ - start_time_))},
         {"client_core_count", (get_cpu_seconds() - start_cpu_seconds) / seconds}};
     fmt::print("{}\n", window.dump());
+    std::this_thread::sleep_for(convert_from_seconds(options_.check_delay_seconds));
   }
 
   Status check_and_print_records() {
@@ -250,6 +252,8 @@ void add_options(CLI::App& application, Options& options) {
   application.add_option("--seconds", options.duration_seconds, "Duration of the measurement");
   application.add_option("--queries", options.max_query_count, "The most queries");
   application.add_option("--start-time", options.start_unix_seconds, "Unix time of the start");
+  application.add_option("--check-delay", options.check_delay_seconds,
+                         "Seconds between the last query and the check");
   application.add_option("--trace-seed", options.trace.seed,
                          "Seed of the queries and of gene popularity");
   application.add_option("--zipf", options.trace.zipf_exponent, "Exponent of gene popularity");
