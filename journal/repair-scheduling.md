@@ -25,7 +25,8 @@ replaced leader now waits much longer before it replaces its successor. No test 
 **Position-major chunks wait 10 s for a machine, not 5 minutes.** On 24 real machines with 3 down, read
 amplification rose from 1.6 to 3.9: a single-variant lookup in a sample-major chunk read 2.6 MB instead
 of 73 kB. So a few lookups cost more than rebuilding the chunk. The price is that a longer restart
-rebuilds some chunks needlessly. The gain has not been measured yet.
+rebuilds some chunks needlessly. A chunk that scans are missing does not wait at all
+([tail-latency.md](tail-latency.md)).
 
 ## Leader CPU time
 

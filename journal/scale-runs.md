@@ -163,7 +163,7 @@ gene's tile still has one counterpart, and only that node's cache protects its d
 
 Not built, and the next things to try: rebuilding a position-major chunk at once and at scan priority when
 degraded reads ask for it, instead of after a grace period and at the background share; and letting the
-counterpart's node keep the decoded range.
+counterpart's node keep the decoded range. [tail-latency.md](tail-latency.md) continues from here.
 
 ## T9 with emulated disks: the benchmark was the bottleneck
 

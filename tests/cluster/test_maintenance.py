@@ -1,5 +1,6 @@
 """Transposition, repair, scrub, drain and rebalancing, as `status` and the disks show them."""
 
+import json
 import signal
 
 import pytest
@@ -96,6 +97,27 @@ def test_restart_within_the_grace_period_rebuilds_nothing(start_store):
     cluster.start_cluster()
     wait_until(lambda: cluster.get_status()["is_settled"])
     assert list_chunk_files(cluster) == files
+
+
+def test_chunk_that_scans_are_missing_is_rebuilt_within_the_grace_period(
+    start_cluster, batch_path, tmp_path
+):
+    cluster = start_cluster(machine_count=12, coordinator_options=LONG_GRACE_PERIOD)
+    geometry = ("--samples-per-tile=16", "--extent-size=1M")
+    cluster.ingest_batch("batch", *geometry, batch_path, wait=True)
+    lookup = ("-r", ":".join(read_bcftools_records(batch_path)[1].split("\t")[:2]))
+    stats_path = tmp_path / "stats.json"
+    expected = cluster.view_records(*lookup, "--layout=position", "--stats", stats_path)
+    nodes = json.loads(stats_path.read_text())["nodes"]
+    files = set(list_chunk_files(cluster))
+    # Two machines, because one of them may have served only the site chunk.
+    cluster.kill_machines([node["machine"] for node in nodes[:2]])
+
+    def list_new_secondaries():
+        assert cluster.view_records(*lookup) == expected
+        return set(list_chunk_files(cluster, pattern="*-secondary-*")) - files
+
+    wait_until(list_new_secondaries)
 
 
 def test_three_empty_disks_heal_without_a_command(start_store, batch_path):
