@@ -92,6 +92,9 @@ def main() -> None:
     parser.add_argument("--hot-cores", type=int, default=8, help="cores of all hot scans")
     parser.add_argument("--rate", type=float, default=50, help="the other users' queries/s")
     parser.add_argument("--warmup-seconds", type=float, default=5, help="of the other users")
+    parser.add_argument(
+        "--cache-size", type=float, default=4, help="MiB per node; must hold its part of the region"
+    )
     add_ingest_option(parser)
     arguments = parser.parse_args()
     cores = sorted(os.sched_getaffinity(0))
@@ -99,10 +102,13 @@ def main() -> None:
         parser.error(f"--hot-cores={arguments.hot_cores} must be from 1 to {len(cores) - 1}")
     with open_concurrently_loaded_store(arguments, arguments.ingest_option) as store:
         run = HotRegionRun(store, arguments, cores[: arguments.hot_cores])
+        cache_bytes = int(arguments.cache_size * 2**20)
         for sharing in arguments.sharing:
             print(f"read sharing {sharing}", flush=True)
             with use_cores(cores[arguments.hot_cores :]):
-                store.restart_nodes({"share_reads": sharing == "on"})
+                store.restart_nodes(
+                    {"share_reads": sharing == "on", "cache_size_bytes": cache_bytes}
+                )
                 run.measure_burst()
                 if arguments.users > arguments.hot_scans:
                     run.measure_other_users()
