@@ -74,6 +74,7 @@ random times. The machine had a load of 150 to 570 from other work.
 | Every process, pytest too; all servers; all etcd members; the clients; one server | SIGSTOP for 1 to 8 s, every few seconds; or for 1 s, every 0.3 s |
 | Every fsync, and optionally every rename, unlink and log write | A seccomp notification that is answered late, which reaches etcd too |
 | 3% to 30% of the threads, as when a host deschedules a virtual processor | `PTRACE_INTERRUPT` |
+| Duplicated and late requests, and etcd writes with an unknown outcome | A patched build: it hedged half of the coordinator calls at once, delayed 12% of the handlers by up to 1.5 s, and reported 1 in 40 transactions as timed out |
 
 Both failures of CI recurred within four minutes.
 
@@ -84,7 +85,13 @@ Both failures of CI recurred within four minutes.
 | `test_members_with_old_empty_and_damaged_disks_rejoin_a_quorum` | After 8 s without a round, a supervisor reported a lost quorum. `cluster up` printed its warning and returned before the members ran | Only the time between rounds that found too few logs counts |
 | `test_coordinators_that_reach_only_etcd_do_not_keep_replacing_each_other` | After a pause of 5 s of the whole cluster, the leader called itself unhealthy and was replaced | `RunningClock` |
 | `assert_both_layouts_return`, 3 times | A stall of 250 ms makes a scan of the sample-major layout decode parity, which is correct | The exact assertion applies to the first scan without a hedge; every scan's answer is checked |
-| `test_paused_machines`, twice | Artifact: the injected stalls took about 20 of the 30 s that `status` waits for a new leader | None |
+| The same, once after that change | A hedge that first had to fetch its stripe record was neither counted nor cancelled | It is counted where it starts |
+| `test_lost_machine_is_rebuilt_from_one_source_per_chunk` | Chunks were rebuilt within the grace period. Inferred from the log and the code: a hedged copy of `wait`'s request arrived after the answer, and suspended the grace period for 4 s | Requests carry their command's id and an index, and answered ones are ignored |
+| `test_growth_drains_and_a_rolling_restart_fail_no_scan`, without a stall | A server seemed not to exit within 60 s. Not proven: its pid was reused, since `pid_max` is 32,768 and 9,000 threads ran. 92 rounds of stopping 3 machines under load took at most 2.2 s each | The harness compares start times. So does `cluster down`, which could have killed an unrelated process |
+| `test_sample_names_beyond_one_etcd_request_are_reserved`, under TSan | The request took over 30 s, 9 s of them stalls. By reading: each retry wrote the 2 MB manifest again, which every coordinator then had to parse | Existing pages are skipped |
+| `test_pause_is_durable_and_resume_builds_the_second_layout`, patched build | A write with an unknown outcome is missing from the leader's totals | None, see below |
+| `test_paused_machines` twice, and a wait for 25 batches once | Artifacts: the injected stalls took two thirds or more of the timeout | None |
+| `test_node_that_fails_after_placement_is_replaced` | Artifact: it took the injected SIGSTOP for its failpoint | None |
 
 Most share one mistake: a process took its own stall for a failure of its peer. Reading found it in
 more places, none of which failed a test.
@@ -100,6 +107,15 @@ more places, none of which failed a test.
 | `test_member_with_a_corrupt_database_serves_nothing_wrong_and_is_replaced` | It expected etcd to flush within the 200 ms that it has to stop | It waits for the flush |
 
 No unit test draws a random seed.
+
+What remains:
+
+- Three tests in `test_maintenance.py` compare the leader's totals exactly. They fail if the leader
+  changes, or if etcd alone stalls for 5 s during their last writes.
+- `test_counts_equal_bcftools` fails if both nodes of a tile are silent for a second and the client is not.
+- The timeouts of client calls, 30 s for most, include stalls.
+- `test_expired_attempt_frees_its_samples_and_cannot_commit` failed once outside these runs, at a load
+  of 450, and its message was lost. 160 repetitions of its steps did not fail.
 
 ## Stalls that CI caused itself
 
