@@ -131,3 +131,28 @@ are ratios.
 probably pays for memory that the host has taken back; that was not checked.
 
 T1b, one run: regions 119 ms against 143, a ratio of 0.84; genomes 47 ms against 1,218, or 0.039.
+
+## After the work on start-up and the control thread
+
+[start-up.md](start-up.md), [single-scan.md](single-scan.md) and [scan-memory.md](scan-memory.md) have the changes. `peer_latency` with the options above:
+
+| Code and machine | Region: p50, p99 in ms; ratio | Genome: p99 in ms; ratio |
+|---|---|---|
+| 9cb8b24, the idle Zen 3 | 143, 160; 1.02 | 42; 0.034 |
+| 1989642, with only the start-up changes, the same machine | 137, 152; 0.97 | 30; 0.023 |
+| All changes; the development machine at a load of 300, 20 cores at real-time priority, 10 regions; three runs | 78, 120; 0.90. 92, 159; 1.08. 148, 196; 1.12 | 30, 46, 51; 0.025, 0.023, 0.022 |
+
+Both targets are still missed. A gene touches about 240 MB of new memory, and on the development
+machine a huge page that the host has taken back costs 9 ms, which decides the slowest runs.
+
+T3 did not change beyond the noise, except for the start-up of short scans: one thread of `view` took
+608 ms of CPU for a region with all fields, against 622, and 65 for its GT, against 78.
+
+| Scan, one thread | Where the CPU time goes |
+|---|---|
+| Region, GT, library | Storing the counts 26%, because a segment of 5 MB does not fit the core's cache; the entropy stage 25%; set-up per tile and unit 14%; the control thread 12%; the transport 12% |
+| Region, GT, `view` | Start-up and handshakes are about 20 ms, as much as pgenlib's whole read |
+| Genome, `view` | The BCF writer 27%, the kernel 14%, most of it waking three threads per block; the rest is site columns and cells |
+
+Keeping a GT unit as bits, and expanding it into blocks that fit the cache, would by this profile take
+the library to about 1.3 times pgenlib. It was not built.
