@@ -29,6 +29,8 @@ Wrong guess: the refit fired on the unit tests' tile, and that was blamed on tes
 
 ## Speed
 
+[ingest-speed.md](ingest-speed.md) continues this section and the next.
+
 ### Roofline
 
 CPU nanoseconds per cell with all fields, from profiles of 20,000 samples with few cores busy: inflating 24, encoding and verifying 35, three passes of XXH3 6, copies in the kernel 5. "A full batch in 6 hours on 32 cores" allows 58, and twice `bcftools view -Ob` about 270 with all 32 busy.
@@ -89,6 +91,10 @@ The client misses 1.2. Sampled every 0.3 s, it holds 600 to 650 MiB while it enc
 |---|---|---|---|---|
 | GT:DS | 0.1324 | 0.765 | 2.159 | 0.07% |
 | GT | 0.0245 | 0.831 | 2.238 | 0.09% |
+
+The finer default geometry left these figures as they were, and all fields at 0.857 and 2.125. With `--cells 2e8 --zarr`, 9,542 sites, the store took 0.888 times the VCF Zarr with all fields, 0.437 with GT:DS and 1.545 with GT.
+
+GT misses 2.2 times one layout. Its 16 tiles and their site chunk are one stripe, whose payload is 2.193 times one layout. The other 0.045 is 0.5 MB for the trailers, last pages and directories of 37 files. Fewer, wider tiles would raise the parity by more than that.
 
 ## Failures
 
