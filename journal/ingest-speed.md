@@ -114,11 +114,15 @@ BGZF blocks are independent, so one thread can decode several in turn, with the 
 | Two optional literals before it | 1.48 | 1.44 | 1.25 | 0.88 | 0.50 |
 | The same with 2 streams | 1.24 | 1.27 | 1.10 | 0.84 | 0.48 |
 | 3 streams, copies of 32 bytes | 1.45 | 1.54 | 1.31 | 1.01 | 1.49 |
-| 4 streams, copies of 32 bytes, at a moment when 3 gave 1.18 and 1.28 (chosen) | 1.30 | 1.28 | | | |
+| 4 streams, copies of 32 bytes, at a moment when 3 gave 1.18 and 1.28 (committed) | 1.30 | 1.28 | | | |
 
 Wrong guess: 2.5 times, from 6 instructions per cycle. A step has 55 instructions for 2.2 tokens, and when the core's other thread is busy that count is the limit. Tables of 10 or 12 bits were slower than 11. Gathers over 16 streams were not built: by their count of micro-operations they would save about a tenth.
 
 GT:DS, which compresses 36 times, ran at 0.56 of libdeflate, so blocks that compress 8 times or more stay with libdeflate. So does any block with a stored part, a fixed or incomplete code, or a wrong CRC, which leaves every error to the library.
+
+**Removed again.** The decoder is in commit 82a3a53, and the figures under "Results" include it. At 1.3 times
+libdeflate it saved about 6 of a cell's 132 ns. That does not pay for 550 lines that parse untrusted input
+and repeat a library, so libdeflate inflates every block.
 
 ## Memory (T10)
 

@@ -7,7 +7,6 @@
 
 #include "base/byte_io.h"
 #include "base/task_future.h"
-#include "vcf/input/interleaved_inflater.h"
 
 namespace fidelis {
 namespace {
@@ -17,11 +16,7 @@ constexpr size_t kGzipTrailerSizeBytes = 8;
 /// Shorter reads are those of a header, after which the file may be closed.
 constexpr size_t kMinReadAheadBytes = size_t{1} << 20;
 constexpr size_t kReadAheadCount = 2;
-constexpr size_t kMinTaskBlockCount = 8;
-/// Their output is a huge page, so that threads seldom fault on one together.
-constexpr size_t kMaxTaskBlockCount = 32;
-/// Blocks that compress better have long matches, which libdeflate copies faster.
-constexpr size_t kMaxInterleavedRatio = 8;
+constexpr size_t kBlocksPerTask = 8;
 /// Inflating ahead yields to the parsing of what has been returned.
 constexpr Duration kInflateDeferral = 1s;
 
@@ -44,47 +39,19 @@ Error make_damage_error(uint64_t file_offset) {
                     file_offset);
 }
 
-struct Block {
-  ByteSpan input;
-  MutableByteSpan output;
-
-  bool has_short_matches() const { return output.size() < kMaxInterleavedRatio * input.size(); }
-  ByteSpan get_deflate_stream() const {
-    return input.first(input.size() - kGzipTrailerSizeBytes).subspan(kBgzfHeaderSizeBytes);
-  }
-  bool has_valid_checksum() const {
-    return libdeflate_crc32(0, output.data(), output.size()) ==
-           load_unaligned<uint32_t>(input.last(kGzipTrailerSizeBytes).data());
-  }
-};
-
-Block get_block(const BlockRun& run, size_t index) {
-  const BlockStart start = run.starts[index];
-  const BlockStart end = run.starts[index + 1];
-  return {{run.input.data() + start.input_offset, end.input_offset - start.input_offset},
-          {run.output.data() + start.output_offset, end.output_offset - start.output_offset}};
-}
-
-/// libdeflate takes every block that the interleaved inflater has not reproduced, so it alone
-/// decides that one is damaged.
-Status inflate_blocks(const BlockRun& run, size_t first_index, size_t end_index) {
+Status inflate_blocks(const BlockRun& run, size_t first_index) {
   thread_local const std::unique_ptr<libdeflate_decompressor, void (*)(libdeflate_decompressor*)>
       decompressor(libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
-  std::vector<InflateJob> jobs;
+  const size_t end_index = std::min(first_index + kBlocksPerTask, run.starts.size() - 1);
   for (size_t index = first_index; index < end_index; ++index) {
-    const Block block = get_block(run, index);
-    if (block.has_short_matches()) jobs.push_back({block.get_deflate_stream(), block.output});
-  }
-  inflate_interleaved(jobs);
-  auto job = jobs.begin();
-  for (size_t index = first_index; index < end_index; ++index) {
-    const Block block = get_block(run, index);
-    if (block.has_short_matches() && job++->is_complete && block.has_valid_checksum()) continue;
-    if (libdeflate_gzip_decompress(decompressor.get(), block.input.data(), block.input.size(),
-                                   block.output.data(), block.output.size(),
-                                   nullptr) != LIBDEFLATE_SUCCESS) {
-      return make_damage_error(run.file_offset + run.starts[index].input_offset);
-    }
+    const BlockStart start = run.starts[index];
+    const BlockStart end = run.starts[index + 1];
+    const libdeflate_result result = libdeflate_gzip_decompress(
+        decompressor.get(), run.input.data() + start.input_offset,
+        end.input_offset - start.input_offset, run.output.data() + start.output_offset,
+        end.output_offset - start.output_offset, nullptr);
+    if (result != LIBDEFLATE_SUCCESS)
+      return make_damage_error(run.file_offset + start.input_offset);
   }
   return {};
 }
@@ -146,19 +113,9 @@ class BgzfStream final : public InputStream {
     Read read{Buffer::allocate(headroom_bytes + output_size), headroom_bytes,
               input_.get_consumed_bytes()};
     run->output = read.output.get_slice(headroom_bytes, output_size);
-    const size_t block_count = run->starts.size() - 1;
-    // A file has other reads in progress to fill the pool with.
-    const size_t step =
-        std::clamp<size_t>(block_count * (input_.get_file_size() ? kReadAheadCount : 1) /
-                               thread_pool_.get_max_thread_count(),
-                           kMinTaskBlockCount, kMaxTaskBlockCount);
-    for (size_t first = 0; first < block_count; first += step) {
+    for (size_t index = 0; index + 1 < run->starts.size(); index += kBlocksPerTask) {
       read.statuses.push_back(start_task<Status>(
-          thread_pool_,
-          [run, first, end = std::min(first + step, block_count)] {
-            return inflate_blocks(*run, first, end);
-          },
-          kInflateDeferral));
+          thread_pool_, [run, index] { return inflate_blocks(*run, index); }, kInflateDeferral));
     }
     return read;
   }
