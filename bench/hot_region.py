@@ -5,6 +5,7 @@ The hot scans run on cores of their own, as they would on their users' machines.
 
 import argparse
 import contextlib
+import dataclasses
 import math
 import os
 import subprocess
@@ -75,12 +76,16 @@ class HotRegionRun:
         normal = self.run_other_users()
         self.store.read_node_counters(drops_caches=True)
         with ThreadPoolExecutor() as executor:
-            others = executor.submit(self.run_other_users)
+            pending_others = executor.submit(self.run_other_users)
             # The hot scans' cold start falls into the measured interval.
             time.sleep(self.arguments.warmup_seconds)
             hot = finish_drivers(self.start_hot_scans(repeats=True))
         print(f"  hot scans: {hot.format_throughput()}")
-        print(f"  other users:\n{others.result().format_latencies(normal)}", flush=True)
+        others = pending_others.result()
+        print(f"  other users:\n{others.format_latencies(normal)}")
+        settled_time = others.start_time + self.arguments.warmup_seconds
+        settled = dataclasses.replace(others, start_time=settled_time)
+        print(f"  after the hot scans' warm-up:\n{settled.format_latencies(normal)}", flush=True)
 
 
 def main() -> None:
@@ -91,12 +96,14 @@ def main() -> None:
     )
     parser.add_argument("--hot-cores", type=int, default=8, help="cores of all hot scans")
     parser.add_argument("--rate", type=float, default=50, help="the other users' queries/s")
-    parser.add_argument("--warmup-seconds", type=float, default=5, help="of the other users")
+    parser.add_argument("--warmup-seconds", type=float, default=5, help="of each group of users")
     parser.add_argument(
         "--cache-size", type=float, default=4, help="MiB per node; must hold its part of the region"
     )
     add_ingest_option(parser)
     arguments = parser.parse_args()
+    if arguments.warmup_seconds >= arguments.seconds:
+        parser.error(f"--warmup-seconds={arguments.warmup_seconds} must be less than --seconds")
     cores = sorted(os.sched_getaffinity(0))
     if not 0 < arguments.hot_cores < len(cores):
         parser.error(f"--hot-cores={arguments.hot_cores} must be from 1 to {len(cores) - 1}")
