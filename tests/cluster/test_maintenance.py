@@ -110,8 +110,13 @@ def test_chunk_that_scans_are_missing_is_rebuilt_within_the_grace_period(
     expected = cluster.view_records(*lookup, "--layout=position", "--stats", stats_path)
     nodes = json.loads(stats_path.read_text())["nodes"]
     files = set(list_chunk_files(cluster))
-    # Two machines, because one of them may have served only the site chunk.
-    cluster.kill_machines([node["machine"] for node in nodes[:2]])
+    # A machine may have served only the site chunk, and two could hold both layouts of a tile.
+    for node in nodes:
+        cluster.kill_machines([node["machine"]])
+        assert cluster.view_records(*lookup, "--stats", stats_path) == expected
+        if json.loads(stats_path.read_text())["bytes_read"]["sample_major"] > 0:
+            break
+        cluster.start_cluster()
 
     def list_new_secondaries():
         assert cluster.view_records(*lookup) == expected
