@@ -38,7 +38,7 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
   std::vector<StripeJob> jobs;
   if (!policy.is_paused && !demands.empty()) {
     plan_queued_stripes(kUrgentMargin, now, jobs);
-    for (const ChunkDemand& demand : demands) plan_demand(demand, jobs);
+    for (const ChunkDemand& demand : demands) plan_demand(demand, now, jobs);
   }
   plan_queued_stripes(std::numeric_limits<int>::max(), now, jobs);
   if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
@@ -98,10 +98,11 @@ void RepairScheduler::plan_queued_stripes(int max_margin, TimePoint now,
   }
 }
 
-void RepairScheduler::plan_demand(ChunkDemand demand, std::vector<StripeJob>& jobs) {
+void RepairScheduler::plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs) {
   const StripeRecord* const record = table_.find_record(demand.stripe_id);
+  const auto backoff = backoffs_.find(demand.stripe_id);
   if (record == nullptr || !has_job_capacity() || running_stripe_ids_.contains(demand.stripe_id) ||
-      backoffs_.contains(demand.stripe_id)) {
+      (backoff != backoffs_.end() && backoff->second.end_time > now)) {
     return;
   }
   proto::Stripe stripe = record->parse_stripe();

@@ -75,7 +75,7 @@ class RepairScheduler {
   void requeue_deferred_stripes(TimePoint now, bool requeues_all);
   bool has_job_capacity() const;
   void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
-  void plan_demand(ChunkDemand demand, std::vector<StripeJob>& jobs);
+  void plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs);
   /// Returns false when the stripe stays in the queue because of the transfer limits.
   bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
   void plan_rebalancing(std::vector<StripeJob>& jobs);

@@ -156,6 +156,14 @@ TEST_F(ChunkDemandTest, MissingChunkIsBuiltFirstAndWithoutGracePeriod) {
   EXPECT_EQ(jobs[0].transfers.at(0).position, demand_.position);
 }
 
+TEST_F(ChunkDemandTest, FailedJobIsRepeatedAfterItsBackoff) {
+  fail_chunk_machine(5, true);
+  cluster_.scheduler.finish_job(plan_jobs(demand_).at(0), {.has_failed = true}, cluster_.now);
+  EXPECT_TRUE(plan_jobs(demand_).empty());
+  cluster_.now += 1s;
+  EXPECT_EQ(plan_jobs(demand_).size(), 1);
+}
+
 TEST_F(ChunkDemandTest, IntactAndUnknownChunksStartNoJob) {
   EXPECT_TRUE(plan_jobs(demand_).empty());
   EXPECT_TRUE(plan_jobs({demand_.stripe_id, {99, true}}).empty());
