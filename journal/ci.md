@@ -89,6 +89,7 @@ Both failures of CI recurred within four minutes.
 | `test_lost_machine_is_rebuilt_from_one_source_per_chunk` | Chunks were rebuilt within the grace period. Inferred from the log and the code: a hedged copy of `wait`'s request arrived after the answer, and suspended the grace period for 4 s | Requests carry their command's id and an index, and answered ones are ignored |
 | `test_growth_drains_and_a_rolling_restart_fail_no_scan`, without a stall | A server seemed not to exit within 60 s. Not proven: its pid was reused, since `pid_max` is 32,768 and 9,000 threads ran. 92 rounds of stopping 3 machines under load took at most 2.2 s each | The harness compares start times. So does `cluster down`, which could have killed an unrelated process |
 | `test_sample_names_beyond_one_etcd_request_are_reserved`, under TSan | The request took over 30 s, 9 s of them stalls. By reading: each retry wrote the 2 MB manifest again, which every coordinator then had to parse | Existing pages are skipped |
+| `test_chunk_that_scans_are_missing_is_rebuilt_within_the_grace_period`, 2 of 24 runs without a stall | A write to etcd timed out just after the kill, probably of etcd's leader. The stripe's expired backoff then blocked every demand | The backoff's end is compared; 184 of 184 runs then passed. The test also kills one machine and not two, which could hold both layouts of the tile |
 | `test_pause_is_durable_and_resume_builds_the_second_layout`, patched build | A write with an unknown outcome is missing from the leader's totals | None, see below |
 | `test_paused_machines` twice, and a wait for 25 batches once | Artifacts: the injected stalls took two thirds or more of the timeout | None |
 | `test_node_that_fails_after_placement_is_replaced` | Artifact: it took the injected SIGSTOP for its failpoint | None |
@@ -106,7 +107,12 @@ more places, none of which failed a test.
 | `withdraw` | A request that ran twice reported "Already withdrawn" | The client reports the scope of its dry run |
 | `test_member_with_a_corrupt_database_serves_nothing_wrong_and_is_replaced` | It expected etcd to flush within the 200 ms that it has to stop | It waits for the flush |
 
-No unit test draws a random seed.
+The runs came to 3,140 test executions under about 5,300 stalls: 1,846 on the release build, 455 under
+ASan, 388 under TSan and 451 on the patched build. Of 31 failures, 6 are the artifacts above, and 10
+came from the supervisor's own stale or deleted programs. No sanitizer reported anything.
+
+The six property tests of the codec draw a new seed on each run. They passed with 113 seeds, and with
+10 under ASan. Each fuzzer ran for 200 s on the final codec, ten times as long as in CI.
 
 What remains:
 
@@ -129,4 +135,4 @@ disk that is mounted with `discard`. Which of these stalled the servers is not k
 | Builds, linters and fuzzers before the tests | Chosen. The overlapped run already used 81% of 32 cores, so it gained little |
 | The tests' files on a tmpfs | Chosen, where `/dev/shm` has 32 GiB free. Power cuts are simulated above the file system. `make test` by itself still uses the disk |
 | `ionice` for the background targets | Not tried: writeback and journal commits do not carry it |
-| Fewer pytest workers | Not chosen: the stall tests ran 13 workers on 12 cores, and none failed from that load |
+| Fewer pytest workers | Not chosen: the stall tests ran about 12 workers on 12 cores, and only the 2 MB manifest under TSan failed from that load |
