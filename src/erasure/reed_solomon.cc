@@ -42,7 +42,7 @@ Result<Bytes> compute_coefficients(uint32_t data_slot_count, std::span<const uin
   for (size_t row = 0; row < target_slots.size(); ++row) {
     uint8_t* product = &coefficients[row * width];
     ec_init_tables(count, 1, &generator[target_slots[row] * width], tables.data());
-    ec_encode_data_base(count, count, 1, tables.data(), inverse_rows.data(), &product);
+    ec_encode_data(count, count, 1, tables.data(), inverse_rows.data(), &product);
   }
   return coefficients;
 }
