@@ -79,3 +79,10 @@ The bound is not free: on otherwise idle disks this batch took 2.8 times as long
   ended early, and the figure may be too high.
 - The first 400-machine runs had 4 chunks per machine and say nothing about repair. The small-tile run
   was stopped before its scan phase and its run with the limits off.
+
+After the changes of [tail-latency.md](tail-latency.md), one run at a load of 240: `maintenance_traffic --machines 400
+--batches 4 --samples 1024 --sites 100000 --disk-rate 0.5 --limits on --seconds 12 --users 24 --seed 47`, with
+`--samples-per-tile=16` and `--extent-size=16K` as ingest options. The ingest wrote to 70 machines at once, and
+1.000 times what it stored. The repair of 14 MB ran at 6.1 times one disk from 60 sources at once, and scans
+kept 0.96. Sources per data chunk were 1.30 and read ÷ lost 2.90, which miss the targets. One slot that lost both
+chunks, among about 50, would explain both.

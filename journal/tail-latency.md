@@ -104,3 +104,39 @@ held only 70 to 79% of the mean. And in the first row, the slowest query of 7 cl
 and had no degraded read. The likely cause is CPU: the 400 nodes and the drivers share the cores, and a driver that
 had finished began to check its answers on all of them. Each fault now takes the fullest voters, and the
 drivers wait 3 s before they check.
+
+The second series has those corrections, another new seed (53) and a Zen 3 processor. Saturation was 72.5
+queries/s, and each trace has about 1,412 queries at 36.3 a second. "Before" is the servers of e6553cb with the same
+drivers, on a copy of the same store. No query failed. Each ingest ended 61 to 74 s after the fault, and no chunk
+was missing at the first check, after 43 s. p99 in ms, and its ratio to the same code's healthy run:
+
+| Class | Queries | Healthy | Killed | Paused | Partitioned | Before: healthy | Before: killed |
+|---|---|---|---|---|---|---|---|
+| Gene, all | 190 | 499 | 1,379; 2.8 | 1,579; 3.2 | 2,153; 4.3 | 485 | 1,093; 2.3 |
+| Gene, GT | 200 | 133 | 244; 1.8 | 502; 3.8 | 571; 4.3 | 193 | 269; 1.4 |
+| One genome, all | 59 | 328 | 816; 2.5 | 850; 2.6 | 1,217; 3.7 | 334 | 690; 2.1 |
+| One genome, GT | 51 | 222 | 610; 2.8 | 985; 4.4 | 1,080; 4.9 | 379 | 616; 1.6 |
+| One variant, all | 207 | 255 | 512; 2.0 | 793; 3.1 | 728; 2.9 | 243 | 811; 3.3 |
+| One variant, GT | 208 | 133 | 188; 1.4 | 336; 2.5 | 357; 2.7 | 169 | 316; 1.9 |
+| Exons, all | 120 | 412 | 1,215; 3.0 | 1,142; 2.8 | 1,451; 3.5 | 434 | 1,572; 3.6 |
+| Exons, GT | 126 | 263 | 336; 1.3 | 572; 2.2 | 673; 2.6 | 263 | 485; 1.8 |
+| Gene of 100 samples, all | 100 | 314 | 347; 1.1 | 514; 1.6 | 501; 1.6 | 293 | 521; 1.8 |
+| Gene of 100 samples, GT | 113 | 194 | 282; 1.5 | 356; 1.8 | 344; 1.8 | 294 | 485; 1.7 |
+| 10 genomes, all | 20 | 727 | 1,563; 2.2 | 2,809; 3.9 | 3,418; 4.7 | 735 | 2,201; 3.0 |
+| 10 genomes, GT | 18 | 610 | 1,683; 2.8 | 2,631; 4.3 | 2,593; 4.3 | 643 | 1,644; 2.6 |
+| All classes | 1,412 | 482 | 1,120; **2.32** | 1,295; **2.68** | 1,926; **3.99** | 485 | 1,261; **2.60** |
+| All classes, p50 | | 63 | 94 | 114 | 126 | 66 | 166 |
+
+The target of 1.5 is missed. With killed machines, the four changes lower the median by 43%, and the p99 of
+lookups, exon lists and genes of 100 samples by 23 to 42%. Over all classes the p99 gains 11%, which is less than the
+difference between the two seeds.
+
+What is left:
+
+- **The bytes of the roofline.** The slowest lookups and exon lists waited for one machine to send 1.2 or 2 MB.
+- **Genes with all fields got slower**, by 26% at p99. The slowest one waited for a healthy read of 0.54 MB,
+  probably behind degraded lookups, which change 2 now serves first. A lower limit than 32 was not tried.
+- **Probably CPU.** The slowest genomes took 0.6 to 3.4 s, although no machine's requests averaged over 0.2 s.
+  The servers, the ingest and all 120 users share 32 cores, and the runs averaged about 20 busy cores. The
+  partition also sends every packet through a filter. Separate machines would tell these apart.
+- **Detection.** A pause or partition costs each user 250 ms once, which is twice the healthy p99 of a GT query.
