@@ -140,3 +140,6 @@ What is left:
   The servers, the ingest and all 120 users share 32 cores, and the runs averaged about 20 busy cores. The
   partition also sends every packet through a filter. Separate machines would tell these apart.
 - **Detection.** A pause or partition costs each user 250 ms once, which is twice the healthy p99 of a GT query.
+
+Both series precede 6f84718. Until then, a chunk that scans were missing lost its priority after one failed job,
+for example when the failed machine had led etcd. The effect of that bug on these figures was not measured.
