@@ -111,7 +111,7 @@ The runs came to 3,140 test executions under about 5,300 stalls: 1,846 on the re
 ASan, 388 under TSan and 451 on the patched build. Of 31 failures, 6 are the artifacts above, and 10
 came from the supervisor's own stale or deleted programs. No sanitizer reported anything.
 
-The six property tests of the codec draw a new seed on each run. They passed with 113 seeds, and with
+The six property tests of the codec draw a new seed on each run, except in `.ci/run`. They passed with 113 seeds, and with
 10 under ASan. Each fuzzer ran for 200 s on the final codec, ten times as long as in CI.
 
 What remains:
