@@ -185,9 +185,14 @@ Two wrong first versions: without read sharing, each of 400 genome scans read it
 | 24 | Load 150 to 400 | 0.863 and 0.864; 1.09; 1.07 | 0.67; 1.07; 1.40 |
 | 96 | Load 160 | 0.84; 1.11; 1.07 | |
 | 400 | Load 200, and 400 | 0.82 and 0.61; 1.14; 1.07 | 0.53 and 0.24; the client was short of CPU |
+| 24 | Idle, 3 runs at 005c48b, beside the next row | 0.855 to 0.862; 1.09; 1.07 | 0.63 to 0.66; 1.07 to 1.12; 1.43 |
+| 400 | The same | 0.77, 0.82 and 0.78; 1.08; 1.07 | 0.58, 0.59 and 0.61; 1.16 to 1.20; 1.43 |
 | 1,000 | Idle, 3 runs at 4eb9071 | 0.83 to 0.85; 1.10; 1.07 | 0.57 to 0.62; 1.16 to 1.27; 1.38 |
 
-What is left is the size of this store. A node has 11.5 tiles of a layout, so one tile more is 9%, and a
+The idle runs had `--seconds 15`. At 400 nodes the disks were only 82% to 88% busy with regions. The six
+scans start together and may all pause between two rounds inside that interval; this was not isolated.
+
+Most of the rest is the size of this store. A node has 11.5 tiles of a layout, so one tile more is 9%, and a
 genome's 12 KiB extents cost 1.4 times their bytes in whole pages. At 1,000 nodes the disks were 99.6% to
 99.8% busy with genomes. A store with 20 tiles of 128 KiB extents on each of 1,000 nodes would take 350 GB.
 
@@ -213,3 +218,25 @@ advice of 128 samples per tile allows a region only 0.78, so it is now 512. A re
 
 Not solved: ordered output needs a window of every tile at once. With 1,000 tiles and the default limit of
 4 GiB, a window has 256 KiB per tile in 5 fields, so a full-size region on rotating disks is bound by seeks.
+
+## T8 on 400 emulated disks
+
+`hot_region --machines 400 --batches 5 --samples 11520`, in the default geometry: 900 tiles per region, and 81
+scans on cores of their own. The other users' p99 is a ratio to the same trace without the hot scans. Single runs.
+
+| Further options, machine | Sharing | Disk ÷ region bytes; one scan's | Busiest ÷ mean | Others' p99; after the hot scans' warm-up |
+|---|---|---|---|---|
+| `--sites 22000 --genes 4 --disk-rate 4 --hot-cores 20 --rate 8 --warmup-seconds 10 --seconds 25`, idle | On | 1.06; 1.07 | 1.34 | 77; 54 |
+| | Off | 87; 1.08 | 1.38 | 37; 32 |
+| `--sites 8000 --genes 8 --disk-rate 0.5 --users 90 --hot-cores 6 --rate 2 --warmup-seconds 15 --seconds 60`, load 250 | On | 1.50; 1.53 | 1.36 | 7.5; 0.98 |
+| The same with `--hot-cores 8 --warmup-seconds 10 --seconds 45` | On | 1.50; 1.53 | 1.36 | 9.7 |
+| That store at 4 MiB/s, load 480 | On | 1.60; 1.53 | 1.63 | |
+| | On, with caches of a tenth of a node | 6.7; 1.53 | 1.36 | |
+| | Off | 124; 1.53 | 1.37 | |
+
+- A gene of 1,000 sites costs one scan 1.53 times its bytes in whole units, so only the first store can meet 1.1.
+- In the first row the other users waited up to 36 s, while the hot region took each disk about 0.4 s. They
+  shared 12 cores with 400 nodes that sent 1.3 GB/s, which is the likely cause. It was not isolated, so that
+  run does not show that the product protects them.
+- In the third row the slow queries all arrived in the first 15 s, with the region's first read (about 1 s of
+  each disk) and 32,000 TLS handshakes. The 78 later ones were as fast as without the hot scans.

@@ -94,7 +94,10 @@ size. Client MiB at 2, 6 and 20 contigs, medians of 3 on a loaded machine:
 | Fixed windows, with the pool's and the blocks' later changes | 239, 254, 282 | 104, 118, 125 | 46, 50, 58 |
 
 The price is that a long scan keeps reading 1 MiB per tile, where it grew to 2 to 4; that was not timed.
-One sample's shorter scan has 0.1 MB of cells, and fills none of the buffers.
+
+Three later runs of the benchmark gave 1.16, 1.20 and 1.29 on 32 threads, and one gave 1.18 on 4. One sample
+still misses: 42 and 58 MiB, and 52 and 91 MiB with `--samples 32 --sites 4000000`. Its shorter scan has under
+1 MB of cells, so it does not fill the 32 MiB of prefetch that the longer one may use.
 
 ## What is left
 
