@@ -174,3 +174,50 @@ Left as it is: `view --memory-limit` bounds the buffered data, and each thread's
 top. At 07da814, 32 threads and a limit of 128 MiB took 340 MiB for 10,000 samples, and 1,080 MiB with
 `--layout sample`; 305747b took 155 and 593 MiB. At 60cfe0f it takes 146 and 661 MiB, and
 `docs/scans.md` states the memory per thread.
+
+## Third check: the speed work after ae8033d
+
+The checker, again a model that wrote none of the code, read the whole change to `src/` and `proto/`
+up to 6f84718. c308223 adds only the fix of finding 12.
+
+| Change | Promise | Checked by |
+|---|---|---|
+| The sample-major encoder works in strips, with choices from a survey of some rows | The bytes are those of ae8033d, on every instruction set and after a transposition | Encoder comparison, transposition |
+| Large blocks share mappings, and return their memory with `MADV_DONTNEED` | A release never clears a neighbour | Reading; random inputs |
+| Block cutting, page reuse and hedges | No answer changes | Comparison with ae8033d; random inputs under faults |
+| Degraded reads demand a rebuild within the grace period | No wrong answer, and no copy remains after the node returns | Demanded rebuild |
+| `view` ends with `_Exit` | Its output is complete, and every write error is reported | Output errors |
+| Timeouts exclude stalls; grace suspension; the recovery fence | P1 to P5, withdrawal, recovery | Reading, record |
+
+### Record
+
+| Commit | Seed | Faults | Scans | Pinned scans answered | Ingests | Withdrawals | Cells (M) | Outcome |
+|---|---|---|---|---|---|---|---|---|
+| c308223 | 301 | 23 | 780 | 237 of 317 | 65 | 41 | 13.0 | No violation |
+| c308223 | 302 | 20 | 850 | 208 of 307 | 73 | 38 | 18.4 | No violation |
+| c308223 | 303 | 20 | 915 | 189 of 306 | 69 | 43 | 17.6 | No violation |
+| c308223 | 304 | 27 | 863 | 270 of 362 | 79 | 47 | 14.8 | No violation |
+
+They shared 12 cores with two of the runs of random inputs. The record's batches are too short for
+strips, so the checks below cover those.
+
+### Inputs
+
+| Check | Method | Result |
+|---|---|---|
+| Encoder comparison | 1,600 random tiles of 1 to 1,100 samples and 2,049 to 13,000 sites, through the codec library from before the change and that of 6f84718. They have uncapped GQ, ploidy 1 to 4, four forms of missing cell, up to 20 alleles, PL repeats near the threshold of the marks, and single wide or irregular cells, also in a block's last row. 600 were also encoded under AVX2 and the baseline, and transposed back | The same digests of both layouts and of the cells |
+| Whether that comparison can fail | 12 of those tiles, on an instrumented build | 45 passes over strips, of which 12 were repeated because the survey was wrong. Without the repetition, 3 of the 12 tiles differ |
+| Random inputs | 385 files, 245 of them with more than 2,048 sites by construction. 166 were read while 3 machines' nodes were paused, killed or damaged. Views and counts were compared with bcftools | No difference in 3,082 views and 667 counts |
+| Transposition | 913 of those tiles, and 338 that ae8033d wrote from 101 further files, transposed there and back on the three instruction sets | The same bytes. 2,547 passes over strips, 273 of them repeated |
+| Comparison with ae8033d | 800 random `view` and `count` commands over 1 to 5 batches, on a cluster of each commit | The same 4.7 GB, and the same 10 refusals |
+| Demanded rebuild | 640 sample scans with 3 of 13 nodes killed, within the grace period of 300 s; then a restart, `wait` and a scrub | All equal bcftools. The first 145 were degraded. 3 primaries were rebuilt, and the surplus copies were deleted |
+| Output errors | The four output formats to a file, a slow pipe and `/dev/full`; a closed stdout, a closed pipe, a file size limit, and `--stats /dev/full` | Complete output, or exit code 1 with a message; SIGPIPE for the closed pipe |
+
+Not run: lost unsynced writes, full disks, the Python arrays, ARM, and a delayed copy of a recovery
+request, which was only read.
+
+### Findings
+
+| | Finding | Found by | Change |
+|---|---|---|---|
+| 12 | **Wrong parity with a later ISA-L.** The Reed-Solomon coefficients came from `ec_encode_data_base`, with the tables of `ec_init_tables`. On a CPU with GFNI, later releases lay out those tables differently. Debian 12 and the packages have 2.30 and were not affected; ae8033d was right with both | Reading; with conda-forge's `libisal.so.2.0.32`, 3 of the 4 erasure tests failed | c308223 calls `ec_encode_data`, and the tests pass with both libraries. CI runs only 2.30 |
