@@ -156,3 +156,35 @@ T3 did not change beyond the noise, except for the start-up of short scans: one 
 
 Keeping a GT unit as bits, and expanding it into blocks that fit the cache, would by this profile take
 the library to about 1.3 times pgenlib. It was not built.
+
+## Final figures after that work
+
+Commit 51ae2d8 on a 32-core Zen 3 virtual machine that ran nothing else, with the commands of "Final
+figures, AVX2". Its host was busy during T1b and T2b: the virtual CPUs waited 20 to 60 s in total in each series,
+against under 1 s in the earlier T1b runs. The old code did not run beside it.
+
+| T1b, three runs | p50, ms | p99, ms | bcftools' p99, ms | Ratio | Target |
+|---|---|---|---|---|---|
+| Region | 114, 111, 122 | 132, 121, 133 | 196, 168, 225 | 0.67, 0.72, 0.59 | 0.5 |
+| Genome | 30, 31, 28 | 32, 32, 33 | 1,372, 1,355, 1,386 | 0.023, 0.024, 0.024 | 0.02 |
+
+The busy host lengthened bcftools' slowest region, which favors the ratio. That of the medians is 0.66 to 0.74.
+
+| T2b | Useful MB/s | Lowest limit, MB/s | Ratio | Six scans at once, MB/s |
+|---|---|---|---|---|
+| Region, all fields; two runs, the third exceeded the series' time limit | 1,010, 1,141 | Disk: 2,028, 1,970 | 0.50, 0.58 | 1,231, 1,338 |
+| Region, GT; the same | 160, 157 | Decoding: 1,253, 1,407 | 0.13, 0.11 | 370, 323 |
+| Genome, all fields | 248, 285, 323 | Decoding: 997, 936, 1,076 | 0.25, 0.30, 0.30 | 525, 562, 579 |
+
+The genome's gain of [single-scan.md](single-scan.md), 1.6 times on 16 threads with cached pages, does not
+show here, with 32 threads and cold caches. The rates are below the earlier ones, and so are the
+limits. Whether the busy host, the disk reads or the control thread decides this case was not traced.
+
+| T3, medians of 3 | `view` | Library | Best peer | Ratios |
+|---|---|---|---|---|
+| Region, all fields | 72.2 | 74.8 | 44.7 (bcftools) | 1.61, 1.67 |
+| Region, GT | 1,058 | 2,937 | 4,078 (pgenlib) | 0.26, 0.72 |
+| Genome, all fields | 3.9 | 5.4 | 2.5 | 1.57, 2.19 |
+| Genome, GT | 5.1 | 6.6 | 3.0 | 1.69, 2.19 |
+
+These are the first of the two measurements of each run; the second was within 20%.

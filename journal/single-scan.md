@@ -79,6 +79,8 @@ One thread takes 187 ms, so 16 threads went from 0.42 to 0.67 of their limit. Th
 busy from the third millisecond to the end. The control thread still takes about 18 us per page of a
 GT scan, a third of it to submit two tasks, which by arithmetic limits 32 threads to about 0.55.
 
+T2b itself, on 32 threads with cold caches, did not improve: see [peer-comparison.md](peer-comparison.md).
+
 Not built: one task that decodes several pages and their cells, cut by the site index alone. It would
 be a second path beside the merge of batches, for a ratio that the shared cores cap at 0.5 to 0.7.
 Shapes and row pointers are 15% of the workers' time; removing them would raise the limit as much as
