@@ -146,3 +146,19 @@ Wrong guess, for the second time: the transfers. A count of the large blocks at 
 | 2G | 616 and 838 (1.36) | 100 and 131 (1.32) |
 
 So the client meets 1.2 at the default limit and misses it at 2G. What it adds there was not counted; only the larger batch writes stripes while it encodes. The nodes' tiles are 3 times as long in the larger batch, and a node keeps a transposition in memory up to `build_memory_bytes`.
+
+## The final code with and without AVX-512
+
+`ingest_speed --samples 20000 --cells 3e8 --repeats 3` at b6da7e9, without the inflater, on an idle 32-core Zen 5.
+bcftools took 4.63, 4.77 and 4.79 s.
+
+| Interface, in the order of each round | Seconds | CPU ns per cell | In the kernel |
+|---|---|---|---|
+| CLI, AVX-512 | 3.78, 2.74, 2.99 | 150 | 51% |
+| CLI, AVX2 | 2.31, 2.52, 2.30 | 120 | 26% |
+| Library, AVX-512 | 2.21, 2.10, 2.26 | 105 | 21% |
+| Library, AVX2 | 2.60, 2.46, 2.50 | 130 | 29% |
+
+The first row has the least user time, 74 ns against 89 with AVX2. Its kernel time probably comes from following
+bcftools, during whose run the hypervisor reclaims the free memory; another order was not tried. The library's
+130 M cells/s make a full batch 26 hours.

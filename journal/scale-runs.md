@@ -240,3 +240,25 @@ scans on cores of their own. The other users' p99 is a ratio to the same trace w
   run does not show that the product protects them.
 - In the third row the slow queries all arrived in the first 15 s, with the region's first read (about 1 s of
   each disk) and 32,000 TLS handshakes. The 78 later ones were as fast as without the hot scans.
+
+## T1 on 24 real machines after the changes to the tail
+
+Commit 6f84718; 24 one-core servers at 6 MiB/s with caches of 10 MB; 24 batches of 512 samples and 111,000
+sites, 115 MB per server and layout; 40 users on one 4-core client. Saturation was 12.4 queries/s in a run of only
+5 s, and the traces ran at 6.2 for 20 s. Three voters were destroyed a second into the window, during an
+ingest, which committed after 36 s. No query failed, and every answer was checked. One run.
+
+| Class | Mean MB read, healthy and with the fault | p99 ratio |
+|---|---|---|
+| Exon list, all fields | 111, 395 | 29 |
+| One variant, all fields | 14, 54 | 23 |
+| Gene, all fields | 38, 86 | 15 |
+| All classes | Amplification 5.2, 13.9 | 31: 1.3 s, 40.6 s |
+
+An eighth of the tiles lost their position-major chunk, and those reads cost up to 18 times as much. So the
+bytes nearly tripled on seven eighths of the disks, half of saturation became an overload, and the queues grew
+until the arrivals ended. No order of service can help that. It would need shorter sample-major segments, which
+cost a genome scan, or refusing queries.
+
+The healthy amplification deserves attention too: a lookup reads a block of 64 Ki cells and the cold indexes of
+each tile, 14 MB for 40 kB.
