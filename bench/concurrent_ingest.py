@@ -2,13 +2,17 @@
 
 import argparse
 import contextlib
+import os
 import statistics
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from loaded_store import LoadedStore, open_loaded_store
 
-CONCURRENT_INGEST_COUNT = 25
+MAX_INGEST_COUNT = 25
+# The input files and spill files of the running ingests take about 10 bytes per cell.
+MAX_CONCURRENT_CELL_COUNT = 3 * 10**9
+MIN_THREAD_COUNT = 4
 WAIT_TIMEOUT = 3600
 
 
@@ -23,14 +27,17 @@ def add_ingest_option(parser: argparse.ArgumentParser) -> None:
 
 def ingest_batches(store: LoadedStore, batch_count: int, options: Sequence[str]) -> None:
     """Adds `batch_count` batches, and waits for their second layout."""
+    cell_count = store.cohort.samples_per_batch * store.cohort.site_count
+    ingest_count = min(MAX_INGEST_COUNT, max(1, MAX_CONCURRENT_CELL_COUNT // cell_count))
+    thread_count = max(MIN_THREAD_COUNT, len(os.sched_getaffinity(0)) // ingest_count)
 
     def ingest_batch(batch_index: int) -> None:
         path = store.write_batch(batch_index)
-        arguments = ["--batch", path.stem, "--threads=4", *options, path]
+        arguments = ["--batch", path.stem, f"--threads={thread_count}", *options, path]
         store.cluster.run_command("ingest", *arguments, timeout=None)
         path.unlink()
 
-    with ThreadPoolExecutor(CONCURRENT_INGEST_COUNT) as pool:
+    with ThreadPoolExecutor(ingest_count) as pool:
         list(pool.map(ingest_batch, range(store.batch_count, store.batch_count + batch_count)))
     store.batch_count += batch_count
     store.cluster.wait_for_chunks(WAIT_TIMEOUT)
