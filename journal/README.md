@@ -28,5 +28,18 @@ cheaper in de2c6a6; the `view` rows do not involve it.
 | Lookup | 44 (36-46) | 31 (30-32) | 46 (43-49) | 22 (21-22) |
 | All classes | 95 (92-102) | 94 (94-98) | 108 (101-117) | 62 (57-63) |
 
+The same at 8068b86, with seed 71:
+
+| | Baseline | 8068b86 |
+|---|---|---|
+| Generating and loading, s | 57 (51-59) | 34 (32-37) |
+| Regions, all fields, M cells/s | 430 (417-517) | 835 (761-840) |
+| Regions, GT | 4,892 (4,798-5,780) | 7,511 (6,400-7,514) |
+| Genomes, all fields | 116 (101-120) | 208 (183-211) |
+| Genomes, GT | 257 (224-268) | 505 (434-507) |
+| `view` of a gene, ms | 130 (130-138) | 57 (52-61) |
+| `view` of a genome, ms | 83 (75-89) | 49 (49-50) |
+| Healthy p99 at 30 queries/s, all classes, ms | 94 (92-101) | 65 (62-68) |
+
 The baseline stores 0.68 to 0.72 times the generator's BCF at the codec's level. Gains that one machine
 cannot show are in `hedging.md`, `placement.md` and `scale-runs.md`.

@@ -136,3 +136,17 @@ disk that is mounted with `discard`. Which of these stalled the servers is not k
 | The tests' files on a tmpfs | Chosen, where `/dev/shm` has 32 GiB free. Power cuts are simulated above the file system. `make test` by itself still uses the disk |
 | `ionice` for the background targets | Not tried: writeback and journal commits do not carry it |
 | Fewer pytest workers | Not chosen: the stall tests ran about 12 workers on 12 cores, and only the 2 MB manifest under TSan failed from that load |
+
+## Time of the serial run
+
+| Stage, seconds | 6f84718, empty ccache | 2b237ad, warm ccache |
+|---|---|---|
+| Release build and wheel | 132 | 60 |
+| Sanitizer builds, linters, fuzzers, installation | 650, in three stages | 208, in two |
+| `make test` | 190 | 211 |
+| `make test-asan` | 311 | 335 |
+| `make test-tsan` | 227 | 256 |
+| All | 1,511 | 1,070 |
+
+Both passed. In the first, the ASan and fuzzer builds each waited over 220 s for `row_output.cc`, so they now
+run together. That order was not timed with an empty ccache.
