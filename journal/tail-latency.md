@@ -143,3 +143,18 @@ What is left:
 
 Both series precede 6f84718. Until then, a chunk that scans were missing lost its priority after one failed job,
 for example when the failed machine had led etcd. The effect of that bug on these figures was not measured.
+
+## The final code
+
+The same command with seed 59 at 2b237ad, on an idle 32-core Zen 5; one run per fault. The code, the seed and
+the processor all differ from the second series, so the gain cannot be assigned to one of them. Saturation was
+92.2 queries/s, and each trace has 1,810 queries at 46.1. No query failed.
+
+| | Healthy | Killed | Paused | Partitioned |
+|---|---|---|---|---|
+| p50, ms | 50 | 83 | 88 | 89 |
+| p99, ms; ratio | 469 | 746; 1.59 | 822; 1.75 | 843; 1.80 |
+
+With killed machines, the two main scans are within 1.5: a gene with all fields at 1.33 and a genome at 0.82.
+Lookups, exon lists and sets of 10 genomes are not. A first attempt ran out of memory, because it loaded all five
+batches at once onto the RAM disk; large batches are now loaded in turn.
