@@ -82,12 +82,13 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   if (view.scan->get_stats().has_withdrawn_samples) {
     print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
   }
-  const Status stats_status = stats_file.write_json(format_stats_json(view.scan->get_stats()));
+  const ScanStats stats = view.scan->get_stats();
+  const Status stats_status = stats_file.write_json(format_stats_json(stats));
   if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
   FIDELIS_TRY(status);
   FIDELIS_TRY(stats_status);
   // The report of a corrupt read may still be queued on its connection.
-  if (view.scan->get_stats().corrupt_read_count == 0) exit_without_teardown();
+  if (stats.corrupt_read_count == 0) exit_without_teardown();
   return {};
 }
 
