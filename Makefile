@@ -19,7 +19,7 @@ build:
 	cmake --build build/release
 
 demo: build
-	PYTHONPATH=tests /usr/bin/python3 bench/demo.py
+	PYTHONPATH=tests /usr/bin/python3 tools/demo.py
 
 python: build build/venv/test.stamp
 	rm -rf build/wheel

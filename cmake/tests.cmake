@@ -24,17 +24,17 @@ foreach(directory IN LISTS test_directories)
   endif()
 endforeach()
 
-# bench/<name>/ becomes fidelis-<name>; bench/common/ is compiled into each of them.
-file(GLOB common_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/common/*.cc)
-if(common_files)
-  add_library(fidelis_bench_common STATIC ${common_files})
-  target_include_directories(fidelis_bench_common PUBLIC ${PROJECT_SOURCE_DIR})
-  target_link_libraries(fidelis_bench_common PUBLIC fidelis_client)
-endif()
-file(GLOB bench_directories CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/bench/*)
-list(REMOVE_ITEM bench_directories ${PROJECT_SOURCE_DIR}/bench/common)
-foreach(directory IN LISTS bench_directories)
-  cmake_path(GET directory FILENAME bench_name)
-  add_directory_executable(fidelis-${bench_name} ${directory} ${fidelis_executable_libraries}
-                           $<TARGET_NAME_IF_EXISTS:fidelis_bench_common> benchmark::benchmark)
+file(GLOB cohort_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tools/cohort/*.cc)
+add_library(fidelis_cohort STATIC ${cohort_files})
+target_include_directories(fidelis_cohort PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(fidelis_cohort PUBLIC fidelis_client)
+
+# bench/<name>/ and tools/<name>/ become fidelis-<name>; tools/cohort/ is linked into each of them.
+file(GLOB program_directories CONFIGURE_DEPENDS
+     ${PROJECT_SOURCE_DIR}/bench/* ${PROJECT_SOURCE_DIR}/tools/*)
+list(REMOVE_ITEM program_directories ${PROJECT_SOURCE_DIR}/tools/cohort)
+foreach(directory IN LISTS program_directories)
+  cmake_path(GET directory FILENAME program_name)
+  add_directory_executable(fidelis-${program_name} ${directory} ${fidelis_executable_libraries}
+                           fidelis_cohort benchmark::benchmark)
 endforeach()

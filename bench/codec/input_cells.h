@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "codec/tile_encoder.h"
-#include "vcf/input/block_assembler.h"
+#include "formats/vcf/input/block_assembler.h"
 
 namespace fidelis::bench {
 

@@ -5,8 +5,8 @@
 
 #include "base/thread_pool.h"
 #include "bench/load/query.h"
-#include "client/scan/row_block.h"
-#include "client/scan/scan_snapshot.h"
+#include "executor/scan_snapshot.h"
+#include "query/scan/row_block.h"
 
 namespace fidelis::bench {
 

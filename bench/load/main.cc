@@ -6,7 +6,7 @@
 
 #include "base/files.h"
 #include "bench/load/answer.h"
-#include "client/scan/scan_client.h"
+#include "query/scan/scan_client.h"
 
 namespace fidelis::bench {
 namespace {

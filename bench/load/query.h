@@ -3,9 +3,9 @@
 #include <string>
 #include <vector>
 
-#include "bench/common/cohort.h"
-#include "bench/common/random_stream.h"
-#include "client/scan/scan_request.h"
+#include "executor/scan_request.h"
+#include "tools/cohort/cohort.h"
+#include "tools/cohort/random_stream.h"
 
 namespace fidelis::bench {
 

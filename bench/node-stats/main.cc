@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/files.h"
-#include "client/session.h"
+#include "executor/session.h"
 #include "proto/coordinator.pb.h"
 #include "proto/node.pb.h"
 

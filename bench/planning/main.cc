@@ -7,11 +7,11 @@
 
 #include "base/large_allocator.h"
 #include "base/text.h"
-#include "client/catalog_queries.h"
-#include "coordinator/maintenance/cluster_placer.h"
-#include "coordinator/membership/etcd_config.h"
 #include "coordinator/planning/query_service.h"
 #include "coordinator/planning/scan_planner.h"
+#include "etcd/etcd_config.h"
+#include "executor/catalog_queries.h"
+#include "maintenance/cluster_placer.h"
 #include "tests/support/local_etcd.h"
 #include "tests/support/synthetic_batch.h"
 

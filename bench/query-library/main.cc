@@ -4,9 +4,9 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "client/arrays/array_scan.h"
-#include "client/ingest/ingester.h"
-#include "client/selection/selection.h"
+#include "ingest/ingester.h"
+#include "query/arrays/array_scan.h"
+#include "query/selection/selection.h"
 
 namespace fidelis {
 namespace {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <random>
 
-#include "placement/repair_scheduler.h"
-#include "placement/stripe_placer.h"
-#include "placement/stripe_update.h"
+#include "maintenance/placement/repair_scheduler.h"
+#include "maintenance/placement/stripe_placer.h"
+#include "maintenance/placement/stripe_update.h"
 
 namespace fidelis {
 

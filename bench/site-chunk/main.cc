@@ -6,8 +6,8 @@
 #include <ctime>
 
 #include "base/time.h"
-#include "client/ingest/site_group_builder.h"
 #include "codec/site_page.h"
+#include "ingest/site_group_builder.h"
 
 namespace fidelis {
 namespace {

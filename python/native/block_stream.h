@@ -6,7 +6,7 @@
 #include <optional>
 #include <thread>
 
-#include "client/arrays/array_scan.h"
+#include "query/arrays/array_scan.h"
 
 namespace fidelis::python {
 

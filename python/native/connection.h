@@ -5,7 +5,7 @@
 
 #include <memory>
 
-#include "client/scan/scan_client.h"
+#include "query/scan/scan_client.h"
 
 namespace fidelis::python {
 

@@ -4,7 +4,7 @@
 
 #include <string_view>
 
-#include "client/arrays/array.h"
+#include "query/arrays/array.h"
 
 /// Python objects from library values. The caller holds the GIL.
 namespace fidelis::python {

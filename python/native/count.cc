@@ -1,12 +1,12 @@
-#include "client/count/count.h"
+#include "query/count/count.h"
 
 #include <atomic>
 #include <cmath>
 
 #include "blocking_call.h"
-#include "client/selection/selection.h"
 #include "connection.h"
 #include "conversion.h"
+#include "query/selection/selection.h"
 
 namespace fidelis::python {
 namespace {

@@ -3,12 +3,12 @@
 #include <nanobind/stl/vector.h>
 
 #include "blocking_call.h"
-#include "client/catalog_queries.h"
 #include "client/data_management.h"
-#include "client/ingest/ingester.h"
-#include "client/selection/gene_import.h"
 #include "connection.h"
 #include "conversion.h"
+#include "executor/catalog_queries.h"
+#include "ingest/ingester.h"
+#include "query/selection/gene_import.h"
 
 /// Each function returns the members of a class of fidelis.results as a tuple.
 namespace fidelis::python {

@@ -6,11 +6,11 @@
 
 #include "block_stream.h"
 #include "blocking_call.h"
-#include "client/arrays/array_layout.h"
-#include "client/selection/selection.h"
-#include "client/view/stats_json.h"
 #include "connection.h"
 #include "conversion.h"
+#include "query/arrays/array_layout.h"
+#include "query/selection/selection.h"
+#include "query/view/stats_json.h"
 
 namespace fidelis::python {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "base/digest.h"
 #include "catalog/catalog_keys.h"
-#include "storage/stripe_record.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "catalog/catalog_snapshot.h"
 #include "catalog/catalog_watcher.h"
-#include "catalog/etcd_client.h"
 #include "catalog/revision_reader.h"
+#include "etcd/etcd_client.h"
 
 namespace fidelis {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "catalog/etcd_client.h"
 #include "catalog/stored_stripe.h"
+#include "etcd/etcd_client.h"
 #include "proto/catalog.pb.h"
 #include "proto/manifest.pb.h"
 

@@ -4,7 +4,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "catalog/etcd_client.h"
+#include "etcd/etcd_client.h"
 
 namespace fidelis {
 

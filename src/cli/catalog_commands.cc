@@ -9,8 +9,8 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/standard_streams.h"
-#include "client/catalog_queries.h"
 #include "client/data_management.h"
+#include "executor/catalog_queries.h"
 
 namespace fidelis {
 namespace {

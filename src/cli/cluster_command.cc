@@ -4,7 +4,7 @@
 #include "cli/deployment/inventory.h"
 #include "cli/deployment/local_cluster.h"
 #include "cli/standard_streams.h"
-#include "coordinator/membership/etcd_config.h"
+#include "etcd/etcd_config.h"
 
 namespace fidelis {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "base/thread_pool.h"
-#include "client/session.h"
+#include "executor/session.h"
 
 namespace fidelis {
 

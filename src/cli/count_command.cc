@@ -5,8 +5,8 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
-#include "client/count/count.h"
-#include "client/count/count_format.h"
+#include "query/count/count.h"
+#include "query/count/count_format.h"
 
 namespace fidelis {
 namespace {

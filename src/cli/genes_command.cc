@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "cli/standard_streams.h"
-#include "client/selection/gene_import.h"
+#include "query/selection/gene_import.h"
 
 namespace fidelis {
 namespace {

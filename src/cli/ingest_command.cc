@@ -10,7 +10,7 @@
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
 #include "cli/standard_streams.h"
-#include "client/ingest/ingester.h"
+#include "ingest/ingester.h"
 
 namespace fidelis {
 namespace {

@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "client/selection/selection.h"
-#include "client/view/output_file.h"
+#include "formats/output_file.h"
+#include "query/selection/selection.h"
 
 namespace fidelis {
 

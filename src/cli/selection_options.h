@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "client/selection/selection.h"
+#include "query/selection/selection.h"
 
 namespace fidelis {
 

@@ -9,8 +9,8 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
-#include "client/view/stats_json.h"
-#include "client/view/view.h"
+#include "query/view/stats_json.h"
+#include "query/view/view.h"
 
 namespace fidelis {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "client/session.h"
+#include "executor/session.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {

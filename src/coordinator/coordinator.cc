@@ -1,16 +1,16 @@
 #include "coordinator/coordinator.h"
 
 #include "base/log.h"
+#include "catalog/catalog_guard.h"
+#include "catalog/catalog_recovery.h"
 #include "coordinator/data_management_service.h"
 #include "coordinator/gene_service.h"
 #include "coordinator/heartbeat_service.h"
 #include "coordinator/ingest/ingest_service.h"
-#include "coordinator/maintenance/maintenance_service.h"
 #include "coordinator/operations/audit_log.h"
 #include "coordinator/operations/operations_service.h"
 #include "coordinator/planning/query_service.h"
-#include "coordinator/records/catalog_guard.h"
-#include "coordinator/records/catalog_recovery.h"
+#include "maintenance/maintenance_service.h"
 
 namespace fidelis {
 namespace {

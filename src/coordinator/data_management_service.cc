@@ -1,10 +1,10 @@
 #include "coordinator/data_management_service.h"
 
 #include "base/failpoint.h"
+#include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
-#include "coordinator/ingest/batch_transitions.h"
 
 namespace fidelis {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/coordinator_context.h"
+#include "catalog/coordinator_context.h"
 #include "coordinator/planning/matrix_index.h"
 
 namespace fidelis {

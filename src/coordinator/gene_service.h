@@ -4,7 +4,7 @@
 #include <memory>
 #include <mutex>
 
-#include "coordinator/coordinator_context.h"
+#include "catalog/coordinator_context.h"
 #include "coordinator/planning/matrix_index.h"
 #include "proto/genes.pb.h"
 

@@ -3,9 +3,9 @@
 #include <map>
 #include <mutex>
 
-#include "coordinator/coordinator_context.h"
-#include "coordinator/maintenance/call_group.h"
+#include "catalog/coordinator_context.h"
 #include "coordinator/operations/operations_service.h"
+#include "maintenance/call_group.h"
 
 namespace fidelis {
 

@@ -1,8 +1,8 @@
 #include "node/build_service.h"
 
 #include "base/failpoint.h"
-#include "client/chunk_recovery.h"
-#include "client/spill_store.h"
+#include "codec/spill_store.h"
+#include "executor/chunk_recovery.h"
 
 namespace fidelis {
 namespace {

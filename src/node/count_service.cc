@@ -3,9 +3,9 @@
 #include <numeric>
 
 #include "base/compression.h"
-#include "client/count/tile_counts.h"
 #include "codec/tile_reader.h"
 #include "node/read_service.h"
+#include "operators/tile_counts.h"
 
 namespace fidelis {
 namespace {

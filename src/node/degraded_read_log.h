@@ -3,8 +3,8 @@
 #include <map>
 #include <mutex>
 
+#include "model/stripe_record.h"
 #include "proto/coordinator.pb.h"
-#include "storage/stripe_record.h"
 
 namespace fidelis {
 

@@ -3,9 +3,9 @@
 #include <numeric>
 
 #include "base/failpoint.h"
-#include "client/chunk_recovery.h"
-#include "client/count/scan_counter.h"
+#include "executor/chunk_recovery.h"
 #include "node/info_recount.h"
+#include "query/count/scan_counter.h"
 
 namespace fidelis {
 namespace {

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/random.h"
-#include "client/session.h"
+#include "executor/session.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/revocation_list.h"
 

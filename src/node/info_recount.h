@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/count/genotype_counts.h"
 #include "codec/site_block.h"
+#include "operators/genotype_counts.h"
 #include "proto/erasure.pb.h"
 
 namespace fidelis {

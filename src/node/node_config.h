@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/session.h"
+#include "executor/session.h"
 #include "storage/chunk_store.h"
 
 namespace fidelis {

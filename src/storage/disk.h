@@ -4,8 +4,8 @@
 
 #include "base/files.h"
 #include "base/metrics.h"
+#include "model/page_format.h"
 #include "storage/disk_scheduler.h"
-#include "storage/page_format.h"
 
 namespace fidelis {
 

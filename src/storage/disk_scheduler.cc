@@ -1,6 +1,6 @@
 #include "storage/disk_scheduler.h"
 
-#include "storage/page_format.h"
+#include "model/page_format.h"
 
 namespace fidelis {
 namespace {

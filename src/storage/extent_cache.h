@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "storage/page_format.h"
+#include "model/page_format.h"
 
 namespace fidelis {
 

@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "storage/page_format.h"
+#include "model/page_format.h"
 
 namespace fidelis {
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "storage/stripe_record.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/result.h"
-#include "storage/stripe_record.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 

@@ -47,7 +47,7 @@ GUARDS = {
     ),
     "checksum": Guard(
         "test_corruption.py::test_every_chunk_of_three_machines_is_damaged",
-        [Substitution("src/storage/page_format.cc", "if (actual != expected) {", "if (false) {")],
+        [Substitution("src/model/page_format.cc", "if (actual != expected) {", "if (false) {")],
     ),
     "revision-check": Guard(
         "test_partitions.py::test_partition[isolate_from_servers]",
@@ -63,7 +63,7 @@ GUARDS = {
         "test_machine_faults.py::test_killed_machines_with_several_nodes",
         [
             Substitution(
-                "src/placement/node_selection.cc",
+                "src/maintenance/placement/node_selection.cc",
                 "ranks.lower_rank(machine, MachineRank::kForbidden);",
                 "ranks.lower_rank(machine, MachineRank::kPreferred);",
             ),

@@ -1,9 +1,9 @@
 // Feeds an arbitrary byte stream to the frame parser, and each message to the stripe validator.
 #include <algorithm>
 
+#include "model/stripe_record.h"
 #include "proto/node.pb.h"
 #include "rpc/frame.h"
-#include "storage/stripe_record.h"
 
 namespace fidelis {
 namespace {

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "base/random.h"
-#include "catalog/etcd_client.h"
+#include "etcd/etcd_client.h"
 #include "rpc/certificate_authority.h"
 
 namespace fidelis {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "erasure/reed_solomon.h"
+#include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
 

@@ -8,7 +8,7 @@
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/manifest_encoding.h"
-#include "storage/stripe_record.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 

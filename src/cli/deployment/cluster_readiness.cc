@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "coordinator/membership/etcd_config.h"
+#include "etcd/etcd_config.h"
 #include "proto/coordinator.pb.h"
 #include "proto/maintenance.pb.h"
 #include "proto/membership.pb.h"

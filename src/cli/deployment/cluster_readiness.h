@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "cli/deployment/server_process.h"
-#include "client/session.h"
+#include "executor/session.h"
 
 namespace fidelis {
 

@@ -6,7 +6,7 @@
 #include "base/thread_pool.h"
 #include "cli/deployment/toml_writer.h"
 #include "coordinator/coordinator.h"
-#include "coordinator/membership/etcd_config.h"
+#include "etcd/etcd_config.h"
 #include "node/node_config.h"
 #include "rpc/certificate_authority.h"
 #include "rpc/host_port.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/deployment/deployment_directory.h"
-#include "client/session.h"
+#include "executor/session.h"
 
 namespace fidelis {
 

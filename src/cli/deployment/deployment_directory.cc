@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "cli/deployment/config_generator.h"
 #include "cli/deployment/toml_writer.h"
-#include "coordinator/membership/etcd_config.h"
+#include "etcd/etcd_config.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {

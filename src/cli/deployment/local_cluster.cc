@@ -9,7 +9,7 @@
 #include "cli/deployment/cluster_readiness.h"
 #include "cli/deployment/local_layout.h"
 #include "cli/standard_streams.h"
-#include "coordinator/membership/etcd_config.h"
+#include "etcd/etcd_config.h"
 
 namespace fidelis {
 namespace {

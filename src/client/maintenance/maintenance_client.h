@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/progress.h"
-#include "client/session.h"
+#include "executor/session.h"
 #include "proto/maintenance.pb.h"
 
 /// Calls to the maintenance leader, through any coordinator. All block. Those that change

@@ -1,8 +1,8 @@
 #include "coordinator/ingest/attempt_expiry.h"
 
 #include "base/log.h"
+#include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
-#include "coordinator/ingest/batch_transitions.h"
 
 namespace fidelis {
 

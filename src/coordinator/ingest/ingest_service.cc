@@ -2,14 +2,14 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/manifest_encoding.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
-#include "coordinator/ingest/batch_transitions.h"
 #include "coordinator/ingest/stripe_confirmation.h"
-#include "placement/stripe_placer.h"
-#include "storage/stripe_record.h"
+#include "maintenance/placement/stripe_placer.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "coordinator/coordinator_context.h"
+#include "catalog/coordinator_context.h"
 #include "coordinator/ingest/attempt_expiry.h"
-#include "coordinator/maintenance/cluster_placer.h"
 #include "coordinator/planning/matrix_index.h"
+#include "maintenance/cluster_placer.h"
 
 namespace fidelis {
 

@@ -1,8 +1,8 @@
 #include "coordinator/ingest/stripe_confirmation.h"
 
-#include "coordinator/node_calls.h"
+#include "catalog/node_calls.h"
+#include "model/stripe_record.h"
 #include "proto/node.pb.h"
-#include "storage/stripe_record.h"
 
 namespace fidelis {
 

@@ -2,10 +2,10 @@
 
 #include "base/metrics.h"
 #include "base/periodic_task.h"
-#include "coordinator/maintenance/maintenance_keys.h"
 #include "coordinator/operations/cluster_metrics.h"
 #include "coordinator/operations/status_page.h"
 #include "coordinator/operations/user_service.h"
+#include "maintenance/maintenance_keys.h"
 #include "proto/membership.pb.h"
 #include "rpc/metrics_endpoint.h"
 #include "rpc/revocation_list.h"

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/coordinator_context.h"
-#include "coordinator/membership/etcd_supervisor.h"
+#include "catalog/coordinator_context.h"
+#include "etcd/etcd_supervisor.h"
 
 namespace fidelis {
 

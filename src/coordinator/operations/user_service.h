@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/coordinator_context.h"
+#include "catalog/coordinator_context.h"
 #include "proto/stripe.pb.h"
 #include "proto/user.pb.h"
 #include "rpc/certificate_authority.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
-#include "client/scan/region_set.h"
+#include "model/region_set.h"
 
 namespace fidelis {
 

@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "catalog/catalog_keys.h"
+#include "catalog/event_log.h"
 #include "catalog/snapshot_builder.h"
-#include "coordinator/event_log.h"
 
 namespace fidelis {
 namespace {

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "catalog/snapshot_builder.h"
-#include "client/catalog_queries.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/planning/scan_planner.h"
+#include "executor/catalog_queries.h"
 #include "tests/support/synthetic_batch.h"
 
 namespace fidelis {

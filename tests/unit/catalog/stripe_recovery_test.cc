@@ -1,4 +1,4 @@
-#include "coordinator/records/stripe_recovery.h"
+#include "catalog/stripe_recovery.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "catalog/value_checksum.h"
+#include "etcd/value_checksum.h"
 
 #include <gtest/gtest.h>
 

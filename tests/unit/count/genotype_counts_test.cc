@@ -1,11 +1,11 @@
-#include "client/count/genotype_counts.h"
+#include "operators/genotype_counts.h"
 
 #include <gmock/gmock.h>
 
 #include <random>
 
-#include "client/count/allele_merger.h"
-#include "client/count/tile_counts.h"
+#include "operators/tile_counts.h"
+#include "query/count/allele_merger.h"
 
 namespace fidelis {
 namespace {

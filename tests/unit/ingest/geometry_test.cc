@@ -1,4 +1,4 @@
-#include "client/ingest/geometry.h"
+#include "ingest/geometry.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/chunk_recovery.h"
+#include "executor/chunk_recovery.h"
 
 #include <gmock/gmock.h>
 

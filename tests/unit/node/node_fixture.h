@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/chunk_transfer.h"
+#include "executor/chunk_transfer.h"
 #include "node/storage_node.h"
 #include "rpc/certificate_authority.h"
 #include "tests/unit/storage/test_support.h"

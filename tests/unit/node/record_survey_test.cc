@@ -1,4 +1,4 @@
-#include "coordinator/records/record_survey.h"
+#include "catalog/record_survey.h"
 
 #include "tests/unit/node/node_fixture.h"
 

@@ -1,4 +1,4 @@
-#include "coordinator/membership/etcd_wal.h"
+#include "etcd/etcd_wal.h"
 
 #include <gtest/gtest.h>
 

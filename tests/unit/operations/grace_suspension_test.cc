@@ -1,4 +1,4 @@
-#include "coordinator/maintenance/grace_suspension.h"
+#include "maintenance/grace_suspension.h"
 
 #include <gtest/gtest.h>
 

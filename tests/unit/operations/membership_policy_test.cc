@@ -1,4 +1,4 @@
-#include "coordinator/membership/membership_policy.h"
+#include "etcd/membership_policy.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "coordinator/membership/etcd_config.h"
+#include "etcd/etcd_config.h"
 
 namespace fidelis {
 namespace {

@@ -1,8 +1,8 @@
-#include "placement/slot_intervals.h"
+#include "model/slot_intervals.h"
 
 #include <gmock/gmock.h>
 
-#include "placement/load_model.h"
+#include "maintenance/placement/load_model.h"
 
 namespace fidelis {
 namespace {

@@ -1,4 +1,4 @@
-#include "placement/stripe_margin.h"
+#include "maintenance/placement/stripe_margin.h"
 
 #include <gtest/gtest.h>
 

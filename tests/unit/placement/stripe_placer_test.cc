@@ -1,4 +1,4 @@
-#include "placement/stripe_placer.h"
+#include "maintenance/placement/stripe_placer.h"
 
 #include <gmock/gmock.h>
 

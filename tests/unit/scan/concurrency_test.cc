@@ -4,9 +4,9 @@
 #include <future>
 
 #include "base/thread_pool.h"
-#include "client/scan/pipeline/block_window.h"
-#include "client/scan/pipeline/result_queue.h"
-#include "client/scan/pipeline/shared_jobs.h"
+#include "query/scan/pipeline/block_window.h"
+#include "query/scan/pipeline/result_queue.h"
+#include "query/scan/pipeline/shared_jobs.h"
 
 namespace fidelis {
 namespace {

@@ -4,9 +4,9 @@
 #include <random>
 
 #include "base/byte_io.h"
-#include "client/scan/fetch/hedge_policy.h"
-#include "client/scan/fetch/parity_decode.h"
-#include "client/scan/fetch/range_read.h"
+#include "executor/hedge_policy.h"
+#include "executor/parity_decode.h"
+#include "executor/range_read.h"
 #include "tests/support/parity.h"
 
 namespace fidelis {

@@ -1,4 +1,4 @@
-#include "client/scan/fetch/link_share.h"
+#include "executor/link_share.h"
 
 #include <gtest/gtest.h>
 

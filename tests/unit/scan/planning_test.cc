@@ -3,10 +3,10 @@
 
 #include <numeric>
 
-#include "client/scan/fetch/read_sizer.h"
-#include "client/scan/fetch/source_choice.h"
-#include "client/scan/pipeline/batch_plan.h"
-#include "client/scan/pipeline/scan_limits.h"
+#include "executor/read_sizer.h"
+#include "executor/source_choice.h"
+#include "query/scan/pipeline/batch_plan.h"
+#include "query/scan/pipeline/scan_limits.h"
 
 namespace fidelis {
 namespace {

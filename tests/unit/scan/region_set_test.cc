@@ -1,4 +1,4 @@
-#include "client/scan/region_set.h"
+#include "model/region_set.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "client/scan/pipeline/row_merge.h"
+#include "query/scan/pipeline/row_merge.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

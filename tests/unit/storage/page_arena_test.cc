@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <random>
 
-#include "storage/page_format.h"
+#include "model/page_format.h"
 
 namespace fidelis {
 namespace {

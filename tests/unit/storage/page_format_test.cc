@@ -1,4 +1,4 @@
-#include "storage/page_format.h"
+#include "model/page_format.h"
 
 #include "base/byte_io.h"
 #include "tests/unit/storage/test_support.h"

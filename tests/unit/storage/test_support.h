@@ -9,7 +9,7 @@
 
 #include "base/digest.h"
 #include "base/time.h"
-#include "storage/stripe_record.h"
+#include "model/stripe_record.h"
 #include "tests/support/parity.h"
 
 namespace fidelis {

@@ -1,7 +1,7 @@
 #include "codec/site_chunk.h"
 #include "codec/typed_value.h"
+#include "formats/vcf/input/block_assembler.h"
 #include "tests/unit/vcf_input/input_fixture.h"
-#include "vcf/input/block_assembler.h"
 
 namespace fidelis {
 namespace {

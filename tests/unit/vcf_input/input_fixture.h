@@ -10,7 +10,7 @@
 
 #include "base/files.h"
 #include "base/random.h"
-#include "vcf/input/batch_reader.h"
+#include "formats/vcf/input/batch_reader.h"
 
 namespace fidelis {
 

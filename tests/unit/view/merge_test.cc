@@ -1,10 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "client/view/allele_list.h"
-#include "client/view/allele_remap.h"
-#include "client/view/header_merger.h"
-#include "client/view/output_format.h"
+#include "formats/output_format.h"
+#include "matrix/allele_list.h"
+#include "query/view/allele_remap.h"
+#include "query/view/header_merger.h"
 
 namespace fidelis {
 namespace {

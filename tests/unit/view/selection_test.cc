@@ -4,9 +4,9 @@
 #include <fstream>
 
 #include "base/random.h"
-#include "client/selection/gene_import.h"
-#include "client/selection/regions.h"
-#include "vcf/bgzf_compressor.h"
+#include "formats/vcf/bgzf_compressor.h"
+#include "query/selection/gene_import.h"
+#include "query/selection/regions.h"
 
 namespace fidelis {
 namespace {

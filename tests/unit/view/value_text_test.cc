@@ -1,4 +1,4 @@
-#include "vcf/value_text.h"
+#include "formats/vcf/value_text.h"
 
 #include <gtest/gtest.h>
 #include <htslib/vcf.h>
@@ -6,8 +6,8 @@
 #include <random>
 
 #include "base/random.h"
-#include "client/view/cell_conversion.h"
-#include "vcf/sample_text.h"
+#include "formats/vcf/sample_text.h"
+#include "query/view/cell_conversion.h"
 
 namespace fidelis {
 namespace {

@@ -1,0 +1,49 @@
+#include "catalog/batch_transitions.h"
+
+#include "catalog/catalog_keys.h"
+
+namespace fidelis {
+
+Result<const Batch*> get_ingesting_batch(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+  const Batch* batch = snapshot.find_batch(attempt_id);
+  if (batch == nullptr) {
+    return make_error(ErrorCode::kNotFound, "unknown ingest: attempt_id={:016x}", attempt_id);
+  }
+  if (batch->is_ingesting()) return batch;
+  const std::string outcome = batch->is_committed() ? "committed"
+                              : batch->record.state() == proto::BATCH_STATE_WITHDRAWN
+                                  ? "withdrawn"
+                                  : "aborted: " + batch->record.abort_reason();
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the ingest of batch \"{}\" (attempt_id={:016x}) was {}",
+                    batch->record.batch_name(), attempt_id, outcome);
+}
+
+void add_record_change(const Batch& batch, const proto::BatchRecord& record,
+                       Transaction& transaction) {
+  const std::string key = make_batch_key(record.attempt_id());
+  transaction.require_revision(key, batch.mod_revision).put_value(key, record.SerializeAsString());
+}
+
+void add_attempt_deletions(uint64_t attempt_id, Transaction& transaction) {
+  transaction.delete_key(make_lease_key(attempt_id))
+      .delete_prefix(make_manifest_prefix(attempt_id))
+      .delete_prefix(make_stripe_prefix(attempt_id));
+}
+
+void add_batch_removal(const Batch& batch, proto::BatchState state, const std::string& reason,
+                       Transaction& transaction) {
+  proto::BatchRecord record = batch.record;
+  record.set_state(state);
+  record.set_abort_reason(reason);
+  record.clear_manifest();
+  record.clear_withdrawn_sample_indexes();
+  add_record_change(batch, record, transaction);
+  add_attempt_deletions(record.attempt_id(), transaction);
+}
+
+int64_t get_unix_seconds() {
+  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+}
+
+}  // namespace fidelis

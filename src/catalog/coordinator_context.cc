@@ -1,0 +1,34 @@
+#include "catalog/coordinator_context.h"
+
+namespace fidelis {
+namespace {
+
+Status read_timeout(const ConfigFile& file, std::string_view key, Duration& timeout) {
+  constexpr double kMaxSeconds = 1e6;
+  const double seconds = FIDELIS_TRY(file.get_number(key, convert_to_seconds(timeout)));
+  if (!(seconds > 0 && seconds <= kMaxSeconds)) {
+    return make_error(ErrorCode::kInvalidArgument, "{}={} must be above 0 and at most {}", key,
+                      seconds, kMaxSeconds);
+  }
+  timeout = convert_from_seconds(seconds);
+  return {};
+}
+
+}  // namespace
+
+Result<CoordinatorConfig> CoordinatorConfig::parse_config(const ConfigFile& file) {
+  CoordinatorConfig config;
+  config.session = FIDELIS_TRY(SessionConfig::parse_config(file));
+  config.cluster_id = FIDELIS_TRY(file.get_string("cluster_id"));
+  config.machine = FIDELIS_TRY(file.get_string("machine"));
+  config.listen_address = FIDELIS_TRY(file.get_string("listen_address"));
+  config.advertise_address =
+      FIDELIS_TRY(file.get_string("advertise_address", config.listen_address));
+  config.data_directory = FIDELIS_TRY(file.get_path("data_directory"));
+  config.metrics_address = FIDELIS_TRY(file.get_string("metrics_address", ""));
+  FIDELIS_TRY(read_timeout(file, "node_timeout_seconds", config.node_timeout));
+  FIDELIS_TRY(read_timeout(file, "ingest_timeout_seconds", config.ingest_timeout));
+  return config;
+}
+
+}  // namespace fidelis

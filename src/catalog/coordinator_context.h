@@ -1,0 +1,54 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "base/config_file.h"
+#include "base/thread_pool.h"
+#include "catalog/catalog.h"
+#include "catalog/event_log.h"
+#include "catalog/node_registry.h"
+#include "executor/session.h"
+#include "rpc/rpc_server.h"
+
+namespace fidelis {
+
+/// The top-level keys of coordinator.toml.
+struct CoordinatorConfig {
+  SessionConfig session;
+  std::string cluster_id;
+  std::string machine;
+  std::string listen_address;
+  std::string advertise_address;
+  std::filesystem::path data_directory;
+  /// Empty for none.
+  std::string metrics_address;
+  /// `node_timeout_seconds`: a node is live for this long after a heartbeat.
+  Duration node_timeout = 5s;
+  /// `ingest_timeout_seconds`: an attempt is aborted after this long without a renewal.
+  Duration ingest_timeout = 60s;
+
+  static Result<CoordinatorConfig> parse_config(const ConfigFile& file);
+};
+
+/// What the components of a coordinator share; all of it outlives them. A component adds its
+/// methods to `server` in its constructor. Serving stops, and `pool` drains, before any component
+/// is destroyed.
+struct CoordinatorContext {
+  const CoordinatorConfig& config;
+  Session& session;
+  RpcServer& server;
+  /// Only for handlers that block: it ends before the components do.
+  ThreadPool& pool;
+  Catalog& catalog;
+  RevisionQuorum& quorum;
+  NodeRegistry& registry;
+  EventLog& event_log;
+  /// Records a scan plan or an administrative request in the audit log. Thread-safe.
+  std::function<void(const PeerIdentity&, const google::protobuf::Message& request)> audit_request;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "catalog/node_registry.h"
+#include "catalog/record_survey.h"
+#include "catalog/revision_quorum.h"
+
+namespace fidelis {
+
+/// Adds the writes that make the puts of `transaction` the event of `sequence`, and the last one.
+void convert_to_event(uint64_t sequence, Transaction& transaction);
+
+/// Makes the catalog changes that must survive the loss of etcd: commits, withdrawals, freezes,
+/// users, drains and gene imports. Each is a numbered CatalogEvent in etcd, and a record on 7
+/// machines. Thread-safe.
+class EventLog {
+ public:
+  EventLog(Catalog& catalog, RevisionQuorum& quorum, const NodeRegistry& registry,
+           RpcClient& rpc_client)
+      : catalog_(catalog), quorum_(quorum), registry_(registry), rpc_client_(rpc_client) {}
+
+  /// Commits `transaction` as the event after the last one in `snapshot`, and returns its
+  /// sequence. Recovery replays its puts (at most 120, and 700 KiB), not its deletions.
+  /// Errors: those of Catalog::commit_transaction(); kConflict also when `snapshot` is outdated.
+  Result<uint64_t> append_event(const CatalogSnapshot& snapshot, Transaction transaction);
+
+  /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 7
+  /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a
+  /// request finds its change already made. Records are written in order, so a gap among them is a
+  /// loss. Errors: kUnavailable.
+  Status replicate_events() const;
+  static Status replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey);
+
+  RecordSurvey survey_records() const { return {rpc_client_, registry_.list_live_nodes()}; }
+
+ private:
+  Catalog& catalog_;
+  RevisionQuorum& quorum_;
+  const NodeRegistry& registry_;
+  RpcClient& rpc_client_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,164 @@
+#include "catalog/node_registry.h"
+
+#include "base/log.h"
+#include "catalog/catalog_keys.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kRegistrationInterval = 250ms;
+/// Longer than the nodes' heartbeat interval.
+constexpr Duration kFirstContactDuration = 1500ms;
+constexpr size_t kMaxRegistrationsPerTransaction = 100;
+
+bool is_registered_as(const proto::NodeRecord& record, const proto::HeartbeatRequest& heartbeat) {
+  return record.address() == heartbeat.address() && record.disk_id() == heartbeat.disk_id();
+}
+
+}  // namespace
+
+proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat) {
+  proto::NodeRecord record;
+  record.set_node_id(heartbeat.node_id());
+  record.set_machine(heartbeat.machine());
+  record.set_address(heartbeat.address());
+  record.set_disk_id(heartbeat.disk_id());
+  return record;
+}
+
+NodeRegistry::NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout)
+    : catalog_(catalog),
+      cluster_id_(std::move(cluster_id)),
+      liveness_timeout_(liveness_timeout),
+      registration_task_(kRegistrationInterval, [this] { register_nodes(); }) {}
+
+Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) {
+  if (heartbeat.cluster_id() != cluster_id_) {
+    return make_error(ErrorCode::kFailedPrecondition, "node_id={} has cluster_id={}, expected {}",
+                      heartbeat.node_id(), heartbeat.cluster_id(), cluster_id_);
+  }
+  if (heartbeat.node_id() == 0 || heartbeat.machine().empty() || heartbeat.address().empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid node: node_id={} machine={} address={}",
+                      heartbeat.node_id(), heartbeat.machine(), heartbeat.address());
+  }
+  const SnapshotPointer snapshot = catalog_.get_snapshot();
+  const proto::NodeRecord* record = snapshot->find_node(heartbeat.node_id());
+  if (record != nullptr && record->machine() != heartbeat.machine()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "node_id={} belongs to machine={}, not to machine={}; use a new node_id",
+                      heartbeat.node_id(), record->machine(), heartbeat.machine());
+  }
+  const std::lock_guard lock(mutex_);
+  store_contact(heartbeat);
+  return {};
+}
+
+void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heartbeat) {
+  const std::lock_guard lock(mutex_);
+  const auto known = contacts_.find(heartbeat.node_id());
+  if (known == contacts_.end() ||
+      known->second.heartbeat.incarnation_id() == heartbeat.incarnation_id() ||
+      clock_.get_time() - known->second.time > liveness_timeout_ / 2) {
+    store_contact(heartbeat);
+  }
+}
+
+void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
+  Contact& contact = contacts_[heartbeat.node_id()];
+  contact.heartbeat = heartbeat;
+  contact.time = clock_.get_time();
+  if (!first_contact_time_) first_contact_time_ = contact.time;
+}
+
+size_t NodeRegistry::count_contacts() const {
+  const std::lock_guard lock(mutex_);
+  return contacts_.size();
+}
+
+std::vector<NodeStatus> NodeRegistry::list_nodes() const {
+  const SnapshotPointer snapshot = catalog_.get_snapshot();
+  std::vector<NodeStatus> nodes;
+  nodes.reserve(snapshot->get_nodes().size());
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = clock_.get_time();
+  for (const auto& [node_id, node] : snapshot->get_nodes()) {
+    NodeStatus& status = nodes.emplace_back();
+    status.record = node.record;
+    status.silence_duration = get_silence_duration(node_id, now);
+    if (const auto contact = contacts_.find(node_id); contact != contacts_.end()) {
+      status.heartbeat = contact->second.heartbeat;
+      status.is_live = status.silence_duration < liveness_timeout_;
+    }
+  }
+  return nodes;
+}
+
+std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
+  std::vector<proto::HeartbeatRequest> nodes;
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = clock_.get_time();
+  for (const auto& [node_id, contact] : contacts_) {
+    if (now - contact.time < liveness_timeout_) nodes.push_back(contact.heartbeat);
+  }
+  return nodes;
+}
+
+Status NodeRegistry::check_first_contact() const {
+  const std::lock_guard lock(mutex_);
+  if (first_contact_time_ && clock_.get_time() >= *first_contact_time_ + kFirstContactDuration)
+    return {};
+  return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
+}
+
+void NodeRegistry::add_endpoints(
+    google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const {
+  const SnapshotPointer snapshot = catalog_.get_snapshot();
+  for (const auto& [node_id, node] : snapshot->get_nodes()) {
+    proto::NodeEndpoint& endpoint = *endpoints.Add();
+    endpoint.set_node_id(node_id);
+    endpoint.set_machine(node.record.machine());
+    endpoint.set_address(node.record.address());
+  }
+  // A coordinator that has just started reports every node as live, so that its clients do not
+  // read from parity for no reason.
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = clock_.get_time();
+  for (proto::NodeEndpoint& endpoint : endpoints) {
+    endpoint.set_is_live(get_silence_duration(endpoint.node_id(), now) < liveness_timeout_);
+  }
+}
+
+Duration NodeRegistry::get_silence_duration(uint32_t node_id, TimePoint now) const {
+  const auto contact = contacts_.find(node_id);
+  return now -
+         (contact != contacts_.end() ? contact->second.time : first_contact_time_.value_or(now));
+}
+
+void NodeRegistry::register_nodes() {
+  const SnapshotPointer snapshot = catalog_.get_snapshot();
+  if (snapshot->get_revision() == 0) return;
+  Transaction transaction;
+  {
+    const std::lock_guard lock(mutex_);
+    const TimePoint now = clock_.get_time();
+    for (const auto& [node_id, contact] : contacts_) {
+      const auto node = snapshot->get_nodes().find(node_id);
+      const bool is_new = node == snapshot->get_nodes().end();
+      if (!is_new && is_registered_as(node->second.record, contact.heartbeat)) continue;
+      if (!is_new && node->second.record.machine() != contact.heartbeat.machine()) continue;
+      // An old heartbeat must not undo what another coordinator registered from a newer one.
+      if (now - contact.time > liveness_timeout_ / 2) continue;
+      transaction.require_revision(make_node_key(node_id), is_new ? 0 : node->second.mod_revision)
+          .put_value(make_node_key(node_id),
+                     make_node_record(contact.heartbeat).SerializeAsString());
+      if (transaction.puts.size() == kMaxRegistrationsPerTransaction) break;
+    }
+  }
+  const size_t node_count = transaction.puts.size();
+  // After a failure, the next run sees what is still missing.
+  if (node_count != 0 && catalog_.commit_transaction(std::move(transaction))) {
+    log_info("registered nodes: node_count={}", node_count);
+  }
+}
+
+}  // namespace fidelis

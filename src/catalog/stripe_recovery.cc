@@ -1,0 +1,99 @@
+#include "catalog/stripe_recovery.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "storage/chunk_file.h"
+
+namespace fidelis {
+namespace {
+
+/// The lost catalog may have issued generations that no chunk shows, and nodes refuse a copy whose
+/// generation has had a tombstone.
+constexpr uint64_t kGenerationGap = 1 << 20;
+
+bool is_chunk_of(const proto::Stripe& stripe, const proto::ChunkId& chunk_id) {
+  return chunk_id.slot_index() < get_slot_count(stripe) &&
+         get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).version() ==
+             chunk_id.version();
+}
+
+void clear_locations(proto::Stripe& stripe) {
+  stripe.clear_tombstones();
+  for (proto::Slot& slot : *stripe.mutable_slots()) {
+    slot.mutable_primary()->clear_node_id();
+    if (!slot.has_secondary()) continue;
+    slot.mutable_secondary()->clear_node_id();
+    slot.mutable_secondary()->clear_generation();
+  }
+}
+
+/// `copies` are ordered primaries first, and then by descending generation.
+RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedChunk>& copies) {
+  clear_locations(stripe);
+  std::map<std::string_view, uint32_t> slots_by_primary_machine;
+  for (const DescribedChunk& copy : copies) {
+    const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
+    if (!is_chunk_of(stripe, chunk_id)) continue;
+    proto::Chunk& chunk = get_mutable_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary());
+    const auto neighbor = slots_by_primary_machine.find(copy.machine);
+    const bool shares_machine =
+        neighbor != slots_by_primary_machine.end() &&
+        (!chunk_id.is_secondary() || neighbor->second == chunk_id.slot_index());
+    if (chunk.node_id() != 0 || shares_machine) continue;
+    if (!has_digest(chunk)) set_content(get_content(get_described_chunk(copy.descriptor)), chunk);
+    chunk.set_node_id(copy.node_id);
+    chunk.set_generation(copy.descriptor.generation());
+    if (!chunk_id.is_secondary()) slots_by_primary_machine[copy.machine] = chunk_id.slot_index();
+  }
+  const auto source_count = std::ranges::count_if(stripe.slots(), [](const proto::Slot& slot) {
+    return slot.primary().node_id() != 0 ||
+           (has_complete_secondary(slot) && slot.secondary().node_id() != 0);
+  });
+  const bool is_readable = source_count >= get_data_slot_count(stripe);
+  return {std::move(stripe), is_readable};
+}
+
+void add_tombstones(proto::Stripe& stripe, const std::vector<DescribedChunk>& copies) {
+  for (const DescribedChunk& copy : copies) {
+    const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
+    if (is_chunk_of(stripe, chunk_id) &&
+        get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).node_id() ==
+            copy.node_id) {
+      continue;
+    }
+    proto::Tombstone& tombstone = *stripe.add_tombstones();
+    *tombstone.mutable_chunk_id() = chunk_id;
+    tombstone.set_node_id(copy.node_id);
+    tombstone.set_generation(copy.descriptor.generation());
+  }
+}
+
+}  // namespace
+
+RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
+  std::ranges::sort(copies, {}, [](const DescribedChunk& copy) {
+    return std::tuple(copy.descriptor.chunk_id().is_secondary(), ~copy.descriptor.generation(),
+                      copy.node_id);
+  });
+  std::map<uint32_t, const proto::Stripe*, std::greater<>> records_by_version;
+  uint64_t generation = 0;
+  for (const DescribedChunk& copy : copies) {
+    const proto::Stripe& record = copy.descriptor.stripe();
+    records_by_version.emplace(record.version(), &record);
+    generation = std::max({generation, record.generation(), copy.descriptor.generation()});
+  }
+  RecoveredStripe recovered;
+  for (const auto& [version, record] : records_by_version) {
+    RecoveredStripe candidate = locate_chunks(*record, copies);
+    if (candidate.is_readable || recovered.stripe.slots().empty()) recovered = std::move(candidate);
+    if (recovered.is_readable) break;
+  }
+  if (recovered.is_readable) add_tombstones(recovered.stripe, copies);
+  recovered.stripe.set_generation(generation + kGenerationGap);
+  return recovered;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "etcd/etcd_client.h"
+
+namespace fidelis {
+
+struct MemberStatus {
+  uint64_t member_id = 0;
+  /// Zero during an election and without a quorum.
+  uint64_t leader_id = 0;
+};
+
+struct Barrier {
+  uint64_t cluster_id = 0;
+  uint64_t term = 0;
+};
+
+struct ListedMember {
+  uint64_t member_id = 0;
+  std::string peer_address;
+  bool is_learner = false;
+};
+
+/// etcd's cluster and maintenance calls. Each goes to the member at the client address `address`.
+/// Not thread-safe.
+class EtcdAdmin {
+ public:
+  explicit EtcdAdmin(TlsFiles tls) : tls_(std::move(tls)) {}
+
+  Result<MemberStatus> get_status(const std::string& address);
+  /// Commits a log entry that changes no key. The member has applied all earlier ones on return.
+  Result<Barrier> commit_barrier(const std::string& address);
+  /// Linearizable only after commit_barrier() on the same member.
+  Result<std::vector<ListedMember>> list_members(const std::string& address);
+
+  /// `address` must be the leader's.
+  Status move_leader(const std::string& address, uint64_t member_id);
+  Status add_learner(const std::string& address, const std::string& peer_address);
+  /// Fails until the learner has caught up.
+  Status promote_learner(const std::string& address, uint64_t member_id);
+  Status remove_member(const std::string& address, uint64_t member_id);
+
+ private:
+  Result<nlohmann::json> post_request(const std::string& address, std::string_view path,
+                                      const nlohmann::json& request);
+
+  const TlsFiles tls_;
+  std::map<std::string, EtcdClient> clients_;
+};
+
+}  // namespace fidelis

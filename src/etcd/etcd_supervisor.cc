@@ -1,0 +1,183 @@
+#include "etcd/etcd_supervisor.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <optional>
+#include <thread>
+
+#include "base/files.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "etcd/local_member.h"
+#include "etcd/voter_replacer.h"
+
+namespace fidelis {
+namespace {
+
+using Report = proto::SupervisorReport;
+
+constexpr Duration kSteadyInterval = 1s;
+constexpr Duration kTransitionInterval = 100ms;
+/// Longer than a restart of the whole cluster takes once its processes run.
+constexpr Duration kResetDelay = 8s;
+constexpr Duration kUrgencyDuration = 3s;
+
+}  // namespace
+
+struct EtcdSupervisor::State {
+  void run_supervisor(std::function<void(bool)> report_member_state) {
+    EtcdAdmin admin(config.tls);
+    LocalMember member(config, *directory, admin, std::move(report_member_state));
+    std::unique_lock lock(mutex);
+    while (!is_stopping) {
+      lock.unlock();
+      const bool is_steady = run_round(member, admin);
+      lock.lock();
+      condition.wait_for(lock, is_steady ? kSteadyInterval : kTransitionInterval,
+                         [this] { return is_stopping; });
+    }
+  }
+
+  /// Returns whether nothing is about to change.
+  bool run_round(LocalMember& member, EtcdAdmin& admin) {
+    directory->update_own_report([this](Report& report) {
+      report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
+    });
+    member.refresh_report();
+    const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
+    const uint64_t epoch = directory->get_membership().epoch();
+    if (is_member_corrupt) member.replace_corrupt_data(reports);
+    record_assessment(epoch, member.try_start(reports));
+    const auto has_more_changes = replacer->reconcile_members(admin);
+    if (!has_more_changes) {
+      log_info("cannot change the etcd members yet: {}", has_more_changes.get_error().message);
+    }
+    const Report own_report = directory->get_own_report();
+    has_seen_leader = own_report.has_leader() || std::ranges::any_of(reports, &Report::has_leader);
+    const bool is_standby = !find_member(own_report.membership(), config.supervisor_address);
+    return is_standby || needs_reset() ||
+           (own_report.has_leader() && has_more_changes && !*has_more_changes);
+  }
+
+  /// Only the time between two rounds that both found too few logs counts towards a reset: a round
+  /// that is late, behind a slow disk or a pause, says nothing about the peers.
+  void record_assessment(uint64_t epoch, bool can_form_quorum) {
+    const TimePoint now = directory->get_time();
+    if (can_form_quorum || epoch != assessed_epoch) log_shortage_start_time.reset();
+    if (!can_form_quorum && !log_shortage_start_time) log_shortage_start_time = now;
+    is_reset_due = now - log_shortage_start_time.value_or(now) > kResetDelay;
+    assessed_epoch = epoch;
+  }
+
+  /// False from the moment that another coordinator's reset is heard of.
+  bool needs_reset() const {
+    return directory->get_membership().epoch() == assessed_epoch && is_reset_due;
+  }
+
+  EtcdConfig config;
+  std::unique_ptr<PeerDirectory> directory;
+  std::unique_ptr<VoterReplacer> replacer;
+  /// Without a leader, a standby may hold a newer membership than any member that answers.
+  bool has_seen_leader = false;
+  std::optional<TimePoint> log_shortage_start_time;
+  std::atomic<bool> is_reset_due = false;
+  std::atomic<uint64_t> assessed_epoch = 0;
+  std::atomic<TimePoint> urgency_deadline;
+  std::atomic<bool> is_member_corrupt = false;
+
+  std::mutex mutex;
+  std::condition_variable condition;
+  bool is_stopping = false;
+  std::thread thread;
+};
+
+Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
+    EtcdConfig config, std::function<void(bool)> report_member_state) {
+  FIDELIS_TRY(fidelis::create_directories(config.data_directory));
+  auto state = std::make_unique<State>();
+  state->config = std::move(config);
+  state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
+  state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
+  state->thread = std::thread(&State::run_supervisor, state.get(), std::move(report_member_state));
+  return std::unique_ptr<EtcdSupervisor>(new EtcdSupervisor(std::move(state)));
+}
+
+EtcdSupervisor::EtcdSupervisor(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+EtcdSupervisor::~EtcdSupervisor() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->is_stopping = true;
+  }
+  state_->condition.notify_one();
+  state_->thread.join();
+}
+
+std::vector<std::string> EtcdSupervisor::get_coordinator_addresses() const {
+  std::vector<std::string> addresses = get_voter_set().coordinator_addresses;
+  std::erase(addresses, "");
+  return addresses;
+}
+
+std::vector<std::string> EtcdSupervisor::get_voter_machines() const {
+  const proto::Membership membership = state_->directory->get_membership();
+  std::vector<std::string> machines;
+  for (const auto& member : membership.members()) {
+    const std::string& machine = member.candidate().machine();
+    if (!member.is_learner() && !machine.empty()) machines.push_back(machine);
+  }
+  return machines;
+}
+
+VoterSet EtcdSupervisor::get_voter_set() const { return state_->directory->get_voter_set(); }
+
+uint64_t EtcdSupervisor::get_cold_start_id() const {
+  return state_->directory->get_own_report().cold_start_id();
+}
+
+bool EtcdSupervisor::needs_reset() const { return state_->needs_reset(); }
+
+Status EtcdSupervisor::reset_etcd_cluster() {
+  std::vector<Report> reports = state_->directory->probe_peers(true);
+  reports.push_back(state_->directory->get_own_report());
+  if (!needs_reset() || std::ranges::any_of(reports, &Report::has_leader)) {
+    return make_error(ErrorCode::kUnavailable, "etcd has a quorum or is forming one");
+  }
+  if (std::ssize(reports) < kQuorumCount) {
+    return make_error(ErrorCode::kUnavailable, "too few coordinators run: required={} actual={}",
+                      kQuorumCount, reports.size());
+  }
+  const proto::Membership former = reports.back().membership();
+  std::ranges::partition(reports, [&](const Report& report) {
+    return find_member(former, report.candidate().supervisor_address()) != nullptr;
+  });
+  reports.resize(std::min<size_t>(reports.size(), kVoterCount));
+  proto::Membership membership;
+  // The random half orders two concurrent resets.
+  membership.set_epoch((((former.epoch() >> 32) + 1) << 32) | (generate_random_id() >> 32));
+  for (const Report& report : reports) {
+    *membership.add_members()->mutable_candidate() = report.candidate();
+  }
+  log_warning("starting an empty etcd cluster: epoch={:016x}", membership.epoch());
+  state_->directory->offer_membership(membership);
+  state_->directory->probe_peers(true);
+  return {};
+}
+
+void EtcdSupervisor::report_corrupt_member() { state_->is_member_corrupt = true; }
+
+void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
+  state_->replacer->set_drained_machines(std::move(machines));
+}
+
+bool EtcdSupervisor::expedite_replacements() {
+  if (!state_->replacer->has_pending_replacement()) return true;
+  state_->urgency_deadline = Clock::now() + kUrgencyDuration;
+  return false;
+}
+
+int EtcdSupervisor::count_healthy_voters() const {
+  return state_->replacer->count_healthy_voters();
+}
+
+}  // namespace fidelis

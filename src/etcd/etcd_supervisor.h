@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "catalog/revision_quorum.h"
+#include "etcd/etcd_config.h"
+
+namespace fidelis {
+
+/// Runs this machine's etcd member as a child process, starts it only when an old or empty disk
+/// cannot lose a key, and replaces dead or drained voters with standby machines. Supervisors talk
+/// to each other on a port of their own. Thread-safe.
+class EtcdSupervisor {
+ public:
+  /// Returns at once: etcd starts in the background. `report_member_state` is called on the
+  /// supervisor's thread with true after the local member starts, and with false after it ends.
+  static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(
+      EtcdConfig config, std::function<void(bool is_running)> report_member_state);
+  /// Ends etcd. It also ends when this process is killed.
+  ~EtcdSupervisor();
+
+  /// The `advertise_address` of each voter's coordinator.
+  std::vector<std::string> get_coordinator_addresses() const;
+  std::vector<std::string> get_voter_machines() const;
+  VoterSet get_voter_set() const;
+
+  /// Changes when a member is started without a running quorum, the first start included; all
+  /// supervisors converge on one value. The catalog may then lack acknowledged keys, and must be
+  /// compared with the commit records.
+  uint64_t get_cold_start_id() const;
+
+  /// Whether so many voters are absent or empty that no quorum has formed for several seconds.
+  /// When all of them are empty, an empty cluster forms by itself.
+  bool needs_reset() const;
+  /// Starts an empty etcd cluster on live machines, and keeps the former data on disk. Returns
+  /// before it is ready. Errors: kUnavailable unless needs_reset(), or with too few live
+  /// machines.
+  Status reset_etcd_cluster();
+
+  /// Has the local member's data deleted and copied from the others, once they are a quorum. This
+  /// happens once per process, since the others may hold the same damage.
+  void report_corrupt_member();
+
+  /// Voters among `machines` are replaced, and standbys among them are not promoted.
+  void set_drained_machines(std::set<std::string> machines);
+
+  /// Returns true when every voter is healthy and not drained, or no standby can replace one.
+  /// Otherwise shortens the replacement timeout for the next few seconds. Blocks for up to a
+  /// second.
+  bool expedite_replacements();
+
+  /// The voters that follow a leader, as far as this supervisor has heard.
+  int count_healthy_voters() const;
+
+ private:
+  struct State;
+  explicit EtcdSupervisor(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace fidelis

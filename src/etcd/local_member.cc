@@ -1,0 +1,238 @@
+#include "etcd/local_member.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/random.h"
+
+namespace fidelis {
+namespace {
+
+using Report = proto::SupervisorReport;
+
+/// After a power cut machines boot at different speeds, and each absent one is a risk.
+constexpr Duration kAbsenceGracePeriod = 3s;
+/// After this many, the data directory is taken to be damaged.
+constexpr int kMaxFailedStartCount = 3;
+
+Duration get_restart_delay(int failed_start_count) {
+  return failed_start_count == 0 ? 0ms : 250ms * (1 << std::min(failed_start_count - 1, 7));
+}
+
+/// Returns the reports that describe members of `membership`.
+std::vector<Report> select_member_reports(const proto::Membership& membership,
+                                          std::vector<Report> reports) {
+  std::erase_if(reports, [&](const Report& report) {
+    return report.membership().epoch() != membership.epoch() ||
+           find_member(membership, report.candidate().supervisor_address()) == nullptr;
+  });
+  return reports;
+}
+
+}  // namespace
+
+LocalMember::LocalMember(const EtcdConfig& config, PeerDirectory& directory, EtcdAdmin& admin,
+                         std::function<void(bool)> report_state)
+    : config_(config),
+      directory_(directory),
+      admin_(admin),
+      report_state_(std::move(report_state)),
+      epoch_(directory.get_membership().epoch()),
+      wal_(read_wal_summary(get_etcd_directory(config, epoch_))) {
+  std::error_code error;
+  std::filesystem::remove(config.data_directory / "etcd.pid", error);
+}
+
+LocalMember::~LocalMember() {
+  if (process_) report_state_(false);
+}
+
+void LocalMember::refresh_report() {
+  const proto::Membership membership = directory_.get_membership();
+  const proto::EtcdMember* member = find_member(membership, config_.supervisor_address);
+  if (membership.epoch() != epoch_ || (process_ && (!member || process_->has_exited()))) {
+    epoch_ = membership.epoch();
+    stop_process();
+  }
+  MemberStatus status;
+  // A member accepts connections before its first quorum, but does not answer on them.
+  const auto running_count = std::ranges::count_if(
+      directory_.list_peers(), [](const auto& peer) { return peer.second.report.is_running(); });
+  if (process_ && running_count >= kQuorumCount) {
+    if (const auto answer = admin_.get_status(config_.client_address)) status = *answer;
+  }
+  if (status.leader_id != 0) {
+    wal_.last_term = std::max(wal_.last_term, kBootstrapTerm + 1);
+    if (!leader_time_) leader_time_ = Clock::now();
+    if (Clock::now() - *leader_time_ > 1s) failed_start_count_ = 0;
+  }
+  const bool has_data = member != nullptr && has_log_entries(*member);
+  directory_.update_own_report([&](Report& report) {
+    if (report.membership().epoch() != epoch_) return;
+    report.set_is_running(process_ != nullptr);
+    report.set_has_leader(status.leader_id != 0);
+    report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
+    report.set_has_data(has_data);
+    report.set_last_term(has_data ? wal_.last_term : 0);
+    report.set_last_index(has_data ? wal_.last_index : 0);
+  });
+}
+
+bool LocalMember::has_log_entries(const proto::EtcdMember& member) const {
+  std::error_code error;
+  if (process_ && wal_.member_id == 0) {
+    // A member of a new cluster creates its log with the initial members in it.
+    return exists(get_etcd_directory(config_, epoch_) / "member/wal", error);
+  }
+  // A machine that was replaced and later promoted again may hold its former member's log.
+  return wal_.last_term != 0 &&
+         (process_ || member.member_id() == 0 || member.member_id() == wal_.member_id);
+}
+
+bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
+  const Report own_report = directory_.get_own_report();
+  const proto::Membership& membership = own_report.membership();
+  if (membership.epoch() != epoch_) return true;
+  std::vector<Report> reports = peer_reports;
+  reports.push_back(own_report);
+  reports = select_member_reports(membership, std::move(reports));
+  const auto leader = std::ranges::find_if(reports, &Report::is_leader);
+  const bool has_leader = std::ranges::any_of(reports, &Report::has_leader);
+  const bool is_member = find_member(membership, config_.supervisor_address) != nullptr;
+  const Duration stop_duration = Clock::now() - change_time_;
+  const StartDecision decision =
+      has_leader ? StartDecision::kWait
+                 : decide_start(own_report, reports, stop_duration > kAbsenceGracePeriod);
+
+  Status status;
+  if (!is_member) {
+    if (leader != reports.end() && wal_.member_id != 0) delete_data("it is no longer a member");
+  } else if (!process_ && stop_duration >= get_restart_delay(failed_start_count_)) {
+    if (leader != reports.end()) {
+      status = rejoin_cluster(*leader, reports);
+    } else if (decision == StartDecision::kBootstrap || decision == StartDecision::kColdStart) {
+      status = start_without_quorum(reports, decision == StartDecision::kBootstrap);
+    }
+  }
+  if (!status) log_info("the etcd member cannot start yet: {}", status.get_error().message);
+  return decision != StartDecision::kTooFewLogs;
+}
+
+void LocalMember::replace_corrupt_data(const std::vector<Report>& peer_reports) {
+  if (data_state_ != DataState::kTrusted ||
+      std::ranges::count_if(peer_reports, &Report::has_leader) < kQuorumCount) {
+    return;
+  }
+  data_state_ = DataState::kCorrupt;
+  stop_process();
+}
+
+Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Report>& reports) {
+  const Barrier barrier = FIDELIS_TRY(fence_former_state(leader, reports));
+  const auto listed_members = FIDELIS_TRY(admin_.list_members(leader.candidate().client_address()));
+  const auto own_member =
+      std::ranges::find(listed_members, config_.peer_address, &ListedMember::peer_address);
+  if (own_member == listed_members.end()) {
+    return make_error(ErrorCode::kUnavailable, "etcd does not list peer_address={}",
+                      config_.peer_address);
+  }
+  if (wal_.member_id != own_member->member_id || wal_.cluster_id != barrier.cluster_id) {
+    delete_data("it belongs to another member or has no readable log");
+  } else if (std::ranges::count(leader.consistent_members(), config_.supervisor_address) == 0) {
+    // The quorum may have reused a term that this log holds, and Raft would not see the conflict.
+    delete_data("the others restarted without it");
+  } else if (failed_start_count_ >= kMaxFailedStartCount) {
+    delete_data("etcd keeps exiting");
+  } else if (data_state_ == DataState::kCorrupt) {
+    delete_data("its database is corrupt");
+  }
+  if (wal_.member_id == 0) {
+    FIDELIS_TRY(create_empty_wal(get_etcd_directory(config_, epoch_), barrier.cluster_id,
+                                 own_member->member_id));
+    wal_ = {.member_id = own_member->member_id, .cluster_id = barrier.cluster_id};
+  }
+  log_info("starting the etcd member beside a running quorum: term={} last_index={}", barrier.term,
+           wal_.last_index);
+  return start_process({});
+}
+
+/// A barrier that commits without this member puts every acknowledged entry on a quorum of the
+/// others, so its vote cannot elect a leader that lacks one. A new term makes the leader forget
+/// how much of the log it believes this member to hold; etcd panics when that is too much.
+Result<Barrier> LocalMember::fence_former_state(const Report& leader,
+                                                const std::vector<Report>& reports) {
+  const std::string& leader_address = leader.candidate().client_address();
+  Barrier barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
+  if (!barrier_term_) barrier_term_ = barrier.term;
+  if (barrier.term > *barrier_term_) return barrier;
+  std::vector<uint64_t> successor_ids;
+  for (const Report& report : reports) {
+    const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
+    if (report.has_leader() && !report.is_leader() && member != nullptr && !member->is_learner() &&
+        member->member_id() != 0) {
+      successor_ids.push_back(member->member_id());
+    }
+  }
+  if (!successor_ids.empty()) {
+    // Members that return together begin with the same successor, and share one transfer.
+    FIDELIS_TRY(admin_.move_leader(leader_address,
+                                   successor_ids[transfer_count_++ % successor_ids.size()]));
+    barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
+  }
+  if (barrier.term > *barrier_term_) return barrier;
+  return make_error(ErrorCode::kUnavailable, "the leader has not changed since term={}",
+                    *barrier_term_);
+}
+
+Status LocalMember::start_without_quorum(const std::vector<Report>& reports, bool is_new_cluster) {
+  if (!directory_.get_own_report().has_data()) delete_data("it belongs to another member");
+  directory_.update_own_report([&](Report& own_report) {
+    own_report.set_cold_start_id(own_report.cold_start_id() + 1 + (generate_random_id() >> 24));
+    own_report.clear_consistent_members();
+    for (const Report& report : reports) {
+      own_report.add_consistent_members(report.candidate().supervisor_address());
+    }
+  });
+  // Coordinators that kept running must know before their catalog can reach the new quorum.
+  directory_.probe_peers(false);
+  log_info("starting the etcd member without a quorum: last_term={} last_index={} answers={}",
+           wal_.last_term, wal_.last_index, reports.size());
+  std::vector<proto::Candidate> initial_members;
+  for (const Report& report : reports) initial_members.push_back(report.candidate());
+  return start_process(is_new_cluster ? initial_members : std::vector<proto::Candidate>());
+}
+
+Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_members) {
+  ++failed_start_count_;
+  change_time_ = Clock::now();
+  barrier_term_.reset();
+  process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members));
+  directory_.update_own_report([](Report& report) { report.set_is_running(true); });
+  report_state_(true);
+  return {};
+}
+
+void LocalMember::stop_process() {
+  if (process_) {
+    log_warning("the etcd member {}", process_->has_exited() ? "has exited" : "is being stopped");
+    report_state_(false);
+    process_.reset();
+  }
+  wal_ = read_wal_summary(get_etcd_directory(config_, epoch_));
+  change_time_ = Clock::now();
+  barrier_term_.reset();
+  leader_time_.reset();
+}
+
+void LocalMember::delete_data(std::string_view reason) {
+  const auto directory = get_etcd_directory(config_, epoch_);
+  std::error_code error;
+  if (std::filesystem::remove_all(directory / "member", error) != 0) {
+    log_warning("deleted {} because {}", (directory / "member").string(), reason);
+  }
+  std::filesystem::remove(directory, error);
+  wal_ = {};
+  if (data_state_ == DataState::kCorrupt) data_state_ = DataState::kReplaced;
+}
+
+}  // namespace fidelis

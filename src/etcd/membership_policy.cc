@@ -1,0 +1,97 @@
+#include "etcd/membership_policy.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+#include "etcd/etcd_config.h"
+
+namespace fidelis {
+namespace {
+
+using Report = proto::SupervisorReport;
+
+auto get_rank(const Report& report) {
+  return std::tuple(report.last_term(), report.last_index(), report.candidate().peer_address());
+}
+
+/// A new etcd member asks its peers, in the order of their URLs, whether it has run before, and
+/// waits a second for each that is itself still asking. So the first in that order starts alone.
+StartDecision decide_bootstrap(const Report& own_report, const std::vector<Report>& reports) {
+  const Report& first_report = *std::ranges::min_element(
+      reports, {}, [](const Report& report) { return report.candidate().peer_address(); });
+  const bool is_first =
+      first_report.candidate().peer_address() == own_report.candidate().peer_address();
+  return is_first || first_report.has_data() ? StartDecision::kBootstrap : StartDecision::kWait;
+}
+
+}  // namespace
+
+StartDecision decide_start(const Report& own_report, const std::vector<Report>& reports,
+                           bool is_grace_period_over) {
+  const int member_count = own_report.membership().members_size();
+  const bool is_complete = std::ssize(reports) == member_count;
+  if (is_complete && std::ranges::all_of(reports, [](const Report& report) {
+        return report.last_term() <= kBootstrapTerm;
+      })) {
+    return decide_bootstrap(own_report, reports);
+  }
+  if (std::ranges::count_if(reports, &Report::has_data) < kQuorumCount) {
+    return StartDecision::kTooFewLogs;
+  }
+  if (!own_report.has_data() || !(is_complete || is_grace_period_over)) return StartDecision::kWait;
+  // With no more than a quorum running, a leader needs every vote, so it has the longest log.
+  const auto preceding_count = std::ranges::count_if(reports, [&](const Report& report) {
+    return report.is_running() || get_rank(report) > get_rank(own_report);
+  });
+  return preceding_count <= member_count / 2 ? StartDecision::kColdStart : StartDecision::kWait;
+}
+
+std::optional<MembershipChange> plan_membership_change(
+    const std::vector<MemberHealth>& members, const std::vector<proto::Candidate>& standbys) {
+  using Kind = MembershipChange::Kind;
+  const auto learner = std::ranges::find_if(
+      members, [](const MemberHealth& health) { return health.member.is_learner(); });
+  if (learner != members.end()) {
+    if (learner->needs_replacement) return MembershipChange{Kind::kRemoveMember, learner->member};
+    if (learner->is_healthy) return MembershipChange{Kind::kPromoteLearner, learner->member};
+    return std::nullopt;
+  }
+  const auto get_usefulness = [](const MemberHealth& health) {
+    return std::tuple(health.is_healthy, !health.needs_replacement, health.is_leader);
+  };
+  if (std::ssize(members) > kVoterCount) {
+    const MemberHealth& least_useful = *std::ranges::min_element(members, {}, get_usefulness);
+    if (!least_useful.is_leader) return MembershipChange{Kind::kRemoveMember, least_useful.member};
+    return MembershipChange{Kind::kMoveLeader,
+                            std::ranges::max_element(members, {}, get_usefulness)->member};
+  }
+  const bool needs_voter = std::ssize(members) < kVoterCount ||
+                           std::ranges::any_of(members, &MemberHealth::needs_replacement);
+  if (!needs_voter || standbys.empty()) return std::nullopt;
+  MembershipChange change{Kind::kAddLearner};
+  *change.member.mutable_candidate() = standbys.front();
+  return change;
+}
+
+void merge_cold_start(const Report& source, Report& target) {
+  if (source.cold_start_id() < target.cold_start_id()) return;
+  std::set<std::string> members(source.consistent_members().begin(),
+                                source.consistent_members().end());
+  if (source.has_leader()) members.insert(source.candidate().supervisor_address());
+  if (source.cold_start_id() == target.cold_start_id()) {
+    members.insert(target.consistent_members().begin(), target.consistent_members().end());
+  }
+  target.set_cold_start_id(source.cold_start_id());
+  target.mutable_consistent_members()->Assign(members.begin(), members.end());
+}
+
+const proto::EtcdMember* find_member(const proto::Membership& membership,
+                                     const std::string& supervisor_address) {
+  for (const auto& member : membership.members()) {
+    if (member.candidate().supervisor_address() == supervisor_address) return &member;
+  }
+  return nullptr;
+}
+
+}  // namespace fidelis

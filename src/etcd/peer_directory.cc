@@ -1,0 +1,186 @@
+#include "etcd/peer_directory.h"
+
+#include <set>
+#include <tuple>
+
+#include "base/files.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "etcd/membership_policy.h"
+#include "rpc/host_port.h"
+
+namespace fidelis {
+namespace {
+
+using Report = proto::SupervisorReport;
+
+constexpr Duration kProbeTimeout = 1s;
+constexpr std::string_view kMembershipFileName = "etcd_membership.pb";
+
+/// The bytes break a tie between two leaders; the real one then sees a difference from etcd's
+/// list and publishes a greater version.
+auto get_precedence(const proto::Membership& membership) {
+  return std::tuple(membership.epoch(), membership.version(), membership.SerializeAsString());
+}
+
+}  // namespace
+
+PeerDirectory::PeerDirectory(const EtcdConfig& config) : config_(config) {
+  proto::Candidate& candidate = *own_report_.mutable_candidate();
+  candidate.set_supervisor_address(config.supervisor_address);
+  candidate.set_machine(config.machine);
+  candidate.set_coordinator_address(config.coordinator_address);
+  candidate.set_client_address(config.client_address);
+  candidate.set_peer_address(config.peer_address);
+  proto::Membership& membership = *own_report_.mutable_membership();
+  for (const std::string& address : config.initial_voters) {
+    membership.add_members()->mutable_candidate()->set_supervisor_address(address);
+  }
+  // An absent or damaged file only makes the membership older, and the peers correct that.
+  saved_membership_ = membership.SerializeAsString();
+  const auto content = read_file(config.data_directory / kMembershipFileName);
+  if (proto::Membership saved; content && saved.ParseFromString(*content)) offer_membership(saved);
+}
+
+Result<std::unique_ptr<PeerDirectory>> PeerDirectory::start_directory(const EtcdConfig& config) {
+  std::unique_ptr<PeerDirectory> directory(new PeerDirectory(config));
+  const HostPort listen_address{config.listen_host,
+                                parse_host_port(config.supervisor_address)->port};
+  directory->client_ = FIDELIS_TRY(RpcClient::create_client({.tls = config.tls}));
+  directory->server_ = FIDELIS_TRY(RpcServer::create_server(
+      {.listen_address = listen_address.format_address(), .tls = config.tls}));
+  directory->server_->add_async_method<Report>(
+      Access::kServerOnly, [self = directory.get()](const Report& report, const auto& call) {
+        self->record_report(report);
+        call->send_response(self->get_own_report());
+      });
+  return directory;
+}
+
+PeerDirectory::~PeerDirectory() {
+  if (server_) server_->stop_serving();
+}
+
+std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
+  // Until the first probe the own report has no log position, and would pass for an empty disk.
+  std::call_once(serving_flag_, [this] { server_->start_serving(); });
+  const Report own_report = get_own_report();
+  std::set<std::string> addresses;
+  for (const auto& member : own_report.membership().members()) {
+    addresses.insert(member.candidate().supervisor_address());
+  }
+  if (includes_standbys) {
+    addresses.insert(config_.initial_voters.begin(), config_.initial_voters.end());
+    addresses.insert(config_.standbys.begin(), config_.standbys.end());
+    for (const auto& [address, peer] : list_peers()) addresses.insert(address);
+  }
+  addresses.erase(config_.supervisor_address);
+  std::map<std::string, std::future<Result<Reply<Report>>>> calls;
+  for (const std::string& address : addresses) {
+    calls[address] = client_->submit_call<Report>(address, own_report, {.timeout = kProbeTimeout});
+  }
+  std::vector<Report> reports;
+  for (auto& [address, call] : calls) {
+    if (auto reply = call.get()) {
+      record_report(reply->message);
+      reports.push_back(std::move(reply->message));
+    } else {
+      record_silence(address);
+    }
+  }
+  save_membership();
+  return reports;
+}
+
+Report PeerDirectory::get_own_report() const {
+  const std::lock_guard lock(mutex_);
+  return own_report_;
+}
+
+VoterSet PeerDirectory::get_voter_set() const {
+  const std::lock_guard lock(mutex_);
+  VoterSet voters{.id = mix_bits(own_report_.cold_start_id()) ^ membership_hash_};
+  for (const auto& member : own_report_.membership().members()) {
+    if (member.is_learner()) continue;
+    voters.coordinator_addresses.push_back(member.candidate().coordinator_address());
+  }
+  return voters;
+}
+
+bool PeerDirectory::is_membership_adopted() const {
+  const size_t quorum_count = get_voter_set().get_quorum_count();
+  const std::lock_guard lock(mutex_);
+  const auto precedence = get_precedence(own_report_.membership());
+  const auto has_adopted = [&](const proto::EtcdMember& member) {
+    const auto peer = peers_.find(member.candidate().supervisor_address());
+    return !member.is_learner() && peer != peers_.end() &&
+           get_precedence(peer->second.report.membership()) == precedence;
+  };
+  return std::cmp_greater_equal(
+      std::ranges::count_if(own_report_.membership().members(), has_adopted), quorum_count);
+}
+
+void PeerDirectory::update_own_report(const std::function<void(Report&)>& update) {
+  {
+    const std::lock_guard lock(mutex_);
+    update(own_report_);
+  }
+  record_report(get_own_report());
+}
+
+void PeerDirectory::offer_membership(const proto::Membership& membership) {
+  const std::lock_guard lock(mutex_);
+  if (membership.members().empty() ||
+      get_precedence(membership) <= get_precedence(own_report_.membership())) {
+    return;
+  }
+  if (membership.epoch() != own_report_.membership().epoch()) {
+    // What the report says about the local member belongs to the former etcd cluster.
+    own_report_.set_is_running(false);
+    own_report_.set_has_leader(false);
+    own_report_.set_is_leader(false);
+    own_report_.set_has_data(false);
+    own_report_.set_last_term(0);
+    own_report_.set_last_index(0);
+  }
+  *own_report_.mutable_membership() = membership;
+  membership_hash_ = std::hash<std::string>()(membership.SerializeAsString());
+}
+
+std::map<std::string, PeerState> PeerDirectory::list_peers() const {
+  const std::lock_guard lock(mutex_);
+  return peers_;
+}
+
+void PeerDirectory::record_report(const Report& report) {
+  offer_membership(report.membership());
+  const std::lock_guard lock(mutex_);
+  merge_cold_start(report, own_report_);
+  PeerState& peer = peers_[report.candidate().supervisor_address()];
+  peer.report = report;
+  peer.report_time = get_time();
+  if (report.has_leader()) peer.healthy_time = peer.report_time;
+  if (!find_member(own_report_.membership(), report.candidate().supervisor_address())) {
+    peer.standby_time = peer.report_time;
+  }
+}
+
+void PeerDirectory::record_silence(const std::string& address) {
+  const std::lock_guard lock(mutex_);
+  const auto peer = peers_.find(address);
+  if (peer == peers_.end()) return;
+  peer->second.report.set_has_leader(false);
+  peer->second.report.set_is_leader(false);
+}
+
+void PeerDirectory::save_membership() {
+  const std::lock_guard lock(file_mutex_);
+  std::string content = get_membership().SerializeAsString();
+  if (content == saved_membership_) return;
+  const Status status =
+      write_file_atomically(config_.data_directory / kMembershipFileName, content);
+  if (!status) log_warning("cannot save the etcd membership: {}", status.get_error().message);
+  saved_membership_ = std::move(content);
+}
+
+}  // namespace fidelis

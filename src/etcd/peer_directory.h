@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/running_clock.h"
+#include "catalog/revision_quorum.h"
+#include "etcd/etcd_config.h"
+#include "proto/membership.pb.h"
+#include "rpc/rpc_client.h"
+#include "rpc/rpc_server.h"
+
+namespace fidelis {
+
+/// The times are those of PeerDirectory::get_time().
+struct PeerState {
+  proto::SupervisorReport report;
+  TimePoint report_time;
+  /// When it last reported a leader.
+  TimePoint healthy_time;
+  /// When it last reported without being a member.
+  TimePoint standby_time;
+};
+
+/// Exchanges reports with the other supervisors, and keeps the newest membership among them in
+/// memory and on disk. Thread-safe.
+class PeerDirectory {
+ public:
+  /// `config` must outlive the directory.
+  static Result<std::unique_ptr<PeerDirectory>> start_directory(const EtcdConfig& config);
+  ~PeerDirectory();
+
+  /// Sends the own report to the members, or to every known candidate, and returns the answers
+  /// that arrive within a second. Saves a changed membership. Peers are answered from the first
+  /// call on.
+  std::vector<proto::SupervisorReport> probe_peers(bool includes_standbys);
+
+  proto::SupervisorReport get_own_report() const;
+  proto::Membership get_membership() const { return get_own_report().membership(); }
+  VoterSet get_voter_set() const;
+  /// Whether a majority of the voters has reported the current membership.
+  bool is_membership_adopted() const;
+  /// `update` runs under a lock, and must not change the membership.
+  void update_own_report(const std::function<void(proto::SupervisorReport&)>& update);
+  /// Does nothing unless `membership` is newer than the current one.
+  void offer_membership(const proto::Membership& membership);
+
+  /// Every supervisor that has been heard from, this one included, by supervisor address.
+  std::map<std::string, PeerState> list_peers() const;
+  /// Excludes stalls of this process, during which it cannot hear from a peer.
+  TimePoint get_time() const { return clock_.get_time(); }
+
+ private:
+  explicit PeerDirectory(const EtcdConfig& config);
+  void record_report(const proto::SupervisorReport& report);
+  void record_silence(const std::string& address);
+  void save_membership();
+
+  const EtcdConfig& config_;
+  RunningClock clock_;
+  mutable std::mutex mutex_;
+  proto::SupervisorReport own_report_;
+  /// Zero for the initial membership.
+  uint64_t membership_hash_ = 0;
+  std::map<std::string, PeerState> peers_;
+  std::once_flag serving_flag_;
+  std::mutex file_mutex_;
+  std::string saved_membership_;
+  std::unique_ptr<RpcClient> client_;
+  std::unique_ptr<RpcServer> server_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,173 @@
+#include "etcd/voter_replacer.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace fidelis {
+namespace {
+
+/// Supervisors exchange reports every second, or every two while a peer is silent.
+constexpr Duration kReportLifetime = 3s;
+/// A learner may have to fetch a snapshot of several gigabytes.
+constexpr Duration kLearnerTimeout = 10min;
+
+}  // namespace
+
+Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
+  const proto::SupervisorReport own_report = directory_.get_own_report();
+  if (!own_report.has_leader()) {
+    const std::lock_guard lock(mutex_);
+    observation_start_ = directory_.get_time();
+  }
+  if (!own_report.is_leader()) {
+    FIDELIS_TRY(adopt_unsupervised_leadership(admin));
+    return false;
+  }
+  FIDELIS_TRY(publish_members(admin));
+  const Assessment assessment = assess_candidates();
+  const auto change = plan_membership_change(assessment.members, assessment.standbys);
+  if (!change) return std::ssize(assessment.members) > kVoterCount;
+  // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
+  if (!directory_.is_membership_adopted()) return true;
+  FIDELIS_TRY(apply_change(admin, *change));
+  FIDELIS_TRY(publish_members(admin));
+  return true;
+}
+
+void VoterReplacer::set_drained_machines(std::set<std::string> machines) {
+  const std::lock_guard lock(mutex_);
+  drained_machines_ = std::move(machines);
+}
+
+/// Members rejoin and are replaced only through the leader's supervisor, which may be paused or
+/// cut off while its member leads. The first healthy voter then takes the leadership.
+Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
+  const std::vector<MemberHealth> members = assess_candidates().members;
+  const auto successor = std::ranges::find_if(members, [](const MemberHealth& health) {
+    return health.is_healthy && !health.member.is_learner();
+  });
+  if (successor == members.end() || std::ranges::any_of(members, &MemberHealth::is_leader) ||
+      successor->member.candidate().supervisor_address() != config_.supervisor_address) {
+    supervised_time_ = directory_.get_time();
+  }
+  if (is_recent(supervised_time_)) return {};
+  const MemberStatus status = FIDELIS_TRY(admin.get_status(config_.client_address));
+  for (const MemberHealth& health : members) {
+    if (status.leader_id == 0 || health.member.member_id() != status.leader_id) continue;
+    log_info("taking the etcd leadership from machine={}", health.member.candidate().machine());
+    return admin.move_leader(health.member.candidate().client_address(), status.member_id);
+  }
+  return {};
+}
+
+bool VoterReplacer::has_pending_replacement() const {
+  // A voter that died a moment ago still looks healthy in its last report.
+  if (!assess_candidates().standbys.empty()) directory_.probe_peers(false);
+  Assessment assessment = assess_candidates();
+  for (MemberHealth& health : assessment.members) health.needs_replacement |= !health.is_healthy;
+  return std::ssize(assessment.members) > kVoterCount ||
+         plan_membership_change(assessment.members, assessment.standbys).has_value();
+}
+
+int VoterReplacer::count_healthy_voters() const {
+  return static_cast<int>(std::ranges::count_if(
+      assess_candidates().members,
+      [](const auto& health) { return health.is_healthy && !health.member.is_learner(); }));
+}
+
+bool VoterReplacer::is_recent(TimePoint time) const {
+  return directory_.get_time() - time < kReportLifetime;
+}
+
+VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
+  const proto::Membership membership = directory_.get_membership();
+  auto peers = directory_.list_peers();
+  const std::lock_guard lock(mutex_);
+  Assessment assessment;
+  Duration timeout = config_.replacement_timeout;
+  for (const auto& [address, peer] : peers) {
+    if (!is_recent(peer.report_time)) continue;
+    if (peer.report.is_replacement_urgent()) timeout = std::min(timeout, kReportLifetime);
+    if (find_member(membership, address) == nullptr &&
+        !drained_machines_.contains(peer.report.candidate().machine())) {
+      assessment.standbys.push_back(peer.report.candidate());
+    }
+  }
+  for (const auto& member : membership.members()) {
+    const PeerState& peer = peers[member.candidate().supervisor_address()];
+    const bool is_reachable = is_recent(peer.report_time);
+    const Duration unhealthy_duration =
+        directory_.get_time() - std::max(peer.healthy_time, observation_start_);
+    const bool is_healthy = is_reachable && peer.report.has_leader();
+    const bool has_timed_out =
+        member.is_learner()
+            ? !is_reachable ||
+                  directory_.get_time() - std::max(peer.standby_time, observation_start_) >
+                      kLearnerTimeout
+            : unhealthy_duration > timeout;
+    assessment.members.push_back(
+        {.member = member,
+         .is_leader = is_healthy && peer.report.is_leader(),
+         .is_healthy = is_healthy,
+         .needs_replacement = (!is_healthy && has_timed_out) ||
+                              drained_machines_.contains(member.candidate().machine())});
+  }
+  return assessment;
+}
+
+Status VoterReplacer::publish_members(EtcdAdmin& admin) {
+  const std::string published = directory_.get_membership().SerializeAsString();
+  if (FIDELIS_TRY(read_membership(admin)).SerializeAsString() == published) return {};
+  // A deposed leader must not publish its outdated list.
+  FIDELIS_TRY(admin.commit_barrier(config_.client_address));
+  proto::Membership membership = FIDELIS_TRY(read_membership(admin));
+  membership.set_version(membership.version() + 1);
+  directory_.offer_membership(membership);
+  return {};
+}
+
+/// Returns etcd's member list under the current epoch and version.
+Result<proto::Membership> VoterReplacer::read_membership(EtcdAdmin& admin) const {
+  const proto::SupervisorReport own_report = directory_.get_own_report();
+  if (!own_report.is_leader()) return make_error(ErrorCode::kUnavailable, "no longer the leader");
+  proto::Membership membership = own_report.membership();
+  std::map<std::string, proto::Candidate> candidates;
+  for (const auto& member : membership.members()) {
+    candidates[member.candidate().peer_address()] = member.candidate();
+  }
+  for (const auto& [address, peer] : directory_.list_peers()) {
+    candidates[peer.report.candidate().peer_address()] = peer.report.candidate();
+  }
+  membership.clear_members();
+  for (const ListedMember& listed : FIDELIS_TRY(admin.list_members(config_.client_address))) {
+    proto::EtcdMember& member = *membership.add_members();
+    *member.mutable_candidate() = candidates[listed.peer_address];
+    member.mutable_candidate()->set_peer_address(listed.peer_address);
+    member.set_member_id(listed.member_id);
+    member.set_is_learner(listed.is_learner);
+  }
+  return membership;
+}
+
+Status VoterReplacer::apply_change(EtcdAdmin& admin, const MembershipChange& change) const {
+  const std::string& address = config_.client_address;
+  const proto::Candidate& candidate = change.member.candidate();
+  switch (change.kind) {
+    case MembershipChange::Kind::kAddLearner:
+      log_info("adding an etcd learner: machine={}", candidate.machine());
+      return admin.add_learner(address, candidate.peer_address());
+    case MembershipChange::Kind::kPromoteLearner:
+      log_info("promoting the etcd learner: machine={}", candidate.machine());
+      return admin.promote_learner(address, change.member.member_id());
+    case MembershipChange::Kind::kRemoveMember:
+      log_info("removing an etcd member: machine={}", candidate.machine());
+      return admin.remove_member(address, change.member.member_id());
+    case MembershipChange::Kind::kMoveLeader:
+      log_info("moving the etcd leader: machine={}", candidate.machine());
+      return admin.move_leader(address, change.member.member_id());
+  }
+  return {};
+}
+
+}  // namespace fidelis

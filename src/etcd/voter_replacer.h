@@ -1,0 +1,50 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+
+#include "etcd/etcd_admin.h"
+#include "etcd/membership_policy.h"
+#include "etcd/peer_directory.h"
+
+namespace fidelis {
+
+/// Beside etcd's leader, publishes the member list and replaces dead or drained voters.
+class VoterReplacer {
+ public:
+  VoterReplacer(const EtcdConfig& config, PeerDirectory& directory)
+      : config_(config), directory_(directory) {}
+
+  /// Takes at most one step, and returns whether more are due. Call on one thread, after a probe.
+  Result<bool> reconcile_members(EtcdAdmin& admin);
+
+  // The remaining methods are thread-safe.
+  void set_drained_machines(std::set<std::string> machines);
+  /// Whether a step is due, or will be once an unhealthy voter times out. Probes the members.
+  bool has_pending_replacement() const;
+  int count_healthy_voters() const;
+
+ private:
+  struct Assessment {
+    std::vector<MemberHealth> members;
+    std::vector<proto::Candidate> standbys;
+  };
+
+  bool is_recent(TimePoint time) const;
+  Assessment assess_candidates() const;
+  Status adopt_unsupervised_leadership(EtcdAdmin& admin);
+  Status publish_members(EtcdAdmin& admin);
+  Result<proto::Membership> read_membership(EtcdAdmin& admin) const;
+  Status apply_change(EtcdAdmin& admin, const MembershipChange& change) const;
+
+  const EtcdConfig& config_;
+  PeerDirectory& directory_;
+  /// When this supervisor last had no reason to take the leadership.
+  TimePoint supervised_time_ = directory_.get_time();
+  mutable std::mutex mutex_;
+  std::set<std::string> drained_machines_;
+  /// No member counts as unhealthy from before this: an outage of the quorum is not its fault.
+  TimePoint observation_start_ = directory_.get_time();
+};
+
+}  // namespace fidelis

@@ -1,0 +1,52 @@
+#include "executor/event_loop.h"
+
+namespace fidelis {
+
+void EventLoop::post_event(std::function<void()> event) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_closed_) return;
+    events_.push_back(std::move(event));
+  }
+  condition_.notify_one();
+}
+
+void EventLoop::wait_for_event(std::optional<TimePoint> deadline) {
+  std::unique_lock lock(mutex_);
+  const auto has_event = [this] { return !events_.empty(); };
+  if (deadline) {
+    condition_.wait_until(lock, *deadline, has_event);
+  } else {
+    condition_.wait(lock, has_event);
+  }
+}
+
+void EventLoop::run_events() {
+  std::vector<std::function<void()>> events;
+  {
+    const std::lock_guard lock(mutex_);
+    events.swap(events_);
+  }
+  for (const auto& event : events) event();
+}
+
+void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task) {
+  // Bounded, so that a stream of short scans cannot starve a long one.
+  constexpr Duration kMaxDeferral = 500ms;
+  thread_pool.submit_task(
+      [loop = shared_from_this(), task = std::move(task)] {
+        const TimePoint start_time = Clock::now();
+        task();
+        loop->task_ticks_ += (Clock::now() - start_time).count();
+      },
+      std::min(kMaxDeferral, Duration(task_ticks_)));
+}
+
+void EventLoop::close_queue() {
+  std::vector<std::function<void()>> dropped_events;
+  const std::lock_guard lock(mutex_);
+  is_closed_ = true;
+  dropped_events.swap(events_);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,67 @@
+#include "executor/fetch_context.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+/// Every delay that a check applies scales with the typical latency, so the interval does too.
+constexpr Duration kMinCheckInterval = 10ms;
+constexpr Duration kMaxCheckInterval = 100ms;
+constexpr int kChecksPerTypicalLatency = 16;
+
+}  // namespace
+
+FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
+                           const ScanRequest& request, size_t parity_limit_bytes,
+                           ScanStats& scan_stats)
+    : resources(client_resources),
+      loop(std::move(event_loop)),
+      traffic_class(request.traffic_class),
+      stats(scan_stats),
+      fetcher(resources, loop, traffic_class, stats),
+      directory(resources, *loop, fetcher, request, stats),
+      free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
+      next_check_time_(Clock::now() + kMinCheckInterval) {}
+
+void FetchContext::run_events(bool waits_for_event) {
+  fetcher.flush_requests();
+  directory.flush_requests();
+  if (waits_for_event) {
+    loop->wait_for_event(timed_reads_.empty() ? std::nullopt : std::optional(next_check_time_));
+  }
+  loop->run_events();
+  const TimePoint now = Clock::now();
+  if (now < next_check_time_) return;
+  typical_latency_ = resources.hedge_policy.get_typical_latency();
+  next_check_time_ = now + std::clamp(typical_latency_ / kChecksPerTypicalLatency,
+                                      kMinCheckInterval, kMaxCheckInterval);
+  fetcher.check_requests(resources.hedge_policy.get_silence_limit());
+  check_timed_reads(now);
+}
+
+void FetchContext::check_timed_reads(TimePoint now) {
+  for (auto next = timed_reads_.begin(); next != timed_reads_.end();) {
+    const auto read = next->lock();
+    const bool is_pending = read && read->check_progress(now);
+    next = is_pending ? std::next(next) : timed_reads_.erase(next);
+  }
+}
+
+bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
+  return resources.options.hedges_slow_reads &&
+         HedgePolicy::is_overdue(candidate, typical_latency_) &&
+         !fetcher.has_many_late_machines(Clock::now() - candidate.age / 2);
+}
+
+bool FetchContext::admit_hedge(const HedgeCandidate& candidate) {
+  const bool is_admitted = resources.hedge_policy.take_budget(candidate, typical_latency_);
+  stats.hedged_read_count += is_admitted;
+  return is_admitted;
+}
+
+void FetchContext::fail_scan(const Error& error) {
+  if (status_) status_ = error;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "executor/stripe_directory.h"
+
+namespace fidelis {
+
+/// A read that has a timer: for hedging, or for a retry.
+class TimedRead {
+ public:
+  virtual ~TimedRead() = default;
+  /// Called periodically until it returns false.
+  virtual bool check_progress(TimePoint now) = 0;
+};
+
+/// What the reads of one scan share. Use it on the scan's control thread.
+class FetchContext {
+ public:
+  /// Parity reads wait while those in progress would hold more than `parity_limit_bytes`.
+  FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
+               const ScanRequest& request, size_t parity_limit_bytes, ScanStats& scan_stats);
+
+  void watch_read(std::weak_ptr<TimedRead> read) { timed_reads_.push_back(std::move(read)); }
+
+  /// Sends the queued requests, and runs the events and the timers. With `waits_for_event` it first
+  /// waits for one.
+  void run_events(bool waits_for_event);
+
+  /// Whether `candidate` is overdue on its own, and not because the cluster or the client is busy.
+  bool is_straggler(const HedgeCandidate& candidate) const;
+  /// Charges and counts the hedge of a straggler. Returns false when the budget is spent.
+  bool admit_hedge(const HedgeCandidate& candidate);
+
+  /// Makes the scan fail. The first error is kept.
+  void fail_scan(const Error& error);
+  const Status& get_status() const { return status_; }
+
+  ScanResources& resources;
+  const std::shared_ptr<EventLoop> loop;
+  const proto::TrafficClass traffic_class;
+  ScanStats& stats;
+  RangeFetcher fetcher;
+  StripeDirectory directory;
+  /// Negative when a single parity read exceeds the limit.
+  int64_t free_parity_bytes;
+
+ private:
+  void check_timed_reads(TimePoint now);
+
+  std::list<std::weak_ptr<TimedRead>> timed_reads_;
+  TimePoint next_check_time_;
+  /// As of the latest check.
+  Duration typical_latency_{};
+  Status status_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,168 @@
+#include "executor/parity_read.h"
+
+#include <algorithm>
+
+namespace fidelis {
+
+std::shared_ptr<ParityRead> ParityRead::start_read(FetchContext& context,
+                                                   std::shared_ptr<const LocatedStripe> record,
+                                                   uint32_t slot_index,
+                                                   std::vector<ByteRange> ranges,
+                                                   FragmentsCallback callback) {
+  auto read = std::make_shared<ParityRead>(context, std::move(record), slot_index,
+                                           std::move(ranges), std::move(callback));
+  context.watch_read(read);
+  context.loop->post_event(bind_weakly(*read, &ParityRead::advance_read));
+  return read;
+}
+
+ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
+                       uint32_t slot_index, std::vector<ByteRange> ranges,
+                       FragmentsCallback callback)
+    : context_(context),
+      record_(std::move(record)),
+      slot_index_(slot_index),
+      ranges_(std::move(ranges)),
+      size_bytes_(sum_range_sizes(ranges_)),
+      callback_(std::move(callback)) {
+  const proto::Stripe& stripe = record_->stripe;
+  for (uint32_t index = 0; index < get_slot_count(stripe); ++index) {
+    if (index == slot_index_) continue;
+    const proto::Slot& slot = stripe.slots(static_cast<int>(index));
+    if (ranges_.empty() || slot.primary().size_bytes() <= ranges_.front().offset) {
+      sources_.push_back({index});  // Only zero padding lies in the ranges.
+      continue;
+    }
+    for (const bool is_secondary : {false, true}) {
+      const uint32_t node_id = get_chunk(slot, is_secondary).node_id();
+      if (node_id == 0 || (is_secondary && slot.kind() != proto::SLOT_KIND_SITE)) continue;
+      members_.push_back({{make_chunk_key(stripe, index, is_secondary),
+                           get_chunk_kind(slot, is_secondary), node_id}});
+    }
+  }
+}
+
+ParityRead::~ParityRead() { context_.free_parity_bytes += reserved_bytes_; }
+
+bool ParityRead::check_progress(TimePoint now) {
+  for (Member& member : members_) {
+    if (!member.read || member.is_hedged) continue;
+    const HedgeCandidate candidate{member.read->get_age(now), size_bytes_, 1.0 * size_bytes_};
+    if (!context_.is_straggler(candidate)) continue;
+    Member* const spare = find_next_member(false);
+    if (spare == nullptr) {
+      // The check is not worth a straggler, because the records have checksums of their own.
+      if (sources_.size() == get_data_slot_count(record_->stripe)) member.read.reset();
+    } else if (context_.admit_hedge(candidate)) {
+      member.is_hedged = true;
+      start_member(*spare);
+    }
+  }
+  advance_read();
+  return is_fetching_;
+}
+
+void ParityRead::advance_read() {
+  if (!is_fetching_) return;
+  const size_t required_count = get_data_slot_count(record_->stripe);
+  if (reserved_bytes_ == 0) {
+    if (context_.free_parity_bytes <= 0) return;  // check_progress() tries again.
+    reserved_bytes_ = static_cast<int64_t>(size_bytes_ * (required_count + 1)) + 1;
+    context_.free_parity_bytes -= reserved_bytes_;
+  }
+  start_members(required_count + 1, false);
+  const size_t expected_count = count_expected_sources();
+  if (sources_.size() >= std::clamp(expected_count, required_count, required_count + 1)) {
+    return start_decode();
+  }
+  is_stalled_ = expected_count < required_count;
+  if (!is_stalled_) return;
+
+  // A suspicion may be wrong, and these nodes are the only chance.
+  start_members(required_count, true);
+  const size_t pending_count =
+      std::ranges::count_if(members_, [](const Member& member) { return member.read != nullptr; });
+  if (sources_.size() + pending_count >= required_count) return;
+  finish_read(member_error_.value_or(Error{ErrorCode::kCorruption, "the others are lost"})
+                  .add_context(fmt::format("{} readable chunks of the {} that parity needs",
+                                           sources_.size() + pending_count, required_count)));
+}
+
+bool ParityRead::is_slot_covered(uint32_t slot_index) const {
+  return std::ranges::count(sources_, slot_index, &ParitySource::slot_index) > 0 ||
+         std::ranges::any_of(members_, [&](const Member& member) {
+           return member.location.chunk.slot_index == slot_index && member.read &&
+                  !member.read->is_stalled();
+         });
+}
+
+size_t ParityRead::count_expected_sources() const {
+  uint32_t slot_mask = 0;
+  for (const ParitySource& source : sources_) slot_mask |= 1U << source.slot_index;
+  for (const Member& member : members_) {
+    if (member.read && !member.read->is_stalled())
+      slot_mask |= 1U << member.location.chunk.slot_index;
+  }
+  return std::popcount(slot_mask);
+}
+
+ParityRead::Member* ParityRead::find_next_member(bool accepts_suspect_node) {
+  const auto member = std::ranges::find_if(members_, [&](const Member& candidate) {
+    return !candidate.is_started && !is_slot_covered(candidate.location.chunk.slot_index) &&
+           (accepts_suspect_node || context_.fetcher.is_node_healthy(candidate.location.node_id));
+  });
+  return member == members_.end() ? nullptr : &*member;
+}
+
+void ParityRead::start_members(size_t source_count, bool accepts_suspect_node) {
+  while (count_expected_sources() < source_count) {
+    Member* const member = find_next_member(accepts_suspect_node);
+    if (member == nullptr) return;
+    start_member(*member);
+  }
+}
+
+void ParityRead::start_member(Member& member) {
+  const proto::Chunk& chunk = get_chunk(record_->stripe, member.location.chunk.slot_index, false);
+  member.is_started = true;
+  member.read = context_.fetcher.start_read(
+      member.location, clip_ranges(ranges_, chunk.size_bytes()),
+      bind_weakly(*this, [member_index = &member - members_.data()](
+                             ParityRead& read, Result<ChunkFragments> fragments) {
+        read.finish_member(member_index, std::move(fragments));
+      }));
+}
+
+void ParityRead::finish_member(size_t member_index, Result<ChunkFragments> fragments) {
+  Member& member = members_[member_index];
+  member.read.reset();
+  const uint32_t slot_index = member.location.chunk.slot_index;
+  if (!fragments) {
+    if (!member_error_ || !member_error_->is_retryable()) member_error_ = fragments.get_error();
+  } else if (std::ranges::count(sources_, slot_index, &ParitySource::slot_index) == 0) {
+    sources_.push_back({slot_index, fragments.take_value()});
+  }
+  advance_read();
+}
+
+void ParityRead::start_decode() {
+  is_fetching_ = false;
+  is_stalled_ = false;
+  members_.clear();
+  context_.loop->offload_task(
+      *context_.resources.options.thread_pool,
+      [record = record_, slot_index = slot_index_, ranges = ranges_,
+       sources = std::move(sources_)] {
+        return decode_parity_ranges(record->stripe, slot_index, ranges, sources);
+      },
+      bind_weakly(*this, &ParityRead::finish_read));
+}
+
+void ParityRead::finish_read(Result<ChunkFragments> fragments) {
+  is_fetching_ = false;
+  members_.clear();
+  context_.free_parity_bytes += std::exchange(reserved_bytes_, 0);
+  callback_(std::move(fragments));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "executor/fetch_context.h"
+#include "executor/parity_decode.h"
+
+namespace fidelis {
+
+/// Reads ranges of a slot's primary chunk from the same ranges of k other slots, and of one more
+/// as a check while the stripe has one to spare. A member that fails, stalls or is slow is
+/// replaced by another. Destroying the read cancels it.
+class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityRead> {
+ public:
+  /// `callback` runs as a later event. Errors: kUnavailable when a member that is needed may
+  /// return; otherwise kCorruption or the error of a member.
+  static std::shared_ptr<ParityRead> start_read(FetchContext& context,
+                                                std::shared_ptr<const LocatedStripe> record,
+                                                uint32_t slot_index, std::vector<ByteRange> ranges,
+                                                FragmentsCallback callback);
+
+  ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
+             uint32_t slot_index, std::vector<ByteRange> ranges, FragmentsCallback callback);
+  ~ParityRead() override;
+
+  /// Whether the read depends on a node that has failed or gone silent.
+  bool is_stalled() const { return is_stalled_; }
+
+  bool check_progress(TimePoint now) override;
+
+ private:
+  /// One stored copy of a slot's primary: the chunk itself, or a site chunk's replica.
+  struct Member {
+    ChunkLocation location;
+    bool is_started = false;
+    /// Null unless pending.
+    std::shared_ptr<RangeRead> read;
+    bool is_hedged = false;
+  };
+
+  void advance_read();
+  size_t count_expected_sources() const;
+  bool is_slot_covered(uint32_t slot_index) const;
+  Member* find_next_member(bool accepts_suspect_node);
+  void start_members(size_t source_count, bool accepts_suspect_node);
+  void start_member(Member& member);
+  void finish_member(size_t member_index, Result<ChunkFragments> fragments);
+  void start_decode();
+  void finish_read(Result<ChunkFragments> fragments);
+
+  FetchContext& context_;
+  const std::shared_ptr<const LocatedStripe> record_;
+  const uint32_t slot_index_;
+  const std::vector<ByteRange> ranges_;
+  /// Of one member.
+  const uint64_t size_bytes_;
+  FragmentsCallback callback_;
+  std::vector<Member> members_;
+  std::vector<ParitySource> sources_;
+  std::optional<Error> member_error_;
+  int64_t reserved_bytes_ = 0;
+  bool is_fetching_ = true;
+  bool is_stalled_ = false;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,121 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "executor/chunk_transfer.h"
+#include "executor/event_loop.h"
+#include "executor/link_share.h"
+#include "executor/range_read.h"
+#include "executor/scan_resources.h"
+
+namespace fidelis {
+
+struct ReadOrder {
+  /// The fraction of its batch that the output passes before it needs the read. Reads that exceed
+  /// the scan's share of the link are sent in this order.
+  double output_fraction = 0;
+  /// An earlier read whose pages are not requested again, or null.
+  std::shared_ptr<RangeRead> predecessor;
+  /// As in proto::ChunkRead.
+  uint32_t amplification = 1;
+};
+
+/// Reads verified byte ranges from nodes, with one request per node for all the reads between two
+/// flushes. It never retries. Use it on the scan's control thread.
+class RangeFetcher {
+ public:
+  RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
+               proto::TrafficClass traffic_class, ScanStats& stats);
+  /// Cancels the pending requests.
+  ~RangeFetcher();
+
+  /// Records the addresses and liveness hints of a coordinator's response.
+  void update_nodes(const NodeEndpoints& endpoints);
+
+  /// Whether `node_id` is known and no failure of it is suspected.
+  bool is_node_healthy(uint32_t node_id);
+
+  /// Queues a read of the sorted, disjoint `ranges`. `callback` runs as a later event, with each
+  /// range inside one fragment. Errors: kCorruption; kNotFound; those of the RPC.
+  std::shared_ptr<RangeRead> start_read(const ChunkLocation& location,
+                                        std::span<const ByteRange> ranges,
+                                        FragmentsCallback callback, ReadOrder order = {});
+
+  /// Keeps later reads out of the requests of the queued ones, which then do not wait for them.
+  void close_requests();
+
+  /// Sends the queued reads, as far as this scan's share of the link allows.
+  void flush_requests();
+
+  /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
+  void check_requests(Duration silence_limit);
+
+  /// Whether more machines than a stripe tolerates losing still owe a response to a request from
+  /// before `start_time`.
+  bool has_many_late_machines(TimePoint start_time) const;
+
+ private:
+  struct Node {
+    proto::NodeEndpoint endpoint;
+    std::shared_ptr<NodeHealth> health;
+    PageRequest queued_request;
+    /// One per part of `queued_request`.
+    std::vector<std::weak_ptr<RangeRead>> queued_reads;
+    /// The least of its parts'.
+    double queued_output_fraction = 0;
+    /// Of the calls that have been sent and not finished.
+    uint64_t pending_bytes = 0;
+    /// As of the latest check.
+    Duration silence{};
+    /// Whether this scan has chosen another source because the node was suspect.
+    bool was_avoided = false;
+  };
+  struct Call {
+    Node* node;
+    /// Emptied when the call is cancelled.
+    std::vector<std::weak_ptr<RangeRead>> reads;
+    std::shared_ptr<const PageRequest> request;
+    /// These are set when the call is sent.
+    TimePoint start_time;
+    CancelFunction cancel;
+    /// Of the node while this call was pending, as far as the checks saw it.
+    Duration longest_silence{};
+
+    uint64_t get_size_bytes() const { return request->page_count * kPageBytes; }
+    bool has_waiting_read() const {
+      return !std::ranges::all_of(reads, &std::weak_ptr<RangeRead>::expired);
+    }
+  };
+
+  void queue_part(Node& node, RequestPart part, const std::shared_ptr<RangeRead>& read,
+                  double output_fraction);
+  void queue_call(Node& node);
+  void send_call(Call unsent_call);
+  void finish_call(std::list<Call>::iterator call, Duration latency, uint64_t request_cost_bytes,
+                   Result<PartResults> results);
+  void record_stats(const Call& call, Duration latency, const Result<PartResults>& results);
+  void detect_silent_nodes(Duration silence_limit);
+
+  ScanResources& resources_;
+  RpcClient& rpc_client_;
+  const std::shared_ptr<EventLoop> loop_;
+  const proto::TrafficClass traffic_class_;
+  const uint32_t scan_id_;
+  ScanStats& stats_;
+  std::map<uint32_t, Node> nodes_;
+  std::vector<Node*> queued_nodes_;
+  /// By ReadOrder::output_fraction.
+  std::multimap<double, Call> unsent_calls_;
+  /// Those that have been sent, oldest first.
+  std::list<Call> calls_;
+  uint64_t pending_bytes_ = 0;
+  /// The part of `pending_bytes_` that suspect nodes owed at the last check; it loads no link.
+  uint64_t stalled_bytes_ = 0;
+  LinkShare link_share_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "codec/site_chunk.h"
+#include "codec/tile_reader.h"
+#include "model/region_set.h"
+#include "proto/stripe.pb.h"
+
+namespace fidelis {
+
+/// What a scan selects, and how it runs. The default selects the whole matrix.
+struct ScanRequest {
+  /// Absent for the whole genome. A record that overlaps any region is returned, once.
+  std::optional<RegionSet> regions;
+  /// Empty for all samples. Blocks hold samples in batch order, not in this order.
+  std::vector<std::string> sample_names;
+  /// Selects every sample but `sample_names`.
+  bool excludes_samples = false;
+  /// Empty for all batches.
+  std::vector<std::string> batch_names;
+  /// Empty for the current catalog.
+  std::string freeze_name;
+
+  /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
+  std::optional<std::vector<std::string>> field_names;
+  /// Returns each GT cell as one int8, as PLINK 2 does: its number of non-REF alleles, or
+  /// kMissingAlternateCount. `field_names` must be only GT.
+  bool returns_alternate_counts = false;
+  /// kSiteCore is always read, and so are the columns of the row key when batches are merged.
+  SiteColumnMask site_columns = kAllSiteColumns;
+  /// Makes a site-only scan list the tile slots in ScanBatch::slots too.
+  bool lists_tile_slots = false;
+
+  /// Absent for the cheapest source of each tile. A forced layout never falls back to the other
+  /// one; sample-major chunks may still be decoded from parity.
+  std::optional<Layout> layout;
+  /// False delivers each block as soon as it is processed, in any order.
+  bool is_ordered = true;
+  /// Bounds the buffered compressed bytes and decoded blocks. A scan always takes what it needs
+  /// for one codec unit of each selected tile and for one position, whatever the limit.
+  size_t memory_limit_bytes = size_t{4} << 30;
+  proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
+
+  bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
+  /// Whether a scan of `batch_count` batches continues after one of them is withdrawn. A request
+  /// with names selects only the batches that they refer to.
+  bool tolerates_batch_withdrawal(size_t batch_count) const {
+    return batch_count > 1 && batch_names.empty() && !names_samples();
+  }
+};
+
+}  // namespace fidelis

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <tuple>
+
+#include "base/lru_cache.h"
+#include "codec/site_chunk.h"
+#include "codec/tile_reader.h"
+#include "executor/hedge_policy.h"
+#include "executor/manifest_cache.h"
+#include "executor/node_health.h"
+#include "executor/read_sizer.h"
+#include "executor/scan_client_options.h"
+#include "executor/scan_request.h"
+#include "executor/scan_snapshot.h"
+#include "executor/scan_stats.h"
+#include "executor/session.h"
+
+namespace fidelis {
+
+/// The opened index of a tile chunk or of a site chunk; the other member is null.
+struct OpenedIndex {
+  std::shared_ptr<const TileReader> tile;
+  std::shared_ptr<const SiteChunkReader> site;
+};
+
+/// The chunk's digest, the page index and the decoded columns.
+using SitePageKey = std::tuple<Digest, uint32_t, SiteColumnMask>;
+
+/// What the scans of one client share. Every member is thread-safe.
+struct ScanResources {
+  ScanResources(std::shared_ptr<Session> client_session, ScanClientOptions client_options)
+      : session(std::move(client_session)), options(std::move(client_options)) {}
+
+  const std::shared_ptr<Session> session;
+  /// `thread_pool` is set.
+  const ScanClientOptions options;
+  ManifestCache manifests{options.manifest_cache_bytes};
+  LruCache<Digest, OpenedIndex> indexes{options.index_cache_bytes};
+  LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
+  NodeHealthTable node_health;
+  HedgePolicy hedge_policy;
+  ReadSizer read_sizer;
+  std::atomic<uint32_t> next_scan_id = 0;
+  /// One thread per running scan. They are kept, because a new thread's heap starts cold.
+  ThreadPool control_pool{std::numeric_limits<unsigned>::max()};
+  /// For blocking calls, which must not occupy a decode thread or a scan's control thread.
+  ThreadPool coordinator_pool{16};
+  /// Each thread may hold 3 whole chunks.
+  ThreadPool recovery_pool{2};
+};
+
+}  // namespace fidelis

@@ -1,0 +1,244 @@
+#include "executor/slot_read.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kMaxRetryDelay = 1s;
+
+uint8_t get_source_bit(Source source) { return 1U << static_cast<unsigned>(source); }
+
+bool is_direct(Source source) { return source == Source::kPrimary || source == Source::kSecondary; }
+
+std::string get_source_name(const proto::Slot& slot, Source source) {
+  if (source == Source::kParity) return "parity decode";
+  if (source == Source::kRecovery) return "chunk recovery";
+  if (slot.kind() == proto::SLOT_KIND_SITE) {
+    return source == Source::kPrimary ? "site chunk" : "site replica";
+  }
+  return source == Source::kPrimary ? "sample-major chunk" : "position-major chunk";
+}
+
+/// A node refuses a read with kResourceExhausted while its queue is full, and cancels it when it
+/// stops.
+bool is_transient(const Error& error) {
+  return error.is_retryable() || error.code == ErrorCode::kResourceExhausted ||
+         error.code == ErrorCode::kCancelled;
+}
+
+ChunkPlacements get_placements(const proto::Slot& slot) {
+  return {slot.primary().node_id(),   slot.primary().version(),   slot.primary().generation(),
+          slot.secondary().node_id(), slot.secondary().version(), slot.secondary().generation()};
+}
+
+}  // namespace
+
+std::shared_ptr<SlotRead> SlotRead::start_read(FetchContext& context,
+                                               std::shared_ptr<const SlotSources> sources,
+                                               ReadPlan plan) {
+  auto read = std::make_shared<SlotRead>(context, std::move(sources), std::move(plan));
+  context.watch_read(read);
+  read->advance_read();
+  return read;
+}
+
+SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sources, ReadPlan plan)
+    : context_(context),
+      sources_(std::move(sources)),
+      state_(*sources_->state),
+      plan_(std::move(plan)),
+      tried_source_mask_(state_.failed_source_mask),
+      tried_placements_(get_placements(state_.slot)) {}
+
+const RankedSource* SlotRead::find_next_source(bool accepts_last_resort) {
+  const RankedSource* last_resort = nullptr;
+  for (const RankedSource& candidate : sources_->ranking) {
+    const Source source = candidate.source;
+    if ((tried_source_mask_ & get_source_bit(source)) != 0) continue;
+    if (source == Source::kParity) return &candidate;
+    if (is_direct(source)) {
+      const uint32_t node_id = get_chunk(state_.slot, source == Source::kSecondary).node_id();
+      if (node_id == 0) continue;
+      if (context_.fetcher.is_node_healthy(node_id)) return &candidate;
+    }
+    if (last_resort == nullptr) last_resort = &candidate;
+  }
+  return accepts_last_resort ? last_resort : nullptr;
+}
+
+void SlotRead::advance_read() {
+  if (has_ended_ || is_waiting_for_record_ || next_round_time_) return;
+  if (!std::ranges::all_of(attempts_, &SourceRead::is_stalled)) return;
+  const size_t stalled_count = attempts_.size();
+  const RankedSource* next = find_next_source(stalled_count == 0);
+  if (next == nullptr) {
+    if (stalled_count == 0) finish_round();
+    return;
+  }
+  start_source(next->source);
+  if (stalled_count > 0 && attempts_.size() > stalled_count) {
+    ++context_.stats.hedged_read_count;
+    is_racing_stall_ = true;
+  }
+}
+
+bool SlotRead::check_progress(TimePoint now) {
+  if (has_ended_) return false;
+  if (next_round_time_ && now >= *next_round_time_) {
+    next_round_time_.reset();
+    request_record(now);
+  }
+  cancel_needless_attempts();
+  advance_read();
+  if (is_urgent_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
+  return true;
+}
+
+void SlotRead::cancel_needless_attempts() {
+  if (attempts_.size() < 2) is_racing_stall_ = false;
+  if (!is_racing_stall_) return;
+  const SourceRead& first = *attempts_.front();
+  if (!first.get_range_read() || first.is_stalled()) return;
+  // The node has answered again, and the other sources cost many times the bytes.
+  while (attempts_.size() > 1) {
+    tried_source_mask_ &= ~get_source_bit(attempts_.back()->get_source());
+    attempts_.pop_back();
+  }
+}
+
+void SlotRead::hedge_straggler(TimePoint now) {
+  const SourceRead& attempt = *attempts_.front();
+  // A parity read replaces its own stragglers.
+  if (!attempt.get_range_read()) return;
+  const RankedSource* next = find_next_source(false);
+  if (next == nullptr) return;
+  const RankedSource& current =
+      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
+  const proto::Chunk& chunk = get_chunk(state_.slot, next->source == Source::kSecondary);
+  const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
+  const double index_bytes = has_index ? 0 : chunk.index_size_bytes();
+  const HedgeCandidate candidate{
+      attempt.get_range_read()->get_age(now), attempt.get_pending_bytes(),
+      attempt.get_pending_bytes() * std::max(1.0, next->cost_bytes / current.cost_bytes) +
+          index_bytes * (is_direct(next->source) ? 1 : kParityCostFactor)};
+  if (!context_.is_straggler(candidate)) return;
+  // Before the budget is taken, which would be lost while the record is on its way.
+  if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());
+  if (context_.admit_hedge(candidate)) start_source(next->source);
+}
+
+void SlotRead::start_source(Source source) {
+  if (!is_direct(source) && !state_.record) return request_record(TimePoint::min());
+  tried_source_mask_ |= get_source_bit(source);
+  const auto attempt = std::make_shared<SourceRead>(
+      context_, state_, source, estimate_amplification(sources_->ranking, source), plan_,
+      bind_weakly(*this, [source](SlotRead& read, Result<SlotData> data) {
+        read.finish_source(source, std::move(data));
+      }));
+  attempts_.push_back(attempt);
+  attempt->start_read();
+}
+
+void SlotRead::finish_source(Source source, Result<SlotData> data) {
+  if (has_ended_) return;
+  if (data) {
+    const auto attempt = std::ranges::find(attempts_, source, &SourceRead::get_source);
+    if (attempt != attempts_.end()) range_read_ = (*attempt)->get_range_read();
+    attempts_.clear();
+    if (plan_.plan_ranges) {
+      context_.stats.degraded_read_count += source != sources_->ranking.front().source;
+      context_.stats.parity_read_count += !is_direct(source);
+    }
+    data_ = std::make_shared<const SlotData>(data.take_value());
+    has_ended_ = true;
+    return;
+  }
+  std::erase_if(attempts_, [&](const auto& attempt) { return attempt->get_source() == source; });
+  const Error& error = data.get_error();
+  if (error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kUnsupported) {
+    return fail_scan(error);
+  }
+  record_error(source, error);
+  // The chunk has probably moved, and its new location is cheaper than any other source.
+  if (error.code == ErrorCode::kNotFound && !has_refreshed_record_ && !is_waiting_for_record_) {
+    has_refreshed_record_ = true;
+    return request_record(Clock::now());
+  }
+  advance_read();
+}
+
+void SlotRead::record_error(Source source, const Error& error) {
+  round_errors_.push_back(error.add_context(get_source_name(state_.slot, source)));
+  if (is_direct(source) && !is_transient(error))
+    state_.failed_source_mask |= get_source_bit(source);
+}
+
+void SlotRead::request_record(TimePoint min_time) {
+  is_waiting_for_record_ = true;
+  context_.directory.fetch_stripe(*state_.batch, state_.stripe_index, min_time,
+                                  bind_weakly(*this, &SlotRead::apply_record));
+}
+
+void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record) {
+  is_waiting_for_record_ = false;
+  if (has_ended_) return;
+  if (!record) {
+    if (!is_transient(record.get_error())) return fail_scan(record.get_error());
+    round_errors_.push_back(record.get_error().add_context("refreshing the locations"));
+    if (!state_.record) {
+      tried_source_mask_ |= get_source_bit(Source::kParity) | get_source_bit(Source::kRecovery);
+    }
+    return advance_read();
+  }
+  const proto::Stripe& stripe = (*record)->stripe;
+  if (const Status status = validate_stripe_chunk(stripe, state_.slot_index, false); !status) {
+    return fail_scan(status.get_error());
+  }
+  const proto::Slot& slot = stripe.slots(static_cast<int>(state_.slot_index));
+  if (get_placements(slot) != get_placements(state_.slot)) {
+    if (slot.primary().digest() != state_.slot.primary().digest()) state_.recovered_chunk = {};
+    state_.slot = slot;
+    state_.failed_source_mask = 0;
+  }
+  state_.record = record.take_value();
+  if (attempts_.empty() && get_placements(state_.slot) != tried_placements_) {
+    tried_placements_ = get_placements(state_.slot);
+    tried_source_mask_ = 0;
+  }
+  advance_read();
+}
+
+void SlotRead::finish_round() {
+  const TimePoint now = Clock::now();
+  if (round_index_ == 0) deadline_ = now + context_.resources.options.retry_timeout;
+  const bool may_recover = std::ranges::any_of(round_errors_, is_transient);
+  // Permanent errors get a second round too, at fresh locations: a repair may have just finished.
+  if (round_index_ == 0 || (may_recover && now < deadline_)) {
+    next_round_time_ = now + std::min<Duration>(kMaxRetryDelay, 50ms * round_index_);
+    ++round_index_;
+    tried_source_mask_ = 0;
+    round_errors_.clear();
+    return;
+  }
+  if (round_errors_.empty()) {
+    return fail_scan(make_error(
+        ErrorCode::kFailedPrecondition,
+        "the position-major chunk does not exist yet; run `fidelis wait`, or use layout auto"));
+  }
+  std::string message = "no readable source";
+  for (const Error& error : round_errors_) message += "; " + error.message;
+  fail_scan({may_recover ? ErrorCode::kUnavailable : ErrorCode::kCorruption, message});
+}
+
+void SlotRead::fail_scan(const Error& error) {
+  has_ended_ = true;
+  attempts_.clear();
+  // ScanExecution decides whether the scan continues without the batch.
+  if (context_.directory.is_batch_withdrawn(*state_.batch)) return;
+  context_.fail_scan(
+      error.add_context(fmt::format("{} stripe_index={} slot_index={}", *sources_->description,
+                                    state_.stripe_index, state_.slot_index)));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "executor/source_read.h"
+
+namespace fidelis {
+
+/// A slot and the ways to read it, which the reads of one GroupPlan share.
+struct SlotSources {
+  std::shared_ptr<SlotState> state;
+  /// The cheapest first.
+  std::vector<RankedSource> ranking;
+  /// Names the batch and the region in errors.
+  std::shared_ptr<const std::string> description;
+};
+
+/// The node, version and generation of a slot's two chunks.
+using ChunkPlacements = std::array<uint64_t, 6>;
+
+/// Reads from a slot until some source succeeds. It starts with the cheapest healthy source, moves
+/// on after a failure, races the next source against a stalled or slow one, and refreshes the
+/// locations between rounds. When no source is left it fails the scan. Destroying it cancels it.
+class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead> {
+ public:
+  static std::shared_ptr<SlotRead> start_read(FetchContext& context,
+                                              std::shared_ptr<const SlotSources> sources,
+                                              ReadPlan plan = {});
+
+  SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sources, ReadPlan plan);
+
+  /// Null until the read has succeeded.
+  const std::shared_ptr<const SlotData>& get_data() const { return data_; }
+
+  /// Allows a hedged read on slowness. A prefetch that nothing waits for yet is not worth one.
+  void mark_urgent() { is_urgent_ = true; }
+
+  bool check_progress(TimePoint now) override;
+
+ private:
+  /// Returns the cheapest source that this round has not tried, or null.
+  const RankedSource* find_next_source(bool accepts_last_resort);
+  void advance_read();
+  void cancel_needless_attempts();
+  void hedge_straggler(TimePoint now);
+  void start_source(Source source);
+  void finish_source(Source source, Result<SlotData> data);
+  void record_error(Source source, const Error& error);
+  void request_record(TimePoint min_time);
+  void apply_record(Result<std::shared_ptr<const LocatedStripe>> record);
+  void finish_round();
+  void fail_scan(const Error& error);
+
+  FetchContext& context_;
+  const std::shared_ptr<const SlotSources> sources_;
+  SlotState& state_;
+  const ReadPlan plan_;
+  std::shared_ptr<const SlotData> data_;
+  /// The read that gave `data_`, whose last pages the next read of the slot reuses.
+  std::shared_ptr<RangeRead> range_read_;
+  bool has_ended_ = false;
+  /// Oldest first.
+  std::vector<std::shared_ptr<SourceRead>> attempts_;
+  bool is_urgent_ = false;
+  /// Whether the later attempts were started because the first had stalled.
+  bool is_racing_stall_ = false;
+  bool is_waiting_for_record_ = false;
+  bool has_refreshed_record_ = false;
+
+  uint32_t round_index_ = 0;
+  uint8_t tried_source_mask_ = 0;
+  /// The locations to which `tried_source_mask_` applies.
+  ChunkPlacements tried_placements_;
+  std::vector<Error> round_errors_;
+  /// Set between rounds.
+  std::optional<TimePoint> next_round_time_;
+  /// Set when the first round has failed.
+  TimePoint deadline_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "codec/tile_reader.h"
+#include "proto/stripe.pb.h"
+#include "reed_solomon/reed_solomon.h"
+
+/// Ranks the ways to read a slot. Pure functions of the plan; node health is applied later.
+namespace fidelis {
+
+enum class Source : uint8_t {
+  /// Ranges of the sample-major chunk, or of the site chunk.
+  kPrimary,
+  /// Ranges of the position-major chunk, or of the site chunk's replica.
+  kSecondary,
+  /// Ranges of the primary, decoded from the same ranges of k other primaries.
+  kParity,
+  /// The whole primary, rebuilt with position-major chunks standing in for lost primaries.
+  kRecovery,
+};
+
+/// The chunks that a parity decode reads at most. A plan does not give a stripe's width.
+inline constexpr double kParityCostFactor = kMaxDataSlotCount + 1;
+
+struct RankedSource {
+  Source source = Source::kPrimary;
+  /// Estimated bytes to read, with the index and a charge per range.
+  double cost_bytes = 0;
+};
+
+/// An estimate of what a scan selects from one tile.
+struct TileReadShape {
+  uint32_t tile_site_count = 0;
+  uint32_t tile_sample_count = 0;
+  uint32_t selected_site_count = 0;
+  /// Runs of consecutive selected sites.
+  uint32_t site_run_count = 1;
+  uint32_t selected_sample_count = 0;
+  /// Whether the position-major chunk holds the selected fields.
+  bool has_position_major_fields = true;
+};
+
+/// Returns the sources that can serve `shape`, the cheapest first. Empty when `forced_layout`
+/// cannot.
+std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileReadShape& shape,
+                                            std::optional<Layout> forced_layout);
+
+/// Returns the cost of `source` divided by that of the first of `ranking`, rounded up.
+uint32_t estimate_amplification(std::span<const RankedSource> ranking, Source source);
+
+/// `prefers_replica` spreads the reads of a hot site chunk over both copies.
+std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefers_replica);
+
+}  // namespace fidelis

@@ -1,0 +1,132 @@
+#include "executor/stripe_directory.h"
+
+#include <algorithm>
+
+#include "executor/catalog_queries.h"
+
+namespace fidelis {
+namespace {
+
+/// The reads retry, and a short call lets the client's destructor return promptly.
+constexpr Duration kCallTimeout = 5s;
+
+/// Returns the batch's current samples, or nothing when all of them or the batch are withdrawn.
+Result<std::optional<proto::BatchPlan>> fetch_batch_plan(Session& session,
+                                                         const proto::Manifest& manifest) {
+  proto::PlanScanRequest request;
+  request.add_batch_names(manifest.batch_name());
+  request.set_omits_tiles(true);
+  auto response = session.call_coordinator<proto::SerializedPlan>(request, kCallTimeout);
+  if (response.has_code(ErrorCode::kNotFound)) return std::optional<proto::BatchPlan>();
+  const proto::PlanScanResponse plan = FIDELIS_TRY(parse_scan_plan(FIDELIS_TRY(response)));
+  for (const proto::BatchPlan& batch : plan.batches()) {
+    if (batch.attempt_id() == manifest.attempt_id()) return std::optional(batch);
+  }
+  return std::optional<proto::BatchPlan>();
+}
+
+/// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
+Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& manifest,
+                                     std::span<const uint32_t> sample_indexes) {
+  const std::optional<proto::BatchPlan> batch = FIDELIS_TRY(fetch_batch_plan(session, manifest));
+  return !batch || (!batch->selects_all_samples() &&
+                    !std::ranges::includes(batch->sample_indexes(), sample_indexes));
+}
+
+uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
+  uint32_t count = 0;
+  for (const proto::Stripe& stripe : response.stripes()) {
+    count = std::max(count, stripe.erased_sample_count());
+  }
+  return count;
+}
+
+}  // namespace
+
+Error make_batch_withdrawal_error(const ScanBatch& batch) {
+  return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
+                    batch.manifest->batch_name());
+}
+
+void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index,
+                                   TimePoint min_time, Callback callback) {
+  const auto found = entries_.find({&batch, stripe_index});
+  if (found != entries_.end() && found->second.request_time >= min_time) {
+    loop_.post_event(
+        [callback = std::move(callback), record = found->second.record] { callback(record); });
+    return;
+  }
+  queued_waiters_[&batch][stripe_index].push_back(std::move(callback));
+}
+
+void StripeDirectory::flush_requests() {
+  for (auto& [batch, waiters] : std::exchange(queued_waiters_, {})) {
+    send_request(*batch, std::move(waiters));
+  }
+}
+
+void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
+  proto::GetStripesRequest request;
+  request.set_attempt_id(batch.manifest->attempt_id());
+  for (const auto& [stripe_index, callbacks] : waiters) request.add_stripe_indexes(stripe_index);
+
+  auto call = [session = resources_.session, request, manifest = batch.manifest,
+               sample_indexes = batch.sample_indexes,
+               checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
+    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout,
+                                                                      Session::kScanSilenceLimit);
+    if (reply.has_code(ErrorCode::kNotFound) &&
+        !FIDELIS_TRY(fetch_batch_plan(*session, *manifest))) {
+      return StripeLookup{.is_batch_withdrawn = true};
+    }
+    auto response = FIDELIS_TRY(std::move(reply));
+    for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
+    const bool has_withdrawn_samples =
+        find_max_erasure_count(response) > checked_count &&
+        FIDELIS_TRY(is_any_sample_withdrawn(*session, *manifest, sample_indexes));
+    return StripeLookup{std::move(response), has_withdrawn_samples};
+  };
+  auto deliver = [this, &batch, waiters = std::move(waiters),
+                  request_time = Clock::now()](Result<StripeLookup> lookup) {
+    const Status status = lookup ? store_lookup(batch, request_time, *lookup) : lookup.get_error();
+    for (const auto& [stripe_index, callbacks] : waiters) {
+      const auto found = entries_.find({&batch, stripe_index});
+      for (const Callback& callback : callbacks) {
+        if (!status) {
+          callback(status.get_error());
+        } else if (found == entries_.end()) {
+          callback(make_error(ErrorCode::kNotFound, "no record of stripe_index={}", stripe_index));
+        } else {
+          callback(found->second.record);
+        }
+      }
+    }
+  };
+  loop_.offload_task(resources_.coordinator_pool, std::move(call), std::move(deliver));
+}
+
+Status StripeDirectory::store_lookup(const ScanBatch& batch, TimePoint request_time,
+                                     StripeLookup& lookup) {
+  if (lookup.is_batch_withdrawn) {
+    withdrawn_batches_.insert(&batch);
+    return make_batch_withdrawal_error(batch);
+  }
+  if (lookup.has_withdrawn_samples && names_samples_) {
+    return Error{ErrorCode::kFailedPrecondition, "a selected sample was withdrawn during the scan"};
+  }
+  stats_.has_withdrawn_samples |= lookup.has_withdrawn_samples;
+  proto::GetStripesResponse& response = lookup.response;
+  uint32_t& checked_count = checked_erasure_counts_[&batch];
+  checked_count = std::max(checked_count, find_max_erasure_count(response));
+  fetcher_.update_nodes(response.nodes());
+  const auto nodes = std::make_shared<const NodeEndpoints>(std::move(*response.mutable_nodes()));
+  for (proto::Stripe& stripe : *response.mutable_stripes()) {
+    Entry& entry = entries_[{&batch, stripe.stripe_index()}];
+    if (entry.record && entry.request_time > request_time) continue;
+    entry = {std::make_shared<const LocatedStripe>(LocatedStripe{std::move(stripe), nodes}),
+             request_time};
+  }
+  return {};
+}
+
+}  // namespace fidelis

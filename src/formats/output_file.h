@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "base/files.h"
+#include "formats/vcf/output_buffer.h"
+
+namespace fidelis {
+
+/// A file, pipe or terminal that is written sequentially.
+class OutputFile {
+ public:
+  /// Creates or truncates `path`; "-" is stdout.
+  static Result<OutputFile> open_path(const std::filesystem::path& path);
+
+  /// Errors: kCancelled when the reader of a pipe has closed it (SIGPIPE must be ignored); those of
+  /// make_errno_error().
+  Status write_buffer(const OutputBuffer& buffer) const;
+  Status write_text(std::string_view text) const;
+
+  /// Reports the write errors that a network file system defers to close(2), such as a full quota.
+  Status finish_output() const;
+
+ private:
+  OutputFile(std::optional<File> file, std::filesystem::path name)
+      : file_(std::move(file)), name_(std::move(name)) {}
+  int get_descriptor() const;
+
+  /// Absent for stdout.
+  std::optional<File> file_;
+  std::filesystem::path name_;
+};
+
+}  // namespace fidelis

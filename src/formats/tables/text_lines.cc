@@ -1,0 +1,89 @@
+#include "formats/tables/text_lines.h"
+
+#include <unistd.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "base/files.h"
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+using GzipFile = std::unique_ptr<gzFile_s, decltype(&gzclose)>;
+
+constexpr size_t kReadBytes = 256 << 10;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+/// Appends the next bytes of `file` to `text`, and returns false at the end of the file.
+Result<bool> read_more_text(const GzipFile& file, std::string& text) {
+  const size_t old_size = text.size();
+  text.resize(old_size + kReadBytes);
+  const int size_bytes = gzread(file.get(), text.data() + old_size, kReadBytes);
+  int error_number = Z_OK;
+  const char* const message = gzerror(file.get(), &error_number);
+  if (error_number != Z_OK) {
+    return make_error(error_number == Z_ERRNO ? ErrorCode::kIoError : ErrorCode::kInvalidArgument,
+                      "cannot read {}", message);
+  }
+  text.resize(old_size + size_bytes);
+  return size_bytes > 0;
+}
+
+Status visit_raw_line(std::string_view line,
+                      const std::function<Status(std::string_view)>& visit_line) {
+  if (line.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the file is binary or UTF-16; save it as UTF-8 text");
+  }
+  // Concatenated files have a byte order mark on later lines too.
+  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  line = trim_whitespace(line);
+  return line.empty() ? Status() : visit_line(line);
+}
+
+}  // namespace
+
+Status visit_text_lines(const std::filesystem::path& path,
+                        const std::function<Status(std::string_view line)>& visit_line) {
+  const GzipFile file(path == "-" ? gzdopen(dup(STDIN_FILENO), "rb") : gzopen(path.c_str(), "rbe"),
+                      gzclose);
+  if (!file) return make_errno_error("open", path);
+  std::string text;
+  size_t line_number = 1;
+  char previous_terminator = '\n';
+  for (bool has_more = true; has_more;) {
+    has_more = FIDELIS_TRY(read_more_text(file, text));
+    if (!has_more) text += '\n';
+    size_t start = 0;
+    for (size_t end = 0; end < text.size(); ++end) {
+      if (text[end] != '\n' && text[end] != '\r') continue;
+      const Status status = visit_raw_line({text.data() + start, end - start}, visit_line);
+      if (!status) {
+        return status.get_error().add_context(fmt::format("{}:{}", path.string(), line_number));
+      }
+      const bool ends_crlf = end == start && previous_terminator == '\r' && text[end] == '\n';
+      if (!ends_crlf) ++line_number;
+      previous_terminator = text[end];
+      start = end + 1;
+    }
+    text.erase(0, start);
+  }
+  return {};
+}
+
+std::string get_format_suffix(const std::filesystem::path& path) {
+  const std::string suffix = convert_to_lower_case(path.extension().string());
+  return suffix == ".gz" || suffix == ".bgz" ? get_format_suffix(path.stem()) : suffix;
+}
+
+std::string convert_to_lower_case(std::string_view text) {
+  std::string result(text);
+  std::ranges::transform(result, result.begin(),
+                         [](unsigned char character) { return std::tolower(character); });
+  return result;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,69 @@
+#include "formats/vcf/bcf_encoder.h"
+
+namespace fidelis {
+namespace {
+
+/// Serves rows of many samples, whose cells may stay where they are.
+void append_large_fields(const OutputRecord& record, OutputBuffer& output) {
+  const CellSegment* segment = record.segments.data();
+  for (const OutputField& field : record.fields) {
+    output.commit_bytes(write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), field));
+    for (const uint32_t sample_count : record.segment_sample_counts) {
+      const ByteSpan cells(segment->data, sample_count * field.shape.get_cell_size());
+      segment->is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
+      ++segment;
+    }
+  }
+}
+
+uint8_t* write_small_fields(const OutputRecord& record, uint8_t* output) {
+  const CellSegment* segment = record.segments.data();
+  const std::span<const uint32_t> sample_counts = record.segment_sample_counts;
+  for (const OutputField field : record.fields) {
+    output = write_bcf_field_prefix(output, field);
+    for (const uint32_t sample_count : sample_counts) {
+      output = copy_bytes({(segment++)->data, sample_count * field.shape.get_cell_size()}, output);
+    }
+  }
+  return output;
+}
+
+}  // namespace
+
+Error make_bcf_limit_error(const OutputHeader& header, OutputSite site, BcfRecordSizes sizes) {
+  return make_error(ErrorCode::kUnsupported,
+                    "the record at {}:{} exceeds the limits of BCF; write VCF instead: "
+                    "size_bytes={} sample_count={} field_count={} allele_count={}",
+                    header.contig_names[site.contig_index], site.position + 1,
+                    sizes.site_size_bytes + sizes.fields_size_bytes, sizes.sample_count,
+                    sizes.field_count, site.allele_count);
+}
+
+Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
+                         OutputBuffer& output) {
+  const OutputSite& site = record.site;
+  BcfRecordSizes sizes{.site_size_bytes = kBcfFixedSizeBytes + site.id.size() +
+                                          site.alleles.size() + site.filters.size() +
+                                          site.info.size(),
+                       .field_count = record.fields.size(),
+                       .sample_count = header.sample_names.size()};
+  for (const OutputField& field : record.fields) {
+    sizes.fields_size_bytes += get_typed_index_size(field.key_index) +
+                               get_type_descriptor_size(field.shape) +
+                               (sizes.sample_count * field.shape.get_cell_size());
+  }
+  if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);
+  const bool is_small = sizes.fields_size_bytes < OutputBuffer::kMinReferenceBytes;
+  uint8_t* end = output.reserve_bytes(
+      sizes.site_size_bytes + (is_small ? sizes.fields_size_bytes + kMaxKeyPrefixBytes : 0));
+  write_bcf_fixed_words(end, site, sizes);
+  end = copy_bytes(site.id, end + kBcfFixedSizeBytes);
+  end = copy_bytes(site.alleles, end);
+  end = copy_bytes(site.filters, end);
+  end = copy_bytes(site.info, end);
+  output.commit_bytes(is_small ? write_small_fields(record, end) : end);
+  if (!is_small) append_large_fields(record, output);
+  return {};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,208 @@
+#include "formats/vcf/input/batch_header.h"
+
+#include <htslib/kstring.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "codec/cell_block.h"
+#include "formats/vcf/input/parsed_header.h"
+
+namespace fidelis {
+namespace {
+
+constexpr std::array<std::string_view, 4> kKindNames = {"FILTER", "INFO", "FORMAT", "contig"};
+static_assert(BCF_HL_FLT == 0 && BCF_HL_INFO == 1 && BCF_HL_FMT == 2 && BCF_HL_CTG == 3);
+
+/// Returns the dictionary index of `name`, or -1 unless it is declared as `line_type`.
+int find_index(const bcf_hdr_t* header, int line_type, const std::string& name) {
+  if (line_type == BCF_HL_CTG) return bcf_hdr_id2int(header, BCF_DT_CTG, name.c_str());
+  const int index = bcf_hdr_id2int(header, BCF_DT_ID, name.c_str());
+  return bcf_hdr_idinfo_exists(header, line_type, index) ? index : -1;
+}
+
+std::string get_attribute(bcf_hrec_t& record, const char* key, const char* default_value = "") {
+  const int index = bcf_hrec_find_key(&record, key);
+  return index < 0 ? default_value : record.vals[index];
+}
+
+/// htslib reads an absent or unknown Type as String.
+HeaderKey describe_key(bcf_hrec_t& record) {
+  constexpr std::array<std::string_view, 4> kOtherTypes = {"Integer", "Float", "Flag", "Character"};
+  HeaderKey key{get_attribute(record, "ID"), get_attribute(record, "Type"),
+                get_attribute(record, "Number", ".")};
+  if (std::ranges::find(kOtherTypes, key.type) == kOtherTypes.end()) key.type = "String";
+  return key;
+}
+
+uint64_t get_contig_length(const bcf_hdr_t* header, const std::string& name) {
+  return header->id[BCF_DT_CTG][find_index(header, BCF_HL_CTG, name)].val->info[0];
+}
+
+HeaderKey get_fallback_key(NameKind kind, const std::string& name) {
+  if (kind == NameKind::kFormat && name == "GT") return {name, "String", "1"};
+  // As a String, END would not set the record's length, and region scans would miss the record.
+  if (kind == NameKind::kInfo && name == "END") return {name, "Integer", "1"};
+  return {name, "String", "."};
+}
+
+}  // namespace
+
+BatchHeader::BatchHeader() : header_(std::make_unique<ParsedHeader>()) {
+  header_->pointer.reset(bcf_hdr_init("w"));
+}
+
+BatchHeader::~BatchHeader() = default;
+
+Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
+  const ParsedHeader source = FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines));
+  if (!has_merged_file_) {
+    bcf_hdr_set_version(header_->pointer.get(), bcf_hdr_get_version(source.pointer.get()));
+  }
+  for (bcf_hrec_t* record : std::span(source.pointer->hrec, source.pointer->nhrec)) {
+    const bool is_free_text = record->type == BCF_HL_GEN;
+    if (is_free_text && (has_merged_file_ || std::string_view(record->key) == "fileformat")) {
+      continue;
+    }
+    FIDELIS_TRY(merge_record(source, *record));
+  }
+  has_merged_file_ = true;
+  FIDELIS_TRY(synchronize_lists());
+  return make_map(source);
+}
+
+Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record) {
+  bcf_hdr_t* header = header_->pointer.get();
+  const std::string name = get_attribute(record, "ID");
+  if (!has_merged_file_ || record.type > BCF_HL_CTG || find_index(header, record.type, name) < 0) {
+    if (record.type == BCF_HL_CTG) FIDELIS_TRY(check_contig_alias(name, &source));
+    if (bcf_hdr_add_hrec(header, bcf_hrec_dup(&record)) >= 0) return {};
+    return make_error(ErrorCode::kInvalidArgument, "invalid ##{} line: ID={}", record.key, name);
+  }
+  if (record.type == BCF_HL_FLT) return {};
+  if (record.type == BCF_HL_CTG) {
+    const uint64_t length = get_contig_length(source.pointer.get(), name);
+    const uint64_t earlier_length = contigs_[find_index(header, BCF_HL_CTG, name)].length;
+    if (length == 0 || earlier_length == 0 || length == earlier_length) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "contig {} has length={}, but length={} in an earlier file", name, length,
+                      earlier_length);
+  }
+  const HeaderKey key = describe_key(record);
+  HeaderKey& earlier_key = *std::ranges::find(record.type == BCF_HL_FMT ? format_keys_ : info_keys_,
+                                              name, &HeaderKey::name);
+  if (key.type != earlier_key.type) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}/{} has Type={}, but Type={} in an earlier file", record.key, name,
+                      key.type, earlier_key.type);
+  }
+  if (key.number != earlier_key.number && earlier_key.number != ".") {
+    earlier_key.number = ".";
+    bcf_hrec_t* earlier = bcf_hdr_get_hrec(header, record.type, "ID", name.c_str(), nullptr);
+    FIDELIS_CHECK(bcf_hrec_set_val(earlier, bcf_hrec_find_key(earlier, "Number"), ".", 1, 0) == 0);
+  }
+  return {};
+}
+
+// `source`, if given, is a header that may declare both spellings as distinct contigs.
+Status BatchHeader::check_contig_alias(const std::string& name, const ParsedHeader* source) const {
+  const std::string alias = name.starts_with("chr") ? name.substr(3) : "chr" + name;
+  if (!is_declared(NameKind::kContig, alias)) return {};
+  if (source != nullptr && find_index(source->pointer.get(), BCF_HL_CTG, alias) >= 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "contig \"{}\" conflicts with \"{}\" of the same batch; rename one with "
+                    "`bcftools annotate --rename-chrs`",
+                    name, alias);
+}
+
+Status BatchHeader::synchronize_lists() {
+  bcf_hdr_t* header = header_->pointer.get();
+  FIDELIS_CHECK(bcf_hdr_sync(header) == 0);
+  for (; listed_record_count_ < header->nhrec; ++listed_record_count_) {
+    bcf_hrec_t& record = *header->hrec[listed_record_count_];
+    if (record.type == BCF_HL_INFO) info_keys_.push_back(describe_key(record));
+    if (record.type == BCF_HL_FMT) format_keys_.push_back(describe_key(record));
+  }
+  for (auto index = static_cast<int>(contigs_.size()); index < header->n[BCF_DT_CTG]; ++index) {
+    const std::string name = bcf_hdr_id2name(header, index);
+    contigs_.push_back({name, get_contig_length(header, name)});
+  }
+  if (format_keys_.size() <= std::numeric_limits<FieldId>::max()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} FORMAT keys exceed the limit of {}",
+                    format_keys_.size(), std::numeric_limits<FieldId>::max());
+}
+
+void BatchHeader::set_default_keys(NameKind kind, std::span<const HeaderKey> keys) {
+  for (const HeaderKey& key : keys) default_keys_[{kind, key.name}] = key;
+}
+
+bool BatchHeader::is_declared(NameKind kind, const std::string& name) const {
+  return find_index(header_->pointer.get(), static_cast<int>(kind), name) >= 0;
+}
+
+Status BatchHeader::declare_name(NameKind kind, const std::string& name) {
+  const std::string_view kind_name = kKindNames[static_cast<size_t>(kind)];
+  std::string line = fmt::format("##{}=<ID={}", kind_name, name);
+  if (kind == NameKind::kInfo || kind == NameKind::kFormat) {
+    const auto found = default_keys_.find({kind, name});
+    const HeaderKey key =
+        found == default_keys_.end() ? get_fallback_key(kind, name) : found->second;
+    line += fmt::format(",Number={},Type={}", key.number, key.type);
+  }
+  if (kind == NameKind::kContig) FIDELIS_TRY(check_contig_alias(name, nullptr));
+  line += kind == NameKind::kContig ? ">" : ",Description=\"Not declared in the input\">";
+  // A comma would start another attribute, such as IDX.
+  const bool is_appended = !name.empty() && name.find(',') == std::string::npos &&
+                           bcf_hdr_append(header_->pointer.get(), line.c_str()) == 0;
+  FIDELIS_TRY(synchronize_lists());
+  if (!is_appended || !is_declared(kind, name)) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid {} name \"{:.60}\"", kind_name, name);
+  }
+  added_names_.push_back(fmt::format("{}/{}", kind_name, name));
+  return {};
+}
+
+DictionaryMap BatchHeader::make_map(const ParsedHeader& source) const {
+  const bcf_hdr_t* header = header_->pointer.get();
+  const bcf_hdr_t* file_header = source.pointer.get();
+  DictionaryMap map{.end_index = find_index(header, BCF_HL_INFO, "END"),
+                    .sv_length_index = find_index(header, BCF_HL_INFO, "SVLEN"),
+                    .sv_type_index = find_index(header, BCF_HL_INFO, "SVTYPE")};
+  for (const int line_type : {BCF_HL_FLT, BCF_HL_INFO, BCF_HL_CTG}) {
+    const int dictionary = line_type == BCF_HL_CTG ? BCF_DT_CTG : BCF_DT_ID;
+    for (const bcf_idpair_t& entry :
+         std::span(file_header->id[dictionary], file_header->n[dictionary])) {
+      map.indexes[line_type].push_back(
+          entry.key == nullptr ? -1 : find_index(header, line_type, entry.key));
+    }
+  }
+  map.indexes[BCF_HL_FMT].assign(file_header->n[BCF_DT_ID], -1);
+  for (size_t field_id = 0; field_id < format_keys_.size(); ++field_id) {
+    const int index = find_index(file_header, BCF_HL_FMT, format_keys_[field_id].name);
+    if (index >= 0) map.indexes[BCF_HL_FMT][index] = static_cast<int32_t>(field_id);
+  }
+  return map;
+}
+
+DictionaryMap BatchHeader::make_identity_map() const { return make_map(*header_); }
+
+std::string BatchHeader::format_text() const {
+  kstring_t buffer = KS_INITIALIZE;
+  FIDELIS_CHECK(bcf_hdr_format(header_->pointer.get(), /*is_bcf=*/1, &buffer) == 0);
+  std::string text(buffer.s, buffer.l);
+  ks_free(&buffer);
+  text.resize(text.rfind("#CHROM"));
+  return text;
+}
+
+std::vector<std::string> BatchHeader::list_declarations() const {
+  std::vector<std::string> declarations;
+  for (bcf_hrec_t* record : std::span(header_->pointer->hrec, header_->pointer->nhrec)) {
+    if (record->type > BCF_HL_CTG) continue;
+    const HeaderKey key = describe_key(*record);
+    declarations.push_back(fmt::format("{} {} {}", record->key, key.name, key.type));
+  }
+  return declarations;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,199 @@
+#include "formats/vcf/input/batch_reader.h"
+
+#include <algorithm>
+#include <unordered_map>
+
+#include "base/byte_io.h"
+#include "base/task_future.h"
+
+namespace fidelis {
+namespace {
+
+/// The unit of parallel parsing.
+constexpr size_t kSliceSizeBytes = size_t{256} << 10;
+
+std::string get_input_name(const std::string& path) { return path == "-" ? "stdin" : path; }
+
+std::vector<std::span<const RawRecord>> split_into_slices(std::span<const RawRecord> records) {
+  std::vector<std::span<const RawRecord>> slices;
+  while (!records.empty()) {
+    size_t count = 0;
+    for (size_t size_bytes = 0; count < records.size() && size_bytes < kSliceSizeBytes; ++count) {
+      size_bytes += records[count].bytes.size();
+    }
+    slices.push_back(records.first(count));
+    records = records.subspan(count);
+  }
+  return slices;
+}
+
+/// Concatenates the lists that `function` returns for the slices. The error is that of the first
+/// slice that fails, so that a message does not depend on thread timing.
+template <typename T, typename Function>
+Result<std::vector<T>> map_slices(ThreadPool& thread_pool,
+                                  const std::vector<std::span<const RawRecord>>& slices,
+                                  Function function) {
+  std::vector<Result<std::vector<T>>> results(slices.size(), std::vector<T>());
+  FIDELIS_TRY(thread_pool.run_parallel(slices.size(), [&](size_t index) {
+    results[index] = function(slices[index]);
+    return Status();
+  }));
+  std::vector<T> values;
+  for (Result<std::vector<T>>& result : results) {
+    for (T& value : FIDELIS_TRY(result)) values.push_back(std::move(value));
+  }
+  return values;
+}
+
+void add_text(DigestBuilder& builder, const std::string& text) {
+  builder.add_bytes(view_as_bytes({text.c_str(), text.size() + 1}));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<BatchReader>> BatchReader::open_files(const std::vector<std::string>& paths,
+                                                             ThreadPool& thread_pool) {
+  if (paths.empty()) return make_error(ErrorCode::kInvalidArgument, "no input file was given");
+  std::unique_ptr<BatchReader> reader(new BatchReader(thread_pool));
+  for (const std::string& path : paths) {
+    const Status status = reader->add_input(path);
+    if (!status) return status.get_error().add_context(get_input_name(path));
+  }
+  return reader;
+}
+
+Status BatchReader::add_input(const std::string& path) {
+  if (std::ranges::find(inputs_, path, &Input::path) != inputs_.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is listed twice");
+  }
+  InputFile file = FIDELIS_TRY(InputFile::open_file(path, thread_pool_));
+  if (inputs_.empty()) sample_names_ = file.get_sample_names();
+  FIDELIS_TRY(match_samples(file));
+  Input input{.path = path,
+              .bcf_dictionary = FIDELIS_TRY(header_.merge_lines(file.get_meta_lines()))};
+  const std::optional<uint64_t> file_size = file.get_stream().get_file_size();
+  input_size_ = input_size_ && file_size ? std::optional(*input_size_ + *file_size) : std::nullopt;
+  if (inputs_.empty() || !file_size || path == "-") input.file = std::move(file);
+  inputs_.push_back(std::move(input));
+  return {};
+}
+
+Result<std::vector<uint32_t>> BatchReader::match_samples(const InputFile& file) const {
+  const std::vector<std::string>& names = file.get_sample_names();
+  std::vector<uint32_t> sample_columns;
+  if (names == sample_names_) return sample_columns;
+  const auto make_mismatch_error = [&](std::string_view name, std::string_view detail) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sample \"{}\" is {} {}; the files of a batch must hold the same samples",
+                      name, detail, get_input_name(inputs_[0].path));
+  };
+  std::unordered_map<std::string_view, uint32_t> unmatched_columns;
+  for (const std::string& name : names) unmatched_columns.emplace(name, unmatched_columns.size());
+  for (const std::string& name : sample_names_) {
+    const auto entry = unmatched_columns.extract(name);
+    if (entry.empty()) return make_mismatch_error(name, "missing here but present in");
+    sample_columns.push_back(entry.mapped());
+  }
+  for (const std::string& name : names) {
+    if (unmatched_columns.contains(name)) return make_mismatch_error(name, "not in");
+  }
+  return sample_columns;
+}
+
+Status BatchReader::start_input(Input& input) {
+  if (!input.file) input.file = FIDELIS_TRY(InputFile::open_file(input.path, thread_pool_));
+  source_ = RecordSource{.dictionary = std::move(input.bcf_dictionary),
+                         .sample_count = static_cast<uint32_t>(sample_names_.size()),
+                         .sample_columns = FIDELIS_TRY(match_samples(*input.file)),
+                         .number_unit = input.file->is_bcf() ? "record" : "line"};
+  text_parser_.reset();
+  file_consumed_bytes_ = 0;
+  order_checker_.start_file(get_input_name(input.path), source_->number_unit);
+  return {};
+}
+
+Result<RecordBlocks> BatchReader::read_blocks(size_t size_bytes) {
+  for (; input_index_ < inputs_.size(); ++input_index_) {
+    Input& input = inputs_[input_index_];
+    Result<RecordBlocks> blocks = read_input(input, size_bytes);
+    if (!blocks) return blocks.get_error().add_context(get_input_name(input.path));
+    if (!blocks->empty()) return blocks;
+    input.file.reset();
+    source_.reset();
+  }
+  return RecordBlocks();
+}
+
+Result<RawRecords> BatchReader::take_raw_records(InputFile& file, size_t size_bytes) {
+  Result<RawRecords> raw = next_raw_.valid() ? next_raw_.get() : file.read_records(size_bytes);
+  // Reading a pipe ahead would delay an error until its writer continues.
+  if (raw && !raw->records.empty() && file.get_stream().get_file_size()) {
+    next_raw_ = start_task<Result<RawRecords>>(
+        split_thread_, [&file, size_bytes] { return file.read_records(size_bytes); });
+  }
+  return raw;
+}
+
+Result<RecordBlocks> BatchReader::read_input(Input& input, size_t size_bytes) {
+  if (!source_) FIDELIS_TRY(start_input(input));
+  const RawRecords raw = FIDELIS_TRY(take_raw_records(*input.file, size_bytes));
+  const uint64_t read_bytes = raw.consumed_bytes - file_consumed_bytes_;
+  file_consumed_bytes_ += read_bytes;
+  consumed_bytes_ += read_bytes;
+
+  RecordBlocks blocks;
+  for (RecordBlock& block : FIDELIS_TRY(decode_slices(raw, input.file->is_bcf()))) {
+    FIDELIS_TRY(order_checker_.check_block(block, header_.get_contigs()));
+    input.record_digest.add_bytes(
+        {block.record_digests.front().bytes.data(), block.record_digests.size() * sizeof(Digest)});
+    block.file_index = static_cast<uint32_t>(input_index_);
+    block.input_size_bytes =
+        static_cast<double>(read_bytes) * block.cells.site_count / raw.records.size();
+    blocks.push_back(std::make_shared<const RecordBlock>(std::move(block)));
+  }
+  return blocks;
+}
+
+Status BatchReader::complete_header(const std::vector<std::span<const RawRecord>>& slices) {
+  const auto undeclared_names = FIDELIS_TRY(map_slices<UndeclaredName>(
+      thread_pool_, slices, [&](auto lines) { return inspect_lines(lines, header_); }));
+  for (const auto& [kind, name, line_number] : undeclared_names) {
+    if (header_.is_declared(kind, name)) continue;
+    const Status status = header_.declare_name(kind, name);
+    if (!status) return status.get_error().add_context(fmt::format("line {}", line_number));
+  }
+  if (text_parser_ == nullptr || !undeclared_names.empty()) {
+    text_parser_ = std::make_unique<TextParser>(header_.format_text(), sample_names_.size());
+    source_->dictionary = header_.make_identity_map();
+  }
+  return {};
+}
+
+Result<std::vector<RecordBlock>> BatchReader::decode_slices(const RawRecords& raw, bool is_bcf) {
+  const std::vector<std::span<const RawRecord>> slices = split_into_slices(raw.records);
+  if (!is_bcf) FIDELIS_TRY(complete_header(slices));
+  return map_slices<RecordBlock>(
+      thread_pool_, slices, [&](auto records) -> Result<std::vector<RecordBlock>> {
+        if (is_bcf) return decode_records(records, raw.storage, *source_);
+        const RawRecords parsed = FIDELIS_TRY(text_parser_->parse_lines(records));
+        return decode_records(parsed.records, parsed.storage, *source_);
+      });
+}
+
+std::vector<uint32_t> BatchReader::get_contig_order() const {
+  return order_checker_.get_contig_order(header_.get_contigs().size());
+}
+
+Digest BatchReader::compute_content_digest() const {
+  DigestBuilder builder;
+  for (const std::string& name : sample_names_) add_text(builder, name);
+  for (const std::string& declaration : header_.list_declarations()) add_text(builder, declaration);
+  std::vector<Digest> file_digests;
+  file_digests.reserve(inputs_.size());
+  for (const Input& input : inputs_) file_digests.push_back(input.record_digest.get_digest());
+  std::ranges::sort(file_digests);
+  for (const Digest& digest : file_digests) builder.add_bytes(digest.bytes);
+  return builder.get_digest();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,258 @@
+#include "formats/vcf/input/record_decoder.h"
+
+#include <algorithm>
+
+#include "codec/typed_value.h"
+
+namespace fidelis {
+namespace {
+
+Error make_record_error(std::string_view part) {
+  return make_error(ErrorCode::kInvalidArgument, "malformed or undeclared {}", part);
+}
+
+/// Returns the text without the NUL padding that some writers add.
+Result<ByteSpan> read_string(ByteReader& reader, std::string_view part) {
+  const std::optional<TypedValue> value = read_typed_value(reader);
+  if (!value || (value->shape.type != ValueType::kChar && !value->data.empty())) {
+    return make_record_error(part);
+  }
+  return value->data.first(std::ranges::find(value->data, 0) - value->data.begin());
+}
+
+/// Integers are widened, because the same SVLEN may have any width in BCF.
+void append_sv_length(Bytes& output, const TypedValue& value) {
+  if (!value.is_integer()) return append_bytes(output, value.data);
+  for (size_t index = 0; index < value.shape.value_count; ++index) {
+    append_fixed(output, value.get_integer(index));
+  }
+}
+
+/// Appends the records of one contig to a block.
+class BlockBuilder {
+ public:
+  explicit BlockBuilder(const RecordSource& source) : source_(source) {}
+
+  Status append_record(const RawRecord& record) {
+    ByteReader reader(record.bytes);
+    const auto [shared_size, sample_size] = reader.read_fixed<std::array<uint32_t, 2>>();
+    if (shared_size > kMaxSiteSizeBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the columns CHROM to INFO have {} bytes; the limit is {}", shared_size,
+                        kMaxSiteSizeBytes);
+    }
+    ByteReader site_reader(reader.read_bytes(shared_size));
+    const auto header = site_reader.read_fixed<BcfSiteHeader>();
+    FIDELIS_TRY(append_site(header, site_reader));
+    FIDELIS_TRY(append_filters(site_reader));
+    FIDELIS_TRY(append_info(header.info_count, site_reader));
+    FIDELIS_TRY(append_cells(header, ByteReader(reader.read_bytes(sample_size))));
+    block_.record_numbers.push_back(record.number);
+    block_.record_size_bytes += record.bytes.size();
+    return {};
+  }
+
+  RecordBlock finish_block(const Buffer& storage) && {
+    CellBlock& cells = block_.cells;
+    cells.sample_count = source_.sample_count;
+    cells.allele_counts = block_.sites.allele_counts;
+    cells.storage = storage;
+    for (FieldColumn& column : cells.columns) resize_column(column, cells.site_count);
+    if (!source_.sample_columns.empty()) reorder_samples();
+    for (uint32_t site = 0; site < cells.site_count; ++site) append_digest(site);
+    return std::move(block_);
+  }
+
+ private:
+  static void resize_column(FieldColumn& column, size_t site_count) {
+    column.shapes.resize(site_count);
+    column.rows.resize(site_count);
+  }
+
+  Status append_site(const BcfSiteHeader& header, ByteReader& reader) {
+    SiteBlock& sites = block_.sites;
+    const int32_t contig_index =
+        source_.dictionary.map_index(NameKind::kContig, header.contig_index);
+    if (contig_index < 0) return make_record_error("CHROM");
+    if (header.position < -1 || header.position == INT32_MAX) return make_record_error("POS");
+    if (header.allele_count == 0) return make_record_error("REF");
+    sites.contig_index = contig_index;
+    sites.positions.push_back(header.position);
+    sites.allele_counts.push_back(header.allele_count);
+    sites.quality_bits.push_back(header.quality_bits);
+    append_typed_string(sites.ids.bytes, FIDELIS_TRY(read_string(reader, "ID")));
+    sites.ids.finish_value();
+    for (size_t index = 0; index < header.allele_count; ++index) {
+      const ByteSpan allele = FIDELIS_TRY(read_string(reader, "allele"));
+      append_typed_string(sites.alleles.bytes, allele);
+      if (index > 0) continue;
+      // Old writers store an invalid length when END is before POS.
+      sites.reference_lengths.push_back(header.reference_length > 0 ? header.reference_length
+                                                                    : allele.size());
+    }
+    sites.alleles.finish_value();
+    return {};
+  }
+
+  Status append_filters(ByteReader& reader) {
+    const std::optional<TypedValue> value = read_typed_value(reader);
+    if (!value || (value->shape.value_count > 0 && !value->is_integer())) {
+      return make_record_error("FILTER");
+    }
+    filter_indexes_.clear();
+    int32_t max_index = 0;
+    for (size_t index = 0; index < value->shape.value_count; ++index) {
+      filter_indexes_.push_back(
+          source_.dictionary.map_index(NameKind::kFilter, value->get_integer(index)));
+      if (filter_indexes_.back() < 0) return make_record_error("FILTER");
+      max_index = std::max(max_index, filter_indexes_.back());
+    }
+    ValueType type = max_index > INT16_MAX ? ValueType::kInt32 : ValueType::kInt16;
+    if (max_index <= INT8_MAX) type = ValueType::kInt8;
+    if (filter_indexes_.empty()) type = ValueType::kAbsent;
+    ByteColumn& filters = block_.sites.filters;
+    append_type_descriptor(filters.bytes, {type, value->shape.value_count});
+    for (const int32_t index : filter_indexes_) {
+      const auto bytes = std::bit_cast<std::array<uint8_t, sizeof(index)>>(index);
+      append_bytes(filters.bytes, ByteSpan(bytes).first(get_value_size(type)));
+    }
+    filters.finish_value();
+    return {};
+  }
+
+  Status append_info(uint16_t pair_count, ByteReader& reader) {
+    SiteBlock& sites = block_.sites;
+    const DictionaryMap& dictionary = source_.dictionary;
+    sites.info.pair_counts.push_back(0);
+    sites.structural_info.pair_counts.push_back(0);
+    for (size_t index = 0; index < pair_count; ++index) {
+      const std::optional<InfoPair> pair = read_info_pair(reader);
+      const int32_t key = pair ? dictionary.map_index(NameKind::kInfo, pair->key_index) : -1;
+      if (key < 0) return make_record_error("INFO key");
+      append_pair(sites.info, key, pair->value);
+      if (key == dictionary.sv_length_index) append_sv_length(sites.sv_lengths.bytes, pair->value);
+      if (key == dictionary.sv_length_index || key == dictionary.end_index ||
+          key == dictionary.sv_type_index) {
+        append_pair(sites.structural_info, key, pair->value);
+      }
+    }
+    sites.info.pairs.finish_value();
+    sites.structural_info.pairs.finish_value();
+    sites.sv_lengths.finish_value();
+    return {};
+  }
+
+  static void append_pair(InfoColumn& column, int32_t key, const TypedValue& value) {
+    append_typed_integer(column.pairs.bytes, key);
+    append_type_descriptor(column.pairs.bytes, value.shape);
+    append_bytes(column.pairs.bytes, value.data);
+    ++column.pair_counts.back();
+  }
+
+  Status append_cells(const BcfSiteHeader& header, ByteReader reader) {
+    if (header.field_count > 0 && header.sample_count != source_.sample_count) {
+      return make_error(ErrorCode::kInvalidArgument, "found {} samples, but the header names {}",
+                        +header.sample_count, source_.sample_count);
+    }
+    const uint32_t site = block_.cells.site_count++;
+    format_.clear();
+    for (size_t index = 0; index < header.field_count; ++index) {
+      const int32_t field_id =
+          source_.dictionary.map_index(NameKind::kFormat, read_typed_integer(reader).value_or(-1));
+      std::optional<FieldShape> shape = read_type_descriptor(reader);
+      if (field_id < 0 || !shape) return make_record_error("FORMAT key");
+      if (shape->type == ValueType::kAbsent) shape->value_count = 0;
+      const ByteSpan row = reader.read_bytes(shape->get_cell_size() * source_.sample_count);
+      if (reader.has_failed()) return make_record_error("FORMAT value");
+      FieldColumn& column = get_column(static_cast<FieldId>(field_id));
+      if (column.rows.size() > site) {
+        return make_error(ErrorCode::kInvalidArgument, "FORMAT lists a key twice");
+      }
+      resize_column(column, site + 1);
+      column.shapes[site] = *shape;
+      column.rows[site] = const_cast<uint8_t*>(row.data());
+      format_.push_back({column.field_id, *shape});
+    }
+    block_.sites.format_indexes.push_back(block_.sites.add_format(format_));
+    return {};
+  }
+
+  FieldColumn& get_column(FieldId field_id) { return find_or_add_column(block_.cells, field_id); }
+
+  void reorder_samples() {
+    const CellBlock original = block_.cells;
+    block_.cells.allocate_rows();
+    for (size_t index = 0; index < original.columns.size(); ++index) {
+      const FieldColumn& column = original.columns[index];
+      for (uint32_t site = 0; site < original.site_count; ++site) {
+        const size_t cell_size = column.shapes[site].get_cell_size();
+        if (cell_size == 0) continue;
+        uint8_t* destination = block_.cells.columns[index].rows[site];
+        for (const uint32_t sample : source_.sample_columns) {
+          destination =
+              std::copy_n(column.rows[site] + (sample * cell_size), cell_size, destination);
+        }
+      }
+    }
+  }
+
+  void append_digest(uint32_t site) {
+    const SiteBlock& sites = block_.sites;
+    digest_input_.clear();
+    append_fixed(
+        digest_input_,
+        std::array<uint32_t, 6>{sites.contig_index, static_cast<uint32_t>(sites.positions[site]),
+                                sites.reference_lengths[site], sites.quality_bits[site],
+                                sites.allele_counts[site], sites.info.pair_counts[site]});
+    for (const ByteColumn* column :
+         {&sites.ids, &sites.alleles, &sites.filters, &sites.info.pairs}) {
+      append_bytes(digest_input_, column->get_value(site));
+    }
+    for (const RecordField& field : sites.get_format(site)) {
+      append_fixed(digest_input_, field.field_id);
+      append_type_descriptor(digest_input_, field.shape);
+      append_fixed(digest_input_,
+                   compute_digest({get_column(field.field_id).rows[site],
+                                   field.shape.get_cell_size() * source_.sample_count}));
+    }
+    block_.record_digests.push_back(compute_digest(digest_input_));
+  }
+
+  const RecordSource& source_;
+  RecordBlock block_;
+  // Reused between records.
+  RecordFormat format_;
+  std::vector<int32_t> filter_indexes_;
+  Bytes digest_input_;
+};
+
+int32_t get_contig_index(const RawRecord& record) {
+  return ByteReader(record.bytes.subspan(kBcfFrameSizeBytes)).read_fixed<int32_t>();
+}
+
+}  // namespace
+
+FieldColumn& find_or_add_column(CellBlock& cells, FieldId field_id) {
+  const auto found = std::ranges::lower_bound(cells.columns, field_id, {}, &FieldColumn::field_id);
+  if (found != cells.columns.end() && found->field_id == field_id) return *found;
+  return *cells.columns.insert(found, {.field_id = field_id});
+}
+
+Result<std::vector<RecordBlock>> decode_records(std::span<const RawRecord> records,
+                                                const Buffer& storage, const RecordSource& source) {
+  std::vector<RecordBlock> blocks;
+  for (auto record = records.begin(); record != records.end();) {
+    BlockBuilder builder(source);
+    const int32_t contig_index = get_contig_index(*record);
+    for (; record != records.end() && get_contig_index(*record) == contig_index; ++record) {
+      const Status status = builder.append_record(*record);
+      if (status) continue;
+      return status.get_error().add_context(
+          fmt::format("{} {}", source.number_unit, record->number));
+    }
+    blocks.push_back(std::move(builder).finish_block(storage));
+  }
+  return blocks;
+}
+
+}  // namespace fidelis

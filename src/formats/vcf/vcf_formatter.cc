@@ -1,0 +1,134 @@
+#include "formats/vcf/vcf_formatter.h"
+
+#include <algorithm>
+
+#include "formats/vcf/typed_output.h"
+
+namespace fidelis {
+namespace {
+
+uint8_t* write_missing_column(uint8_t* text) { return copy_bytes(view_as_bytes("\t."), text); }
+
+}  // namespace
+
+VcfFormatter::VcfFormatter(const OutputHeader& header, OutputBuffer& output)
+    : header_(header), output_(output) {
+  for (const std::string& name : header.key_names)
+    max_key_size_ = std::max(max_key_size_, name.size());
+}
+
+Status VcfFormatter::append_record(const OutputRecord& record) {
+  const OutputSite& site = record.site;
+  const std::string& contig_name = header_.contig_names[site.contig_index];
+  uint8_t* text = output_.reserve_bytes(contig_name.size() + get_max_site_text_size(site));
+  text = copy_bytes(view_as_bytes(contig_name), text);
+  *text = '\t';
+  text = write_id_and_alleles(write_integer(text + 1, site.position + 1), site);
+  text = value_writer_.write_vector(text, '\t', {ValueType::kFloat, 1},
+                                    reinterpret_cast<const uint8_t*>(&site.quality_bits));
+  text = write_filters(text, site);
+  if (text != nullptr) text = write_info(text, site);
+  if (text == nullptr) {
+    return make_error(ErrorCode::kCorruption, "invalid site columns at {}:{}", contig_name,
+                      site.position + 1);
+  }
+  output_.commit_bytes(text);
+  if (!header_.sample_names.empty()) append_samples(record);
+  output_.append_text("\n");
+  return {};
+}
+
+size_t VcfFormatter::get_max_site_text_size(const OutputSite& site) const {
+  // A stored byte becomes at most 5 characters, or is part of a key. A pair has at least 3 bytes.
+  constexpr size_t kMaxByteTextSize = 5;
+  constexpr size_t kFixedTextSize = 6 * kMaxNumberTextBytes;
+  const size_t size_bytes =
+      site.id.size() + site.alleles.size() + site.filters.size() + site.info.size();
+  const size_t key_count = site.filters.size() + (site.info.size() / 3);
+  return kFixedTextSize + (kMaxByteTextSize * size_bytes) + (key_count * (max_key_size_ + 1)) +
+         (2 * size_t{site.allele_count});
+}
+
+uint8_t* VcfFormatter::write_id_and_alleles(uint8_t* text, const OutputSite& site) const {
+  text = write_value(text, '\t', parse_typed_value(site.id));
+  ByteSpan alleles = site.alleles;
+  for (uint32_t index = 0; index < site.allele_count; ++index) {
+    text = write_value(text, index < 2 ? '\t' : ',', take_typed_value(alleles));
+  }
+  for (uint32_t index = site.allele_count; index < 2; ++index) text = write_missing_column(text);
+  return text;
+}
+
+uint8_t* VcfFormatter::write_filters(uint8_t* text, const OutputSite& site) const {
+  const TypedValue filters = parse_typed_value(site.filters);
+  if (filters.shape.value_count == 0) return write_missing_column(text);
+  if (!filters.is_integer()) return nullptr;
+  for (uint32_t index = 0; text != nullptr && index < filters.shape.value_count; ++index) {
+    text = write_key(text, index == 0 ? '\t' : ';', filters.get_integer(index));
+  }
+  return text;
+}
+
+uint8_t* VcfFormatter::write_info(uint8_t* text, const OutputSite& site) const {
+  if (site.info_pair_count == 0) text = write_missing_column(text);
+  char separator = '\t';
+  const bool is_valid = visit_info_pairs(site.info, [&](const InfoPair& pair) {
+    if (text != nullptr) text = write_key(text, std::exchange(separator, ';'), pair.key_index);
+    if (text != nullptr && pair.value.shape.value_count > 0)
+      text = write_value(text, '=', pair.value);
+  });
+  return is_valid ? text : nullptr;
+}
+
+inline uint8_t* VcfFormatter::write_key(uint8_t* text, char separator, int32_t key_index) const {
+  if (static_cast<size_t>(key_index) >= header_.key_names.size()) return nullptr;
+  *text = separator;
+  return copy_bytes(view_as_bytes(header_.key_names[key_index]), text + 1);
+}
+
+inline uint8_t* VcfFormatter::write_value(uint8_t* text, char separator,
+                                          const TypedValue& value) const {
+  return value_writer_.write_vector(text, separator, value.shape, value.data.data());
+}
+
+void VcfFormatter::update_format(std::span<const OutputField> fields) {
+  if (std::ranges::equal(fields, fields_)) return;
+  fields_.assign(fields.begin(), fields.end());
+  format_text_.clear();
+  cursors_.clear();
+  max_sample_text_size_ = 0;
+  for (const OutputField& field : fields) {
+    format_text_ += format_text_.empty() ? '\t' : ':';
+    if (static_cast<size_t>(field.key_index) < header_.key_names.size())
+      format_text_ += header_.key_names[field.key_index];
+    cursors_.push_back({field.shape, field.key_index == header_.genotype_key_index});
+    max_sample_text_size_ += get_max_text_size(field.shape);
+  }
+}
+
+void VcfFormatter::append_samples(const OutputRecord& record) {
+  if (record.fields.empty()) {
+    for (size_t index = 0; index <= header_.sample_names.size(); ++index)
+      output_.append_text("\t.");
+    return;
+  }
+  update_format(record.fields);
+  output_.append_text(format_text_);
+  // The intermediate words of this many samples stay in the first-level cache.
+  constexpr size_t kStepSampleCount = 256;
+  for (size_t segment = 0; segment < record.segment_sample_counts.size(); ++segment) {
+    const size_t sample_count = record.segment_sample_counts[segment];
+    for (size_t first = 0; first < sample_count; first += kStepSampleCount) {
+      for (size_t index = 0; index < cursors_.size(); ++index) {
+        cursors_[index].cells = record.get_segment(index, segment).data +
+                                (first * cursors_[index].shape.get_cell_size());
+      }
+      const size_t count = std::min(kStepSampleCount, sample_count - first);
+      uint8_t* const text =
+          output_.reserve_bytes((count * max_sample_text_size_) + kMaxNumberTextBytes);
+      output_.commit_bytes(sample_writer_.write_samples(text, cursors_, count));
+    }
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "base/result.h"
+#include "formats/vcf/output_header.h"
+#include "formats/vcf/output_record.h"
+#include "formats/vcf/sample_text.h"
+
+namespace fidelis {
+
+/// Writes records as VCF lines, byte for byte as htslib does. Not thread-safe.
+class VcfFormatter {
+ public:
+  /// Both arguments must outlive the formatter.
+  VcfFormatter(const OutputHeader& header, OutputBuffer& output);
+
+  /// Errors: kCorruption for invalid typed values or an index that the header lacks.
+  Status append_record(const OutputRecord& record);
+
+ private:
+  /// Bounds the text of the first eight columns but CHROM, and what writing it may overwrite.
+  size_t get_max_site_text_size(const OutputSite& site) const;
+  /// These return the end of their text, or nullptr for invalid bytes.
+  uint8_t* write_id_and_alleles(uint8_t* text, const OutputSite& site) const;
+  uint8_t* write_filters(uint8_t* text, const OutputSite& site) const;
+  uint8_t* write_info(uint8_t* text, const OutputSite& site) const;
+  uint8_t* write_key(uint8_t* text, char separator, int32_t key_index) const;
+  uint8_t* write_value(uint8_t* text, char separator, const TypedValue& value) const;
+
+  void update_format(std::span<const OutputField> fields);
+  void append_samples(const OutputRecord& record);
+
+  const OutputHeader& header_;
+  OutputBuffer& output_;
+  const ValueTextWriter value_writer_;
+  SampleTextWriter sample_writer_;
+  size_t max_key_size_ = 0;
+
+  /// The FORMAT of the latest record, which the next one usually shares.
+  std::vector<OutputField> fields_;
+  std::string format_text_;
+  std::vector<FieldCursor> cursors_;
+  size_t max_sample_text_size_ = 0;
+};
+
+}  // namespace fidelis

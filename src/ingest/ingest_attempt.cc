@@ -1,0 +1,69 @@
+#include "ingest/ingest_attempt.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/random.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kRenewalInterval = 2s;
+constexpr Duration kRenewalTimeout = 5s;
+constexpr Duration kAbortTimeout = 10s;
+constexpr Duration kMinRetryTimeout = 30s;
+constexpr Duration kMaxRetryTimeout = 15min;
+
+}  // namespace
+
+IngestAttempt::IngestAttempt(Session& session)
+    : session_(session), attempt_id_(generate_random_id()) {}
+
+Duration IngestAttempt::get_retry_timeout() const {
+  return std::clamp(Clock::now() - start_time_, kMinRetryTimeout, kMaxRetryTimeout);
+}
+
+Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(const proto::Manifest& manifest) {
+  proto::BeginIngestRequest request;
+  *request.mutable_manifest() = manifest;
+  FIDELIS_TRY(check_active());
+  may_hold_reservation_ = true;
+  auto response = session_.call_coordinator<proto::BeginIngestResponse>(request);
+  may_hold_reservation_ =
+      response ? response->committed_content_digest().empty() : response.get_error().is_retryable();
+  if (response && may_hold_reservation_) {
+    renewal_task_.emplace(kRenewalInterval, [this] { renew_reservation(); });
+  }
+  return response;
+}
+
+void IngestAttempt::renew_reservation() {
+  if (!check_active()) return;
+  proto::RenewIngestRequest request;
+  request.set_attempt_id(attempt_id_);
+  const auto response = session_.call_coordinator<proto::Empty>(request, kRenewalTimeout);
+  if (response.has_code(ErrorCode::kFailedPrecondition)) record_failure(response.get_error());
+}
+
+void IngestAttempt::abort_attempt(const Error& reason) {
+  record_failure(reason);
+  if (!may_hold_reservation_) return;
+  proto::AbortIngestRequest request;
+  request.set_attempt_id(attempt_id_);
+  const auto response = session_.call_coordinator<proto::Empty>(request, kAbortTimeout);
+  if (response) return;
+  log_warning("the sample names stay reserved until attempt_id={:016x} expires: {}", attempt_id_,
+              response.get_error().message);
+}
+
+void IngestAttempt::record_failure(const Error& reason) {
+  const std::lock_guard lock(mutex_);
+  if (!failure_) failure_ = reason;
+}
+
+Status IngestAttempt::check_active() const {
+  const std::lock_guard lock(mutex_);
+  return failure_ ? Status(*failure_) : Status();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,88 @@
+#include "ingest/ingest_options.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/files.h"
+#include "base/thread_pool.h"
+#include "codec/tile_encoder.h"
+#include "ingest/geometry.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr uint64_t kMinMemoryLimitBytes = 256 * kMebibyte;
+constexpr uint64_t kMaxDefaultMemoryLimitBytes = 64 * 1024 * kMebibyte;
+constexpr uint64_t kMaxTileSizeBytes = 2048 * kMebibyte;
+/// For the program, the header, the connections and the first thread.
+constexpr uint64_t kReservedBytes = 128 * kMebibyte;
+/// The working memory of one thread with GT:AD:DP:GQ:PL, which does not depend on the tile size.
+constexpr uint64_t kThreadBytes = 96 * kMebibyte;
+/// What each sample of an explicit tile width adds to that: its cells of one segment.
+constexpr uint64_t kSampleSegmentBytes = 16 * kSegmentSiteCount;
+constexpr unsigned kDefaultWriteWindow = 2;
+constexpr unsigned kMaxWriteWindow = 64;
+constexpr unsigned kMaxThreadCount = 1024;
+
+/// Returns the physical memory, or the limit of the process's container if that is less.
+uint64_t get_available_memory() {
+  const auto physical_bytes =
+      static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  const Result<std::string> text = read_file("/sys/fs/cgroup/memory.max");
+  const uint64_t limit_bytes = text ? std::strtoull(text->c_str(), nullptr, 10) : 0;
+  return limit_bytes == 0 ? physical_bytes : std::min(physical_bytes, limit_bytes);
+}
+
+Status check_range(std::string_view name, uint64_t value, uint64_t min_value, uint64_t max_value) {
+  if (value >= min_value && value <= max_value) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{}={} is not in the range {} to {}", name, value,
+                    min_value, max_value);
+}
+
+}  // namespace
+
+Result<IngestOptions> complete_options(IngestOptions options) {
+  if (options.thread_count == 0) options.thread_count = get_cpu_count();
+  if (options.write_window == 0) options.write_window = kDefaultWriteWindow;
+  if (options.memory_limit_bytes == 0) {
+    options.memory_limit_bytes =
+        std::clamp(get_available_memory() / 2, kMinMemoryLimitBytes, kMaxDefaultMemoryLimitBytes);
+  }
+  if (options.spill_directory.empty()) {
+    // /tmp is often held in memory.
+    const char* directory = std::getenv("TMPDIR");
+    options.spill_directory = directory != nullptr && *directory != '\0' ? directory : "/var/tmp";
+  }
+  FIDELIS_TRY(check_range("threads", options.thread_count, 1, kMaxThreadCount));
+  FIDELIS_TRY(check_range("write-window", options.write_window, 1, kMaxWriteWindow));
+  FIDELIS_TRY(check_range("samples-per-tile", options.samples_per_tile, 0, kMaxSamplesPerTile));
+  FIDELIS_TRY(check_range(
+      "extent-size", options.extent_size_bytes, 0,
+      kMaxTileSizeBytes /
+          (options.samples_per_tile == 0 ? kDefaultSamplesPerTile : options.samples_per_tile)));
+  FIDELIS_TRY(
+      check_range("memory-limit", options.memory_limit_bytes, kMinMemoryLimitBytes, INT64_MAX));
+  const Result<File> probe = File::create_temporary(options.spill_directory);
+  if (!probe) return probe.get_error().add_context("unusable spill-directory");
+  return options;
+}
+
+MemoryPlan plan_memory(const IngestOptions& options) {
+  const uint64_t limit = options.memory_limit_bytes - kReservedBytes;
+  const uint64_t thread_count = options.thread_count;
+  const uint64_t thread_bytes = kThreadBytes + options.samples_per_tile * kSampleSegmentBytes;
+  return {.thread_count = static_cast<unsigned>(
+              std::clamp<uint64_t>(limit / 2 / thread_bytes, 1, thread_count)),
+          .read_size_bytes = std::min(limit / 128, std::max<uint64_t>(thread_count, 4) * kMebibyte),
+          .block_bytes = limit / 64,
+          .segment_bytes = limit / 8,
+          .chunk_store_bytes = std::min(limit / 32, 64 * kMebibyte),
+          .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
+          .transfer_bytes = std::min(limit / 16, 48 * kMebibyte),
+          .max_tile_size_bytes = limit / 48};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,130 @@
+#include "ingest/reference_index.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "codec/site_page.h"
+#include "codec/typed_value.h"
+
+namespace fidelis {
+namespace {
+
+std::string_view get_reference(const SiteBlock& sites, size_t site_index) {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  return view_as_text(read_typed_value(reader).value_or(TypedValue()).data);
+}
+
+bool are_references_compatible(std::string_view left, std::string_view right) {
+  const size_t size = std::min(left.size(), right.size());
+  return std::ranges::equal(left.substr(0, size), right.substr(0, size), [](uint8_t a, uint8_t b) {
+    return a == b || std::toupper(a) == std::toupper(b) || std::toupper(a) == 'N' ||
+           std::toupper(b) == 'N';
+  });
+}
+
+/// Returns the indexes of the first two sites that conflict.
+std::optional<std::pair<size_t, size_t>> find_conflict(const SiteBlock& own,
+                                                       const SiteBlock& other) {
+  size_t first_own = 0;
+  for (size_t site = 0; site < other.get_site_count(); ++site) {
+    const int64_t position = other.positions[site];
+    while (first_own < own.get_site_count() && own.positions[first_own] < position) ++first_own;
+    for (size_t own_site = first_own;
+         own_site < own.get_site_count() && own.positions[own_site] == position; ++own_site) {
+      if (!are_references_compatible(get_reference(own, own_site), get_reference(other, site))) {
+        return std::pair(own_site, site);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+ScanRequest make_site_request() {
+  return {.field_names = std::vector<std::string>(),
+          .site_columns = kSiteAlleles,
+          .is_ordered = false,
+          .memory_limit_bytes = size_t{64} << 20,
+          .traffic_class = proto::TRAFFIC_CLASS_INGEST};
+}
+
+}  // namespace
+
+Status ReferenceIndex::add_page(const std::string& contig_name, const EncodedSitePage& page) {
+  const auto store_column = [&](SiteColumn column) {
+    return store_.store_bytes(Buffer::copy_from(page.columns[std::countr_zero<uint8_t>(column)]));
+  };
+  pages_[contig_name].emplace(page.page.last_position,
+                              Page{page.page, FIDELIS_TRY(store_column(kSiteCore)),
+                                   FIDELIS_TRY(store_column(kSiteAlleles))});
+  return {};
+}
+
+Status ReferenceIndex::compare_sites(const std::string& contig_name, const SiteBlock& sites,
+                                     const std::string& batch_name) const {
+  const auto contig = pages_.find(contig_name);
+  if (contig == pages_.end() || sites.get_site_count() == 0) return {};
+  for (auto entry = contig->second.lower_bound(sites.positions.front());
+       entry != contig->second.end() && entry->second.page.first_position <= sites.positions.back();
+       ++entry) {
+    const auto& [page, core_column, allele_column] = entry->second;
+    SiteBlock own;
+    FIDELIS_TRY(decode_site_column(page, kSiteCore, FIDELIS_TRY(core_column.load_bytes()), own));
+    FIDELIS_TRY(
+        decode_site_column(page, kSiteAlleles, FIDELIS_TRY(allele_column.load_bytes()), own));
+    if (const auto conflict = find_conflict(own, sites)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "REF conflict at {}:{}: the input has REF={:.60}, but batch \"{}\" has "
+                        "REF={:.60}; check the reference assembly and the allele order",
+                        contig_name, own.positions[conflict->first] + 1,
+                        get_reference(own, conflict->first), batch_name,
+                        get_reference(sites, conflict->second));
+    }
+  }
+  return {};
+}
+
+RegionSet::RangesByContig ReferenceIndex::list_ranges(
+    const std::vector<proto::Contig>& known_contigs) const {
+  RegionSet::RangesByContig ranges;
+  for (const proto::Contig& contig : known_contigs) {
+    const auto found = pages_.find(contig.name());
+    if (found == pages_.end()) continue;
+    const int64_t first_position = found->second.begin()->second.page.first_position;
+    ranges[contig.name()] = {
+        {std::max<int64_t>(first_position, 0), found->second.rbegin()->first + 2}};
+  }
+  return ranges;
+}
+
+Status ReferenceIndex::compare_batches(ScanClient& scan_client,
+                                       std::vector<uint64_t>& checked_attempt_ids) const {
+  // This scan only lists the batches and the contigs, because an unknown contig fails a request.
+  const auto listing = FIDELIS_TRY(scan_client.open_scan(make_site_request()));
+  ScanRequest request = make_site_request();
+  std::vector<uint64_t> attempt_ids;
+  for (const ScanBatch& batch : listing->get_snapshot().batches) {
+    if (std::ranges::count(checked_attempt_ids, batch.manifest->attempt_id()) > 0) continue;
+    request.batch_names.push_back(batch.manifest->batch_name());
+    attempt_ids.push_back(batch.manifest->attempt_id());
+  }
+  RegionSet::RangesByContig ranges = list_ranges(listing->get_snapshot().contigs);
+  if (!attempt_ids.empty() && !ranges.empty()) {
+    request.regions = RegionSet(std::move(ranges));
+    const auto scan = FIDELIS_TRY(scan_client.open_scan(std::move(request)));
+    const ScanSnapshot& snapshot = scan->get_snapshot();
+    const auto compare_block = [&](RowBlock& block) -> Result<std::monostate> {
+      for (size_t index = 0; index < block.batches.size(); ++index) {
+        FIDELIS_TRY(compare_sites(snapshot.contigs[block.contig_index].name(),
+                                  *block.batches[index].sites,
+                                  snapshot.batches[index].manifest->batch_name()));
+      }
+      return std::monostate();
+    };
+    FIDELIS_TRY(
+        scan->run_scan<std::monostate>(compare_block, [](std::monostate) { return Status(); }));
+  }
+  checked_attempt_ids.insert(checked_attempt_ids.end(), attempt_ids.begin(), attempt_ids.end());
+  return {};
+}
+
+}  // namespace fidelis

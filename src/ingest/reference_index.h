@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "codec/site_chunk.h"
+#include "codec/spill_store.h"
+#include "query/scan/scan_client.h"
+
+namespace fidelis {
+
+/// The positions and REF alleles of the batch that is being ingested.
+class ReferenceIndex {
+ public:
+  /// `store` must outlive the index.
+  explicit ReferenceIndex(SpillStore& store) : store_(store) {}
+
+  /// Pages may be added in any order. Not concurrently with another method.
+  Status add_page(const std::string& contig_name, const EncodedSitePage& page);
+
+  /// Compares with the sites of another batch, which need the allele column. Two REF alleles at
+  /// one position agree when one is a prefix of the other; case does not count, and N matches any
+  /// base. Thread-safe. Errors: kFailedPrecondition, with the position and both alleles.
+  Status compare_sites(const std::string& contig_name, const SiteBlock& sites,
+                       const std::string& batch_name) const;
+
+  /// Compares with every committed batch that is not in `checked_attempt_ids`, and adds those.
+  Status compare_batches(ScanClient& scan_client, std::vector<uint64_t>& checked_attempt_ids) const;
+
+ private:
+  struct Page {
+    SitePage page;
+    StoredBytes core_column;
+    StoredBytes allele_column;
+  };
+
+  RegionSet::RangesByContig list_ranges(const std::vector<proto::Contig>& known_contigs) const;
+
+  SpillStore& store_;
+  /// By contig name, then by last position.
+  std::map<std::string, std::multimap<int64_t, Page>> pages_;
+};
+
+}  // namespace fidelis

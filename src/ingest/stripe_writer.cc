@@ -1,0 +1,189 @@
+#include "ingest/stripe_writer.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "executor/chunk_transfer.h"
+
+namespace fidelis {
+namespace {
+
+/// Lets encoding continue while a burst of finished tiles is written.
+constexpr size_t kMaxQueuedStripeCount = 8;
+/// Threads beyond the write window compute parity, place and record while others write.
+constexpr unsigned kExtraStripeThreadCount = 4;
+/// As many as one thread can keep up with, which digests and stores their results in order.
+constexpr unsigned kMaxParityThreadCount = 6;
+/// How long a placement may look for other nodes before the failed ones are tried again.
+constexpr Duration kExclusionTimeout = 2s;
+
+}  // namespace
+
+struct StripeWriter::PreparedStripe {
+  const PendingStripe& chunks;
+  std::vector<ByteSource> parity_chunks;
+  proto::PlaceStripeResponse placement;
+  /// Per slot, the node that has confirmed the chunk, or 0.
+  std::vector<uint32_t> durable_node_ids;
+  std::vector<uint32_t> failed_node_ids;
+};
+
+StripeWriter::StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
+                           const MemoryPlan& memory, SpillStore& store)
+    : attempt_(attempt),
+      store_(store),
+      packer_(data_slot_count),
+      transfer_budget_(memory.transfer_bytes),
+      write_window_(write_window),
+      parity_pool_(std::min(memory.thread_count, kMaxParityThreadCount)),
+      transfer_pool_(write_window * (data_slot_count + kParitySlotCount)),
+      stripe_pool_(write_window + kExtraStripeThreadCount),
+      stripe_tasks_(stripe_pool_, kMaxQueuedStripeCount, [this](const proto::Stripe& record) {
+        add_to_totals(record);
+        return Status();
+      }) {}
+
+Status StripeWriter::add_chunk(PendingChunk chunk) {
+  PendingStripe chunks = packer_.add_chunk(std::move(chunk));
+  return chunks.empty() ? Status() : submit_stripe(std::move(chunks));
+}
+
+Result<StripeTotals> StripeWriter::finish_stripes() {
+  for (PendingStripe& chunks : packer_.take_remaining_stripes()) {
+    FIDELIS_TRY(submit_stripe(std::move(chunks)));
+  }
+  FIDELIS_TRY(stripe_tasks_.consume_all());
+  totals_.written_bytes = written_bytes_;
+  return totals_;
+}
+
+Status StripeWriter::submit_stripe(PendingStripe chunks) {
+  return stripe_tasks_.submit_task(
+      1, [this, stripe_index = next_stripe_index_++, chunks = std::move(chunks)] {
+        Result<proto::Stripe> record = store_stripe(stripe_index, chunks);
+        if (!record) attempt_.record_failure(record.get_error());
+        return record;
+      });
+}
+
+Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
+                                                 const PendingStripe& chunks) {
+  FIDELIS_TRY(attempt_.check_active());
+  auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_, parity_pool_));
+  record.set_attempt_id(attempt_.get_attempt_id());
+  record.set_stripe_index(stripe_index);
+  PreparedStripe stripe{.chunks = chunks,
+                        .parity_chunks = std::move(parity_chunks),
+                        .durable_node_ids = std::vector<uint32_t>(get_slot_count(record))};
+  *stripe.placement.mutable_stripe() = std::move(record);
+  FIDELIS_TRY(write_stripe(stripe));
+
+  hit_failpoint("ingest.stripe_written");
+  proto::RecordStripeRequest request;
+  *request.mutable_stripe() = stripe.placement.stripe();
+  FIDELIS_TRY(
+      attempt_.get_session().call_coordinator<proto::Empty>(request, attempt_.get_retry_timeout()));
+  hit_failpoint("ingest.stripe_recorded");
+  return request.stripe();
+}
+
+Status StripeWriter::place_stripe(PreparedStripe& stripe) {
+  proto::PlaceStripeRequest request;
+  *request.mutable_stripe() = stripe.placement.stripe();
+  request.mutable_failed_node_ids()->Add(stripe.failed_node_ids.begin(),
+                                         stripe.failed_node_ids.end());
+  const bool excludes_nodes = !stripe.failed_node_ids.empty();
+  auto placement = attempt_.get_session().call_coordinator<proto::PlaceStripeResponse>(
+      request, excludes_nodes ? kExclusionTimeout : attempt_.get_retry_timeout());
+  if (!placement && excludes_nodes) {
+    // A short outage of the client's network fails every node.
+    stripe.failed_node_ids.clear();
+    return place_stripe(stripe);
+  }
+  stripe.placement = FIDELIS_TRY(placement);
+  hit_failpoint("ingest.stripe_placed");
+  return {};
+}
+
+Status StripeWriter::write_stripe(PreparedStripe& stripe) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    FIDELIS_TRY(place_stripe(stripe));
+    const std::optional<Error> write_error = FIDELIS_TRY(write_missing_chunks(stripe));
+    if (!write_error) return {};
+    const uint32_t stripe_index = stripe.placement.stripe().stripe_index();
+    if (!deadline) deadline = Clock::now() + attempt_.get_retry_timeout();
+    if (Clock::now() > *deadline) {
+      return write_error->add_context(
+          fmt::format("too few nodes accept stripe_index={}", stripe_index));
+    }
+    log_warning("placing stripe_index={} again: {}", stripe_index, write_error->message);
+  }
+}
+
+Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& stripe) {
+  proto::Stripe& record = *stripe.placement.mutable_stripe();
+  const MemoryBudget::Reservation window_slot(write_window_, 1);
+  std::vector<Status> outcomes(get_slot_count(record));
+  FIDELIS_TRY(transfer_pool_.run_parallel(outcomes.size(), [&](size_t slot_index) -> Status {
+    if (stripe.durable_node_ids[slot_index] != get_chunk(record, slot_index, false).node_id()) {
+      outcomes[slot_index] = FIDELIS_TRY(write_slot(stripe, slot_index));
+    }
+    return attempt_.check_active();
+  }));
+  std::optional<Error> write_error;
+  for (uint32_t slot_index = 0; slot_index < outcomes.size(); ++slot_index) {
+    const uint32_t node_id = get_chunk(record, slot_index, false).node_id();
+    stripe.durable_node_ids[slot_index] = outcomes[slot_index] ? node_id : 0;
+    if (outcomes[slot_index]) continue;
+    stripe.failed_node_ids.push_back(node_id);
+    get_mutable_chunk(record, slot_index, false).set_node_id(0);
+    write_error = outcomes[slot_index].get_error().add_context(fmt::format("node_id={}", node_id));
+  }
+  return write_error;
+}
+
+Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t slot_index) {
+  const proto::Stripe& record = stripe.placement.stripe();
+  const proto::Chunk& chunk = get_chunk(record, slot_index, false);
+  const std::string address =
+      FIDELIS_TRY(find_node_address(stripe.placement.nodes(), chunk.node_id()));
+  const MemoryBudget::Reservation memory(transfer_budget_,
+                                         std::min(chunk.size_bytes(), kTransferPartBytes));
+  const ByteSource& source = slot_index < stripe.chunks.size()
+                                 ? stripe.chunks[slot_index].payload
+                                 : stripe.parity_chunks[slot_index - stripe.chunks.size()];
+  Status load_status;
+  const ByteSource payload(source.get_size(), [&](ByteRange range) {
+    Result<Buffer> bytes = source.load_range(range);
+    if (!bytes) load_status = bytes.get_error();
+    return bytes;
+  });
+  written_bytes_ += payload.get_size();
+  // The other chunks of the write window keep the link busy while a node stores a part.
+  Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
+                               /*is_secondary=*/false, payload,
+                               {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
+                                .is_cancelled = [this] { return !attempt_.check_active(); },
+                                .max_pending_part_count = 1});
+  FIDELIS_TRY(load_status);
+  hit_failpoint("ingest.chunk_written");
+  return outcome;
+}
+
+void StripeWriter::add_to_totals(const proto::Stripe& record) {
+  ++totals_.stripe_count;
+  const uint64_t parity_size_bytes = record.slots().rbegin()->primary().size_bytes();
+  uint64_t padding_bytes = 0;
+  for (const proto::Slot& slot : record.slots()) {
+    padding_bytes += parity_size_bytes - slot.primary().size_bytes();
+    for (const bool is_secondary : {false, true}) {
+      totals_.stored_bytes[static_cast<size_t>(get_chunk_kind(slot, is_secondary))] +=
+          get_chunk(slot, is_secondary).size_bytes();
+    }
+  }
+  totals_.padding_bytes += padding_bytes * kParitySlotCount / get_data_slot_count(record);
+}
+
+}  // namespace fidelis

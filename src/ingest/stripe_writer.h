@@ -1,0 +1,69 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "base/memory_budget.h"
+#include "ingest/ingest_attempt.h"
+#include "ingest/ingest_options.h"
+#include "ingest/stripe_parity.h"
+#include "ingest/task_window.h"
+#include "model/stripe_record.h"
+
+namespace fidelis {
+
+struct StripeTotals {
+  uint32_t stripe_count = 0;
+  /// Payload bytes, by ChunkKind. Secondary chunks count, although maintenance writes them; the
+  /// size of position-major ones is an estimate.
+  std::array<uint64_t, kChunkKindCount> stored_bytes{};
+  /// Payload bytes sent to nodes, those of failed writes included.
+  uint64_t written_bytes = 0;
+  /// Parity bytes beyond what data chunks of equal size in each stripe would need.
+  uint64_t padding_bytes = 0;
+};
+
+/// Packs chunks into stripes, writes them to the nodes and records them in the catalog. A node
+/// that fails is replaced. Not thread-safe. The destructor waits for the running writes, which end
+/// early once the attempt has failed.
+class StripeWriter {
+ public:
+  /// At most `write_window` stripes are being written at any time. `store` holds the parity, and
+  /// must outlive the writer.
+  StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
+               const MemoryPlan& memory, SpillStore& store);
+
+  /// Blocks while too many stripes are waiting.
+  Status add_chunk(PendingChunk chunk);
+  /// Returns once every chunk is durable and recorded.
+  Result<StripeTotals> finish_stripes();
+
+ private:
+  struct PreparedStripe;
+
+  Status submit_stripe(PendingStripe chunks);
+  Result<proto::Stripe> store_stripe(uint32_t stripe_index, const PendingStripe& chunks);
+  Status place_stripe(PreparedStripe& stripe);
+  Status write_stripe(PreparedStripe& stripe);
+  /// In these two, the outer error ends the ingest; the inner one is that of a node.
+  Result<std::optional<Error>> write_missing_chunks(PreparedStripe& stripe);
+  Result<Status> write_slot(const PreparedStripe& stripe, uint32_t slot_index);
+  void add_to_totals(const proto::Stripe& record);
+
+  IngestAttempt& attempt_;
+  SpillStore& store_;
+  StripePacker packer_;
+  StripeTotals totals_;
+  uint32_t next_stripe_index_ = 0;
+  std::atomic<uint64_t> written_bytes_ = 0;
+  MemoryBudget transfer_budget_;
+  /// One unit per stripe that is being written.
+  MemoryBudget write_window_;
+  ThreadPool parity_pool_;
+  ThreadPool transfer_pool_;
+  ThreadPool stripe_pool_;
+  TaskWindow<proto::Stripe> stripe_tasks_;
+};
+
+}  // namespace fidelis

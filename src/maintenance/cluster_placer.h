@@ -1,0 +1,50 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <span>
+
+#include "catalog/coordinator_context.h"
+#include "maintenance/placement/stripe_placer.h"
+#include "proto/maintenance.pb.h"
+
+namespace fidelis {
+
+/// A node accepts chunks if it is live and writable, and its machine is not drained.
+PlacementNode make_placement_node(const NodeStatus& node,
+                                  const proto::MaintenanceSettings& settings);
+
+/// Has the maintenance leader answer `request`, so that concurrent ingests see each other's
+/// unrecorded stripes. Returns nothing when this coordinator should answer: it is the leader, or
+/// the leader is slow or refuses.
+std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorContext& context,
+                                                            proto::PlaceStripeRequest request);
+
+/// Places the stripes of ingests, on any coordinator, from the cached catalog and the heartbeats.
+/// Thread-safe.
+class ClusterPlacer {
+ public:
+  ClusterPlacer(Catalog& catalog, const NodeRegistry& registry)
+      : catalog_(catalog), registry_(registry) {}
+
+  /// As StripePlacer::place_primaries().
+  Status place_primaries(proto::Stripe& stripe, std::span<const uint32_t> failed_node_ids);
+
+  /// Counts the registered machines that are not drained, live or not.
+  size_t count_usable_machines() const;
+
+  /// Errors: kResourceExhausted unless enough machines accept chunks for a stripe of full width.
+  Status check_ingest_capacity() const;
+
+ private:
+  std::vector<PlacementNode> list_placement_nodes() const;
+
+  Catalog& catalog_;
+  const NodeRegistry& registry_;
+  std::mutex mutex_;
+  /// The catalog as `placer_` knows it.
+  SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
+  StripePlacer placer_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,83 @@
+#include "maintenance/erasure_request.h"
+
+#include <algorithm>
+
+#include "formats/vcf/output_header.h"
+#include "model/stripe_record.h"
+#include "operators/genotype_counts.h"
+
+namespace fidelis {
+namespace {
+
+proto::CountKeys find_count_keys(const proto::Manifest& manifest) {
+  const std::vector<HeaderLine> lines = parse_header_lines(manifest.header_text());
+  const auto find_info_key = [&](std::string_view name) {
+    const auto line = std::ranges::find_if(lines, [&](const HeaderLine& candidate) {
+      return candidate.get_kind() == "INFO" && candidate.find_attribute("ID") == name;
+    });
+    return line == lines.end() ? kNoKey : line->dictionary_index;
+  };
+  proto::CountKeys keys;
+  keys.set_allele_count_key(find_info_key("AC"));
+  keys.set_allele_number_key(find_info_key("AN"));
+  keys.set_allele_frequency_key(find_info_key("AF"));
+  const auto& fields = manifest.format_keys();
+  const auto field = std::ranges::find(fields, kGenotypeFieldName, &proto::KeyDefinition::name);
+  keys.set_genotype_field_id(field == fields.end() ? kNoKey
+                                                   : static_cast<int32_t>(field - fields.begin()));
+  return keys;
+}
+
+void add_site_regions(const proto::Manifest& manifest, uint32_t site_group_index,
+                      proto::SlotErasure& erasure) {
+  for (const proto::SiteSpan& span :
+       manifest.site_groups().at(static_cast<int>(site_group_index)).spans()) {
+    proto::Interval& region = *erasure.add_regions();
+    region.set_contig(manifest.contigs().at(static_cast<int>(span.contig_index())).name());
+    region.set_start(std::max<int64_t>(span.first_position(), 0));
+    region.set_end(std::max<int64_t>(span.last_position(), 0) + 1);
+  }
+}
+
+void add_tile_samples(const proto::Manifest& manifest, uint32_t sample_group_index,
+                      std::span<const uint32_t> sample_indexes, proto::SlotErasure& erasure) {
+  const uint32_t start = manifest.sample_group_starts().at(static_cast<int>(sample_group_index));
+  const uint32_t end = manifest.sample_group_starts().at(static_cast<int>(sample_group_index + 1));
+  for (const uint32_t index : sample_indexes) {
+    if (index >= start && index < end) erasure.add_sample_indexes(index - start);
+  }
+}
+
+}  // namespace
+
+proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe stripe) {
+  const auto& withdrawn = batch.record.withdrawn_sample_indexes();
+  const int erased_count = std::min<int>(stripe.erased_sample_count(), withdrawn.size());
+  std::vector<uint32_t> sample_indexes(withdrawn.begin() + erased_count, withdrawn.end());
+  std::ranges::sort(sample_indexes);
+  const proto::CountKeys keys = find_count_keys(*batch.manifest);
+  const bool has_count_key = std::max({keys.allele_count_key(), keys.allele_number_key(),
+                                       keys.allele_frequency_key()}) != kNoKey;
+
+  proto::EraseStripeRequest request;
+  for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
+    const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
+    proto::SlotErasure erasure;
+    erasure.set_slot_index(slot_index);
+    if (slot.kind() == proto::SLOT_KIND_TILE) {
+      add_tile_samples(*batch.manifest, slot.sample_group_index(), sample_indexes, erasure);
+    } else if (has_count_key) {
+      add_site_regions(*batch.manifest, slot.site_group_index(), erasure);
+    }
+    if (!erasure.sample_indexes().empty() || !erasure.regions().empty()) {
+      *request.add_slots() = std::move(erasure);
+    }
+  }
+  *request.mutable_stripe() = std::move(stripe);
+  *request.mutable_count_keys() = keys;
+  request.set_batch_name(batch.record.batch_name());
+  request.set_erased_sample_count(withdrawn.size());
+  return request;
+}
+
+}  // namespace fidelis

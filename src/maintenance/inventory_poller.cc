@@ -1,0 +1,88 @@
+#include "maintenance/inventory_poller.h"
+
+#include "base/log.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kInventoryTimeout = 20s;
+/// Limits the polls that heartbeats and degraded reads cause.
+constexpr Duration kMinPollInterval = 250ms;
+
+}  // namespace
+
+void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revision) {
+  uint64_t completed_refresh = requested_refresh_;
+  for (const NodeStatus& node : nodes) {
+    NodeState& state = states_[node.record.node_id()];
+    const NodeInventory* inventory = table_.get_inventories().find_node(node.record.node_id());
+    if (inventory->unreachable_since && !node.is_live) {
+      state.completed_refresh = requested_refresh_;
+    } else if (!state.is_polling && is_poll_due(node, state)) {
+      start_poll(node, state, revision);
+    }
+    completed_refresh = std::min(completed_refresh, state.completed_refresh);
+  }
+  completed_refresh_ = std::max(completed_refresh_, completed_refresh);
+}
+
+void InventoryPoller::request_liveness_check(uint32_t node_id) {
+  if (Clock::now() - states_[node_id].poll_time >= kMinPollInterval) request_poll(node_id);
+}
+
+bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state) const {
+  if (state.is_poll_requested || state.completed_refresh < requested_refresh_) return true;
+  const bool is_current =
+      node.is_live && table_.get_inventories().find_node(node.record.node_id())->is_reachable() &&
+      node.heartbeat.incarnation_id() == state.incarnation_id &&
+      node.heartbeat.inventory_version() <= state.inventory_version;
+  return !is_current && Clock::now() - state.poll_time >= kMinPollInterval;
+}
+
+void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64_t revision) {
+  state.is_poll_requested = false;
+  state.is_polling = true;
+  state.poll_time = Clock::now();
+  state.poll_revision = revision;
+  proto::GetInventoryRequest request;
+  request.set_known_incarnation_id(state.incarnation_id);
+  request.set_known_inventory_version(state.inventory_version);
+  calls_.start_call<proto::GetInventoryResponse>(
+      node.record.address(), request, kInventoryTimeout,
+      [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_](auto result) {
+        events_.post_event([this, node_id, revision, refresh, response = std::move(result)] {
+          NodeState& polled = states_[node_id];
+          polled.is_polling = false;
+          polled.completed_refresh = std::max(polled.completed_refresh, refresh);
+          apply_inventory(node_id, response, revision);
+        });
+      });
+}
+
+void InventoryPoller::apply_inventory(uint32_t node_id,
+                                      const Result<proto::GetInventoryResponse>& response,
+                                      int64_t revision) {
+  const bool was_unreachable =
+      table_.get_inventories().find_node(node_id)->unreachable_since.has_value();
+  if (!response) {
+    if (!was_unreachable) {
+      log_warning("node is unreachable: node_id={}: {}", node_id, response.get_error().message);
+    }
+    table_.mark_unreachable(node_id, Clock::now());
+    return;
+  }
+  if (was_unreachable) log_info("node is reachable: node_id={}", node_id);
+  std::optional<std::vector<InventoryChunk>> chunks;
+  if (!response->is_unchanged()) {
+    chunks.emplace().reserve(response->chunks_size());
+    for (const proto::InventoryEntry& entry : response->chunks()) {
+      chunks->push_back({make_chunk_key(entry.chunk_id()), entry.generation(), entry.is_corrupt()});
+    }
+    states_[node_id].incarnation_id = response->incarnation_id();
+    states_[node_id].inventory_version = response->inventory_version();
+    changed_node_ids_.push_back(node_id);
+  }
+  table_.update_inventory(node_id, std::move(chunks), revision);
+}
+
+}  // namespace fidelis

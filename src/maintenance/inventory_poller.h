@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "catalog/node_registry.h"
+#include "maintenance/call_group.h"
+#include "maintenance/event_queue.h"
+#include "maintenance/placement/stripe_table.h"
+#include "proto/node.pb.h"
+
+namespace fidelis {
+
+/// Keeps a StripeTable's inventories current. It asks a node when its heartbeat shows a change or
+/// stops, and on request; a node that does not answer is unreachable. Use it on the thread that
+/// runs `events`.
+class InventoryPoller {
+ public:
+  InventoryPoller(RpcClient& rpc_client, EventQueue& events, StripeTable& table)
+      : events_(events), table_(table), calls_(rpc_client) {}
+
+  /// Starts the requests that are due. `revision` is that of the catalog that the table reflects.
+  void poll_nodes(std::span<const NodeStatus> nodes, int64_t revision);
+
+  /// Makes poll_nodes() send the node a new request.
+  void request_poll(uint32_t node_id) { states_[node_id].is_poll_requested = true; }
+
+  /// As request_poll(), unless a request has been sent at `revision` or later.
+  void request_revision(uint32_t node_id, int64_t revision) {
+    if (states_[node_id].poll_revision < revision) request_poll(node_id);
+  }
+
+  /// As request_poll(), unless a request has just been sent.
+  void request_liveness_check(uint32_t node_id);
+
+  /// Makes poll_nodes() send every node a new request, except those known to be down. Returns a
+  /// number that get_completed_refresh() reaches once all of them have ended.
+  uint64_t request_refresh() { return ++requested_refresh_; }
+  uint64_t get_completed_refresh() const { return completed_refresh_; }
+
+  /// Returns the nodes whose chunks have changed since the last call.
+  std::vector<uint32_t> take_changed_node_ids() { return std::exchange(changed_node_ids_, {}); }
+
+ private:
+  struct NodeState {
+    uint64_t incarnation_id = 0;
+    uint64_t inventory_version = 0;
+    uint64_t completed_refresh = 0;
+    TimePoint poll_time;
+    int64_t poll_revision = 0;
+    bool is_poll_requested = false;
+    bool is_polling = false;
+  };
+
+  bool is_poll_due(const NodeStatus& node, const NodeState& state) const;
+  void start_poll(const NodeStatus& node, NodeState& state, int64_t revision);
+  void apply_inventory(uint32_t node_id, const Result<proto::GetInventoryResponse>& response,
+                       int64_t revision);
+
+  EventQueue& events_;
+  StripeTable& table_;
+  std::map<uint32_t, NodeState> states_;
+  std::vector<uint32_t> changed_node_ids_;
+  uint64_t requested_refresh_ = 1;
+  uint64_t completed_refresh_ = 0;
+  CallGroup calls_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,205 @@
+#include "maintenance/job_executor.h"
+
+#include <algorithm>
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "maintenance/erasure_request.h"
+#include "maintenance/placement/stripe_update.h"
+
+namespace fidelis {
+namespace {
+
+/// A dead or paused node fails a call much sooner; this only ends a transfer that is stuck.
+constexpr Duration kTransferTimeout = 1h;
+
+class JobExecution {
+ public:
+  JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+               MemoryBudget& write_budget, const StripeJob& job)
+      : catalog_(context.catalog),
+        quorum_(context.quorum),
+        snapshot_(catalog_.get_snapshot()),
+        term_(term),
+        calls_(calls),
+        write_budget_(write_budget),
+        job_(job),
+        stripe_(make_started_record(job)),
+        revision_(job.revision) {}
+
+  JobReport run_job() {
+    const Status status = run_steps();
+    if (!status) {
+      log_failure("cannot update the stripe record", status.get_error());
+      report_.published_transfers.clear();
+    }
+    return std::move(report_);
+  }
+
+ private:
+  Status run_steps() {
+    hit_failpoint("maintenance_before_generation");
+    FIDELIS_TRY(commit_record());
+    hit_failpoint("maintenance_after_generation");
+    if (!job_.transfers.empty()) {
+      job_.transfers[0].reason == TransferReason::kErasure ? erase_stripe() : build_chunks();
+      hit_failpoint("maintenance_before_publish");
+    }
+    delete_chunks();
+    FIDELIS_TRY(commit_record());
+    hit_failpoint("maintenance_after_publish");
+    return {};
+  }
+
+  Status commit_record() {
+    const MemoryBudget::Reservation write_slot(write_budget_, 1);
+    if (calls_.is_cancelled()) return make_error(ErrorCode::kCancelled, "the term has ended");
+    revision_ =
+        FIDELIS_TRY(catalog_.replace_stripe(stripe_, revision_, term_.make_fenced_transaction()));
+    return {};
+  }
+
+  proto::Stripe make_readable_stripe() const {
+    proto::Stripe stripe = job_.readable_stripe;
+    stripe.set_generation(stripe_.generation());
+    stripe.clear_tombstones();
+    return stripe;
+  }
+
+  template <typename Response>
+  std::future<Result<Response>> submit_node_call(uint32_t node_id,
+                                                 const google::protobuf::MessageLite& request) {
+    const proto::NodeRecord* node = snapshot_->find_node(node_id);
+    return calls_.submit_call<Response>(node != nullptr ? node->address() : "", request,
+                                        kTransferTimeout);
+  }
+
+  void build_chunks() {
+    proto::BuildChunkRequest request;
+    *request.mutable_stripe() = make_readable_stripe();
+    request.set_generation(stripe_.generation());
+    request.set_source_concurrency(kDecodeSourceConcurrency);
+    add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
+    std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
+    for (const Transfer& transfer : job_.transfers) {
+      request.set_slot_index(transfer.position.slot_index);
+      request.set_is_secondary(transfer.position.is_secondary);
+      responses.push_back(
+          submit_node_call<proto::BuildChunkResponse>(transfer.target_node_id, request));
+    }
+    for (size_t index = 0; index < responses.size(); ++index) {
+      const Transfer& transfer = job_.transfers[index];
+      auto response = responses[index].get();
+      if (!response) {
+        add_failed_transfer(transfer, response.get_error());
+        continue;
+      }
+      publish_transfer(transfer, response->content(), stripe_);
+      report_.published_transfers.push_back({transfer, response.take_value()});
+    }
+  }
+
+  void erase_stripe() {
+    const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
+    if (batch == nullptr || !batch->is_committed()) return;
+    proto::EraseStripeRequest request = make_erasure_request(*batch, make_readable_stripe());
+    if (!request.slots().empty()) {
+      add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
+      const Transfer& transfer = job_.transfers[0];
+      const auto response =
+          submit_node_call<proto::EraseStripeResponse>(transfer.target_node_id, request).get();
+      if (!response) return add_failed_transfer(transfer, response.get_error());
+      adopt_rewritten_slots(response->stripe());
+      hit_failpoint("erasure_before_publish");
+    }
+    stripe_.set_erased_sample_count(request.erased_sample_count());
+  }
+
+  /// The other slots keep their recorded locations, which may differ from the readable ones.
+  void adopt_rewritten_slots(const proto::Stripe& rewritten) {
+    stripe_.set_version(rewritten.version());
+    for (int index = 0; index < std::min(stripe_.slots_size(), rewritten.slots_size()); ++index) {
+      if (rewritten.slots(index).primary().version() == rewritten.version()) {
+        *stripe_.mutable_slots(index) = rewritten.slots(index);
+      }
+    }
+  }
+
+  void delete_chunks() {
+    if (job_.tombstones.empty()) return;
+    // A scan that misses a deleted copy must find the new location at any coordinator.
+    if (const Status status = quorum_.confirm_revision(revision_); !status) {
+      return log_failure("cannot delete chunks", status.get_error());
+    }
+    hit_failpoint("maintenance_before_delete");
+    std::map<uint32_t, proto::DeleteChunksRequest> requests;
+    for (const proto::Tombstone& tombstone : job_.tombstones) {
+      *requests[tombstone.node_id()].add_tombstones() = tombstone;
+    }
+    std::map<uint32_t, std::future<Result<proto::Empty>>> responses;
+    for (const auto& [node_id, request] : requests) {
+      responses[node_id] = submit_node_call<proto::Empty>(node_id, request);
+    }
+    for (auto& [node_id, future] : responses) {
+      if (const auto response = future.get(); !response) {
+        log_failure(fmt::format("cannot delete chunks: node_id={}", node_id), response.get_error());
+        continue;
+      }
+      for (const proto::Tombstone& tombstone : requests[node_id].tombstones()) {
+        remove_covered_tombstones(tombstone, stripe_);
+        ++report_.deleted_chunk_count;
+      }
+    }
+    hit_failpoint("maintenance_after_delete");
+  }
+
+  void add_failed_transfer(const Transfer& transfer, const Error& error) {
+    log_failure(fmt::format("transfer failed: slot_index={} is_secondary={} target_node_id={}",
+                            transfer.position.slot_index, transfer.position.is_secondary,
+                            transfer.target_node_id),
+                error);
+    report_.outcome.failed_target_node_ids.push_back(transfer.target_node_id);
+  }
+
+  void log_failure(std::string_view description, const Error& error) {
+    report_.outcome.has_failed = true;
+    if (error.code == ErrorCode::kCancelled) return;
+    log_warning("attempt_id={:016x} stripe_index={}: {}: {}", stripe_.attempt_id(),
+                stripe_.stripe_index(), description, error.message);
+  }
+
+  Catalog& catalog_;
+  RevisionQuorum& quorum_;
+  const SnapshotPointer snapshot_;
+  const LeaderTerm term_;
+  CallGroup& calls_;
+  MemoryBudget& write_budget_;
+  const StripeJob& job_;
+  /// The next record to commit, and the revision that it replaces.
+  proto::Stripe stripe_;
+  int64_t revision_;
+  JobReport report_;
+};
+
+}  // namespace
+
+JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+                      MemoryBudget& write_budget, const StripeJob& job) {
+  return JobExecution(context, term, calls, write_budget, job).run_job();
+}
+
+void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,
+                          google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) {
+  std::set<uint32_t> node_ids;
+  for (const ChunkPosition position : list_chunk_positions(stripe)) {
+    const proto::NodeRecord* node = snapshot.find_node(get_chunk(stripe, position).node_id());
+    if (node == nullptr || !node_ids.insert(node->node_id()).second) continue;
+    proto::NodeEndpoint& endpoint = *endpoints.Add();
+    endpoint.set_node_id(node->node_id());
+    endpoint.set_machine(node->machine());
+    endpoint.set_address(node->address());
+    endpoint.set_is_live(true);
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/memory_budget.h"
+#include "catalog/coordinator_context.h"
+#include "maintenance/call_group.h"
+#include "maintenance/maintenance_keys.h"
+#include "maintenance/placement/repair_scheduler.h"
+#include "proto/node.pb.h"
+
+namespace fidelis {
+
+struct PublishedTransfer {
+  Transfer transfer;
+  proto::BuildChunkResponse response;
+};
+
+struct JobReport {
+  JobOutcome outcome;
+  std::vector<PublishedTransfer> published_transfers;
+  size_t deleted_chunk_count = 0;
+};
+
+/// Runs one job, and blocks. It makes two fenced compare-and-swaps on the stripe's record:
+///  1. The first issues a generation and records the tombstones. So nothing is deleted without a
+///     committed tombstone, and no tombstone covers a copy that can still be published.
+///  2. After the nodes have built and deleted, the second publishes the verified, durable copies.
+/// A crash in between leaves unrecorded copies, which a later job adopts or deletes.
+/// Each compare-and-swap takes one unit of `write_budget`.
+JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
+                      MemoryBudget& write_budget, const StripeJob& job);
+
+/// Adds the endpoints of the nodes that hold the stripe's chunks.
+void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,
+                          google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints);
+
+}  // namespace fidelis

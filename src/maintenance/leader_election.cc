@@ -1,0 +1,84 @@
+#include "maintenance/leader_election.h"
+
+#include "base/failpoint.h"
+#include "base/log.h"
+#include "base/random.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kProbeInterval = 300ms;
+constexpr Duration kProbeTimeout = 2s;
+/// A successor has to connect to every node and assess every stripe, so replacing a leader that is
+/// only slow adds to the overload.
+constexpr Duration kMaxQuorumSilence = 5s;
+constexpr unsigned kMaxFailedProbeCount = 3;
+/// For a former leader that has reached none of its successors. Coordinators that reach etcd but
+/// not each other would otherwise replace each other endlessly. If a successor has really failed,
+/// another follower replaces it.
+constexpr unsigned kMaxFailedSuccessorProbeCount = 200;
+
+}  // namespace
+
+LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener listener)
+    : context_(context),
+      listener_(std::move(listener)),
+      incarnation_id_(generate_random_id()),
+      task_(kProbeInterval, [this] { run_election(); }) {}
+
+bool LeaderElection::is_leader_healthy() const {
+  return context_.catalog.get_epoch() &&
+         clock_.get_time() < quorum_time_.load() + kMaxQuorumSilence;
+}
+
+void LeaderElection::run_election() {
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  auto leader = snapshot->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey);
+  const int64_t leader_revision = snapshot->get_mod_revision(kMaintenanceLeaderKey);
+  if (term_revision_ != 0) has_reached_successor_ = false;
+  set_term(leader.incarnation_id() == incarnation_id_ ? leader_revision : 0);
+  if (term_revision_ != 0 && context_.catalog.synchronize_snapshot())
+    quorum_time_ = clock_.get_time();
+  if (term_revision_ != 0 || snapshot->get_revision() == 0) return;
+  if (!has_leader_failed(leader, leader_revision)) return;
+
+  leader.set_address(context_.config.advertise_address);
+  leader.set_incarnation_id(incarnation_id_);
+  const Result<int64_t> revision = context_.catalog.commit_transaction(
+      Transaction()
+          .require_revision(kMaintenanceLeaderKey, leader_revision)
+          .put_value(kMaintenanceLeaderKey, leader.SerializeAsString()));
+  if (!revision) return;
+  hit_failpoint("maintenance_after_election");
+  set_term(*revision);
+}
+
+bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
+                                       int64_t leader_revision) {
+  if (leader_revision == 0 || leader.address() == context_.config.advertise_address) return true;
+  if (std::exchange(probed_revision_, leader_revision) != leader_revision) failed_probe_count_ = 0;
+  const auto reply = context_.session.get_rpc_client().call_method<proto::Empty>(
+      leader.address(), proto::ProbeLeaderRequest(), {.timeout = kProbeTimeout});
+  has_reached_successor_ |= reply.is_ok();
+  // While etcd has no quorum every probe fails, through no fault of the leader.
+  const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
+  failed_probe_count_ = has_failed ? failed_probe_count_ + 1 : 0;
+  return failed_probe_count_ >=
+         (has_reached_successor_ ? kMaxFailedProbeCount : kMaxFailedSuccessorProbeCount);
+}
+
+void LeaderElection::set_term(int64_t revision) {
+  const int64_t previous_revision = std::exchange(term_revision_, revision);
+  if (previous_revision == revision) return;
+  quorum_time_ = revision != 0 ? clock_.get_time() : TimePoint::min();
+  if (previous_revision != 0) {
+    log_info("no longer the maintenance leader: term_revision={}", previous_revision);
+    listener_(std::nullopt);
+  }
+  if (revision != 0) {
+    log_info("elected maintenance leader: term_revision={}", revision);
+    listener_(LeaderTerm{revision});
+  }
+}
+
+}  // namespace fidelis

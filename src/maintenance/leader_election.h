@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <optional>
+
+#include "base/periodic_task.h"
+#include "base/running_clock.h"
+#include "catalog/coordinator_context.h"
+#include "maintenance/maintenance_keys.h"
+
+namespace fidelis {
+
+/// Elects the maintenance leader by compare-and-swap on one key. Followers probe the leader and
+/// replace it when it does not answer, so an idle cluster writes nothing to etcd. Timing decides
+/// only when a leader is replaced; LeaderTerm's fence keeps a replaced one from writing.
+class LeaderElection {
+ public:
+  /// Runs on the election's thread: with a term when this process is elected, and with nothing
+  /// when it learns that the term has ended.
+  using TermListener = std::function<void(std::optional<LeaderTerm>)>;
+
+  LeaderElection(const CoordinatorContext& context, TermListener listener);
+
+  /// Whether this process leads and has recently reached etcd's quorum. Does not block, so an
+  /// overloaded leader still answers its probes. Thread-safe.
+  bool is_leader_healthy() const;
+
+ private:
+  void run_election();
+  bool has_leader_failed(const proto::MaintenanceLeader& leader, int64_t leader_revision);
+  void set_term(int64_t revision);
+
+  const CoordinatorContext& context_;
+  const TermListener listener_;
+  const uint64_t incarnation_id_;
+  /// Zero while this process is not the leader.
+  int64_t term_revision_ = 0;
+  /// False from this process's term until a later leader answers its probe.
+  bool has_reached_successor_ = true;
+  int64_t probed_revision_ = 0;
+  unsigned failed_probe_count_ = 0;
+  /// A pause of the whole machine must not end the term of a leader that answers again.
+  RunningClock clock_;
+  /// When this process, as the leader, last reached etcd's quorum.
+  std::atomic<TimePoint> quorum_time_ = TimePoint::min();
+  PeriodicTask task_;
+};
+
+}  // namespace fidelis

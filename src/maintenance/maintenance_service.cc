@@ -1,0 +1,119 @@
+#include "maintenance/maintenance_service.h"
+
+#include "maintenance/maintenance_settings.h"
+#include "maintenance/scrubber.h"
+
+namespace fidelis {
+namespace {
+
+constexpr unsigned kHandlerThreadCount = 32;
+constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kVoterPollInterval = 200ms;
+constexpr Duration kForwardTimeout = 20s;
+
+Error make_no_leader_error() {
+  return make_error(ErrorCode::kUnavailable, "a maintenance leader is being elected");
+}
+
+}  // namespace
+
+struct MaintenanceService::Leader {
+  Leader(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor,
+         LeaderTerm leader_term, const MaintenanceConfig& config)
+      : context(coordinator_context),
+        supervisor(etcd_supervisor),
+        term(leader_term),
+        reconciler(context, term, config),
+        scrubber(context, term, reconciler, config.scrub_interval) {}
+
+  Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request) {
+    proto::ClusterStatus status = FIDELIS_TRY(reconciler.get_status(request));
+    *status.mutable_scrub() = scrubber.get_status();
+    for (std::string& machine : supervisor.get_voter_machines())
+      status.add_voter_machines(std::move(machine));
+    status.set_healthy_voter_count(supervisor.count_healthy_voters());
+    if (request.waits_until_settled() && !supervisor.expedite_replacements() &&
+        status.is_settled()) {
+      status.set_is_settled(false);
+      // The client repeats its request at once.
+      std::this_thread::sleep_for(kVoterPollInterval);
+    }
+    return status;
+  }
+
+  Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
+    const int64_t revision = FIDELIS_TRY(set_maintenance_paused(context.catalog, term, request));
+    if (request.is_paused()) FIDELIS_TRY(reconciler.wait_until_idle(revision, kIdleTimeout));
+    return proto::Empty();
+  }
+
+  Result<proto::Empty> set_drained(const proto::SetMachineDrainedRequest& request) {
+    FIDELIS_TRY(set_machine_drained(context, request));
+    return proto::Empty();
+  }
+
+  Result<proto::ScrubClusterResponse> scrub_cluster(const proto::ScrubClusterRequest& request) {
+    return scrubber.scrub_cluster(request.request_id());
+  }
+
+  const CoordinatorContext& context;
+  EtcdSupervisor& supervisor;
+  const LeaderTerm term;
+  Reconciler reconciler;
+  Scrubber scrubber;
+};
+
+MaintenanceService::MaintenanceService(const CoordinatorContext& context,
+                                       EtcdSupervisor& supervisor, MaintenanceConfig config)
+    : context_(context),
+      supervisor_(supervisor),
+      config_(config),
+      pool_(kHandlerThreadCount),
+      election_(context, [this](std::optional<LeaderTerm> term) { set_term(term); }) {
+  context.server.add_async_method<proto::ProbeLeaderRequest>(
+      Access::kServerOnly, [this](const auto&, const auto& call) {
+        if (!election_.is_leader_healthy()) return call->send_error(make_no_leader_error());
+        call->send_response(proto::Empty());
+      });
+  add_leader_method(Access::kAnyRole, &Leader::get_status);
+  add_leader_method(Access::kAdminOrServer, &Leader::set_paused);
+  add_leader_method(Access::kAdminOrServer, &Leader::set_drained);
+  add_leader_method(Access::kAdminOrServer, &Leader::scrub_cluster);
+}
+
+MaintenanceService::~MaintenanceService() = default;
+
+template <typename Request, typename Response>
+void MaintenanceService::add_leader_method(Access access,
+                                           Result<Response> (Leader::*method)(const Request&)) {
+  context_.server.add_method<Request>(
+      access, pool_, [this, access, method](Request request, ServerCall& call) -> Result<Response> {
+        if (access != Access::kAnyRole && call.get_peer().role != Role::kServer) {
+          context_.audit_request(call.get_peer(), request);
+        }
+        if (const std::shared_ptr<Leader> leader = get_leader()) return (*leader.*method)(request);
+        const std::string address =
+            context_.catalog.get_snapshot()
+                ->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey)
+                .address();
+        if (request.is_forwarded() || address.empty()) return make_no_leader_error();
+        request.set_is_forwarded(true);
+        return context_.session.get_rpc_client().call_method<Response>(
+            address, request, {.timeout = kForwardTimeout});
+      });
+}
+
+void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
+  std::shared_ptr<Leader> leader =
+      term ? std::make_shared<Leader>(context_, supervisor_, *term, config_) : nullptr;
+  const std::lock_guard lock(mutex_);
+  // The former leader's threads are joined after the unlock.
+  std::swap(leader_, leader);
+}
+
+std::shared_ptr<MaintenanceService::Leader> MaintenanceService::get_leader() const {
+  const std::lock_guard lock(mutex_);
+  return leader_;
+}
+
+}  // namespace fidelis

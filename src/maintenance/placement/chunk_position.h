@@ -1,0 +1,55 @@
+#pragma once
+
+#include <vector>
+
+#include "model/stripe_record.h"
+
+namespace fidelis {
+
+struct StripeId {
+  uint64_t attempt_id = 0;
+  uint32_t stripe_index = 0;
+
+  auto operator<=>(const StripeId&) const = default;
+};
+
+inline StripeId get_stripe_id(const proto::Stripe& stripe) {
+  return {stripe.attempt_id(), stripe.stripe_index()};
+}
+
+/// Identifies a chunk within its stripe.
+struct ChunkPosition {
+  uint32_t slot_index = 0;
+  bool is_secondary = false;
+
+  ChunkPosition get_counterpart() const { return {slot_index, !is_secondary}; }
+  auto operator<=>(const ChunkPosition&) const = default;
+};
+
+inline const proto::Slot& get_slot(const proto::Stripe& stripe, ChunkPosition position) {
+  return stripe.slots(static_cast<int>(position.slot_index));
+}
+inline const proto::Chunk& get_chunk(const proto::Stripe& stripe, ChunkPosition position) {
+  return get_chunk(stripe, position.slot_index, position.is_secondary);
+}
+inline proto::Chunk& get_mutable_chunk(proto::Stripe& stripe, ChunkPosition position) {
+  return get_mutable_chunk(stripe, position.slot_index, position.is_secondary);
+}
+inline ChunkKey make_chunk_key(const proto::Stripe& stripe, ChunkPosition position) {
+  return make_chunk_key(stripe, position.slot_index, position.is_secondary);
+}
+
+/// Returns every primary, then every secondary, built or not.
+inline std::vector<ChunkPosition> list_chunk_positions(const proto::Stripe& stripe) {
+  std::vector<ChunkPosition> positions;
+  positions.reserve(2 * get_slot_count(stripe));
+  for (const bool is_secondary : {false, true}) {
+    for (uint32_t slot_index = 0; slot_index < get_slot_count(stripe); ++slot_index) {
+      const ChunkPosition position{slot_index, is_secondary};
+      if (!is_secondary || has_secondary(get_slot(stripe, position))) positions.push_back(position);
+    }
+  }
+  return positions;
+}
+
+}  // namespace fidelis

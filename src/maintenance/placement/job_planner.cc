@@ -1,0 +1,130 @@
+#include "maintenance/placement/job_planner.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+/// A transfer that is not urgent waits for a busy node that is better than every idle one by more
+/// than this. So a replaced disk is refilled directly, and not by a later rebalancing.
+constexpr double kBusyPenalty = 0.5;
+/// A node that already holds an intact copy needs no transfer.
+constexpr double kAdoptionPenalty = -kLastResortPenalty / 2;
+
+}  // namespace
+
+JobPlanner::JobPlanner(proto::Stripe stripe, int64_t revision, const StripeAssessment& assessment,
+                       LoadModel& load, TransferLimiter& limiter,
+                       const std::set<uint32_t>& failing_node_ids)
+    : assessment_(assessment),
+      load_(load),
+      limiter_(limiter),
+      failing_node_ids_(failing_node_ids),
+      planned_stripe_(std::move(stripe)),
+      job_{.stripe = planned_stripe_,
+           .revision = revision,
+           .readable_stripe = planned_stripe_,
+           .tombstones = assessment.tombstones} {
+  for (const auto& [position, node_id] : assessment.substitute_node_ids) {
+    get_mutable_chunk(job_.readable_stripe, position).set_node_id(node_id);
+  }
+}
+
+void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty) {
+  const bool has_slot_transfer = std::ranges::any_of(job_.transfers, [&](const Transfer& transfer) {
+    return transfer.position.slot_index == need.position.slot_index;
+  });
+  const std::optional<uint32_t> source_node_id = find_source(need.position);
+  if (has_slot_transfer || !source_node_id) return;
+  if (limiter_.is_cluster_busy() || limiter_.is_source_busy(*source_node_id)) {
+    is_limited_ = true;
+    return;
+  }
+  const uint32_t recorded_node_id = get_chunk(planned_stripe_, need.position).node_id();
+  load_.move_chunk(planned_stripe_, need.position, 0);
+  const std::optional<uint32_t> target_node_id = select_target(need, penalty);
+  load_.move_chunk(planned_stripe_, need.position, target_node_id.value_or(recorded_node_id));
+  if (!target_node_id) return;
+
+  const uint32_t secondary_node_id = get_slot(job_.stripe, need.position).secondary().node_id();
+  job_.transfers.push_back({.position = need.position,
+                            .reason = need.reason,
+                            .target_node_id = *target_node_id,
+                            .source_node_id = *source_node_id,
+                            .displaces_secondary = !need.position.is_secondary &&
+                                                   secondary_node_id != 0 &&
+                                                   get_machine_index(secondary_node_id) ==
+                                                       get_machine_index(*target_node_id)});
+  limiter_.add_transfer(job_.transfers.back());
+}
+
+void JobPlanner::add_erasure() {
+  const bool lacks_primary = std::ranges::any_of(
+      assessment_.substitute_node_ids, [](const auto& entry) { return !entry.first.is_secondary; });
+  if (lacks_primary || !job_.transfers.empty()) return;
+  for (const proto::Slot& slot : job_.stripe.slots()) {
+    if (limiter_.is_cluster_busy() || limiter_.is_source_busy(0) ||
+        limiter_.is_target_busy(slot.primary().node_id()))
+      continue;
+    job_.transfers.push_back(
+        {.reason = TransferReason::kErasure, .target_node_id = slot.primary().node_id()});
+    limiter_.add_transfer(job_.transfers.back());
+    return;
+  }
+  is_limited_ = true;
+}
+
+std::optional<uint32_t> JobPlanner::find_source(ChunkPosition position) const {
+  const proto::Stripe& stripe = job_.readable_stripe;
+  const auto find_slot_source = [](const proto::Slot& slot) {
+    const bool uses_secondary = slot.primary().node_id() == 0 && has_complete_secondary(slot);
+    return get_chunk(slot, uses_secondary).node_id();
+  };
+  if (const uint32_t node_id = get_chunk(stripe, position).node_id()) return node_id;
+  if (const uint32_t node_id = find_slot_source(get_slot(stripe, position))) return node_id;
+  // A secondary waits for its primary, which saves a second decode from parity.
+  if (position.is_secondary ||
+      std::ranges::count_if(stripe.slots(), find_slot_source) < get_data_slot_count(stripe)) {
+    return std::nullopt;
+  }
+  return 0;
+}
+
+std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
+                                                  const NodePenalty& penalty) {
+  const bool is_repair = need.reason == TransferReason::kRepair;
+  const bool is_urgent = is_repair && assessment_.margin < static_cast<int>(kParitySlotCount);
+  const bool is_optional = need.reason >= TransferReason::kMargin;
+  const auto substitute = assessment_.substitute_node_ids.find(need.position);
+  const uint32_t holder_node_id =
+      substitute == assessment_.substitute_node_ids.end() ? 0 : substitute->second;
+  const auto choice = select_node(load_, planned_stripe_, need.position, [&](const NodeLoad& node) {
+    if (!need.position.is_secondary && is_vacated_machine(node.machine_index)) {
+      return kExcludedPenalty;
+    }
+    double cost = penalty ? penalty(node) : 0;
+    if (failing_node_ids_.contains(node.node_id)) cost += 2 * kLastResortPenalty;
+    if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
+    if (!limiter_.is_target_busy(node.node_id)) return cost;
+    return cost + (is_urgent ? kLastResortPenalty : kBusyPenalty);
+  });
+  if (!choice || (is_optional && choice->reduces_margin)) return std::nullopt;
+  if (!limiter_.is_target_busy(choice->node_id)) return choice->node_id;
+  is_limited_ = true;
+  return std::nullopt;
+}
+
+/// If the transfer that leaves a machine fails, the record keeps its primary there.
+bool JobPlanner::is_vacated_machine(uint32_t machine_index) const {
+  return std::ranges::any_of(job_.transfers, [&](const Transfer& transfer) {
+    const uint32_t node_id = get_chunk(job_.stripe, transfer.position).node_id();
+    return !transfer.position.is_secondary && node_id != 0 &&
+           get_machine_index(node_id) == machine_index;
+  });
+}
+
+uint32_t JobPlanner::get_machine_index(uint32_t node_id) const {
+  return load_.get_node(node_id).machine_index;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <set>
+
+#include "maintenance/placement/node_selection.h"
+#include "maintenance/placement/transfer_limiter.h"
+
+namespace fidelis {
+
+/// The work on one stripe that starts together. A stripe has one job at a time.
+struct StripeJob {
+  proto::Stripe stripe;
+  int64_t revision = 0;
+  /// `stripe` with the locations that can be read, and node_id 0 for the other chunks.
+  proto::Stripe readable_stripe;
+  /// At most one per slot. Any subset may be published.
+  std::vector<Transfer> transfers;
+  std::vector<proto::Tombstone> tombstones;
+};
+
+/// Builds one StripeJob. Each transfer that it adds counts in `limiter`, and moves its chunk in
+/// `load`, until the caller undoes that.
+class JobPlanner {
+ public:
+  /// `failing_node_ids` are targets only when no other node is eligible.
+  JobPlanner(proto::Stripe stripe, int64_t revision, const StripeAssessment& assessment,
+             LoadModel& load, TransferLimiter& limiter, const std::set<uint32_t>& failing_node_ids);
+
+  /// Adds a transfer unless the chunk lacks a source or a target, or the limits forbid it.
+  /// `penalty` is added to each candidate's cost.
+  void add_transfer(const ChunkNeed& need, const NodePenalty& penalty = {});
+  /// Adds the rewrite of the stripe if every primary is intact and the job has no other transfer.
+  void add_erasure();
+
+  /// Whether a transfer was left out only because of the limits.
+  bool is_limited() const { return is_limited_; }
+  /// The stripe as `load` now holds it.
+  const proto::Stripe& get_planned_stripe() const { return planned_stripe_; }
+  const StripeJob& get_job() const { return job_; }
+  StripeJob take_job() { return std::move(job_); }
+
+ private:
+  /// Returns Transfer::source_node_id, or nothing when the chunk cannot be built yet.
+  std::optional<uint32_t> find_source(ChunkPosition position) const;
+  std::optional<uint32_t> select_target(const ChunkNeed& need, const NodePenalty& penalty);
+  bool is_vacated_machine(uint32_t machine_index) const;
+  uint32_t get_machine_index(uint32_t node_id) const;
+
+  const StripeAssessment& assessment_;
+  LoadModel& load_;
+  TransferLimiter& limiter_;
+  const std::set<uint32_t>& failing_node_ids_;
+  proto::Stripe planned_stripe_;
+  StripeJob job_;
+  bool is_limited_ = false;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,204 @@
+#include "maintenance/placement/repair_scheduler.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace fidelis {
+namespace {
+
+/// These bound the time of one plan_jobs() call.
+constexpr size_t kMaxLimitedStripeCount = 64;
+constexpr size_t kMaxRebalancedStripeCount = 1024;
+
+constexpr Duration kFirstBackoff = 100ms;
+constexpr unsigned kMaxBackoffDoublingCount = 7;
+/// For a stripe without a source or a target; a change of the nodes ends the wait early.
+constexpr Duration kBlockedRetryInterval = 30s;
+constexpr Duration kFailingNodeTimeout = 10s;
+
+void keep_commit_repairs(StripeAssessment& assessment) {
+  std::erase_if(assessment.needs, [](const ChunkNeed& need) { return !need.blocks_commit; });
+  assessment.tombstones.clear();
+  assessment.totals[Total::kUnerasedStripeCount] = 0;
+}
+
+}  // namespace
+
+std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolicy policy,
+                                                  std::span<const ChunkDemand> demands) {
+  table_.assess_changes();
+  const uint64_t topology_version = table_.get_topology_version();
+  const bool has_new_topology =
+      std::exchange(topology_version_, topology_version) != topology_version;
+  const bool has_new_policy = std::exchange(policy_, policy) != policy;
+  if (has_new_topology) rebalancer_.allow_next_run();
+  if (now >= failing_nodes_expiry_time_) failing_node_ids_.clear();
+  requeue_deferred_stripes(now, has_new_topology || has_new_policy);
+
+  std::vector<StripeJob> jobs;
+  if (!policy.is_paused && !demands.empty()) {
+    plan_queued_stripes(kUrgentMargin, now, jobs);
+    for (const ChunkDemand& demand : demands) plan_demand(demand, now, jobs);
+  }
+  plan_queued_stripes(std::numeric_limits<int>::max(), now, jobs);
+  if (!policy.is_paused && !has_incomplete_stripe()) plan_rebalancing(jobs);
+  return jobs;
+}
+
+void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now) {
+  const StripeId stripe_id = get_stripe_id(job.stripe);
+  for (const Transfer& transfer : job.transfers) {
+    limiter_.remove_transfer(transfer);
+    if (transfer.reason == TransferReason::kRepair || transfer.reason == TransferReason::kDrain) {
+      rebalancer_.allow_next_run();
+    }
+  }
+  running_stripe_ids_.erase(stripe_id);
+  table_.release_load(stripe_id);
+  table_.requeue_stripe(stripe_id);
+  if (!outcome.has_failed) {
+    backoffs_.erase(stripe_id);
+    return;
+  }
+  Backoff& backoff = backoffs_[stripe_id];
+  backoff.end_time =
+      now + kFirstBackoff * (1U << std::min(backoff.failure_count++, kMaxBackoffDoublingCount));
+  if (failing_node_ids_.empty()) failing_nodes_expiry_time_ = now + kFailingNodeTimeout;
+  failing_node_ids_.insert(outcome.failed_target_node_ids.begin(),
+                           outcome.failed_target_node_ids.end());
+}
+
+bool RepairScheduler::is_settled() const {
+  const Totals& totals = table_.get_totals();
+  return !has_incomplete_stripe() && totals[Total::kUnerasedStripeCount] == 0 &&
+         totals[Total::kDueTombstoneCount] == 0 && table_.get_queue().empty() &&
+         running_stripe_ids_.empty() && table_.list_unconfirmed_nodes().empty() &&
+         !rebalancer_.is_running();
+}
+
+void RepairScheduler::requeue_deferred_stripes(TimePoint now, bool requeues_all) {
+  while (!deferred_stripes_.empty() && (requeues_all || deferred_stripes_.begin()->first <= now)) {
+    table_.requeue_stripe(deferred_stripes_.extract(deferred_stripes_.begin()).value().second);
+  }
+  if (requeues_all) backoffs_.clear();
+  table_.assess_changes();
+}
+
+bool RepairScheduler::has_job_capacity() const {
+  return get_job_count() < options_.get_max_job_count() && !limiter_.is_cluster_busy();
+}
+
+void RepairScheduler::plan_queued_stripes(int max_margin, TimePoint now,
+                                          std::vector<StripeJob>& jobs) {
+  size_t limited_count = 0;
+  const std::set<StripePriority>& queue = table_.get_queue();
+  for (auto next = queue.begin(); next != queue.end() && next->margin <= max_margin &&
+                                  limited_count < kMaxLimitedStripeCount && has_job_capacity();) {
+    if (!plan_stripe(*next++, now, jobs)) ++limited_count;
+  }
+}
+
+void RepairScheduler::plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs) {
+  const StripeRecord* const record = table_.find_record(demand.stripe_id);
+  const auto backoff = backoffs_.find(demand.stripe_id);
+  if (record == nullptr || !has_job_capacity() || running_stripe_ids_.contains(demand.stripe_id) ||
+      (backoff != backoffs_.end() && backoff->second.end_time > now)) {
+    return;
+  }
+  proto::Stripe stripe = record->parse_stripe();
+  const StripeAssessment assessment = table_.assess_record(stripe, record->revision);
+  const bool is_missing = assessment.substitute_node_ids.contains(demand.position);
+  if (!is_missing || !assessment.unconfirmed_node_ids.empty()) return;
+  JobPlanner planner(std::move(stripe), record->revision, assessment, table_.get_mutable_load(),
+                     limiter_, failing_node_ids_);
+  planner.add_transfer(*std::ranges::find(assessment.needs, demand.position, &ChunkNeed::position));
+  start_job(planner, jobs);
+}
+
+bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
+                                  std::vector<StripeJob>& jobs) {
+  const StripeId stripe_id = priority.stripe_id;
+  const auto defer_stripe = [&](TimePoint retry_time) {
+    table_.dequeue_stripe(priority);
+    deferred_stripes_.emplace(retry_time, stripe_id);
+    return true;
+  };
+  if (running_stripe_ids_.contains(stripe_id)) {
+    table_.dequeue_stripe(priority);
+    return true;
+  }
+  const auto backoff = backoffs_.find(stripe_id);
+  if (backoff != backoffs_.end() && backoff->second.end_time > now) {
+    return defer_stripe(backoff->second.end_time);
+  }
+
+  const StripeRecord& record = *table_.find_record(stripe_id);
+  proto::Stripe stripe = record.parse_stripe();
+  StripeAssessment assessment = table_.assess_record(stripe, record.revision);
+  if (policy_.is_paused) {
+    keep_commit_repairs(assessment);
+    // The end of the pause changes the policy, which requeues the stripe.
+    if (!assessment.has_work()) return defer_stripe(TimePoint::max());
+  }
+  JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
+                     limiter_, failing_node_ids_);
+  TimePoint retry_time = now + kBlockedRetryInterval;
+  for (const ChunkNeed& need : assessment.needs) {
+    const Duration grace_period =
+        need.position.is_secondary
+            ? std::min(options_.grace_period, options_.secondary_grace_period)
+            : options_.grace_period;
+    if (need.unreachable_since && !policy_.skips_grace_period &&
+        *need.unreachable_since + grace_period > now) {
+      retry_time = std::min(retry_time, *need.unreachable_since + grace_period);
+    } else {
+      planner.add_transfer(need);
+    }
+  }
+  if (assessment.needs_erasure() && policy_.starts_erasures) planner.add_erasure();
+  if (start_job(planner, jobs)) {
+    table_.dequeue_stripe(priority);
+    return true;
+  }
+  return !planner.is_limited() && defer_stripe(retry_time);
+}
+
+void RepairScheduler::plan_rebalancing(std::vector<StripeJob>& jobs) {
+  rebalancer_.update_state(table_.get_load());
+  for (size_t count = 0; count < kMaxRebalancedStripeCount && rebalancer_.is_running() &&
+                         get_job_count() < options_.get_max_job_count();
+       ++count) {
+    const std::optional<StripeId> stripe_id = table_.find_next_stripe(rebalancer_.get_cursor());
+    if (!stripe_id) {
+      rebalancer_.finish_pass();
+      continue;
+    }
+    const StripeRecord& record = *table_.find_record(*stripe_id);
+    proto::Stripe stripe = record.parse_stripe();
+    const StripeAssessment assessment = table_.assess_record(stripe, record.revision);
+    if (running_stripe_ids_.contains(*stripe_id) || !assessment.unconfirmed_node_ids.empty())
+      return;
+    JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
+                       limiter_, failing_node_ids_);
+    rebalancer_.plan_moves(table_.get_load(), planner);
+    const bool is_limited = planner.is_limited();
+    if (!start_job(planner, jobs) && is_limited) return;
+    rebalancer_.advance_past(*stripe_id);
+  }
+}
+
+bool RepairScheduler::start_job(JobPlanner& planner, std::vector<StripeJob>& jobs) {
+  if (planner.get_job().transfers.empty() && planner.get_job().tombstones.empty()) return false;
+  running_stripe_ids_.insert(get_stripe_id(planner.get_job().stripe));
+  table_.reserve_load(planner.get_planned_stripe());
+  jobs.push_back(planner.take_job());
+  return true;
+}
+
+bool RepairScheduler::has_incomplete_stripe() const {
+  const Totals& totals = table_.get_totals();
+  return totals[Total::kMissingChunkCount] != 0 || totals[Total::kLaggingChunkCount] != 0 ||
+         totals[Total::kDrainingChunkCount] != 0;
+}
+
+}  // namespace fidelis

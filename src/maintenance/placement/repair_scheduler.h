@@ -1,0 +1,100 @@
+#pragma once
+
+#include "maintenance/placement/rebalancer.h"
+#include "maintenance/placement/stripe_table.h"
+
+namespace fidelis {
+
+struct SchedulerOptions {
+  TransferLimits limits;
+  /// How long a stripe with a margin of 2 or more waits for an unreachable node.
+  Duration grace_period = 300s;
+  /// A secondary waits only this long, if that is less: a few lookups in the other layout read
+  /// more than its rebuild does (journal/repair-scheduling.md).
+  Duration secondary_grace_period = 10s;
+  /// False balances each batch's position-major chunks by themselves. That gains nothing, and
+  /// exists to measure the default (journal/placement.md).
+  bool spreads_across_batches = true;
+
+  /// A job without a transfer only deletes, so there may be more jobs than transfers.
+  unsigned get_max_job_count() const {
+    return limits.max_transfer_count == 0 ? 1024 : limits.max_transfer_count + 24;
+  }
+};
+
+struct SchedulingPolicy {
+  bool skips_grace_period = false;
+  bool starts_erasures = true;
+  /// Plans only the repairs that an ingest's commit waits for.
+  bool is_paused = false;
+
+  bool operator==(const SchedulingPolicy&) const = default;
+};
+
+/// A chunk whose counterpart scans are reading in its place.
+struct ChunkDemand {
+  StripeId stripe_id;
+  ChunkPosition position;
+};
+
+struct JobOutcome {
+  bool has_failed = false;
+  std::vector<uint32_t> failed_target_node_ids;
+};
+
+/// Turns the differences that a StripeTable finds into jobs: least margin first, within the
+/// transfer limits, and rebalancing when nothing else is due. It does no I/O and reads no clock,
+/// so a simulation can drive it. Not thread-safe.
+class RepairScheduler {
+ public:
+  explicit RepairScheduler(SchedulerOptions options)
+      : options_(options), table_(options.spreads_across_batches), limiter_(options.limits) {}
+
+  StripeTable& get_table() { return table_; }
+  const StripeTable& get_table() const { return table_; }
+
+  /// Returns the jobs to start. Each must be passed to finish_job(), once the table has the last
+  /// record that it wrote. The missing chunks among `demands` are built in that order and without
+  /// a grace period, ahead of every stripe with a margin above kUrgentMargin.
+  std::vector<StripeJob> plan_jobs(TimePoint now, SchedulingPolicy policy,
+                                   std::span<const ChunkDemand> demands = {});
+  void finish_job(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
+
+  /// Whether every chunk is intact on a reachable node, and nothing is running or due.
+  bool is_settled() const;
+  bool is_rebalancing() const { return rebalancer_.is_running(); }
+  size_t get_job_count() const { return running_stripe_ids_.size(); }
+  const TransferLimiter& get_limiter() const { return limiter_; }
+
+ private:
+  struct Backoff {
+    unsigned failure_count = 0;
+    TimePoint end_time;
+  };
+
+  void requeue_deferred_stripes(TimePoint now, bool requeues_all);
+  bool has_job_capacity() const;
+  void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
+  void plan_demand(ChunkDemand demand, TimePoint now, std::vector<StripeJob>& jobs);
+  /// Returns false when the stripe stays in the queue because of the transfer limits.
+  bool plan_stripe(StripePriority priority, TimePoint now, std::vector<StripeJob>& jobs);
+  void plan_rebalancing(std::vector<StripeJob>& jobs);
+  bool start_job(JobPlanner& planner, std::vector<StripeJob>& jobs);
+  bool has_incomplete_stripe() const;
+
+  const SchedulerOptions options_;
+  StripeTable table_;
+  TransferLimiter limiter_;
+  Rebalancer rebalancer_;
+  std::set<StripeId> running_stripe_ids_;
+  /// Stripes that can make no progress now, by the time of their next try.
+  std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
+  std::map<StripeId, Backoff> backoffs_;
+  /// The targets of recently failed transfers; they are forgiven together.
+  std::set<uint32_t> failing_node_ids_;
+  TimePoint failing_nodes_expiry_time_;
+  uint64_t topology_version_ = 0;
+  SchedulingPolicy policy_;
+};
+
+}  // namespace fidelis

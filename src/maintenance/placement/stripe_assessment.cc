@@ -1,0 +1,177 @@
+#include "maintenance/placement/stripe_assessment.h"
+
+#include <algorithm>
+
+#include "maintenance/placement/node_selection.h"
+#include "maintenance/placement/stripe_margin.h"
+
+namespace fidelis {
+namespace {
+
+Total get_storage_total(const proto::Slot& slot, bool is_secondary) {
+  if (slot.kind() == proto::SLOT_KIND_PARITY) return Total::kParityBytes;
+  if (slot.kind() == proto::SLOT_KIND_SITE) {
+    return is_secondary ? Total::kSiteReplicaBytes : Total::kSitePrimaryBytes;
+  }
+  return is_secondary ? Total::kPositionMajorBytes : Total::kSampleMajorBytes;
+}
+
+class StripeAssessor {
+ public:
+  StripeAssessor(const proto::Stripe& stripe, int64_t revision, const InventoryIndex& inventories,
+                 const LoadModel& load)
+      : stripe_(stripe),
+        revision_(revision),
+        inventories_(inventories),
+        load_(load),
+        copies_(inventories.get_copies(get_stripe_id(stripe))),
+        slot_machines_(get_slot_count(stripe)) {}
+
+  StripeAssessment assess_all(BatchPolicy batch) {
+    for (const ChunkPosition position : list_chunk_positions(stripe_)) assess_chunk(position);
+    result_.margin = compute_margin(slot_machines_);
+    // A commit waits for every primary, so an ingest cannot afford the grace period.
+    for (ChunkNeed& need : result_.needs) {
+      need.blocks_commit = !batch.is_committed && !need.position.is_secondary &&
+                           need.reason == TransferReason::kRepair;
+      if (need.blocks_commit || result_.margin <= kUrgentMargin) need.unreachable_since.reset();
+    }
+    if (result_.needs.empty()) {
+      for (const ChunkPosition position : find_weak_secondaries(load_, stripe_)) {
+        result_.needs.push_back({position, TransferReason::kMargin});
+      }
+    }
+    for (const proto::Tombstone& tombstone : stripe_.tombstones()) assess_tombstone(tombstone);
+    for (const ChunkCopy& copy : copies_) assess_copy(copy);
+    result_.totals[Total::kDueTombstoneCount] = std::ssize(result_.tombstones);
+    result_.totals[Total::kUnerasedStripeCount] =
+        stripe_.erased_sample_count() < batch.withdrawn_sample_count ? 1 : 0;
+    return std::move(result_);
+  }
+
+ private:
+  bool is_current_version(const ChunkCopy& copy) const {
+    return copy.position.slot_index < get_slot_count(stripe_) &&
+           copy.version == get_chunk(stripe_, copy.position).version();
+  }
+
+  /// An older generation on the recorded node is not the recorded copy: a tombstone may name it.
+  bool is_recorded_copy(const ChunkCopy& copy) const {
+    if (!is_current_version(copy)) return false;
+    const proto::Chunk& chunk = get_chunk(stripe_, copy.position);
+    return copy.node_id == chunk.node_id() && copy.generation >= chunk.generation();
+  }
+
+  void assess_chunk(ChunkPosition position) {
+    const proto::Chunk& chunk = get_chunk(stripe_, position);
+    ++result_.totals[Total::kChunkCount];
+    if (chunk.node_id() == 0) {
+      const bool is_lagging = position.is_secondary && chunk.generation() == 0;
+      add_unreadable_chunk(
+          {position, is_lagging ? TransferReason::kTransposition : TransferReason::kRepair});
+      return;
+    }
+    result_.totals[get_storage_total(get_slot(stripe_, position), position.is_secondary)] +=
+        chunk.size_bytes();
+    const NodeInventory* node = inventories_.find_node(chunk.node_id());
+    if (node == nullptr || node->unreachable_since) {
+      const bool may_return = node != nullptr && !node->is_drained;
+      add_unreadable_chunk(
+          {position, TransferReason::kRepair, may_return ? node->unreachable_since : std::nullopt});
+      return;
+    }
+    const auto copy = std::ranges::find_if(copies_, [&](const ChunkCopy& candidate) {
+      return candidate.position == position && is_recorded_copy(candidate);
+    });
+    if (copy == copies_.end() || copy->is_corrupt) {
+      if (node->revision >= revision_) {
+        result_.totals[Total::kCorruptChunkCount] += copy != copies_.end() ? 1 : 0;
+        add_unreadable_chunk({position, TransferReason::kRepair});
+        return;
+      }
+      result_.unconfirmed_node_ids.push_back(chunk.node_id());
+    }
+    add_readable_chunk(position, *node);
+  }
+
+  void add_readable_chunk(ChunkPosition position, const NodeInventory& node) {
+    if (!position.is_secondary || has_complete_secondary(get_slot(stripe_, position))) {
+      slot_machines_[position.slot_index].push_back(
+          load_.get_node(get_chunk(stripe_, position).node_id()).machine_index);
+    }
+    if (node.is_drained) {
+      ++result_.totals[Total::kDrainingChunkCount];
+      result_.needs.push_back({position, TransferReason::kDrain});
+    }
+  }
+
+  void add_unreadable_chunk(ChunkNeed need) {
+    const bool is_lagging = need.reason == TransferReason::kTransposition;
+    ++result_.totals[is_lagging ? Total::kLaggingChunkCount : Total::kMissingChunkCount];
+    result_.totals[is_lagging ? Total::kLaggingBytes : Total::kMissingBytes] +=
+        get_chunk(stripe_, need.position).size_bytes();
+    result_.substitute_node_ids[need.position] = 0;
+    result_.needs.push_back(need);
+  }
+
+  /// A tombstone is held back while the copy that it names could repair its chunk.
+  void assess_tombstone(const proto::Tombstone& tombstone) {
+    const proto::ChunkId& chunk_id = tombstone.chunk_id();
+    const ChunkPosition position{chunk_id.slot_index(), chunk_id.is_secondary()};
+    const bool is_useful = result_.substitute_node_ids.contains(position) &&
+                           get_chunk(stripe_, position).version() == chunk_id.version();
+    const NodeInventory* node = inventories_.find_node(tombstone.node_id());
+    if (!is_useful && node != nullptr && node->is_reachable())
+      result_.tombstones.push_back(tombstone);
+  }
+
+  /// Turns an unrecorded copy into a source while its chunk is unreadable, else into a tombstone.
+  void assess_copy(const ChunkCopy& copy) {
+    if (is_recorded_copy(copy)) return;
+    const NodeInventory& node = *inventories_.find_node(copy.node_id);
+    if (!is_current_version(copy) && !node.is_retired())
+      ++result_.totals[Total::kReplacedCopyCount];
+    if (!node.is_reachable()) return;
+    if (node.revision < revision_) {
+      result_.unconfirmed_node_ids.push_back(copy.node_id);
+      return;
+    }
+    const auto substitute = result_.substitute_node_ids.find(copy.position);
+    if (is_current_version(copy) && substitute != result_.substitute_node_ids.end()) {
+      if (!copy.is_corrupt) substitute->second = copy.node_id;
+    } else if (result_.margin >= 0) {
+      add_tombstone(copy);
+    }
+  }
+
+  void add_tombstone(const ChunkCopy& copy) {
+    const ChunkKey key{stripe_.attempt_id(), stripe_.stripe_index(), copy.position.slot_index,
+                       copy.position.is_secondary, copy.version};
+    const bool is_covered = std::ranges::any_of(result_.tombstones, [&](const auto& tombstone) {
+      return tombstone.node_id() == copy.node_id && make_chunk_key(tombstone.chunk_id()) == key &&
+             tombstone.generation() >= copy.generation;
+    });
+    if (is_covered) return;
+    proto::Tombstone& tombstone = result_.tombstones.emplace_back();
+    *tombstone.mutable_chunk_id() = make_chunk_id(key);
+    tombstone.set_node_id(copy.node_id);
+    tombstone.set_generation(copy.generation);
+  }
+
+  const proto::Stripe& stripe_;
+  const int64_t revision_;
+  const InventoryIndex& inventories_;
+  const LoadModel& load_;
+  const std::span<const ChunkCopy> copies_;
+  std::vector<SlotMachines> slot_machines_;
+  StripeAssessment result_;
+};
+
+}  // namespace
+
+StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
+                               const InventoryIndex& inventories, const LoadModel& load) {
+  return StripeAssessor(stripe, revision, inventories, load).assess_all(batch);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "maintenance/placement/inventory_index.h"
+#include "maintenance/placement/load_model.h"
+
+namespace fidelis {
+
+/// With this margin or less, a repair waits neither for a node to return nor for other work.
+inline constexpr int kUrgentMargin = 1;
+
+/// The quantities that `status` sums over all stripes.
+enum class Total : uint8_t {
+  kChunkCount,
+  kLaggingChunkCount,
+  kLaggingBytes,
+  kMissingChunkCount,
+  kMissingBytes,
+  kCorruptChunkCount,
+  kDrainingChunkCount,
+  kSampleMajorBytes,
+  kPositionMajorBytes,
+  kSitePrimaryBytes,
+  kSiteReplicaBytes,
+  kParityBytes,
+  kUnerasedStripeCount,
+  /// Copies of other versions than the current one, on any node.
+  kReplacedCopyCount,
+  /// Tombstones that a reachable node has yet to apply.
+  kDueTombstoneCount,
+  kEnd,
+};
+
+class Totals {
+ public:
+  int64_t& operator[](Total total) { return values_[static_cast<size_t>(total)]; }
+  int64_t operator[](Total total) const { return values_[static_cast<size_t>(total)]; }
+  void add_totals(const Totals& other, int64_t factor) {
+    for (size_t index = 0; index < values_.size(); ++index) {
+      values_[index] += factor * other.values_[index];
+    }
+  }
+
+ private:
+  std::array<int64_t, static_cast<size_t>(Total::kEnd)> values_{};
+};
+
+/// In order of priority among stripes of equal margin.
+enum class TransferReason : uint8_t {
+  kRepair,
+  kErasure,
+  /// The first build of a secondary.
+  kTransposition,
+  kDrain,
+  /// Moves a secondary off a machine on which it adds no margin.
+  kMargin,
+  kRebalance,
+};
+
+struct ChunkNeed {
+  ChunkPosition position;
+  TransferReason reason = TransferReason::kRepair;
+  /// The chunk's node is unreachable and may return. The repair waits for the grace period.
+  std::optional<TimePoint> unreachable_since;
+  /// The chunk is a lost primary of an open ingest, whose commit waits for the repair.
+  bool blocks_commit = false;
+};
+
+struct BatchPolicy {
+  bool is_committed = false;
+  uint32_t withdrawn_sample_count = 0;
+
+  bool operator==(const BatchPolicy&) const = default;
+};
+
+/// The differences between one stripe record and the inventories.
+struct StripeAssessment {
+  /// As compute_margin().
+  int margin = 0;
+  Totals totals;
+  /// Primaries first.
+  std::vector<ChunkNeed> needs;
+  /// For each chunk that cannot be read at its recorded location: a node with an unrecorded intact
+  /// copy, else 0.
+  std::map<ChunkPosition, uint32_t> substitute_node_ids;
+  /// Due on reachable nodes; some may not be in the record yet.
+  std::vector<proto::Tombstone> tombstones;
+  /// Nodes whose inventory disagrees with the record but is older. Nothing may be done to the
+  /// stripe until they have answered again.
+  std::vector<uint32_t> unconfirmed_node_ids;
+
+  bool needs_erasure() const { return totals[Total::kUnerasedStripeCount] != 0; }
+  bool has_work() const { return !needs.empty() || !tombstones.empty() || needs_erasure(); }
+};
+
+/// `revision` is the record's. `load` must know the stripe's nodes.
+StripeAssessment assess_stripe(const proto::Stripe& stripe, int64_t revision, BatchPolicy batch,
+                               const InventoryIndex& inventories, const LoadModel& load);
+
+}  // namespace fidelis

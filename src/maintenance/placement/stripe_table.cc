@@ -1,0 +1,190 @@
+#include "maintenance/placement/stripe_table.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+namespace fidelis {
+
+proto::Stripe StripeRecord::parse_stripe() const {
+  proto::Stripe stripe;
+  if (!stripe.ParseFromString(serialized_stripe)) stripe.Clear();
+  return stripe;
+}
+
+void StripeTable::update_nodes(std::vector<PlacementNode> nodes,
+                               const std::set<uint32_t>& drained_node_ids) {
+  for (const PlacementNode& node : nodes) {
+    const bool is_new = inventories_.find_node(node.node_id) == nullptr;
+    const bool is_drained = drained_node_ids.contains(node.node_id);
+    const bool was_drained =
+        std::exchange(inventories_.get_mutable_node(node.node_id).is_drained, is_drained);
+    if (is_new || was_drained != is_drained) changed_node_ids_.insert(node.node_id);
+  }
+  nodes_ = std::move(nodes);
+}
+
+void StripeTable::update_batch(uint64_t attempt_id, BatchPolicy batch) {
+  if (std::exchange(batches_[attempt_id], batch) == batch) return;
+  for (auto entry = entries_.lower_bound({attempt_id, 0});
+       entry != entries_.end() && entry->first.attempt_id == attempt_id; ++entry) {
+    changed_stripe_ids_.insert(entry->first);
+  }
+}
+
+void StripeTable::update_stripe(const StripeRecord& record) {
+  const proto::Stripe stripe = record.parse_stripe();
+  if (!validate_stripe(stripe)) return;
+  const StripeId stripe_id = get_stripe_id(stripe);
+  const auto [found, is_new] = entries_.try_emplace(stripe_id);
+  Entry& entry = found->second;
+  if (!is_new && record.revision <= entry.record.revision) return;
+
+  const proto::Stripe previous = is_new ? proto::Stripe() : entry.record.parse_stripe();
+  if (!planned_stripes_.contains(stripe_id)) load_.update_stripe(previous, stripe);
+  if (stripe.version() != previous.version()) {
+    last_rewrite_revision_ = std::max(last_rewrite_revision_, record.revision);
+  }
+  entry.record = record;
+  entry.node_ids.clear();
+  for (const ChunkPosition position : list_chunk_positions(stripe)) {
+    entry.node_ids.push_back(get_chunk(stripe, position).node_id());
+  }
+  for (const auto& tombstone : stripe.tombstones()) entry.node_ids.push_back(tombstone.node_id());
+  changed_stripe_ids_.insert(stripe_id);
+}
+
+void StripeTable::remove_stripe(StripeId stripe_id) {
+  const auto found = entries_.find(stripe_id);
+  if (found == entries_.end()) return;
+  release_load(stripe_id);
+  load_.update_stripe(found->second.record.parse_stripe(), {});
+  retract_assessment(found->second);
+  entries_.erase(found);
+}
+
+void StripeTable::update_inventory(uint32_t node_id,
+                                   std::optional<std::vector<InventoryChunk>> chunks,
+                                   int64_t revision) {
+  NodeInventory& node = inventories_.get_mutable_node(node_id);
+  if (!node.is_reachable()) changed_node_ids_.insert(node_id);
+  node.unreachable_since.reset();
+  node.revision = revision;
+  if (chunks) {
+    const std::vector<StripeId> stripe_ids =
+        inventories_.replace_chunks(node_id, std::move(*chunks));
+    changed_stripe_ids_.insert(stripe_ids.begin(), stripe_ids.end());
+  }
+  if (auto waiting = unconfirmed_stripes_.extract(node_id))
+    changed_stripe_ids_.merge(waiting.mapped());
+}
+
+void StripeTable::mark_unreachable(uint32_t node_id, TimePoint now) {
+  NodeInventory& node = inventories_.get_mutable_node(node_id);
+  if (node.unreachable_since) return;
+  node.unreachable_since = now;
+  changed_node_ids_.insert(node_id);
+  if (auto waiting = unconfirmed_stripes_.extract(node_id))
+    changed_stripe_ids_.merge(waiting.mapped());
+}
+
+bool StripeTable::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
+  changed_stripe_ids_.insert({key.attempt_id, key.stripe_index});
+  return inventories_.mark_corrupt(node_id, key, generation);
+}
+
+void StripeTable::assess_changes() {
+  publish_nodes();
+  invalidate_node_stripes();
+  for (const StripeId stripe_id : std::exchange(changed_stripe_ids_, {})) {
+    const auto found = entries_.find(stripe_id);
+    if (found != entries_.end()) assess_entry(stripe_id, found->second);
+  }
+}
+
+std::vector<uint32_t> StripeTable::list_unconfirmed_nodes() const {
+  std::vector<uint32_t> node_ids;
+  node_ids.reserve(unconfirmed_stripes_.size());
+  for (const auto& [node_id, stripe_ids] : unconfirmed_stripes_) node_ids.push_back(node_id);
+  return node_ids;
+}
+
+const StripeRecord* StripeTable::find_record(StripeId stripe_id) const {
+  const auto found = entries_.find(stripe_id);
+  return found == entries_.end() ? nullptr : &found->second.record;
+}
+
+std::optional<StripeId> StripeTable::find_next_stripe(StripeId stripe_id) const {
+  const auto found = entries_.lower_bound(stripe_id);
+  return found == entries_.end() ? std::nullopt : std::optional(found->first);
+}
+
+StripeAssessment StripeTable::assess_record(const proto::Stripe& stripe, int64_t revision) const {
+  const auto batch = batches_.find(stripe.attempt_id());
+  return assess_stripe(stripe, revision, batch == batches_.end() ? BatchPolicy{} : batch->second,
+                       inventories_, load_);
+}
+
+void StripeTable::reserve_load(const proto::Stripe& planned_stripe) {
+  planned_stripes_[get_stripe_id(planned_stripe)] = planned_stripe;
+}
+
+void StripeTable::release_load(StripeId stripe_id) {
+  const auto planned = planned_stripes_.extract(stripe_id);
+  if (planned) load_.update_stripe(planned.mapped(), entries_.at(stripe_id).record.parse_stripe());
+}
+
+void StripeTable::publish_nodes() {
+  std::vector<PlacementNode> nodes = nodes_;
+  std::vector<uint32_t> accepting_node_ids;
+  for (PlacementNode& node : nodes) {
+    node.accepts_chunks &= inventories_.find_node(node.node_id)->is_reachable();
+    if (node.accepts_chunks) accepting_node_ids.push_back(node.node_id);
+  }
+  load_.update_nodes(nodes);
+  if (accepting_node_ids != accepting_node_ids_ || !changed_node_ids_.empty()) ++topology_version_;
+  accepting_node_ids_ = std::move(accepting_node_ids);
+}
+
+void StripeTable::invalidate_node_stripes() {
+  if (changed_node_ids_.empty()) return;
+  const std::unordered_set<uint32_t> node_ids(changed_node_ids_.begin(), changed_node_ids_.end());
+  for (const auto& [stripe_id, entry] : entries_) {
+    if (std::ranges::any_of(entry.node_ids, [&](uint32_t id) { return node_ids.contains(id); })) {
+      changed_stripe_ids_.insert(changed_stripe_ids_.end(), stripe_id);
+    }
+  }
+  for (const uint32_t node_id : std::exchange(changed_node_ids_, {})) {
+    for (const InventoryChunk& chunk : inventories_.find_node(node_id)->chunks) {
+      changed_stripe_ids_.insert({chunk.key.attempt_id, chunk.key.stripe_index});
+    }
+  }
+}
+
+void StripeTable::assess_entry(StripeId stripe_id, Entry& entry) {
+  retract_assessment(entry);
+  const StripeAssessment assessment =
+      assess_record(entry.record.parse_stripe(), entry.record.revision);
+  TransferReason reason = TransferReason::kDrain;
+  if (assessment.needs_erasure()) reason = TransferReason::kErasure;
+  for (const ChunkNeed& need : assessment.needs) reason = std::min(reason, need.reason);
+  entry.priority = {assessment.margin, reason, stripe_id};
+  entry.totals = assessment.totals;
+  totals_.add_totals(entry.totals, 1);
+  ++margin_counts_[assessment.margin];
+  for (const uint32_t node_id : assessment.unconfirmed_node_ids) {
+    unconfirmed_stripes_[node_id].insert(stripe_id);
+  }
+  if (assessment.has_work() && assessment.unconfirmed_node_ids.empty()) {
+    queue_.insert(*entry.priority);
+  }
+}
+
+void StripeTable::retract_assessment(Entry& entry) {
+  if (!entry.priority) return;
+  queue_.erase(*entry.priority);
+  totals_.add_totals(entry.totals, -1);
+  if (--margin_counts_[entry.priority->margin] == 0) margin_counts_.erase(entry.priority->margin);
+  entry.priority.reset();
+}
+
+}  // namespace fidelis

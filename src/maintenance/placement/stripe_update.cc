@@ -1,0 +1,42 @@
+#include "maintenance/placement/stripe_update.h"
+
+#include <algorithm>
+
+namespace fidelis {
+
+proto::Stripe make_started_record(const StripeJob& job) {
+  proto::Stripe stripe = job.stripe;
+  uint64_t generation = stripe.generation();
+  for (const proto::Tombstone& tombstone : job.tombstones) {
+    remove_covered_tombstones(tombstone, stripe);
+    *stripe.add_tombstones() = tombstone;
+    // After a catalog recovery, a node may hold a later generation than the record knows of.
+    generation = std::max(generation, tombstone.generation());
+  }
+  stripe.set_generation(generation + 1);
+  return stripe;
+}
+
+void publish_transfer(const Transfer& transfer, const proto::Chunk& content,
+                      proto::Stripe& stripe) {
+  proto::Chunk& chunk = get_mutable_chunk(stripe, transfer.position);
+  if (!has_digest(chunk)) set_content(get_content(content), chunk);
+  chunk.set_node_id(transfer.target_node_id);
+  chunk.set_generation(stripe.generation());
+  if (transfer.displaces_secondary) {
+    get_mutable_chunk(stripe, transfer.position.get_counterpart()).set_node_id(0);
+  }
+}
+
+void remove_covered_tombstones(const proto::Tombstone& tombstone, proto::Stripe& stripe) {
+  const auto is_covered = [&](const proto::Tombstone& other) {
+    return other.node_id() == tombstone.node_id() &&
+           make_chunk_key(other.chunk_id()) == make_chunk_key(tombstone.chunk_id()) &&
+           other.generation() <= tombstone.generation();
+  };
+  auto& tombstones = *stripe.mutable_tombstones();
+  tombstones.erase(std::remove_if(tombstones.begin(), tombstones.end(), is_covered),
+                   tombstones.end());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "maintenance/placement/job_planner.h"
+
+/// The changes that a job makes to its stripe's record.
+namespace fidelis {
+
+/// Returns the record to commit before any node is contacted: it has the job's tombstones, and a
+/// new generation that none of them covers.
+proto::Stripe make_started_record(const StripeJob& job);
+
+/// Records that `transfer` has stored its chunk durably, with the stripe's generation. A chunk
+/// without a digest takes the `content` that the node has reported.
+void publish_transfer(const Transfer& transfer, const proto::Chunk& content, proto::Stripe& stripe);
+
+/// Removes the tombstones that `tombstone` makes redundant, itself included.
+void remove_covered_tombstones(const proto::Tombstone& tombstone, proto::Stripe& stripe);
+
+}  // namespace fidelis

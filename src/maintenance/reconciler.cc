@@ -1,0 +1,233 @@
+#include "maintenance/reconciler.h"
+
+#include "maintenance/chunk_demand.h"
+#include "maintenance/cluster_placer.h"
+#include "maintenance/status_report.h"
+
+namespace fidelis {
+namespace {
+
+/// Heartbeats and timers are noticed this late at most.
+constexpr Duration kIdleRoundInterval = 200ms;
+/// Events accumulate between rounds, which therefore take at most a fifth of the time. A round on
+/// an overloaded machine takes longer, so maintenance yields to scans and commits.
+constexpr int kPauseToRoundRatio = 4;
+constexpr Duration kMinRoundInterval = 2ms;
+/// However many jobs run, an ingest's write to etcd queues behind this many at most.
+constexpr size_t kMaxConcurrentWriteCount = 6;
+constexpr Duration kRefreshTimeout = 2s;
+constexpr Duration kSettleTimeout = 1s;
+/// Spans the gap between two requests of a `wait` command.
+constexpr Duration kGraceSuspensionTime = kRefreshTimeout + 2 * kSettleTimeout;
+
+}  // namespace
+
+Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
+                       const MaintenanceConfig& config)
+    : context_(context),
+      term_(term),
+      erasure_delay_(config.erasure_delay),
+      scheduler_(config.scheduler),
+      poller_(context.session.get_rpc_client(), events_, scheduler_.get_table()),
+      collector_(context.session.get_rpc_client(), events_,
+                 scheduler_.get_table().get_inventories(), poller_),
+      grace_suspension_(kGraceSuspensionTime),
+      job_calls_(context.session.get_rpc_client()),
+      write_budget_(kMaxConcurrentWriteCount),
+      job_pool_(config.scheduler.get_max_job_count()),
+      catalog_subscription_(
+          context.catalog.add_listener([this](const SnapshotPointer&) { events_.post_event(); })),
+      thread_([this](const std::stop_token& stop_token) {
+        for (run_round({}); !stop_token.stop_requested();) {
+          const std::vector<EventQueue::Event> events = events_.take_events(kIdleRoundInterval);
+          const TimePoint start = Clock::now();
+          run_round(events);
+          std::this_thread::sleep_for(std::clamp(kPauseToRoundRatio * (Clock::now() - start),
+                                                 kMinRoundInterval, kIdleRoundInterval));
+        }
+      }) {}
+
+Reconciler::~Reconciler() {
+  thread_.request_stop();
+  events_.post_event();
+  job_calls_.cancel_calls();
+}
+
+Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusRequest& request) {
+  // While the etcd member restarts, the snapshot is empty and has revision 0.
+  int64_t min_revision = term_.revision;
+  if (request.is_fresh()) {
+    const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+    min_revision = snapshot->get_revision();
+    if (snapshot->get_mod_revision(kMaintenanceLeaderKey) != term_.revision) {
+      return make_error(ErrorCode::kUnavailable, "the maintenance leader has changed");
+    }
+  }
+  std::unique_lock lock(mutex_);
+  if (request.waits_until_settled()) grace_suspension_.record_request(request, Clock::now());
+  bool is_refreshed = poller_.get_completed_refresh() != 0;
+  if (request.is_fresh() || !is_refreshed) {
+    const uint64_t refresh = poller_.request_refresh();
+    events_.post_event();
+    is_refreshed = wait_for_rounds(lock, kRefreshTimeout,
+                                   [&] { return poller_.get_completed_refresh() >= refresh; });
+  }
+  if (poller_.get_completed_refresh() == 0) {
+    return make_error(ErrorCode::kUnavailable, "the maintenance leader is reading the inventories");
+  }
+  if (request.waits_until_settled() && is_refreshed &&
+      round_condition_.wait_for(lock, kSettleTimeout, [&] { return is_settled(); })) {
+    grace_suspension_.record_settled_response(request);
+  }
+  if (snapshot_->get_revision() < min_revision) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the maintenance leader is behind: revision={}, expected at least {}",
+                      snapshot_->get_revision(), min_revision);
+  }
+
+  proto::ClusterStatus status;
+  status.set_leader_address(context_.config.advertise_address);
+  status.set_is_settled(is_refreshed && is_settled());
+  *status.mutable_repair() = repair_totals_;
+  describe_cluster(*snapshot_, nodes_, scheduler_, status);
+  *status.mutable_erasure() =
+      describe_erasure(*snapshot_, scheduler_.get_table(), collector_.count_remaining_chunks());
+  const int64_t revision = snapshot_->get_revision();
+  lock.unlock();
+  // A scan that follows a fresh status must find the chunks that it reports.
+  if (request.is_fresh()) FIDELIS_TRY(context_.quorum.confirm_revision(revision));
+  return status;
+}
+
+bool Reconciler::wait_for_rounds(std::unique_lock<std::mutex>& lock, Duration timeout,
+                                 const std::function<bool()>& condition) {
+  // In steps, so that a stall of this process uses up one step and not the whole timeout.
+  for (Duration remainder = timeout; remainder > Duration::zero();
+       remainder -= kIdleRoundInterval) {
+    if (round_condition_.wait_for(lock, kIdleRoundInterval, condition)) return true;
+  }
+  return false;
+}
+
+Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {
+  std::unique_lock lock(mutex_);
+  if (round_condition_.wait_for(lock, timeout, [&] {
+        return snapshot_->get_revision() >= revision && scheduler_.get_job_count() == 0;
+      })) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "maintenance jobs are still running: job_count={}",
+                    scheduler_.get_job_count());
+}
+
+bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
+  const std::lock_guard lock(mutex_);
+  events_.post_event();
+  return scheduler_.get_table().mark_corrupt(node_id, key, generation);
+}
+
+void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
+  const std::lock_guard lock(mutex_);
+  // The snapshot is taken after the events, so it has the records that finished jobs wrote.
+  apply_catalog_changes();
+  const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot_);
+  apply_node_changes(settings);
+  for (const EventQueue::Event& event : events) event();
+  scheduler_.get_table().assess_changes();
+  collector_.update_remainders(poller_.take_changed_node_ids());
+
+  const bool is_leader = snapshot_->get_mod_revision(kMaintenanceLeaderKey) == term_.revision;
+  // Before every node has been asked once, most would look unavailable as targets.
+  if (is_leader && poller_.get_completed_refresh() != 0) start_due_work(settings.is_paused());
+  request_missing_inventories();
+  const uint64_t completed_refresh = poller_.get_completed_refresh();
+  poller_.poll_nodes(nodes_, snapshot_->get_revision());
+  if (poller_.get_completed_refresh() != completed_refresh) events_.post_event();
+  round_condition_.notify_all();
+}
+
+void Reconciler::apply_catalog_changes() {
+  const SnapshotPointer previous = std::exchange(snapshot_, context_.catalog.get_snapshot());
+  if (previous == snapshot_) return;
+  if (const int64_t revision = find_withdrawal_revision(*snapshot_);
+      revision != withdrawal_revision_) {
+    withdrawal_revision_ = revision;
+    erasure_start_time_ = Clock::now() + erasure_delay_;
+  }
+  StripeTable& table = scheduler_.get_table();
+  for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
+    if (batch->is_removed()) collector_.add_removed_attempt(attempt_id);
+    table.update_batch(attempt_id, {.is_committed = batch->is_committed(),
+                                    .withdrawn_sample_count = static_cast<uint32_t>(
+                                        batch->record.withdrawn_sample_indexes_size())});
+  }
+  visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
+    if (after == nullptr) return table.remove_stripe(get_stripe_id(before->parse_stripe()));
+    table.update_stripe({after->serialized_stripe, after->mod_revision});
+  });
+}
+
+void Reconciler::apply_node_changes(const proto::MaintenanceSettings& settings) {
+  nodes_ = context_.registry.list_nodes();
+  std::vector<PlacementNode> nodes;
+  std::set<uint32_t> drained_node_ids;
+  nodes.reserve(nodes_.size());
+  for (const NodeStatus& node : nodes_) {
+    nodes.push_back(make_placement_node(node, settings));
+    if (is_machine_drained(settings, node.record.machine())) {
+      drained_node_ids.insert(node.record.node_id());
+    }
+  }
+  scheduler_.get_table().update_nodes(std::move(nodes), drained_node_ids);
+}
+
+void Reconciler::request_missing_inventories() {
+  const StripeTable& table = scheduler_.get_table();
+  for (const uint32_t node_id : table.list_unconfirmed_nodes())
+    poller_.request_revision(node_id, snapshot_->get_revision());
+  if (table.get_totals()[Total::kUnerasedStripeCount] != 0) return;
+  const int64_t erasure_revision = find_erasure_revision(*snapshot_, table);
+  for (const auto& [node_id, inventory] : table.get_inventories().get_nodes()) {
+    poller_.request_revision(node_id, erasure_revision);
+  }
+}
+
+void Reconciler::start_due_work(bool is_paused) {
+  const TimePoint now = Clock::now();
+  const bool is_awaited = !is_paused && grace_suspension_.is_active(now);
+  const SchedulingPolicy policy{
+      .skips_grace_period = is_awaited,
+      .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),
+      .is_paused = is_paused};
+  const std::vector<ChunkDemand> demands = list_chunk_demands(nodes_);
+  // Scans notice a dead node seconds before its heartbeat is missed.
+  for (const ChunkDemand& demand : demands) {
+    poller_.request_liveness_check(find_demanded_node(scheduler_.get_table(), demand));
+  }
+  for (StripeJob& job : scheduler_.plan_jobs(now, policy, demands)) start_job(std::move(job));
+  if (policy.starts_erasures) collector_.start_deletions(*snapshot_);
+}
+
+void Reconciler::start_job(StripeJob job) {
+  job_pool_.submit_task([this, job = std::make_shared<const StripeJob>(std::move(job))] {
+    events_.post_event(
+        [this, job, report = execute_job(context_, term_, job_calls_, write_budget_, *job)] {
+          finish_job(*job, report);
+        });
+  });
+}
+
+void Reconciler::finish_job(const StripeJob& job, const JobReport& report) {
+  scheduler_.finish_job(job, report.outcome, Clock::now());
+  add_job_report(job, report, repair_totals_);
+  if (!report.outcome.has_failed) return;
+  // A failure is often the first sign of a dead node, seconds before its heartbeat is missed.
+  for (const Transfer& transfer : job.transfers) {
+    poller_.request_poll(transfer.target_node_id);
+    poller_.request_poll(transfer.source_node_id);
+  }
+  for (const proto::Tombstone& tombstone : job.tombstones)
+    poller_.request_poll(tombstone.node_id());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "maintenance/attempt_collector.h"
+#include "maintenance/grace_suspension.h"
+#include "maintenance/job_executor.h"
+#include "maintenance/maintenance_config.h"
+
+namespace fidelis {
+
+/// The leader's loop. It feeds the catalog and the inventories to a RepairScheduler, and runs the
+/// jobs that result. Each change starts a round at once. Thread-safe. The destructor cancels the
+/// running jobs and waits for them.
+class Reconciler {
+ public:
+  Reconciler(const CoordinatorContext& context, LeaderTerm term, const MaintenanceConfig& config);
+  ~Reconciler();
+
+  /// Leaves `scrub` empty. A fresh status has every change that was acknowledged before the call.
+  /// Errors: kUnavailable without etcd, or until a round has seen those changes.
+  Result<proto::ClusterStatus> get_status(const proto::GetStatusRequest& request);
+
+  /// Returns once a round has seen `revision` and no job is running. Errors: kUnavailable.
+  Status wait_until_idle(int64_t revision, Duration timeout);
+
+  /// Has the node's copy rebuilt, although its checksums are valid. Returns false when that is
+  /// due already, or has been done after `generation`.
+  bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
+
+ private:
+  bool wait_for_rounds(std::unique_lock<std::mutex>& lock, Duration timeout,
+                       const std::function<bool()>& condition);
+  void run_round(const std::vector<EventQueue::Event>& events);
+  void apply_catalog_changes();
+  void apply_node_changes(const proto::MaintenanceSettings& settings);
+  void request_missing_inventories();
+  void start_due_work(bool is_paused);
+  void start_job(StripeJob job);
+  void finish_job(const StripeJob& job, const JobReport& report);
+  bool is_settled() const { return scheduler_.is_settled() && !collector_.has_due_deletion(); }
+
+  const CoordinatorContext& context_;
+  const LeaderTerm term_;
+  const Duration erasure_delay_;
+  EventQueue events_;
+
+  /// Held for a whole round.
+  std::mutex mutex_;
+  std::condition_variable round_condition_;
+  SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
+  std::vector<NodeStatus> nodes_;
+  RepairScheduler scheduler_;
+  InventoryPoller poller_;
+  AttemptCollector collector_;
+  proto::RepairStatus repair_totals_;
+  GraceSuspension grace_suspension_;
+  int64_t withdrawal_revision_ = 0;
+  TimePoint erasure_start_time_;
+
+  CallGroup job_calls_;
+  MemoryBudget write_budget_;
+  ThreadPool job_pool_;
+  std::shared_ptr<void> catalog_subscription_;
+  std::jthread thread_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,203 @@
+#include "maintenance/scrubber.h"
+
+#include "base/log.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kNodeScrubTimeout = 7 * 24h;
+constexpr Duration kVerifyTimeout = 1h;
+/// A step reads at most 4 nodes at a time, so a pass keeps at most 80 disks busy.
+constexpr unsigned kMaxConcurrentStepCount = 20;
+/// The clock is stored this many times per period.
+constexpr int kClockStepCount = 16;
+
+}  // namespace
+
+Scrubber::Scrubber(const CoordinatorContext& context, LeaderTerm term, Reconciler& reconciler,
+                   Duration interval)
+    : context_(context),
+      term_(term),
+      reconciler_(reconciler),
+      interval_(interval),
+      calls_(context.session.get_rpc_client()),
+      task_(kCheckInterval, [this] { run_due_pass(); }) {}
+
+proto::ScrubClusterResponse Scrubber::scrub_cluster(uint64_t request_id) {
+  std::unique_lock lock(mutex_);
+  const uint64_t pass =
+      passes_by_request_id_.try_emplace(request_id, started_pass_ + 1).first->second;
+  requested_pass_ = std::max(requested_pass_, pass);
+  task_.trigger_run();
+  proto::ScrubClusterResponse response;
+  response.set_is_complete(condition_.wait_for(lock, 1s, [&] { return completed_pass_ >= pass; }));
+  *response.mutable_status() = response.is_complete() ? completed_status_ : status_;
+  if (started_pass_ >= pass && step_count_ != 0) {
+    response.set_completed_fraction(static_cast<double>(completed_step_count_) /
+                                    static_cast<double>(step_count_));
+  }
+  return response;
+}
+
+proto::ScrubStatus Scrubber::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return status_;
+}
+
+void Scrubber::run_due_pass() {
+  std::unique_lock lock(mutex_);
+  const bool is_requested = requested_pass_ > completed_pass_;
+  lock.unlock();
+  if (!is_requested && !is_period_over()) return;
+  const Status status = run_pass(is_requested);
+  if (status) store_clock(0);
+
+  lock.lock();
+  status_.set_is_running(false);
+  if (!status) return;
+  status_.set_completed_pass_count(status_.completed_pass_count() + 1);
+  completed_status_ = status_;
+  completed_pass_ = started_pass_;
+  condition_.notify_all();
+  log_info("scrub pass ended: chunk_count={} corrupt_chunk_count={} skipped_node_count={}",
+           status_.chunk_count(), status_.corrupt_chunk_count(), status_.skipped_node_count());
+}
+
+bool Scrubber::is_period_over() {
+  if (interval_ == Duration::zero()) return false;
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  const double elapsed_seconds =
+      snapshot->parse_value<proto::ScrubClock>(kScrubClockKey).elapsed_seconds() +
+      get_elapsed_seconds(clock_time_);
+  if (Clock::now() - clock_time_ >= std::min<Duration>(interval_ / kClockStepCount, 1h)) {
+    store_clock(elapsed_seconds);
+  }
+  return elapsed_seconds >= convert_to_seconds(interval_) &&
+         !parse_maintenance_settings(*snapshot).is_paused();
+}
+
+void Scrubber::store_clock(double elapsed_seconds) {
+  proto::ScrubClock clock;
+  clock.set_elapsed_seconds(elapsed_seconds);
+  if (context_.catalog.commit_transaction(
+          term_.make_fenced_transaction().put_value(kScrubClockKey, clock.SerializeAsString()))) {
+    clock_time_ = Clock::now();
+  }
+}
+
+Status Scrubber::run_pass(bool is_requested) {
+  std::vector<proto::NodeRecord> nodes;
+  std::vector<StripeId> stripe_ids;
+  {
+    const std::lock_guard lock(mutex_);
+    ++started_pass_;
+    status_.Clear();
+    status_.set_completed_pass_count(completed_status_.completed_pass_count());
+    status_.set_is_running(true);
+    step_count_ = completed_step_count_ = 0;
+  }
+  {
+    const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+    for (const auto& [node_id, node] : snapshot->get_nodes()) nodes.push_back(node.record);
+    for (const auto& [attempt_id, batch] : snapshot->get_batches()) {
+      for (uint32_t index = 0; index < batch->stripes.size(); ++index) {
+        stripe_ids.push_back({attempt_id, index});
+      }
+    }
+  }
+  ThreadPool pool(kMaxConcurrentStepCount);
+  const auto run_steps = [&](const auto& items, auto run_step) {
+    return pool.run_parallel(items.size(), [&](size_t index) -> Status {
+      const bool is_paused =
+          !is_requested && parse_maintenance_settings(*context_.catalog.get_snapshot()).is_paused();
+      if (!is_paused) (this->*run_step)(items[index]);
+      if (is_paused || calls_.is_cancelled()) return Error{ErrorCode::kCancelled, "scrub stopped"};
+      const std::lock_guard lock(mutex_);
+      step_count_ = nodes.size() + stripe_ids.size();
+      ++completed_step_count_;
+      return {};
+    });
+  };
+  FIDELIS_TRY(run_steps(nodes, &Scrubber::scrub_node));
+  // With fresh inventories, the second phase does not count the same damage again.
+  proto::GetStatusRequest refresh;
+  refresh.set_is_fresh(true);
+  FIDELIS_TRY(reconciler_.get_status(refresh));
+  return run_steps(stripe_ids, &Scrubber::verify_stripe);
+}
+
+void Scrubber::scrub_node(const proto::NodeRecord& node) {
+  const auto response = calls_
+                            .submit_call<proto::ScrubNodeResponse>(
+                                node.address(), proto::ScrubNodeRequest(), kNodeScrubTimeout)
+                            .get();
+  const std::lock_guard lock(mutex_);
+  if (!response) return status_.set_skipped_node_count(status_.skipped_node_count() + 1);
+  status_.set_chunk_count(status_.chunk_count() + response->chunk_count());
+  status_.set_size_bytes(status_.size_bytes() + response->size_bytes());
+  status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + response->corrupt_chunk_count());
+}
+
+void Scrubber::verify_stripe(StripeId stripe_id) {
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  const Batch* batch = snapshot->find_batch(stripe_id.attempt_id);
+  const StoredStripe* stored =
+      batch != nullptr ? batch->find_stripe(stripe_id.stripe_index) : nullptr;
+  if (stored == nullptr) return;
+  proto::VerifyStripeRequest request;
+  *request.mutable_stripe() = stored->parse_stripe();
+  request.set_traffic_class(proto::TRAFFIC_CLASS_MAINTENANCE);
+  const proto::Stripe& stripe = request.stripe();
+  if (!validate_stripe(stripe)) return;
+  add_stripe_endpoints(*snapshot, stripe, *request.mutable_nodes());
+  const proto::NodeRecord* verifier =
+      snapshot->find_node(stripe.slots().rbegin()->primary().node_id());
+  const auto response =
+      calls_
+          .submit_call<proto::VerifyStripeResponse>(verifier != nullptr ? verifier->address() : "",
+                                                    request, kVerifyTimeout)
+          .get();
+  const size_t corrupt_count = response ? mark_mismatched_chunks(stripe, *response) : 0;
+  if (response) replace_parity_digests(stripe, stored->mod_revision, *response);
+  const std::lock_guard lock(mutex_);
+  if (!response) return status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
+  status_.set_stripe_count(status_.stripe_count() + 1);
+  status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + corrupt_count);
+}
+
+size_t Scrubber::mark_mismatched_chunks(const proto::Stripe& stripe,
+                                        const proto::VerifyStripeResponse& response) {
+  size_t marked_count = 0;
+  for (const uint32_t slot_index : response.mismatched_slot_indexes()) {
+    if (slot_index >= get_slot_count(stripe)) continue;
+    const ChunkKey key = make_chunk_key(stripe, slot_index, false);
+    log_warning("chunk does not match its stripe: {}", format_chunk_key(key));
+    const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
+    marked_count += reconciler_.mark_corrupt(chunk.node_id(), key, chunk.generation());
+  }
+  return marked_count;
+}
+
+/// Parity that was wrong from the start has a wrong digest too, so it becomes a new chunk.
+void Scrubber::replace_parity_digests(proto::Stripe stripe, int64_t revision,
+                                      const proto::VerifyStripeResponse& response) {
+  if (response.parity_digests_size() != kParitySlotCount) return;
+  const uint64_t generation = stripe.generation() + 1;
+  for (uint32_t index = 0; index < kParitySlotCount; ++index) {
+    proto::Chunk& chunk = get_mutable_chunk(stripe, get_data_slot_count(stripe) + index, false);
+    const std::string& digest = response.parity_digests(static_cast<int>(index));
+    if (chunk.digest() == digest) continue;
+    chunk.set_digest(digest);
+    chunk.set_node_id(0);
+    chunk.set_version(generation);
+    stripe.set_version(generation);
+    stripe.set_generation(generation);
+  }
+  if (stripe.generation() != generation) return;
+  const auto result =
+      context_.catalog.replace_stripe(stripe, revision, term_.make_fenced_transaction());
+  if (!result) log_warning("cannot replace wrong parity: {}", result.get_error().message);
+}
+
+}  // namespace fidelis

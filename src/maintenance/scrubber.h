@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "base/periodic_task.h"
+#include "maintenance/reconciler.h"
+
+namespace fidelis {
+
+/// Runs scrub passes, periodically and on request. A pass has every node verify its files, then
+/// checks each stripe's parity against its data; the reconciler repairs what it finds.
+/// Thread-safe. The destructor cancels the running pass.
+class Scrubber {
+ public:
+  /// A zero `interval` disables the periodic passes.
+  Scrubber(const CoordinatorContext& context, LeaderTerm term, Reconciler& reconciler,
+           Duration interval);
+  ~Scrubber() { calls_.cancel_calls(); }
+
+  /// A requested pass also runs while maintenance is paused, but then nothing is repaired.
+  proto::ScrubClusterResponse scrub_cluster(uint64_t request_id);
+  proto::ScrubStatus get_status() const;
+
+ private:
+  void run_due_pass();
+  bool is_period_over();
+  void store_clock(double elapsed_seconds);
+  Status run_pass(bool is_requested);
+  void scrub_node(const proto::NodeRecord& node);
+  void verify_stripe(StripeId stripe_id);
+  /// Returns how many were not known to be corrupt.
+  size_t mark_mismatched_chunks(const proto::Stripe& stripe,
+                                const proto::VerifyStripeResponse& response);
+  void replace_parity_digests(proto::Stripe stripe, int64_t revision,
+                              const proto::VerifyStripeResponse& response);
+
+  const CoordinatorContext& context_;
+  const LeaderTerm term_;
+  Reconciler& reconciler_;
+  const Duration interval_;
+  /// When the stored proto::ScrubClock was right.
+  TimePoint clock_time_ = Clock::now();
+
+  mutable std::mutex mutex_;
+  std::condition_variable condition_;
+  proto::ScrubStatus status_;
+  proto::ScrubStatus completed_status_;
+  /// Passes are numbered from 1.
+  uint64_t started_pass_ = 0;
+  uint64_t completed_pass_ = 0;
+  uint64_t requested_pass_ = 0;
+  std::map<uint64_t, uint64_t> passes_by_request_id_;
+  size_t step_count_ = 0;
+  size_t completed_step_count_ = 0;
+
+  CallGroup calls_;
+  PeriodicTask task_;
+};
+
+}  // namespace fidelis

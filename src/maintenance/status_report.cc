@@ -1,0 +1,189 @@
+#include "maintenance/status_report.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+proto::TransferTotals& select_totals(const Transfer& transfer, const proto::Slot& slot,
+                                     proto::RepairStatus& status) {
+  if (transfer.reason == TransferReason::kTransposition) return *status.mutable_transposed();
+  if (transfer.reason != TransferReason::kRepair) return *status.mutable_moved();
+  return slot.kind() == proto::SLOT_KIND_PARITY ? *status.mutable_repaired_parity()
+                                                : *status.mutable_repaired_data();
+}
+
+proto::NodeStatus describe_node(const NodeStatus& node, const StripeTable& table) {
+  const uint32_t node_id = node.record.node_id();
+  const NodeInventory& inventory = *table.get_inventories().find_node(node_id);
+  proto::NodeStatus status;
+  status.set_node_id(node_id);
+  status.set_address(node.record.address());
+  status.set_is_live(inventory.is_reachable());
+  status.set_is_writable(node.heartbeat.is_writable());
+  status.set_chunk_count(table.get_load().get_node(node_id).chunk_count);
+  status.set_stored_bytes(table.get_load().get_node(node_id).stored_bytes);
+  status.set_used_bytes(node.heartbeat.used_bytes());
+  status.set_available_bytes(node.heartbeat.available_bytes());
+  status.set_scan_bytes_sent(node.heartbeat.scan_bytes_sent());
+  status.set_scan_request_count(node.heartbeat.scan_request_count());
+  status.set_scan_request_seconds(node.heartbeat.scan_request_seconds());
+  status.set_corrupt_chunk_count(node.heartbeat.corrupt_chunk_count());
+  return status;
+}
+
+void describe_machines(const proto::MaintenanceSettings& settings,
+                       std::span<const NodeStatus> nodes, const StripeTable& table,
+                       proto::ClusterStatus& status) {
+  std::map<std::string, proto::MachineStatus> machines;
+  for (const NodeStatus& node : nodes) {
+    *machines[node.record.machine()].add_nodes() = describe_node(node, table);
+  }
+  for (auto& [name, machine] : machines) {
+    machine.set_name(name);
+    machine.set_is_live(std::ranges::all_of(machine.nodes(), &proto::NodeStatus::is_live));
+    machine.set_is_drained(is_machine_drained(settings, name));
+    *status.add_machines() = std::move(machine);
+  }
+  status.set_machine_count(machines.size());
+  status.set_live_machine_count(
+      std::ranges::count_if(status.machines(), &proto::MachineStatus::is_live));
+}
+
+void describe_chunks(const StripeTable& table, proto::ClusterStatus& status) {
+  const Totals& totals = table.get_totals();
+  status.set_chunk_count(totals[Total::kChunkCount]);
+  status.set_lagging_chunk_count(totals[Total::kLaggingChunkCount]);
+  status.set_lagging_bytes(totals[Total::kLaggingBytes]);
+  status.set_missing_chunk_count(totals[Total::kMissingChunkCount]);
+  status.set_missing_bytes(totals[Total::kMissingBytes]);
+  status.set_corrupt_chunk_count(totals[Total::kCorruptChunkCount]);
+  status.set_misplaced_chunk_count(totals[Total::kDrainingChunkCount]);
+  const std::map<int, uint64_t>& margin_counts = table.get_margin_counts();
+  status.set_margin(margin_counts.empty() ? int{kParitySlotCount} : margin_counts.begin()->first);
+  for (const auto& [margin, stripe_count] : margin_counts) {
+    status.set_stripe_count(status.stripe_count() + stripe_count);
+    if (margin < 0) status.set_unreadable_stripe_count(stripe_count);
+  }
+}
+
+proto::StorageStatus describe_storage(const CatalogSnapshot& snapshot, const Totals& totals) {
+  proto::StorageStatus storage;
+  storage.set_sample_major_bytes(totals[Total::kSampleMajorBytes]);
+  storage.set_position_major_bytes(totals[Total::kPositionMajorBytes]);
+  storage.set_site_bytes(totals[Total::kSitePrimaryBytes] + totals[Total::kSiteReplicaBytes]);
+  storage.set_parity_bytes(totals[Total::kParityBytes]);
+  storage.set_total_bytes(storage.sample_major_bytes() + storage.position_major_bytes() +
+                          storage.site_bytes() + storage.parity_bytes());
+  storage.set_one_layout_bytes(totals[Total::kSampleMajorBytes] + totals[Total::kSitePrimaryBytes]);
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    storage.set_input_bytes(storage.input_bytes() + batch->manifest->input_size_bytes());
+  }
+  const auto compute_ratio = [&](uint64_t divisor) {
+    return divisor == 0 ? 0
+                        : static_cast<double>(storage.total_bytes()) / static_cast<double>(divisor);
+  };
+  storage.set_ratio_to_input(compute_ratio(storage.input_bytes()));
+  storage.set_ratio_to_one_layout(compute_ratio(storage.one_layout_bytes()));
+  return storage;
+}
+
+std::set<uint64_t> find_unlisted_attempts(const CatalogSnapshot& snapshot,
+                                          const InventoryIndex& inventories) {
+  std::set<uint64_t> attempt_ids;
+  for (const auto& [node_id, node] : inventories.get_nodes()) {
+    for (size_t index = 0; !node.is_retired() && index < node.chunks.size();) {
+      const uint64_t attempt_id = node.chunks[index].key.attempt_id;
+      if (snapshot.find_batch(attempt_id) == nullptr) attempt_ids.insert(attempt_id);
+      index += node.count_attempt_chunks(attempt_id);
+    }
+  }
+  return attempt_ids;
+}
+
+}  // namespace
+
+void add_job_report(const StripeJob& job, const JobReport& report, proto::RepairStatus& status) {
+  for (const auto& [transfer, response] : report.published_transfers) {
+    proto::TransferTotals& totals =
+        select_totals(transfer, get_slot(job.stripe, transfer.position), status);
+    const auto source_count = static_cast<uint32_t>(response.source_node_ids_size());
+    totals.set_chunk_count(totals.chunk_count() + 1);
+    totals.set_bytes_written(totals.bytes_written() +
+                             get_chunk(job.stripe, transfer.position).size_bytes());
+    totals.set_bytes_read(totals.bytes_read() + response.bytes_read());
+    totals.set_source_count(totals.source_count() + source_count);
+    totals.set_max_source_count(std::max(totals.max_source_count(), source_count));
+  }
+  status.set_failed_transfer_count(status.failed_transfer_count() +
+                                   report.outcome.failed_target_node_ids.size());
+  status.set_deleted_chunk_count(status.deleted_chunk_count() + report.deleted_chunk_count);
+}
+
+void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatus> nodes,
+                      const RepairScheduler& scheduler, proto::ClusterStatus& status) {
+  const proto::MaintenanceSettings settings = parse_maintenance_settings(snapshot);
+  status.set_revision(snapshot.get_revision());
+  status.set_is_paused(settings.is_paused());
+  status.set_is_rebalancing(scheduler.is_rebalancing());
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    status.set_batch_count(status.batch_count() + (batch->is_committed() ? 1 : 0));
+    status.set_open_ingest_count(status.open_ingest_count() + (batch->is_ingesting() ? 1 : 0));
+  }
+  describe_machines(settings, nodes, scheduler.get_table(), status);
+  describe_chunks(scheduler.get_table(), status);
+  *status.mutable_storage() = describe_storage(snapshot, scheduler.get_table().get_totals());
+
+  const TransferLimiter& limiter = scheduler.get_limiter();
+  proto::RepairStatus& repair = *status.mutable_repair();
+  repair.set_active_transfer_count(limiter.get_transfer_count());
+  repair.set_peak_transfer_count(limiter.get_peaks().transfer_count);
+  repair.set_peak_source_machine_count(limiter.get_peaks().source_count);
+  repair.set_peak_target_machine_count(limiter.get_peaks().target_count);
+}
+
+int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot) {
+  int64_t revision = 0;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->record.state() == proto::BATCH_STATE_WITHDRAWN ||
+        !batch->record.withdrawn_sample_indexes().empty()) {
+      revision = std::max(revision, batch->mod_revision);
+    }
+  }
+  return revision;
+}
+
+int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table) {
+  const int64_t revision = find_withdrawal_revision(snapshot);
+  return revision == 0 ? 0 : std::max(revision, table.get_last_rewrite_revision());
+}
+
+proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
+                                      uint64_t removed_chunk_count) {
+  proto::ErasureStatus status;
+  for (const uint64_t attempt_id : find_unlisted_attempts(snapshot, table.get_inventories())) {
+    status.add_unlisted_attempt_ids(fmt::format("{:016x}", attempt_id));
+  }
+  const int64_t revision = find_erasure_revision(snapshot, table);
+  if (revision == 0) {
+    status.set_is_complete(true);
+    return status;
+  }
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    status.set_withdrawn_sample_count(status.withdrawn_sample_count() +
+                                      batch->record.withdrawn_sample_indexes_size());
+  }
+  status.set_pending_stripe_count(table.get_totals()[Total::kUnerasedStripeCount]);
+  status.set_pending_deletion_count(table.get_totals()[Total::kReplacedCopyCount] +
+                                    removed_chunk_count);
+  status.set_unconfirmed_node_count(
+      std::ranges::count_if(table.get_inventories().get_nodes(), [&](const auto& entry) {
+        return entry.second.revision < revision && !entry.second.is_retired();
+      }));
+  status.set_is_complete(
+      status.pending_stripe_count() == 0 && status.pending_deletion_count() == 0 &&
+      status.unconfirmed_node_count() == 0 && status.unlisted_attempt_ids().empty());
+  return status;
+}
+
+}  // namespace fidelis

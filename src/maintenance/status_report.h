@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+
+#include "maintenance/job_executor.h"
+
+namespace fidelis {
+
+/// Adds a finished job to the totals.
+void add_job_report(const StripeJob& job, const JobReport& report, proto::RepairStatus& status);
+
+/// Fills in the machines, chunks, margin, storage and running transfers.
+void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatus> nodes,
+                      const RepairScheduler& scheduler, proto::ClusterStatus& status);
+
+/// Returns the revision of the latest withdrawal of a sample or batch, or 0.
+int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot);
+
+/// Returns the revision after which a node's inventory shows everything that erasure must delete
+/// from it, or 0 when nothing has been withdrawn.
+int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table);
+
+/// `removed_chunk_count` counts the chunks of aborted attempts and withdrawn batches.
+proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
+                                      uint64_t removed_chunk_count);
+
+}  // namespace fidelis

@@ -1,0 +1,77 @@
+#include "operators/tile_counts.h"
+
+namespace fidelis {
+namespace {
+
+uint32_t count_diploid_copies(const AlleleTally& tally) {
+  return tally.count_carriers() + tally.homozygous_count;
+}
+
+Error make_mismatch_error(CountedRectangle rectangle) {
+  return make_error(ErrorCode::kCorruption,
+                    "a node's counts do not fit the request: site_count={} sample_count={}",
+                    rectangle.site_count, rectangle.sample_count);
+}
+
+}  // namespace
+
+void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
+                        proto::TileCounts& encoded) {
+  for (const SiteTally& site : counts.sites) {
+    encoded.add_missing_sample_counts(sample_count - site.called_sample_count);
+    encoded.add_extra_allele_counts(
+        static_cast<int32_t>(site.called_allele_count - (2 * site.called_sample_count)));
+  }
+  for (const AlleleTally& allele : counts.alleles) {
+    encoded.add_heterozygous_counts(allele.heterozygous_count);
+    encoded.add_homozygous_counts(allele.homozygous_count);
+    encoded.add_hemizygous_counts(allele.hemizygous_count);
+    encoded.add_extra_copy_counts(allele.copy_count - count_diploid_copies(allele));
+  }
+  for (const std::vector<uint32_t>& carriers : counts.carriers) {
+    uint32_t previous = 0;
+    for (const uint32_t carrier : carriers)
+      encoded.add_carrier_gaps(carrier - std::exchange(previous, carrier));
+  }
+}
+
+Status add_tile_counts(const proto::TileCounts& encoded, CountedRectangle rectangle,
+                       GenotypeCounts& counts) {
+  const auto site_count = static_cast<int>(rectangle.site_count);
+  const uint32_t first_allele = counts.allele_offsets[rectangle.first_site_index];
+  const auto allele_count = static_cast<int>(
+      counts.allele_offsets[rectangle.first_site_index + rectangle.site_count] - first_allele);
+  if (encoded.missing_sample_counts_size() != site_count ||
+      encoded.extra_allele_counts_size() != site_count ||
+      encoded.heterozygous_counts_size() != allele_count ||
+      encoded.homozygous_counts_size() != allele_count ||
+      encoded.hemizygous_counts_size() != allele_count ||
+      encoded.extra_copy_counts_size() != allele_count) {
+    return make_mismatch_error(rectangle);
+  }
+  for (int index = 0; index < site_count; ++index) {
+    SiteTally& site = counts.sites[rectangle.first_site_index + index];
+    const uint32_t called_count = rectangle.sample_count - encoded.missing_sample_counts(index);
+    site.called_sample_count += called_count;
+    site.called_allele_count += (2 * called_count) + encoded.extra_allele_counts(index);
+  }
+  int gap_index = 0;
+  for (int index = 0; index < allele_count; ++index) {
+    AlleleTally tally{.heterozygous_count = encoded.heterozygous_counts(index),
+                      .homozygous_count = encoded.homozygous_counts(index),
+                      .hemizygous_count = encoded.hemizygous_counts(index)};
+    tally.copy_count = count_diploid_copies(tally) + encoded.extra_copy_counts(index);
+    counts.alleles[first_allele + index].add_tally(tally);
+    if (counts.carriers.empty()) continue;
+    uint64_t carrier = 0;
+    for (uint32_t remaining = tally.count_carriers(); remaining != 0; --remaining) {
+      if (gap_index == encoded.carrier_gaps_size()) return make_mismatch_error(rectangle);
+      carrier += encoded.carrier_gaps(gap_index++);
+      if (carrier >= rectangle.sample_count) return make_mismatch_error(rectangle);
+      counts.carriers[first_allele + index].push_back(rectangle.first_sample_index + carrier);
+    }
+  }
+  return {};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,180 @@
+#include "query/arrays/array_writer.h"
+
+#include "query/arrays/array_layout.h"
+#include "query/arrays/key_writer.h"
+#include "query/view/record_builder.h"
+
+namespace fidelis {
+namespace {
+
+class ArrayWriter {
+ public:
+  ArrayWriter(const ArraySchema& schema, const MeasuredBlock& measured, size_t first_row_index,
+              size_t part_index, ArraySet& arrays)
+      : schema_(schema),
+        measured_(measured),
+        sites_(*measured.sites),
+        row_count_(sites_.get_site_count()),
+        first_row_index_(first_row_index),
+        part_index_(part_index),
+        arrays_(arrays) {
+    key_writers_.reserve(schema.keys.size());
+    for (const ArrayKey& key : schema.keys) {
+      key_writers_.emplace_back(key, arrays, kFirstKeyArray + key_writers_.size(), part_index,
+                                first_row_index);
+    }
+  }
+
+  Status write_rows() {
+    write_numbers();
+    write_ids();
+    write_alleles();
+    write_filters();
+    write_info();
+    if (returns_stored_rows(schema_.plan)) {
+      for (const FieldMapping& field : schema_.plan.batches[0].fields) write_stored_field(field);
+    } else {
+      FIDELIS_TRY(write_record_fields());
+    }
+    for (KeyWriter& writer : key_writers_) {
+      writer.advance_to_row(first_row_index_ + row_count_);
+      writer.convert_cells();
+    }
+    return status_;
+  }
+
+ private:
+  /// Returns the block's part of an array that has `row_size` elements per row.
+  template <typename T>
+  std::span<T> get_rows(SiteArrayIndex array_index, size_t row_size = 1) const {
+    return {reinterpret_cast<T*>(arrays_[array_index].data.data()) + (first_row_index_ * row_size),
+            row_count_ * row_size};
+  }
+
+  int32_t get_contig_index() const {
+    return schema_.plan.contig_indexes[measured_.block.contig_index];
+  }
+
+  void write_numbers() const {
+    std::ranges::fill(get_rows<int32_t>(kContigArray), get_contig_index());
+    std::ranges::transform(sites_.positions, get_rows<int32_t>(kPositionArray).begin(),
+                           [](int64_t position) { return static_cast<int32_t>(position + 1); });
+    std::ranges::copy(sites_.reference_lengths, get_rows<uint32_t>(kLengthArray).begin());
+    std::ranges::copy(sites_.quality_bits, get_rows<uint32_t>(kQualityArray).begin());
+  }
+
+  void write_ids() const {
+    const std::span ids = get_rows<uint8_t>(kIdArray);
+    ByteColumn& strings = arrays_[kIdArray].strings[part_index_];
+    strings.bytes.reserve(sites_.ids.bytes.size());
+    for (size_t row = 0; row < row_count_; ++row) {
+      const ByteSpan id = parse_typed_value(sites_.ids.get_value(row)).data;
+      ids[row] = id.empty() ? '.' : encode_string_element(id, strings);
+    }
+    std::ranges::transform(ids, get_rows<uint8_t>(kIdMaskArray).begin(),
+                           [](uint8_t element) { return element == '.'; });
+  }
+
+  void write_alleles() const {
+    const size_t row_size = arrays_[kAlleleArray].shape[1];
+    const std::span elements = get_rows<uint8_t>(kAlleleArray, row_size);
+    std::ranges::fill(elements, 0);
+    ByteColumn& strings = arrays_[kAlleleArray].strings[part_index_];
+    for (size_t row = 0; row < row_count_; ++row) {
+      ByteSpan alleles = sites_.alleles.get_value(row);
+      for (uint8_t& element : elements.subspan(row * row_size, sites_.allele_counts[row])) {
+        element = encode_string_element(take_typed_value(alleles).data, strings);
+      }
+    }
+  }
+
+  void write_filters() const {
+    const size_t row_size = schema_.filter_names.size();
+    const std::span flags = get_rows<uint8_t>(kFilterArray, row_size);
+    std::ranges::fill(flags, 0);
+    for (size_t row = 0; row < row_count_; ++row) {
+      const TypedValue filters = parse_typed_value(sites_.filters.get_value(row));
+      for (uint32_t index = 0; filters.is_integer() && index < filters.shape.value_count; ++index) {
+        const int32_t filter_index = find_index(schema_.filter_indexes, filters.get_integer(index));
+        if (filter_index != kNoKey) flags[(row * row_size) + filter_index] = 1;
+      }
+    }
+  }
+
+  void write_info() {
+    const ByteColumn& pairs = measured_.get_info(schema_.plan).pairs;
+    for (size_t row = 0; row < row_count_; ++row) {
+      visit_info_pairs(pairs.get_value(row), [&](const InfoPair& pair) {
+        const int32_t index = find_index(schema_.info_indexes, pair.key_index);
+        // Of a key that a record repeats, the first value stands.
+        if (index == kNoKey || !key_writers_[index].advance_to_row(first_row_index_ + row)) return;
+        append_cells(index, row, {pair.value.shape, pair.value.data.data()}, 1);
+      });
+    }
+  }
+
+  /// Adjacent rows of one shape are written together.
+  void write_stored_field(const FieldMapping& field) {
+    if (field.column_index == kNoColumn) return;
+    const int32_t index = schema_.format_indexes[field.key_index];
+    const CellBlock& cells = measured_.block.batches[0].cells;
+    const FieldColumn& column = cells.columns[field.column_index];
+    const size_t max_run_length = 1 + (KeyWriter::kStepCellCount / (1 + cells.sample_count));
+    for (size_t first = 0, end = 0; first < row_count_; first = end) {
+      const FieldShape shape = column.shapes[first];
+      const size_t row_size_bytes = shape.get_cell_size() * cells.sample_count;
+      const size_t max_end = std::min(row_count_, first + max_run_length);
+      for (end = first + 1; end < max_end && column.shapes[end] == shape &&
+                            column.rows[end] == column.rows[end - 1] + row_size_bytes;) {
+        ++end;
+      }
+      if (shape.type == ValueType::kAbsent) continue;
+      key_writers_[index].advance_to_row(first_row_index_ + first);
+      append_cells(index, first, {shape, column.rows[first]}, (end - first) * cells.sample_count);
+    }
+  }
+
+  Status write_record_fields() {
+    size_t row = 0;
+    return visit_block_records(schema_.plan, measured_.block, [&](const OutputRecord& record) {
+      const CellSegment* segment = record.segments.data();
+      for (const OutputField& field : record.fields) {
+        const int32_t index = schema_.format_indexes[field.key_index];
+        FIDELIS_CHECK(key_writers_[index].advance_to_row(first_row_index_ + row));
+        for (const uint32_t sample_count : record.segment_sample_counts) {
+          append_cells(index, row, {field.shape, (segment++)->data}, sample_count);
+        }
+      }
+      ++row;
+      return status_;
+    });
+  }
+
+  void append_cells(int32_t key_index, size_t row, const FieldCells& cells, size_t cell_count) {
+    if (key_writers_[key_index].append_cells(cells, cell_count) || !status_) return;
+    status_ = make_error(
+        ErrorCode::kFailedPrecondition, "{} at {}:{} has another type than in other records",
+        schema_.keys[key_index].name, schema_.plan.header.contig_names[get_contig_index()],
+        sites_.positions[row] + 1);
+  }
+
+  const ArraySchema& schema_;
+  const MeasuredBlock& measured_;
+  const SiteBlock& sites_;
+  const size_t row_count_;
+  const size_t first_row_index_;
+  const size_t part_index_;
+  ArraySet& arrays_;
+  std::vector<KeyWriter> key_writers_;
+  /// The first error.
+  Status status_;
+};
+
+}  // namespace
+
+Status write_block_arrays(const ArraySchema& schema, const MeasuredBlock& block,
+                          size_t first_row_index, size_t part_index, ArraySet& arrays) {
+  return ArrayWriter(schema, block, first_row_index, part_index, arrays).write_rows();
+}
+
+}  // namespace fidelis

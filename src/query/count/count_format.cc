@@ -1,0 +1,53 @@
+#include "query/count/count_format.h"
+
+#include <fmt/compile.h>
+
+#include <nlohmann/json.hpp>
+
+namespace fidelis {
+
+std::string format_count_header(bool lists_carriers) {
+  return fmt::format(
+      "#CHROM\tPOS\tREF\tALT\tAC\tAN\tAF\tN_HET\tN_HOM\tN_HEMI\tN_NONCARRIER\tN_MISSING\t"
+      "N_UNLISTED\tEND{}\n",
+      lists_carriers ? "\tCARRIERS" : "");
+}
+
+void append_count_row(const AlleleCount& count, bool lists_carriers, std::string& text) {
+  fmt::memory_buffer row;
+  const fmt::appender output(row);
+  fmt::format_to(output, FMT_COMPILE("{}\t{}\t{}\t{}\t{}\t{}\t"), count.contig,
+                 count.allele.position + 1, count.allele.reference, count.allele.alternate,
+                 count.tally.copy_count, count.called_allele_count);
+  if (const std::optional<double> frequency = count.compute_frequency()) {
+    fmt::format_to(output, FMT_COMPILE("{:g}"), *frequency);
+  } else {
+    row.push_back('.');
+  }
+  fmt::format_to(output, FMT_COMPILE("\t{}\t{}\t{}\t{}\t{}\t{}\t{}"),
+                 count.tally.heterozygous_count, count.tally.homozygous_count,
+                 count.tally.hemizygous_count, count.non_carrier_count, count.missing_count,
+                 count.unlisted_count, count.allele.end);
+  text.append(row.data(), row.size());
+  char separator = '\t';
+  for (const std::string_view carrier : count.carriers) {
+    text += std::exchange(separator, ',');
+    text += carrier;
+  }
+  text += lists_carriers && count.carriers.empty() ? "\t.\n" : "\n";
+}
+
+std::string format_count_stats_json(const CountStats& stats) {
+  const nlohmann::ordered_json object = {
+      {"allele_count", stats.allele_count},
+      {"total_bytes", stats.site_bytes + stats.count_bytes + stats.fallback_bytes},
+      {"site_bytes", stats.site_bytes},
+      {"count_bytes", stats.count_bytes},
+      {"fallback_bytes", stats.fallback_bytes},
+      {"tile_request_count", stats.tile_request_count},
+      {"fallback_tile_count", stats.fallback_tile_count},
+      {"has_withdrawn_samples", stats.has_withdrawn_samples}};
+  return object.dump(2) + "\n";
+}
+
+}  // namespace fidelis

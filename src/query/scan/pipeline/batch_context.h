@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "base/random.h"
+#include "executor/slot_read.h"
+#include "query/scan/pipeline/scan_limits.h"
+
+namespace fidelis {
+
+/// What the readers of one batch share. Use it on the scan's control thread.
+class BatchContext {
+ public:
+  BatchContext(FetchContext& fetch_context, const ScanRequest& scan_request,
+               const BatchPlan& batch_plan, const BatchLimits& batch_limits)
+      : fetch(fetch_context), request(scan_request), plan(batch_plan), limits(batch_limits) {}
+
+  /// The GroupPlans of a site group share its slots, and a pending read of an index.
+  std::shared_ptr<SlotState> get_slot_state(const proto::LocatedSlot& located);
+  std::shared_ptr<SlotRead> start_index_read(const std::shared_ptr<const SlotSources>& sources);
+
+  /// A random choice that is the same for every read of a site group.
+  bool prefers_site_replica(uint32_t site_group_index) const {
+    return (mix_bits(seed_ + site_group_index) & 1) != 0;
+  }
+
+  FetchContext& fetch;
+  const ScanRequest& request;
+  const BatchPlan& plan;
+  const BatchLimits& limits;
+
+ private:
+  const uint64_t seed_ = Clock::now().time_since_epoch().count();
+  std::map<const proto::LocatedSlot*, std::weak_ptr<SlotState>> slot_states_;
+};
+
+}  // namespace fidelis

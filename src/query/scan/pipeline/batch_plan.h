@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "base/result.h"
+#include "executor/scan_snapshot.h"
+#include "model/region_set.h"
+
+/// What a scan reads from one batch, as far as the manifest tells. No I/O.
+namespace fidelis {
+
+/// The selected samples of one sample group.
+struct TileSamples {
+  uint32_t sample_group_index = 0;
+  uint32_t tile_sample_count = 0;
+  /// Relative to the tile.
+  std::vector<uint32_t> sample_indexes;
+  /// Where they go in the batch's CellBlocks.
+  uint32_t first_output_sample = 0;
+};
+
+/// A span of the manifest that overlaps the regions.
+struct SelectedSpan {
+  uint32_t site_group_index = 0;
+  const proto::SiteSpan* span = nullptr;
+  /// Index into ScanSnapshot::contigs.
+  uint32_t contig_index = 0;
+  /// Those that overlap the span.
+  std::span<const PositionRange> regions;
+};
+
+/// Spans that follow each other both in the output and in one site group. They are read together,
+/// so that a site group of many small contigs costs no more reads than one of a single contig.
+struct GroupPlan {
+  std::span<const SelectedSpan> spans;
+  /// Assumes evenly spaced sites. At least 1.
+  uint32_t estimated_site_count = 0;
+  uint32_t region_count = 0;
+  const proto::LocatedSlot* site_slot = nullptr;
+  /// One per element of BatchPlan::tiles.
+  std::span<const proto::LocatedSlot* const> tile_slots;
+};
+
+/// It points into the batch and the regions that it was made from, and cannot be copied.
+struct BatchPlan {
+  const ScanBatch* batch = nullptr;
+  /// Empty when no field is read.
+  std::vector<TileSamples> tiles;
+  /// ScanBatch::field_ids, split by whether the position-major chunks hold them.
+  std::vector<FieldId> position_major_field_ids;
+  std::vector<FieldId> sample_major_field_ids;
+  /// In output order.
+  std::vector<SelectedSpan> spans;
+  std::vector<GroupPlan> groups;
+  /// By site group: the site slot, then the tile slots.
+  std::map<uint32_t, std::vector<const proto::LocatedSlot*>> slots;
+
+  BatchPlan() = default;
+  BatchPlan(BatchPlan&&) = default;
+};
+
+using ContigIndexes = std::unordered_map<std::string_view, uint32_t>;
+
+/// Errors: kCorruption when the manifest, the slots and `contig_indexes` do not agree.
+Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig_indexes,
+                             const std::optional<RegionSet>& regions);
+
+}  // namespace fidelis

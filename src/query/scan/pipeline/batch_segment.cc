@@ -1,0 +1,147 @@
+#include "query/scan/pipeline/batch_segment.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "base/large_allocator.h"
+
+namespace fidelis {
+namespace {
+
+/// Sets the shapes of `column` and lays its rows out from `next_row` on. Returns their end. It
+/// takes one pass, where CellBlock::allocate_rows() would add two, which a one-sample scan notices.
+uint8_t* lay_out_column(FieldColumn& column, size_t column_index, std::span<const SiteSlice> slices,
+                        size_t sample_count, uint8_t* next_row) {
+  FieldShape* shape = column.shapes.data();
+  uint8_t** row = column.rows.data();
+  std::vector<size_t> row_sizes;
+  for (const auto& [page, range] : slices) {
+    const size_t format_count = page->sites->formats.size();
+    const auto shapes =
+        std::span(page->format_shapes).subspan(column_index * format_count, format_count);
+    row_sizes.clear();
+    for (const FieldShape& format_shape : shapes)
+      row_sizes.push_back(format_shape.get_cell_size() * sample_count);
+    for (const uint32_t format :
+         std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
+      // Unlike an assignment, this copies the padding too, in one move.
+      std::memcpy(shape++, &shapes[format], sizeof(FieldShape));
+      *row++ = std::exchange(next_row, next_row + row_sizes[format]);
+    }
+  }
+  return next_row;
+}
+
+CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_ids) {
+  CellBlock selected = cells;
+  std::erase_if(selected.columns, [&](const FieldColumn& column) {
+    return !std::ranges::binary_search(field_ids, column.field_id);
+  });
+  return selected;
+}
+
+}  // namespace
+
+BatchSegment::BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
+                           std::vector<SegmentTile> tiles,
+                           std::shared_ptr<const std::string> description)
+    : plan_(plan),
+      sites_(std::move(sites)),
+      tiles_(std::move(tiles)),
+      description_(std::move(description)) {
+  for (const SiteSlice& slice : sites_) cells_.site_count += slice.range.count;
+  cells_.sample_count = static_cast<uint32_t>(plan.batch->sample_indexes.size());
+  for (const SegmentTile& tile : tiles_) {
+    const size_t sample_count = tile.input.samples->sample_indexes.size();
+    const size_t step =
+        tile.stage ? sample_count : choose_samples_per_job(tile.input, cells_.site_count);
+    for (size_t first = 0; first < sample_count; first += step) {
+      job_list_.push_back({&tile, first, std::min(step, sample_count - first)});
+    }
+    if (tile.stage) stages_.push_back(tile.stage.get());
+  }
+  allocation_job_.set_job_count(1);
+  jobs_.set_job_count(job_list_.size());
+}
+
+void BatchSegment::help_decode_stages() {
+  for (StagedTile* stage : stages_) stage->help_decode();
+}
+
+Status BatchSegment::wait_for_stages() {
+  for (StagedTile* stage : stages_) FIDELIS_TRY(describe_error(stage->wait_for_cells()));
+  return {};
+}
+
+void BatchSegment::help_decode() {
+  const auto finish_step = [](SharedJobs& jobs, const auto& run_job) {
+    const Status status = jobs.finish_jobs([&](size_t job_index) {
+      run_job(job_index);
+      return Status();
+    });
+    FIDELIS_CHECK(status.is_ok());
+  };
+  finish_step(allocation_job_, [this](size_t) { allocate_cells(); });
+  finish_step(page_jobs_, [this](size_t page_index) { populate_page(page_index); });
+  jobs_.run_unclaimed_jobs([this](size_t job_index) { return run_job(job_list_[job_index]); });
+}
+
+/// Threads that fault on one huge page together each clear a page, and all but one discard it.
+/// MADV_POPULATE_WRITE would hold the lock of the address space meanwhile.
+void BatchSegment::populate_page(size_t page_index) {
+  cells_.storage.data()[std::min(page_index * kHugePageBytes, cells_.storage.size() - 1)] = 0;
+}
+
+Status BatchSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
+
+Status BatchSegment::describe_error(const Status& status) const {
+  if (status) return {};
+  return status.get_error().add_context(*description_);
+}
+
+void BatchSegment::allocate_cells() {
+  site_indexes_.reserve(cells_.site_count);
+  cells_.allele_counts.reserve(cells_.site_count);
+  for (const auto& [page, range] : sites_) {
+    const auto site_indexes = page->site_indexes.begin() + range.first;
+    site_indexes_.insert(site_indexes_.end(), site_indexes, site_indexes + range.count);
+    const auto allele_counts = page->sites->allele_counts.begin() + range.first;
+    cells_.allele_counts.insert(cells_.allele_counts.end(), allele_counts,
+                                allele_counts + range.count);
+  }
+  cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
+  // Every job writes to every page. The last page job covers an unaligned end.
+  if (job_list_.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
+    page_jobs_.set_job_count(((cells_.storage.size() - 2) / kHugePageBytes) + 2);
+  }
+  uint8_t* next_row = cells_.storage.data();
+  for (const FieldId field_id : plan_.batch->field_ids) {
+    FieldColumn& column = cells_.columns.emplace_back(
+        FieldColumn{field_id, std::vector<FieldShape>(cells_.site_count),
+                    std::vector<uint8_t*>(cells_.site_count)});
+    next_row =
+        lay_out_column(column, cells_.columns.size() - 1, sites_, cells_.sample_count, next_row);
+  }
+  FIDELIS_CHECK(next_row == cells_.storage.end());
+  for (const SegmentTile& tile : tiles_) {
+    const std::span<const FieldId> field_ids = tile.input.field_ids;
+    if (field_ids.size() < cells_.columns.size() && !partial_cells_.contains(field_ids.front())) {
+      partial_cells_.emplace(field_ids.front(), select_columns(cells_, field_ids));
+    }
+  }
+}
+
+Status BatchSegment::run_job(const Job& job) const {
+  const TileInput& input = job.tile->input;
+  const CellBlock& output = input.field_ids.size() == cells_.columns.size()
+                                ? cells_
+                                : partial_cells_.at(input.field_ids.front());
+  if (job.tile->stage) return job.tile->stage->copy_cells(site_indexes_.front(), output);
+  const auto sample_indexes =
+      std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
+  return input.decode_cells(site_indexes_, sample_indexes, output,
+                            input.samples->first_output_sample + job.first_sample);
+}
+
+}  // namespace fidelis

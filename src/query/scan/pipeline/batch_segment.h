@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "query/scan/pipeline/selected_sites.h"
+#include "query/scan/pipeline/staged_tile.h"
+
+namespace fidelis {
+
+struct SegmentTile {
+  TileInput input;
+  /// When set, the cells are copied from it.
+  std::shared_ptr<StagedTile> stage;
+};
+
+/// The cells of all selected samples of one batch, for selected sites that fill whole codec units.
+/// Row blocks are cut by position and by size, so they point into segments; the workers of all the
+/// blocks that need a segment decode it together, once. Thread-safe.
+///
+/// Call help_decode_stages(), wait_for_stages(), help_decode() and wait_for_cells(), in this order.
+/// A worker that needs several segments takes each step on all of them before the next.
+class BatchSegment {
+ public:
+  BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites, std::vector<SegmentTile> tiles,
+               std::shared_ptr<const std::string> description);
+
+  void help_decode_stages();
+  Status wait_for_stages();
+  void help_decode();
+  /// Errors: kCorruption, which names the batch and the region.
+  Status wait_for_cells();
+
+  /// Complete after wait_for_cells().
+  CellBlock& get_cells() { return cells_; }
+  size_t get_job_count() const { return job_list_.size(); }
+  uint32_t get_site_count() const { return cells_.site_count; }
+  uint64_t get_size_bytes(const RowSizeModel& model) const {
+    return sum_slice_sizes(sites_, model);
+  }
+
+ private:
+  struct Job {
+    const SegmentTile* tile;
+    /// Relative to the tile's selected samples.
+    size_t first_sample;
+    size_t sample_count;
+  };
+
+  void allocate_cells();
+  void populate_page(size_t page_index);
+  Status run_job(const Job& job) const;
+  Status describe_error(const Status& status) const;
+
+  const BatchPlan& plan_;
+  const std::vector<SiteSlice> sites_;
+  const std::vector<SegmentTile> tiles_;
+  const std::shared_ptr<const std::string> description_;
+  std::vector<StagedTile*> stages_;
+  std::vector<Job> job_list_;
+  SharedJobs jobs_;
+
+  /// One job, which allocates the cells.
+  SharedJobs allocation_job_;
+  /// One per huge page of the cells.
+  SharedJobs page_jobs_;
+  std::vector<uint32_t> site_indexes_;
+  CellBlock cells_;
+  /// Some columns of `cells_`, for the fields that come from different chunks. By first FieldId.
+  std::map<FieldId, CellBlock> partial_cells_;
+};
+
+}  // namespace fidelis

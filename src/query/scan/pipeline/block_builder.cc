@@ -1,0 +1,113 @@
+#include "query/scan/pipeline/block_builder.h"
+
+#include "query/scan/pipeline/batch_segment.h"
+#include "query/scan/pipeline/row_merge.h"
+
+namespace fidelis {
+namespace {
+
+Status decode_segments(const BlockSlices& slices, ThreadPool& thread_pool,
+                       size_t max_thread_count) {
+  std::vector<BatchSegment*> segments;
+  size_t job_count = 0;
+  for (const std::vector<RowSlice>& batch : slices.batches) {
+    for (const RowSlice& slice : batch) {
+      if (!segments.empty() && segments.back() == slice.segment.get()) continue;
+      segments.push_back(slice.segment.get());
+      job_count += slice.segment->get_job_count();
+    }
+  }
+  // Waking a thread costs a good part of a job.
+  const size_t thread_count = std::max<size_t>(1, std::min(max_thread_count, job_count / 2));
+  return thread_pool.run_parallel(thread_count, [&](size_t) -> Status {
+    for (BatchSegment* segment : segments) segment->help_decode_stages();
+    for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
+    // Workers start at different segments, so that few of them wait for one to be allocated.
+    const size_t first_index =
+        std::hash<std::thread::id>()(std::this_thread::get_id()) % segments.size();
+    for (size_t index = 0; index < segments.size(); ++index) {
+      segments[(first_index + index) % segments.size()]->help_decode();
+    }
+    for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
+    return {};
+  });
+}
+
+template <typename T>
+void append_range(std::vector<T>& output, const std::vector<T>& input, SiteRange range) {
+  output.insert(output.end(), input.begin() + range.first, input.begin() + range.get_end());
+}
+
+void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice> slices) {
+  CellBlock& cells = rows.cells;
+  const uint32_t site_count = rows.sites->get_site_count();
+  if (!slices.empty() && slices.front().segment == slices.back().segment &&
+      slices.front().segment->get_site_count() == site_count) {
+    // No other block has rows of this segment.
+    cells = std::move(slices.front().segment->get_cells());
+    rows.cell_storage.push_back(std::move(cells.storage));
+    return;
+  }
+  cells.site_count = site_count;
+  cells.sample_count = static_cast<uint32_t>(batch.sample_indexes.size());
+  cells.allele_counts = rows.sites->allele_counts;
+  for (const FieldId field_id : batch.field_ids) {
+    FieldColumn& column = cells.columns.emplace_back(FieldColumn{field_id});
+    column.shapes.reserve(site_count);
+    column.rows.reserve(site_count);
+  }
+  for (const RowSlice& slice : slices) {
+    const CellBlock& source = slice.segment->get_cells();
+    const SiteRange range{slice.first_segment_site, slice.sites.range.count};
+    for (size_t i = 0; i < cells.columns.size(); ++i) {
+      append_range(cells.columns[i].shapes, source.columns[i].shapes, range);
+      append_range(cells.columns[i].rows, source.columns[i].rows, range);
+    }
+    if (rows.cell_storage.empty() || rows.cell_storage.back().data() != source.storage.data()) {
+      rows.cell_storage.push_back(source.storage);
+    }
+  }
+}
+
+void add_site_runs(std::vector<SiteRun>& runs, const SiteSlice& slice) {
+  const uint32_t group = slice.page->site_group_index;
+  auto site_indexes =
+      std::span(slice.page->site_indexes).subspan(slice.range.first, slice.range.count);
+  const bool is_consecutive = site_indexes.back() - site_indexes.front() + 1 == site_indexes.size();
+  const uint32_t step = is_consecutive ? slice.range.count : 1;
+  for (size_t i = 0; i < site_indexes.size(); i += step) {
+    if (runs.empty() || runs.back().site_group_index != group ||
+        runs.back().first_site_index + runs.back().site_count != site_indexes[i]) {
+      runs.push_back({group, site_indexes[i], 0});
+    }
+    runs.back().site_count += step;
+  }
+}
+
+void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
+  static const auto kNoSites = std::make_shared<const SiteBlock>();
+  std::vector<SiteSlice> site_slices;
+  for (const RowSlice& slice : slices) {
+    site_slices.push_back(slice.sites);
+    add_site_runs(rows.site_runs, slice.sites);
+  }
+  rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
+}
+
+}  // namespace
+
+Result<RowBlock> build_row_block(const ScanSnapshot& snapshot, const BlockSlices& slices,
+                                 ThreadPool& thread_pool, size_t max_thread_count) {
+  RowBlock block{.contig_index = slices.contig_index};
+  block.batches.resize(slices.batches.size());
+  for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
+  merge_rows(block);
+  // Last, so that the cells are still in the cache when the block is processed.
+  FIDELIS_TRY(decode_segments(slices, thread_pool, max_thread_count));
+  for (size_t i = 0; i < block.batches.size(); ++i) {
+    add_cells(block.batches[i], snapshot.batches[i], slices.batches[i]);
+  }
+  return block;
+}
+
+}  // namespace fidelis

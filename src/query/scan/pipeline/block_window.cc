@@ -1,0 +1,49 @@
+#include "query/scan/pipeline/block_window.h"
+
+#include <algorithm>
+
+namespace fidelis {
+
+bool BlockWindow::can_add_block() {
+  // Set before the check, so that a block that leaves in between cannot miss the waiter.
+  is_waiting_ = true;
+  if (running_count_ >= limits_.max_running_block_count || size_bytes_ > limit_bytes_) return false;
+  is_waiting_ = false;
+  return true;
+}
+
+void BlockWindow::add_block(uint64_t size_bytes, uint64_t segment_bytes) {
+  segment_bytes_ = segment_bytes;
+  limit_bytes_ =
+      std::min(limits_.min_output_size_bytes + segment_bytes, limits_.max_output_size_bytes);
+  size_bytes_ += size_bytes;
+  ++running_count_;
+}
+
+uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
+  // Workers that share a segment wait for each other, so few should.
+  constexpr uint64_t kSharingBlockCount = 4;
+  const uint64_t segment_bytes = std::min(segment_bytes_, limits_.max_output_size_bytes / 4);
+  // Up to this size, the window still holds a block for every thread.
+  const uint64_t share_bytes = limits_.min_output_size_bytes / (thread_count + 2);
+  return std::max({limits_.target_block_size_bytes, segment_bytes / thread_count,
+                   std::min(segment_bytes / kSharingBlockCount, share_bytes)});
+}
+
+bool BlockWindow::finish_processing() {
+  --running_count_;
+  return take_wake_up();
+}
+
+bool BlockWindow::finish_consuming(uint64_t size_bytes) {
+  size_bytes_ -= size_bytes;
+  return take_wake_up();
+}
+
+bool BlockWindow::take_wake_up() {
+  return running_count_ <= limits_.refill_running_block_count &&
+         size_bytes_ + limits_.min_output_size_bytes / 4 <= limit_bytes_ &&
+         is_waiting_.exchange(false);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+
+#include "query/scan/pipeline/scan_limits.h"
+
+namespace fidelis {
+
+/// Flow control for the blocks between the control thread and the consumer. Once it is full, it
+/// asks to wake the control thread only when several blocks fit again, and not for each one.
+/// Thread-safe.
+class BlockWindow {
+ public:
+  /// `limits` must outlive the window.
+  explicit BlockWindow(const ScanLimits& limits) : limits_(limits) {}
+
+  /// These three are for the control thread. After false, a later call below returns true.
+  bool can_add_block();
+  /// `segment_bytes` is the size of the segments that the block ends in. Leaving room for them
+  /// lets the decoding of the next ones overlap the consumer.
+  void add_block(uint64_t size_bytes, uint64_t segment_bytes);
+  /// Returns how large the next block should be. Segments too large for a core's cache are cut into
+  /// no more blocks than there are threads, because each block wakes the consumer.
+  uint64_t get_target_block_size(size_t thread_count) const;
+
+  /// These two return whether the caller has to wake the control thread.
+  bool finish_processing();
+  bool finish_consuming(uint64_t size_bytes);
+
+  /// The blocks that are queued or running in the pool.
+  size_t get_running_count() const { return running_count_; }
+
+ private:
+  bool take_wake_up();
+
+  const ScanLimits& limits_;
+  uint64_t segment_bytes_ = 0;
+  std::atomic<size_t> running_count_ = 0;
+  std::atomic<uint64_t> size_bytes_ = 0;
+  std::atomic<uint64_t> limit_bytes_ = 0;
+  std::atomic<bool> is_waiting_ = false;
+};
+
+}  // namespace fidelis

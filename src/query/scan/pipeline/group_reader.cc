@@ -1,0 +1,241 @@
+#include "query/scan/pipeline/group_reader.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fidelis {
+namespace {
+
+/// Planning a few tiles is enough to size the windows.
+constexpr size_t kMeasuredTileCount = 4;
+
+std::string describe_span(const proto::Manifest& manifest, const SelectedSpan& span) {
+  const int64_t start = std::max(span.regions.front().start, span.span->first_position());
+  const int64_t end = std::min(span.regions.back().end, span.span->max_end());
+  return fmt::format("{}:{}-{}",
+                     manifest.contigs(static_cast<int>(span.span->contig_index())).name(),
+                     start + 1, end);
+}
+
+std::shared_ptr<const std::string> describe_group(const proto::Manifest& manifest,
+                                                  const GroupPlan& group) {
+  std::string text = fmt::format("batch \"{}\" region {}", manifest.batch_name(),
+                                 describe_span(manifest, group.spans.front()));
+  if (group.spans.size() > 1) text += " to " + describe_span(manifest, group.spans.back());
+  return std::make_shared<const std::string>(std::move(text));
+}
+
+}  // namespace
+
+GroupReader::GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages)
+    : context_(context),
+      group_(group),
+      pages_(pages),
+      description_(describe_group(*context.plan.batch->manifest, group)),
+      locator_(std::make_shared<SiteLocator>(context, group, description_)) {
+  for (size_t i = 0; i < group.tile_slots.size(); ++i) {
+    open_tile(context.plan.tiles[i], *group.tile_slots[i]);
+  }
+}
+
+void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located) {
+  const BatchPlan& plan = context_.plan;
+  const auto rank_sources = [&](bool has_position_major_fields) {
+    const TileReadShape shape{
+        .tile_site_count =
+            plan.batch->manifest->site_groups(static_cast<int>(located.slot().site_group_index()))
+                .site_count(),
+        .tile_sample_count = samples.tile_sample_count,
+        .selected_site_count = group_.estimated_site_count,
+        .site_run_count = group_.region_count,
+        .selected_sample_count = static_cast<uint32_t>(samples.sample_indexes.size()),
+        .has_position_major_fields = has_position_major_fields};
+    return rank_tile_sources(located.slot(), shape, context_.request.layout);
+  };
+  const auto add_stream = [&](std::span<const FieldId> field_ids,
+                              std::vector<RankedSource> ranking) {
+    tiles_.emplace_back(
+        context_, SlotSources{context_.get_slot_state(located), std::move(ranking), description_},
+        samples, field_ids, selection_);
+  };
+
+  std::vector<RankedSource> ranking = rank_sources(true);
+  if (plan.sample_major_field_ids.empty())
+    return add_stream(plan.batch->field_ids, std::move(ranking));
+  if (plan.position_major_field_ids.empty() || ranking.front().source != Source::kSecondary) {
+    return add_stream(plan.batch->field_ids, rank_sources(false));
+  }
+  add_stream(plan.position_major_field_ids, std::move(ranking));
+  add_stream(plan.sample_major_field_ids, rank_sources(false));
+}
+
+bool GroupReader::advance_opening(bool is_urgent) {
+  if (is_open_) return true;
+  bool has_inputs = locator_->advance_search(is_urgent);
+  for (TileStream& tile : tiles_) has_inputs &= tile.is_open(is_urgent);
+  if (has_inputs) finish_opening();
+  return is_open_;
+}
+
+void GroupReader::finish_opening() {
+  is_open_ = true;
+  page_loads_ = locator_->take_pages();
+  for (const SitePageLoad& load : page_loads_) {
+    for (const SiteRange& range : load.ranges) {
+      selection_.add_range({load.page.first_site_index + range.first, range.count});
+    }
+  }
+  if (get_site_count() == 0) return;
+  update_unit_site_count();
+  site_size_bytes_ = estimate_site_size();
+}
+
+void GroupReader::update_unit_site_count() {
+  if (tiles_.empty()) return;
+  unit_site_count_ = std::numeric_limits<uint32_t>::max();
+  for (const TileStream& tile : tiles_) {
+    unit_site_count_ = std::min(unit_site_count_, tile.get_unit_site_count());
+  }
+}
+
+double GroupReader::estimate_site_size() const {
+  double measured_bytes = 0;
+  double measured_cost = 0;
+  double total_cost = 0;
+  for (size_t i = 0; i < tiles_.size(); ++i) {
+    total_cost += tiles_[i].get_estimated_cost();
+    if (i >= kMeasuredTileCount) continue;
+    measured_bytes += tiles_[i].measure_selection();
+    measured_cost = total_cost;
+  }
+  std::vector<uint32_t> page_indexes;
+  for (const SitePageLoad& load : page_loads_) page_indexes.push_back(load.page_index);
+  const uint64_t site_column_bytes =
+      sum_range_sizes(locator_->get_index_data().index.site->plan_ranges(
+          page_indexes, context_.request.site_columns));
+  const double cell_bytes = tiles_.empty() ? 0 : measured_bytes * total_cost / measured_cost;
+  return (cell_bytes + site_column_bytes + 1) / get_site_count();
+}
+
+uint32_t GroupReader::choose_window_end(uint64_t max_size_bytes) const {
+  // The remaining sites are divided evenly, so that the last window is not a sliver.
+  const double remaining_count = get_site_count() - requested_rank_;
+  const double window_count = std::clamp(
+      std::ceil(remaining_count * site_size_bytes_ / (max_size_bytes + 1)), 1.0, remaining_count);
+  const auto last_rank =
+      requested_rank_ + static_cast<uint32_t>(remaining_count / window_count) - 1;
+  uint32_t end_rank = selection_.find_unit_end(last_rank, unit_site_count_);
+  // A read of a longer unit ends the window, which would otherwise fetch that unit again.
+  for (const TileStream& tile : tiles_) {
+    if (tile.get_requested_end() > requested_rank_) {
+      end_rank = std::min(end_rank, tile.get_requested_end());
+    }
+  }
+  return end_rank;
+}
+
+uint64_t GroupReader::request_window(uint64_t max_size_bytes, double output_fraction) {
+  const RankRange ranks{requested_rank_, choose_window_end(max_size_bytes)};
+  requested_rank_ = ranks.end;
+  request_pages(ranks.end, output_fraction);
+  Window& window = windows_.emplace_back(
+      Window{ranks.end, static_cast<uint64_t>((ranks.end - ranks.first) * site_size_bytes_) + 1});
+  for (TileStream& tile : tiles_) {
+    window.tile_reads.push_back(tile.request_sites(ranks, output_fraction));
+  }
+  return window.size_bytes;
+}
+
+void GroupReader::request_pages(uint32_t end_rank, double output_fraction) {
+  std::vector<SitePageLoad*> loads;
+  while (requested_page_rank_ < end_rank) {
+    loads.push_back(&page_loads_[requested_page_count_++]);
+    requested_page_rank_ += loads.back()->count_selected_sites();
+  }
+  start_page_loads(context_.fetch, locator_->get_sources(), locator_->get_index_data(),
+                   context_.request.site_columns, loads, output_fraction);
+  for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), description_);
+}
+
+bool GroupReader::check_arrival(Window& window) {
+  if (window.has_arrived) return true;
+  window.has_arrived = true;
+  for (size_t i = 0; i < tiles_.size(); ++i) {
+    window.has_arrived &= tiles_[i].check_arrival(*window.tile_reads[i]);
+  }
+  if (window.has_arrived) update_unit_site_count();
+  return window.has_arrived;
+}
+
+uint32_t GroupReader::choose_segment_end(const Window& window) const {
+  const BatchLimits& limits = context_.limits;
+  const uint32_t unit_end =
+      std::min(window.end_rank, selection_.find_unit_end(produced_rank_, unit_site_count_));
+  if (produced_rank_ + pages_.count_ready_sites() < unit_end) return produced_rank_;
+  const uint32_t target_end =
+      produced_rank_ + pages_.count_ready_sites(limits.target_segment_size_bytes);
+  if (target_end >= window.end_rank) return window.end_rank;
+  if (target_end >= unit_end) return selection_.find_unit_start(target_end, unit_site_count_);
+  // A unit over the maximum is cut into equal parts, each of which decodes it again.
+  const uint32_t unit_count = unit_end - produced_rank_;
+  const bool is_sample_major =
+      !tiles_.empty() && std::ranges::all_of(tiles_, &TileStream::is_sample_major);
+  // Nothing is staged when all the units are long, so the segment may take that memory instead.
+  const uint64_t max_size_bytes =
+      std::max(limits.max_segment_size_bytes, is_sample_major ? limits.max_stage_size_bytes : 0);
+  const uint32_t max_count = std::max(1U, pages_.count_ready_sites(max_size_bytes));
+  const uint32_t part_count = (unit_count + max_count - 1) / max_count;
+  return produced_rank_ + unit_count / part_count;
+}
+
+std::vector<SegmentTile> GroupReader::make_segment_tiles(const Window& window, RankRange ranks,
+                                                         std::span<const SiteSlice> sites) {
+  RowSizeModel stage_model{.site_size_bytes = 1};
+  for (const TileStream& tile : tiles_) {
+    if (tile.get_unit_site_count() > unit_site_count_)
+      stage_model.sample_count += tile.get_sample_count();
+  }
+  const uint64_t stage_size_bytes = sum_slice_sizes(sites, stage_model);
+  const auto max_stage_site_count = static_cast<uint32_t>(std::min<double>(
+      get_site_count(),
+      1.0 * context_.limits.max_stage_size_bytes / stage_size_bytes * (ranks.end - ranks.first)));
+
+  std::vector<SegmentTile> tiles;
+  for (size_t i = 0; i < tiles_.size(); ++i) {
+    const bool has_longer_unit = tiles_[i].get_unit_site_count() > unit_site_count_;
+    tiles.push_back(tiles_[i].make_segment_tile(*window.tile_reads[i], ranks,
+                                                has_longer_unit ? max_stage_site_count : 0));
+  }
+  return tiles;
+}
+
+bool GroupReader::produce_segment(RowQueue& rows, uint64_t& buffered_bytes) {
+  if (windows_.empty() || !check_arrival(windows_.front())) return false;
+  const Window& window = windows_.front();
+  const RankRange ranks{produced_rank_, choose_segment_end(window)};
+  if (ranks.end == ranks.first) return false;
+  produced_rank_ = ranks.end;
+
+  std::vector<SiteSlice> sites = pages_.take_sites(ranks.end - ranks.first);
+  const auto segment = std::make_shared<BatchSegment>(
+      context_.plan, sites, make_segment_tiles(window, ranks, sites), description_);
+  uint32_t first_segment_site = 0;
+  for (SiteSlice& slice : sites) {
+    const uint32_t site_count = slice.range.count;
+    rows.push_rows({std::move(slice), segment, first_segment_site});
+    first_segment_site += site_count;
+  }
+  if (ranks.end == window.end_rank) {
+    buffered_bytes -= window.size_bytes;
+    windows_.pop_front();
+  }
+  if (is_finished()) {
+    // Not per window, because consecutive windows share records.
+    for (const TileStream& tile : tiles_) {
+      context_.fetch.stats.useful_bytes += tile.count_useful_bytes();
+    }
+  }
+  return true;
+}
+
+}  // namespace fidelis

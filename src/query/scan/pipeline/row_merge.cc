@@ -1,0 +1,117 @@
+#include "query/scan/pipeline/row_merge.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <string_view>
+#include <utility>
+
+namespace fidelis {
+namespace {
+
+constexpr int64_t kNoPosition = std::numeric_limits<int64_t>::max();
+
+/// What distinguishes rows at one position.
+struct RowKey {
+  uint32_t reference_length;
+  std::string_view alleles;
+  std::string_view sv_lengths;
+
+  auto operator<=>(const RowKey&) const = default;
+};
+
+struct BatchCursor {
+  BatchRows* batch;
+  const SiteBlock* sites;
+  /// The row of each site before the cursor.
+  std::vector<uint32_t> row_indexes;
+  /// Of the next site.
+  int64_t position;
+
+  RowKey get_key() const {
+    const size_t site = row_indexes.size();
+    return {sites->reference_lengths[site], view_as_text(sites->alleles.get_value(site)),
+            view_as_text(sites->sv_lengths.get_value(site))};
+  }
+  int64_t get_position(size_t site) const {
+    return site < sites->positions.size() ? sites->positions[site] : kNoPosition;
+  }
+  void assign_row(uint32_t row_index) {
+    row_indexes.push_back(row_index);
+    position = get_position(row_indexes.size());
+  }
+};
+
+/// The common case: each batch lists the position once, with the same key.
+bool is_single_row(std::span<BatchCursor* const> cursors) {
+  const auto has_one_site = [](const BatchCursor* cursor) {
+    return cursor->get_position(cursor->row_indexes.size() + 1) != cursor->position;
+  };
+  if (!std::ranges::all_of(cursors, has_one_site)) return false;
+  const RowKey key = cursors.front()->get_key();
+  return std::ranges::all_of(cursors.subspan(1),
+                             [&](const BatchCursor* cursor) { return cursor->get_key() == key; });
+}
+
+/// Pairs the n-th record of a key in each batch with the n-th row of that key.
+void merge_position(std::span<BatchCursor* const> cursors, uint32_t& row_count) {
+  struct KeyRows {
+    std::vector<uint32_t> row_indexes;
+    const BatchCursor* last_cursor = nullptr;
+    size_t paired_count = 0;
+  };
+  std::map<RowKey, KeyRows> rows_by_key;
+  const int64_t position = cursors.front()->position;
+  for (BatchCursor* cursor : cursors) {
+    while (cursor->position == position) {
+      KeyRows& rows = rows_by_key[cursor->get_key()];
+      if (std::exchange(rows.last_cursor, cursor) != cursor) rows.paired_count = 0;
+      if (rows.paired_count == rows.row_indexes.size()) rows.row_indexes.push_back(row_count++);
+      cursor->assign_row(rows.row_indexes[rows.paired_count++]);
+    }
+  }
+}
+
+uint32_t assign_rows(std::span<BatchCursor> cursors) {
+  uint32_t row_count = 0;
+  std::vector<BatchCursor*> current;
+  while (true) {
+    // A linear search, because each row costs an output element per batch anyway.
+    int64_t position = kNoPosition;
+    for (const BatchCursor& cursor : cursors) position = std::min(position, cursor.position);
+    if (position == kNoPosition) return row_count;
+    current.clear();
+    for (BatchCursor& cursor : cursors) {
+      if (cursor.position == position) current.push_back(&cursor);
+    }
+    if (current.size() > 1 && !is_single_row(current)) {
+      merge_position(current, row_count);
+      continue;
+    }
+    for (BatchCursor* cursor : current) cursor->assign_row(row_count);
+    ++row_count;
+  }
+}
+
+}  // namespace
+
+void merge_rows(RowBlock& block) {
+  std::vector<BatchCursor> cursors;
+  for (BatchRows& batch : block.batches) {
+    if (batch.sites->get_site_count() == 0) continue;
+    cursors.push_back({&batch, batch.sites.get(), {}, batch.sites->positions.front()});
+    cursors.back().row_indexes.reserve(batch.sites->get_site_count());
+  }
+  const bool is_one_batch = cursors.size() == 1;
+  block.row_count = is_one_batch ? cursors.front().sites->get_site_count() : assign_rows(cursors);
+  for (BatchRows& batch : block.batches) batch.site_indexes.assign(block.row_count, kNoSite);
+  for (const BatchCursor& cursor : cursors) {
+    std::vector<uint32_t>& site_indexes = cursor.batch->site_indexes;
+    if (is_one_batch) std::iota(site_indexes.begin(), site_indexes.end(), 0);
+    for (uint32_t site = 0; site < cursor.row_indexes.size(); ++site) {
+      site_indexes[cursor.row_indexes[site]] = site;
+    }
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,91 @@
+#include "query/scan/pipeline/row_queue.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+uint32_t count_sites_before(const SiteSlice& slice, RowPosition end) {
+  if (slice.get_position(0) >= end) return 0;
+  if (slice.get_position(slice.range.count - 1) < end) return slice.range.count;
+  const auto first = slice.page->sites->positions.begin() + slice.range.first;
+  return std::lower_bound(first, first + slice.range.count, end.position) - first;
+}
+
+}  // namespace
+
+void RowQueue::push_rows(RowSlice slice) {
+  size_bytes_ += slice.sites.get_size_bytes(model_);
+  raise_frontier(slice.sites.get_position(slice.sites.range.count - 1));
+  slices_.push_back(std::move(slice));
+}
+
+RowPosition RowQueue::get_first_position() const {
+  return slices_.empty() ? kEndPosition : slices_.front().sites.get_position(0);
+}
+
+RowPosition RowQueue::find_size_limit(uint64_t size_bytes) const {
+  for (const RowSlice& slice : slices_) {
+    const uint64_t slice_size_bytes = slice.sites.get_size_bytes(model_);
+    if (slice_size_bytes > size_bytes) {
+      return slice.sites.get_position(slice.sites.count_fitting_sites(model_, size_bytes));
+    }
+    size_bytes -= slice_size_bytes;
+  }
+  return frontier_;
+}
+
+std::optional<RowPosition> RowQueue::find_segment_end(uint64_t max_size_bytes) const {
+  // The first rows may be left over from the previous segment, whose last position continued.
+  const RowPosition first_position = get_first_position();
+  uint64_t size_bytes = 0;
+  for (const RowSlice& slice : slices_) {
+    const RowPosition position = slice.sites.get_position(0);
+    if (slice.first_segment_site == 0 && position > first_position) return position;
+    size_bytes += slice.sites.get_size_bytes(model_);
+    if (size_bytes > max_size_bytes) return std::nullopt;
+  }
+  return frontier_;
+}
+
+RowPosition RowQueue::propose_block_end(uint64_t target_size_bytes,
+                                        bool prefers_segment_end) const {
+  if (!has_complete_position()) return frontier_;
+  if (prefers_segment_end) {
+    if (const auto segment_end = find_segment_end(2 * target_size_bytes)) return *segment_end;
+  }
+  RowPosition min_end = get_first_position();
+  ++min_end.position;
+  return std::max(min_end, find_size_limit(target_size_bytes));
+}
+
+std::vector<RowSlice> RowQueue::take_rows(RowPosition end) {
+  std::vector<RowSlice> rows;
+  while (!slices_.empty()) {
+    RowSlice& slice = slices_.front();
+    const uint32_t site_count = count_sites_before(slice.sites, end);
+    if (site_count == 0) break;
+    rows.push_back({slice.sites.take_sites(site_count), slice.segment, slice.first_segment_site});
+    size_bytes_ -= rows.back().sites.get_size_bytes(model_);
+    slice.first_segment_site += site_count;
+    if (slice.sites.range.count == 0) slices_.pop_front();
+  }
+  return rows;
+}
+
+std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues,
+                                     uint64_t target_size_bytes) {
+  RowPosition start = kEndPosition;
+  RowPosition end = kEndPosition;
+  for (const RowQueue* queue : queues) {
+    start = std::min(start, queue->get_first_position());
+    end = std::min(end, queue->propose_block_end(target_size_bytes, queues.size() == 1));
+  }
+  if (start >= end) return std::nullopt;
+  end = std::min(end, {start.contig_index, std::numeric_limits<int64_t>::max()});
+  BlockSlices block{start.contig_index};
+  for (RowQueue* queue : queues) block.batches.push_back(queue->take_rows(end));
+  return block;
+}
+
+}  // namespace fidelis

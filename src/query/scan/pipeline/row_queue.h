@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "query/scan/pipeline/selected_sites.h"
+
+namespace fidelis {
+
+class BatchSegment;
+
+/// Consecutive selected sites of one batch, and where their cells will be.
+struct RowSlice {
+  SiteSlice sites;
+  std::shared_ptr<BatchSegment> segment;
+  uint32_t first_segment_site = 0;
+};
+
+/// The rows of one batch whose compressed bytes have arrived, in output order.
+class RowQueue {
+ public:
+  /// `model` sizes a row of the merged matrix.
+  explicit RowQueue(RowSizeModel model) : model_(model) {}
+
+  void push_rows(RowSlice slice);
+  /// Promises that rows pushed from now on are not before `position`.
+  void raise_frontier(RowPosition position) { frontier_ = std::max(frontier_, position); }
+
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  /// kEndPosition when the queue is empty.
+  RowPosition get_first_position() const;
+  /// Whether all the rows at the first position are in the queue.
+  bool has_complete_position() const { return get_first_position() < frontier_; }
+  bool is_finished() const { return slices_.empty() && frontier_ == kEndPosition; }
+
+  /// Returns the position, at most the frontier, before which the rows take about
+  /// `target_size_bytes`. `prefers_segment_end` makes a block of a whole segment where that is
+  /// near the target, so that one worker decodes and processes it.
+  RowPosition propose_block_end(uint64_t target_size_bytes, bool prefers_segment_end) const;
+
+  /// Removes and returns the rows before `end`.
+  std::vector<RowSlice> take_rows(RowPosition end);
+
+ private:
+  /// Returns the position of the first row past `size_bytes`, or the frontier.
+  RowPosition find_size_limit(uint64_t size_bytes) const;
+  /// Returns nothing when the rows before that end take more than `max_size_bytes`.
+  std::optional<RowPosition> find_segment_end(uint64_t max_size_bytes) const;
+
+  RowSizeModel model_;
+  std::deque<RowSlice> slices_;
+  uint64_t size_bytes_ = 0;
+  RowPosition frontier_;
+};
+
+/// The rows of a RowBlock before they are merged and decoded.
+struct BlockSlices {
+  uint32_t contig_index = 0;
+  /// One list per queue.
+  std::vector<std::vector<RowSlice>> batches;
+};
+
+/// Takes the next block from `queues`: whole positions of one contig. Returns nothing when the
+/// queues are finished, or when one of them lacks rows that could precede or join the others'.
+std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues, uint64_t target_size_bytes);
+
+}  // namespace fidelis

@@ -1,0 +1,103 @@
+#include "query/scan/pipeline/scan_limits.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+/// Decoded bytes that stay in a core's L2 cache until they are processed.
+constexpr uint64_t kTargetBlockBytes = 1 << 20;
+/// A block has a fixed cost per batch.
+constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
+/// Prefetch per disk, and per tile when there are more tiles than disks.
+constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
+/// About what a thread decodes in 100 ms.
+constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
+constexpr size_t kMaxOpenGroupCount = 32;
+
+uint64_t estimate_site_size(const BatchPlan& plan) {
+  // Decoded and formatted.
+  constexpr uint64_t kSiteColumnBytes = 192;
+  return kSiteColumnBytes + plan.batch->field_ids.size() * (sizeof(FieldShape) + sizeof(void*));
+}
+
+/// The tiles and the site chunk of a site group.
+uint64_t count_sources(const BatchPlan& plan) { return plan.tiles.size() + 1; }
+
+/// Weighs the memory for sample-major units. A batch that lacks position-major chunks needs it for
+/// all its tiles, and another only for those of failed machines.
+uint64_t weigh_long_units(const BatchPlan& plan) {
+  constexpr uint64_t kLagWeight = 64;
+  const bool is_lagging = std::ranges::any_of(plan.batch->slots, [](const auto& located) {
+    return located.slot().kind() == proto::SLOT_KIND_TILE &&
+           located.slot().secondary().node_id() == 0;
+  });
+  return count_sources(plan) *
+         (is_lagging || !plan.sample_major_field_ids.empty() ? kLagWeight : 1);
+}
+
+}  // namespace
+
+uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
+  const uint64_t source_bytes = std::max(kPrefetchBytesPerSource, 2 * min_read_bytes);
+  const uint64_t two_window_bytes = 2 * source_count * min_read_bytes;
+  return std::min({max_prefetch_size_bytes,
+                   static_cast<uint64_t>(prefetch_source_count * source_bytes),
+                   std::max(decoder_prefetch_size_bytes, two_window_bytes)});
+}
+
+uint64_t BatchLimits::get_window_size(uint64_t min_read_bytes) const {
+  return std::min(get_prefetch_size(min_read_bytes) / 2, source_count * min_read_bytes);
+}
+
+ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_limit_bytes,
+                              size_t node_count, size_t thread_count) {
+  ScanLimits limits;
+  uint64_t source_count = 0;
+  uint64_t long_unit_weight = 0;
+  size_t batch_count = 0;
+  for (const BatchPlan& plan : plans) {
+    limits.row_model.sample_count += plan.batch->sample_indexes.size();
+    if (plan.spans.empty()) continue;
+    limits.row_model.site_size_bytes += estimate_site_size(plan);
+    source_count += count_sources(plan);
+    long_unit_weight += weigh_long_units(plan);
+    ++batch_count;
+  }
+  // Four stages take half of the limit. The rest covers a segment's successor, which is allocated
+  // before it is freed, and the memory that the allocators retain.
+  const uint64_t stage_bytes = memory_limit_bytes / 8;
+  limits.target_block_size_bytes =
+      std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
+  limits.max_running_block_count = 2 * thread_count + 3;
+  limits.refill_running_block_count = thread_count + thread_count / 4;
+  limits.max_output_size_bytes = stage_bytes;
+  limits.min_output_size_bytes =
+      std::min(stage_bytes, (3 * thread_count + 5) * limits.target_block_size_bytes);
+  limits.parity_size_bytes = stage_bytes / 2;
+
+  for (const BatchPlan& plan : plans) {
+    const uint64_t sources = count_sources(plan);
+    const double share = std::min(1.0, 1.0 * sources / std::max<uint64_t>(source_count, 1));
+    const auto take_share = [&](uint64_t total) { return static_cast<uint64_t>(total * share); };
+    limits.batches.push_back({
+        .max_prefetch_size_bytes = take_share(stage_bytes),
+        .source_count = sources,
+        .prefetch_source_count = share * std::max<uint64_t>(node_count, source_count),
+        .decoder_prefetch_size_bytes = take_share(kPrefetchBytesPerThread * thread_count),
+        .open_group_count =
+            std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
+        .decoded_page_count = 2 + take_share(2 * thread_count),
+        .target_segment_size_bytes = take_share(limits.target_block_size_bytes),
+        .max_segment_size_bytes = take_share(stage_bytes),
+        .max_stage_size_bytes =
+            plan.spans.empty() ? 0
+                               : static_cast<uint64_t>(1.0 * stage_bytes * weigh_long_units(plan) /
+                                                       long_unit_weight),
+        .row_model = {plan.batch->sample_indexes.size(), estimate_site_size(plan)},
+    });
+  }
+  return limits;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,114 @@
+#include "query/scan/pipeline/site_locator.h"
+
+#include <algorithm>
+
+namespace fidelis {
+namespace {
+
+/// Up to this many edge pages are read with all their columns and kept, which saves reading them
+/// again. More would hold too much memory until the scan reaches them.
+constexpr size_t kMaxKeptPageCount = 4;
+
+std::span<const PositionRange> find_regions(const SelectedSpan& span, const SitePage& page) {
+  return find_overlapping_ranges(span.regions, {page.first_position, page.max_end});
+}
+
+}  // namespace
+
+SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
+                         std::shared_ptr<const std::string> description)
+    : context_(context), group_(group) {
+  const bool prefers_replica = context.prefers_site_replica(group.spans.front().site_group_index);
+  sources_ = std::make_shared<const SlotSources>(SlotSources{
+      context.get_slot_state(*group.site_slot),
+      rank_site_sources(group.site_slot->slot(), prefers_replica), std::move(description)});
+  index_read_ = context.start_index_read(sources_);
+}
+
+bool SiteLocator::advance_search(bool is_urgent) {
+  if (!index_read_->get_data()) {
+    if (is_urgent) index_read_->mark_urgent();
+    return false;
+  }
+  if (!std::exchange(has_listed_pages_, true)) {
+    for (const SelectedSpan& span : group_.spans) list_pages(span);
+    load_edge_pages();
+  }
+  while (started_filter_count_ < edge_pages_.size() &&
+         started_filter_count_ - finished_filter_count_ < context_.limits.decoded_page_count) {
+    SitePageLoad& load = *edge_pages_[started_filter_count_];
+    if (!load.has_arrived()) {
+      if (is_urgent) load.read->mark_urgent();
+      break;
+    }
+    ++started_filter_count_;
+    start_filter(load);
+  }
+  if (finished_filter_count_ < edge_pages_.size()) return false;
+  edge_pages_.clear();
+  std::erase_if(pages_, [](const SitePageLoad& load) { return load.ranges.empty(); });
+  return true;
+}
+
+void SiteLocator::list_pages(const SelectedSpan& span) {
+  const std::vector<SitePage>& all_pages = get_index_data().index.site->get_pages();
+  const uint32_t first_site = span.span->first_site_index();
+  uint32_t site_count = 0;
+  for (auto page = std::ranges::lower_bound(all_pages, first_site, {}, &SitePage::first_site_index);
+       page != all_pages.end() && site_count < span.span->site_count(); ++page) {
+    site_count += page->site_count;
+    const std::span<const PositionRange> regions = find_regions(span, *page);
+    if (regions.empty()) continue;
+    pages_.push_back({&span, static_cast<uint32_t>(page - all_pages.begin()), *page});
+    if (regions.front().start <= page->first_position &&
+        page->last_position < regions.front().end) {
+      pages_.back().ranges = {{0, page->site_count}};
+    }
+  }
+  if (site_count != span.span->site_count()) {
+    context_.fetch.fail_scan(make_error(
+        ErrorCode::kCorruption, "{}: the site chunk has site_count={}, and the manifest {}",
+        *sources_->description, site_count, span.span->site_count()));
+  }
+}
+
+void SiteLocator::load_edge_pages() {
+  for (SitePageLoad& load : pages_) {
+    if (load.ranges.empty()) edge_pages_.push_back(&load);
+  }
+  if (edge_pages_.size() <= kMaxKeptPageCount) edge_columns_ = context_.request.site_columns;
+  start_page_loads(context_.fetch, sources_, get_index_data(), edge_columns_, edge_pages_);
+}
+
+void SiteLocator::start_filter(SitePageLoad& load) {
+  const SitePageTask task(load, edge_columns_);
+  const std::span<const PositionRange> regions = find_regions(*load.span, load.page);
+  auto filter = [task,
+                 regions = std::vector(regions.begin(), regions.end())]() -> Result<FilteredPage> {
+    auto sites = FIDELIS_TRY(task.decode_page());
+    return FilteredPage{sites, find_overlapping_sites(*sites, regions)};
+  };
+  // Filtering a cached page takes less than the trip through a busy pool.
+  if (load.sites && edge_pages_.size() <= kMaxKeptPageCount)
+    return finish_filter(load, task, filter());
+  context_.fetch.loop->offload_task(
+      *context_.fetch.resources.options.thread_pool, std::move(filter),
+      bind_weakly(*this, [&load, task](SiteLocator& locator, Result<FilteredPage> filtered) {
+        locator.finish_filter(load, task, std::move(filtered));
+      }));
+}
+
+void SiteLocator::finish_filter(SitePageLoad& load, const SitePageTask& task,
+                                Result<FilteredPage> filtered) {
+  if (!filtered) {
+    return context_.fetch.fail_scan(filtered.get_error().add_context(*sources_->description));
+  }
+  ++finished_filter_count_;
+  task.cache_page(context_.fetch.resources, filtered->sites);
+  load.ranges = std::move(filtered->ranges);
+  load.read.reset();
+  load.sites = edge_pages_.size() <= kMaxKeptPageCount ? std::move(filtered->sites) : nullptr;
+  if (load.sites) context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "executor/source_read.h"
+#include "query/scan/pipeline/batch_plan.h"
+#include "query/scan/pipeline/shared_jobs.h"
+
+namespace fidelis {
+
+/// The compressed bytes of one tile, and the samples and fields to decode from them.
+struct TileInput {
+  std::shared_ptr<const SlotData> data;
+  const TileSamples* samples = nullptr;
+  std::span<const FieldId> field_ids;
+  bool has_alternate_counts = false;
+
+  /// As TileReader::decode_cells(), into all sites of `output`, whose rows are adjacent.
+  Status decode_cells(std::span<const uint32_t> site_indexes,
+                      std::span<const uint32_t> sample_indexes, const CellBlock& output,
+                      uint32_t first_output_sample) const;
+  /// As TileReader::decode_block().
+  Result<CellBlock> decode_block(std::span<const uint32_t> site_indexes,
+                                 std::span<const uint32_t> sample_indexes) const;
+};
+
+/// Decoded cells of a tile whose unit is longer than the scan's segments, which is the case when
+/// the sample-major chunk stands in during a region scan. The unit is decoded once, and each
+/// segment copies its sites. Thread-safe.
+class StagedTile {
+ public:
+  StagedTile(TileInput input, std::vector<uint32_t> site_indexes);
+
+  void help_decode();
+  /// Call it after help_decode().
+  Status wait_for_cells() { return jobs_.wait_for_jobs(); }
+
+  /// Copies the staged sites from `first_site_index` on into all sites of `output`, which has the
+  /// input's fields. Errors: kCorruption when a shape differs.
+  Status copy_cells(uint32_t first_site_index, const CellBlock& output) const;
+
+ private:
+  const TileInput input_;
+  const std::vector<uint32_t> site_indexes_;
+  size_t samples_per_job_;
+  /// One per job.
+  std::vector<CellBlock> parts_;
+  SharedJobs jobs_;
+};
+
+/// Returns into how large groups to split a tile's samples, so that a long unit uses many cores.
+size_t choose_samples_per_job(const TileInput& input, size_t site_count);
+
+}  // namespace fidelis

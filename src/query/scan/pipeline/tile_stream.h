@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "query/scan/pipeline/batch_context.h"
+#include "query/scan/pipeline/batch_segment.h"
+
+namespace fidelis {
+
+/// Ranks [first, end) of a SiteSelection.
+struct RankRange {
+  uint32_t first = 0;
+  uint32_t end = 0;
+};
+
+/// One read of a tile, which may serve several windows.
+struct TileRead {
+  std::shared_ptr<SlotRead> slot_read;
+  RankRange ranks;
+};
+
+/// Reads some fields of one tile along one GroupPlan. Its reads follow the units of the layout that
+/// serves it, so that a long unit is fetched and decoded once however short the windows are.
+class TileStream {
+ public:
+  /// Starts reading the index. `selection` is filled in before any other method than is_open().
+  TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
+             std::span<const FieldId> field_ids, const SiteSelection& selection);
+
+  /// Whether the index has arrived.
+  bool is_open(bool is_urgent);
+  /// These two describe the layout that last served the tile.
+  uint32_t get_unit_site_count() const {
+    return reads_only_genotypes_ ? reader_->get_aligned_site_count()
+                                 : reader_->get_unit_site_count();
+  }
+  bool is_sample_major() const { return reader_->get_layout() == Layout::kSampleMajor; }
+  double get_estimated_cost() const { return sources_->ranking.front().cost_bytes; }
+  /// Returns the compressed bytes of the whole selection.
+  uint64_t measure_selection() const;
+  /// Returns the share of those bytes that belongs to the selected cells.
+  uint64_t count_useful_bytes() const;
+
+  /// Returns the end of the ranks that the reads so far cover.
+  uint32_t get_requested_end() const { return latest_read_ ? latest_read_->ranks.end : 0; }
+  /// Returns a read that covers `ranks`, which follow those of the previous call.
+  std::shared_ptr<TileRead> request_sites(RankRange ranks, double output_fraction);
+
+  /// Returns whether `read` has arrived; if not, the scan is waiting for it.
+  bool check_arrival(const TileRead& read);
+
+  /// Returns the tile's part of a segment of `ranks`, which `read` covers. A unit that continues
+  /// past them is staged, up to `max_stage_site_count` sites.
+  SegmentTile make_segment_tile(const TileRead& read, RankRange ranks,
+                                uint32_t max_stage_site_count);
+
+  size_t get_sample_count() const { return samples_.sample_indexes.size(); }
+
+ private:
+  Result<std::vector<ByteRange>> plan_ranges(const TileReader& reader, RankRange ranks) const;
+
+  BatchContext& context_;
+  const std::shared_ptr<const SlotSources> sources_;
+  const TileSamples& samples_;
+  const std::span<const FieldId> field_ids_;
+  const bool reads_only_genotypes_ = context_.plan.batch->selects_only_genotypes();
+  const SiteSelection& selection_;
+  std::shared_ptr<SlotRead> index_read_;
+  std::shared_ptr<const TileReader> reader_;
+  std::shared_ptr<TileRead> latest_read_;
+  std::shared_ptr<StagedTile> stage_;
+  uint32_t stage_end_rank_ = 0;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,23 @@
+#include "query/scan/scan.h"
+
+#include "query/scan/scan_execution.h"
+
+namespace fidelis {
+
+Scan::Scan(std::unique_ptr<ScanExecution> execution) : execution_(std::move(execution)) {}
+
+Scan::~Scan() = default;
+
+const ScanSnapshot& Scan::get_snapshot() const { return execution_->get_snapshot(); }
+
+const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
+
+void Scan::cancel_scan() {
+  execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
+}
+
+Status Scan::run_pipeline(const ProcessFunction& process, const ProgressCallback& progress) {
+  return execution_->run_pipeline(process, progress);
+}
+
+}  // namespace fidelis

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "base/progress.h"
+#include "base/result.h"
+#include "executor/scan_snapshot.h"
+#include "executor/scan_stats.h"
+#include "query/scan/row_block.h"
+
+namespace fidelis {
+
+class ScanExecution;
+
+/// One planned scan, from ScanClient::open_scan(). It runs at most once, and must be destroyed
+/// before its client. Only cancel_scan() and get_snapshot() are thread-safe.
+class Scan {
+ public:
+  using ConsumeFunction = std::function<Status()>;
+  using ProcessFunction = std::function<Result<ConsumeFunction>(RowBlock&)>;
+
+  explicit Scan(std::unique_ptr<ScanExecution> execution);
+  ~Scan();
+
+  const ScanSnapshot& get_snapshot() const;
+
+  /// Calls `process` for each block on a worker thread, concurrently, straight after decoding; it
+  /// may move from the block. Calls `consume` with each result on the calling thread, in row order
+  /// unless the request is unordered. A slow `consume` pauses the reads. Memory accounting assumes
+  /// that a result is about as large as its block. `progress` runs on the calling thread, and
+  /// counts the sites of all batches, with an estimated total.
+  ///
+  /// No callback runs after the return. Errors: the first of `process` or `consume`; kCancelled;
+  /// kUnavailable or kCorruption, which name the batch and region, when no source is left;
+  /// kFailedPrecondition when a forced layout is absent or a sample that the request names
+  /// has been erased; kNotFound for a withdrawn batch, unless the request tolerates that.
+  template <typename Output>
+  Status run_scan(const std::function<Result<Output>(RowBlock&)>& process,
+                  const std::function<Status(Output)>& consume,
+                  const ProgressCallback& progress = {}) {
+    return run_pipeline(
+        [&](RowBlock& block) -> Result<ConsumeFunction> {
+          auto output = std::make_shared<Output>(FIDELIS_TRY(process(block)));
+          return ConsumeFunction([&consume, output] { return consume(std::move(*output)); });
+        },
+        progress);
+  }
+
+  /// As run_scan(), with the blocks themselves as the results.
+  Status consume_blocks(const std::function<Status(RowBlock)>& consume,
+                        const ProgressCallback& progress = {}) {
+    return run_scan<RowBlock>([](RowBlock& block) -> Result<RowBlock> { return std::move(block); },
+                              consume, progress);
+  }
+
+  /// Makes a running or later run_scan() return kCancelled once the running callbacks return.
+  void cancel_scan();
+
+  /// Complete once run_scan() has returned, with or without an error.
+  const ScanStats& get_stats() const;
+
+ private:
+  Status run_pipeline(const ProcessFunction& process, const ProgressCallback& progress);
+
+  std::unique_ptr<ScanExecution> execution_;
+};
+
+}  // namespace fidelis

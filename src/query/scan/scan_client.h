@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "executor/scan_client_options.h"
+#include "executor/scan_request.h"
+#include "executor/session.h"
+#include "query/scan/scan.h"
+
+namespace fidelis {
+
+struct ScanResources;
+
+/// Opens scans on one cluster. Keep it for many scans: they share its caches and what it has
+/// learned about failed nodes. Thread-safe.
+class ScanClient {
+ public:
+  /// The session's I/O threads decrypt and verify; see choose_io_thread_count().
+  explicit ScanClient(std::shared_ptr<Session> session, ScanClientOptions options = {});
+  ~ScanClient();
+
+  /// Pins a catalog snapshot, with one call to a coordinator. Reads no chunk.
+  /// Errors: kInvalidArgument or kNotFound, with a suggestion, for an unknown contig, sample,
+  /// batch, freeze or field; those of Session::call_coordinator().
+  Result<std::unique_ptr<Scan>> open_scan(ScanRequest request);
+
+  /// Scans a subset of an earlier scan's snapshot, without a call to a coordinator. `snapshot`
+  /// selects the batches, samples and fields; the names in `request` only decide whether a
+  /// withdrawal is an error.
+  Result<std::unique_ptr<Scan>> open_pinned_scan(ScanRequest request, ScanSnapshot snapshot);
+
+ private:
+  std::unique_ptr<ScanResources> resources_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,182 @@
+#include "query/scan/scan_execution.h"
+
+#include <deque>
+#include <future>
+#include <numeric>
+
+#include "query/scan/pipeline/batch_stream.h"
+#include "query/scan/pipeline/block_builder.h"
+
+namespace fidelis {
+
+Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResources& resources,
+                                                                       ScanRequest request,
+                                                                       ScanSnapshot snapshot,
+                                                                       TimePoint start_time) {
+  std::unique_ptr<ScanExecution> scan(
+      new ScanExecution(resources, std::move(request), std::move(snapshot), start_time));
+  ContigIndexes contig_indexes;
+  for (uint32_t i = 0; i < scan->snapshot_.contigs.size(); ++i) {
+    contig_indexes.emplace(scan->snapshot_.contigs[i].name(), i);
+  }
+  for (const ScanBatch& batch : scan->snapshot_.batches) {
+    auto plan = plan_batch(batch, contig_indexes, scan->request_.regions);
+    if (!plan) {
+      return plan.get_error().add_context(
+          fmt::format("batch \"{}\"", batch.manifest->batch_name()));
+    }
+    scan->plans_.push_back(plan.take_value());
+  }
+  scan->limits_ = choose_scan_limits(scan->plans_, scan->request_.memory_limit_bytes,
+                                     scan->snapshot_.nodes.size(),
+                                     resources.options.thread_pool->get_max_thread_count());
+  scan->stats_.plan_seconds = get_elapsed_seconds(start_time);
+  return scan;
+}
+
+ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, ScanSnapshot snapshot,
+                             TimePoint start_time)
+    : resources_(resources),
+      request_(std::move(request)),
+      snapshot_(std::move(snapshot)),
+      start_time_(start_time),
+      results_(request_.is_ordered),
+      segment_sizes_(snapshot_.batches.size()) {}
+
+void ScanExecution::stop_scan(const Error& error) {
+  results_.fail_scan(error);
+  loop_->wake_thread();
+}
+
+Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
+                                   const ProgressCallback& progress) {
+  FIDELIS_CHECK(!std::exchange(has_run_, true));
+  const auto control_promise = std::make_shared<std::promise<void>>();
+  const std::future<void> control_end = control_promise->get_future();
+  resources_.control_pool.submit_task([&, control_promise] {
+    run_control_thread(process);
+    control_promise->set_value();
+  });
+  consume_results(progress);
+  Status status = results_.get_status();
+  // After a worker's error the control thread may be waiting for a read.
+  loop_->wake_thread();
+  control_end.wait();
+  results_.drain_blocks();
+  stats_.total_seconds = get_elapsed_seconds(start_time_);
+  return status;
+}
+
+void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
+  FetchContext fetch(resources_, loop_, request_, limits_.parity_size_bytes, stats_);
+  fetch.fetcher.update_nodes(snapshot_.nodes);
+  std::deque<BatchStream> streams;
+  std::vector<RowQueue*> queues;
+  for (size_t i = 0; i < plans_.size(); ++i) {
+    streams.emplace_back(fetch, request_, plans_[i], limits_.batches[i], limits_);
+    queues.push_back(&streams.back().get_rows());
+  }
+
+  const size_t thread_count = resources_.options.thread_pool->get_max_thread_count();
+  while (results_.get_status()) {
+    uint64_t site_count = 0;
+    for (size_t i = 0; i < streams.size(); ++i) {
+      advance_batch(fetch, snapshot_.batches[i], streams[i]);
+      site_count += streams[i].get_estimated_site_count();
+    }
+    estimated_site_count_ = site_count;
+    if (!fetch.get_status()) {
+      results_.fail_scan(fetch.get_status().get_error());
+    } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
+      break;
+    } else {
+      auto slices = window_.can_add_block()
+                        ? cut_block(queues, window_.get_target_block_size(thread_count))
+                        : std::nullopt;
+      const bool has_block = slices.has_value();
+      if (has_block) submit_block(std::move(*slices), process);
+      // Also between blocks, because each response makes room for another request.
+      fetch.run_events(/*waits_for_event=*/!has_block);
+    }
+  }
+  loop_->close_queue();
+  results_.close_queue();
+}
+
+void ScanExecution::advance_batch(FetchContext& fetch, const ScanBatch& batch,
+                                  BatchStream& stream) {
+  if (!fetch.directory.is_batch_withdrawn(batch)) return stream.advance_stream();
+  stats_.has_withdrawn_batch = true;
+  if (!request_.tolerates_batch_withdrawal(snapshot_.batches.size())) {
+    return fetch.fail_scan(make_batch_withdrawal_error(batch));
+  }
+  stats_.has_withdrawn_samples = true;
+  stream.truncate_stream();
+}
+
+void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction& process) {
+  uint64_t size_bytes = 0;
+  uint64_t max_merged_bytes = 0;
+  for (size_t i = 0; i < slices.batches.size(); ++i) {
+    uint64_t merged_bytes = 0;
+    for (const RowSlice& slice : slices.batches[i]) {
+      size_bytes += slice.sites.get_size_bytes(limits_.batches[i].row_model);
+      merged_bytes += slice.sites.get_size_bytes(limits_.row_model);
+      if (slice.first_segment_site == 0) {
+        segment_sizes_[i] = slice.segment->get_size_bytes(limits_.batches[i].row_model);
+      }
+    }
+    max_merged_bytes = std::max(max_merged_bytes, merged_bytes);
+  }
+  // A formatter also writes the missing cells of the batches that lack a row.
+  size_bytes = std::max(size_bytes, max_merged_bytes);
+  window_.add_block(size_bytes, std::reduce(segment_sizes_.begin(), segment_sizes_.end()));
+  loop_->submit_task(*resources_.options.thread_pool,
+                     [this, &process, size_bytes, sequence_number = results_.begin_block(),
+                      slices = std::move(slices)]() mutable {
+                       auto result = run_block(sequence_number, std::move(slices), process);
+                       if (result) result->size_bytes = size_bytes;
+                       if (window_.finish_processing()) loop_->wake_thread();
+                       results_.finish_block(sequence_number, std::move(result));
+                     });
+}
+
+Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlices slices,
+                                             const Scan::ProcessFunction& process) const {
+  FIDELIS_TRY(results_.get_status());
+  const TimePoint decode_start = Clock::now();
+  ThreadPool& thread_pool = *resources_.options.thread_pool;
+  RowBlock block = FIDELIS_TRY(
+      build_row_block(snapshot_, std::exchange(slices, {}), thread_pool,
+                      thread_pool.get_max_thread_count() / window_.get_running_count()));
+  block.sequence_number = sequence_number;
+  BlockResult result{.row_count = block.row_count};
+  for (const BatchRows& batch : block.batches) {
+    result.site_count += batch.cells.site_count;
+    result.cell_count += uint64_t{batch.cells.site_count} * batch.cells.sample_count;
+  }
+  const TimePoint process_start = Clock::now();
+  result.decode_seconds = convert_to_seconds(process_start - decode_start);
+  result.consume = FIDELIS_TRY(process(block));
+  result.process_seconds = get_elapsed_seconds(process_start);
+  return result;
+}
+
+void ScanExecution::consume_results(const ProgressCallback& progress) {
+  uint64_t site_count = 0;
+  while (std::optional<BlockResult> result = results_.take_result()) {
+    if (const Status status = std::exchange(result->consume, {})(); !status) {
+      return stop_scan(status.get_error());
+    }
+    if (window_.finish_consuming(result->size_bytes)) loop_->wake_thread();
+    if (stats_.row_count == 0) stats_.first_block_seconds = get_elapsed_seconds(start_time_);
+    stats_.row_count += result->row_count;
+    stats_.cell_count += result->cell_count;
+    stats_.decode_seconds += result->decode_seconds;
+    stats_.process_seconds += result->process_seconds;
+    site_count += result->site_count;
+    if (progress) progress(site_count, std::max(site_count, estimated_site_count_.load()));
+  }
+}
+
+}  // namespace fidelis

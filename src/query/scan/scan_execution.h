@@ -1,0 +1,65 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "executor/event_loop.h"
+#include "executor/scan_resources.h"
+#include "query/scan/pipeline/block_window.h"
+#include "query/scan/pipeline/result_queue.h"
+#include "query/scan/pipeline/row_queue.h"
+#include "query/scan/pipeline/scan_limits.h"
+
+namespace fidelis {
+
+class BatchStream;
+class FetchContext;
+
+/// The implementation of Scan. A control thread fetches bytes and cuts blocks, the pool decodes
+/// and processes them, and the calling thread consumes them. So a consumer that blocks delays
+/// neither the prefetch nor the reaction to a failed node.
+class ScanExecution {
+ public:
+  /// `start_time` is when planning began.
+  static Result<std::unique_ptr<ScanExecution>> create_execution(ScanResources& resources,
+                                                                 ScanRequest request,
+                                                                 ScanSnapshot snapshot,
+                                                                 TimePoint start_time);
+
+  const ScanSnapshot& get_snapshot() const { return snapshot_; }
+  const ScanStats& get_stats() const { return stats_; }
+  Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);
+  /// Thread-safe.
+  void stop_scan(const Error& error);
+
+ private:
+  ScanExecution(ScanResources& resources, ScanRequest request, ScanSnapshot snapshot,
+                TimePoint start_time);
+
+  void run_control_thread(const Scan::ProcessFunction& process);
+  void advance_batch(FetchContext& fetch, const ScanBatch& batch, BatchStream& stream);
+  void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
+  Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
+                                const Scan::ProcessFunction& process) const;
+  void consume_results(const ProgressCallback& progress);
+
+  ScanResources& resources_;
+  const ScanRequest request_;
+  const ScanSnapshot snapshot_;
+  const TimePoint start_time_;
+  std::vector<BatchPlan> plans_;
+  ScanLimits limits_;
+  const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
+  ResultQueue results_;
+  bool has_run_ = false;
+  std::atomic<uint64_t> estimated_site_count_ = 0;
+  /// The control thread writes the figures of the reads, and the calling thread the others.
+  ScanStats stats_;
+
+  BlockWindow window_{limits_};
+  /// Per batch, the bytes of the segment that the latest block ends in. For the control thread.
+  std::vector<uint64_t> segment_sizes_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,123 @@
+#include "query/selection/selection.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "base/text.h"
+#include "executor/catalog_queries.h"
+#include "formats/tables/text_lines.h"
+#include "proto/genes.pb.h"
+#include "query/selection/regions.h"
+
+namespace fidelis {
+namespace {
+
+using Intervals = std::vector<proto::Interval>;
+
+Error make_empty_list_error(std::string_view kind) {
+  return make_error(ErrorCode::kInvalidArgument, "the {} list is empty", kind);
+}
+
+/// Names with colons are HLA alleles such as HLA-A*01:01:01 or have further punctuation.
+bool may_be_contig_prefix(const proto::Interval& interval) {
+  return interval.contig().find_first_of(":*-|") != std::string::npos;
+}
+
+/// Asks for the store's contigs only when the text may name one that contains a colon.
+Result<Intervals> resolve_regions(Session& session, std::string_view text) {
+  auto intervals = parse_regions(text);
+  if (intervals && std::ranges::none_of(*intervals, may_be_contig_prefix)) return intervals;
+  proto::PlanScanRequest request;
+  request.set_omits_tiles(true);
+  const auto response = FIDELIS_TRY(request_scan_plan(session, request));
+  std::vector<std::string> contig_names;
+  for (const proto::Contig& contig : response.contigs()) contig_names.push_back(contig.name());
+  return parse_regions(text, contig_names);
+}
+
+Result<Intervals> find_gene_intervals(Session& session, const std::vector<std::string>& names) {
+  if (names.empty()) return make_empty_list_error("gene");
+  proto::FindGenesRequest request;
+  request.mutable_names()->Add(names.begin(), names.end());
+  const auto response = FIDELIS_TRY(session.call_coordinator<proto::FindGenesResponse>(request));
+  return Intervals(response.intervals().begin(), response.intervals().end());
+}
+
+Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection& selection) {
+  const int source_count = selection.regions.has_value() + selection.regions_file.has_value() +
+                           selection.gene_names.has_value();
+  if (source_count == 0) return std::nullopt;
+  if (source_count > 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "regions, a regions file and genes exclude each other");
+  }
+  const Intervals intervals =
+      FIDELIS_TRY(selection.regions        ? resolve_regions(session, *selection.regions)
+                  : selection.regions_file ? read_regions_file(*selection.regions_file)
+                                           : find_gene_intervals(session, *selection.gene_names));
+  RegionSet::RangesByContig ranges;
+  for (const proto::Interval& interval : intervals) {
+    ranges[interval.contig()].push_back(
+        {static_cast<int64_t>(interval.start()), static_cast<int64_t>(interval.end())});
+  }
+  return RegionSet(std::move(ranges));
+}
+
+Result<std::vector<std::string>> resolve_sample_names(const Selection& selection) {
+  if (!selection.sample_names && !selection.samples_file) return std::vector<std::string>();
+  if (selection.sample_names && selection.samples_file) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "sample names and a samples file exclude each other");
+  }
+  std::vector<std::string> names = selection.sample_names.value_or(std::vector<std::string>());
+  if (selection.samples_file) {
+    FIDELIS_TRY(visit_text_lines(*selection.samples_file, [&](std::string_view line) -> Status {
+      names.emplace_back(line);
+      return {};
+    }));
+  }
+  if (names.empty()) return make_empty_list_error("sample");
+  std::unordered_set<std::string_view> seen_names;
+  for (const std::string& name : names) {
+    if (!seen_names.insert(name).second && !selection.excludes_samples) {
+      return make_error(ErrorCode::kInvalidArgument, "sample \"{}\" is listed twice", name);
+    }
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<std::string> split_name_list(std::string_view text) {
+  std::vector<std::string> names;
+  for (const std::string_view part : split_text(text, ',')) {
+    if (const auto name = trim_whitespace(part); !name.empty()) names.emplace_back(name);
+  }
+  return names;
+}
+
+Result<std::optional<Layout>> parse_layout(std::string_view text) {
+  if (text == "auto") return std::nullopt;
+  if (text == "position") return Layout::kPositionMajor;
+  if (text == "sample") return Layout::kSampleMajor;
+  return make_error(ErrorCode::kInvalidArgument, "layout \"{}\" is not auto, position or sample",
+                    text);
+}
+
+Result<ScanRequest> resolve_selection(Session& session, const Selection& selection) {
+  if (selection.batch_names && selection.batch_names->empty()) {
+    return make_empty_list_error("batch");
+  }
+  if (selection.freeze_name && selection.freeze_name->empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the freeze name is empty");
+  }
+  ScanRequest request;
+  request.sample_names = FIDELIS_TRY(resolve_sample_names(selection));
+  request.excludes_samples = selection.excludes_samples && !request.sample_names.empty();
+  request.regions = FIDELIS_TRY(resolve_rows(session, selection));
+  if (selection.batch_names) request.batch_names = *selection.batch_names;
+  request.freeze_name = selection.freeze_name.value_or("");
+  return request;
+}
+
+}  // namespace fidelis

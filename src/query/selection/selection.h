@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "executor/scan_request.h"
+#include "executor/session.h"
+
+namespace fidelis {
+
+/// The rows and samples that a user asks for, as typed. An absent member selects everything; a
+/// present but empty one is an error. At most one member of each group may be present.
+struct Selection {
+  /// As for parse_regions().
+  std::optional<std::string> regions;
+  /// As for read_regions_file().
+  std::optional<std::string> regions_file;
+  std::optional<std::vector<std::string>> gene_names;
+
+  /// In output order.
+  std::optional<std::vector<std::string>> sample_names;
+  /// One name per line, in output order.
+  std::optional<std::string> samples_file;
+
+  /// Selects every sample but the listed ones.
+  bool excludes_samples = false;
+  std::optional<std::vector<std::string>> batch_names;
+  std::optional<std::string> freeze_name;
+};
+
+/// Splits at commas, trims white space and drops empty names.
+std::vector<std::string> split_name_list(std::string_view text);
+
+/// Converts "position" or "sample" to that layout, and "auto" to none.
+Result<std::optional<Layout>> parse_layout(std::string_view text);
+
+/// Reads the files, looks up the genes, and returns a request whose `sample_names` are in the
+/// requested order. Unknown contigs, samples and batches are refused when the scan is opened.
+/// Errors: kInvalidArgument for bad syntax, an empty list or a repeated sample; kNotFound for a
+/// missing file or an unknown gene.
+Result<ScanRequest> resolve_selection(Session& session, const Selection& selection);
+
+}  // namespace fidelis

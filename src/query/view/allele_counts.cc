@@ -1,0 +1,84 @@
+#include "query/view/allele_counts.h"
+
+#include <algorithm>
+
+#include "codec/simd/dispatch.h"
+
+namespace fidelis {
+namespace {
+
+/// One vector pass per two alleles is faster than a histogram while the alleles are few.
+constexpr size_t kMaxVectorAlleleCount = 16;
+constexpr size_t kVectorBytes = 64;
+
+/// Returns the calls of alleles `allele_index` and `allele_index + 1` in whole vectors of codes.
+std::array<uint32_t, 2> count_allele_pair(ByteSpan codes, size_t allele_index) {
+  return codec::run_vectorized([=] {
+    using Vector = uint8_t __attribute__((vector_size(kVectorBytes)));
+    using WideVector = uint16_t __attribute__((vector_size(2 * kVectorBytes)));
+    // The byte counters are summed before they can overflow.
+    constexpr size_t kStepBytes = 255 * kVectorBytes;
+    const auto code = static_cast<uint8_t>(2 * (allele_index + 1));
+    std::array<uint32_t, 2> totals{};
+    for (size_t first = 0; first < codes.size(); first += kStepBytes) {
+      Vector first_counts = {};
+      Vector second_counts = {};
+      for (size_t offset = first; offset < std::min(first + kStepBytes, codes.size());
+           offset += kVectorBytes) {
+        Vector alleles;
+        std::memcpy(&alleles, &codes[offset], kVectorBytes);
+        alleles &= 0xfe;
+        first_counts -= alleles == code;
+        second_counts -= alleles == static_cast<uint8_t>(code + 2);
+      }
+      totals[0] += __builtin_reduce_add(__builtin_convertvector(first_counts, WideVector));
+      totals[1] += __builtin_reduce_add(__builtin_convertvector(second_counts, WideVector));
+    }
+    return totals;
+  });
+}
+
+}  // namespace
+
+void internal::add_many_calls(const TypedValue& codes, std::span<uint32_t> counts) {
+  const size_t code_count = codes.data.size() >> std::countr_zero(get_value_size(codes.shape.type));
+  size_t index = 0;
+  if (codes.shape.type == ValueType::kInt8 && counts.size() <= kMaxVectorAlleleCount) {
+    index = code_count - (code_count % kVectorBytes);
+    for (size_t allele_index = 0; index > 0 && allele_index < counts.size(); allele_index += 2) {
+      const auto [first_count, second_count] =
+          count_allele_pair(codes.data.first(index), allele_index);
+      counts[allele_index] += first_count;
+      if (allele_index + 1 < counts.size()) counts[allele_index + 1] += second_count;
+    }
+  }
+  for (; index < code_count; ++index) {
+    const auto allele_index = static_cast<uint32_t>((codes.get_integer(index) >> 1) - 1);
+    if (allele_index < counts.size()) ++counts[allele_index];
+  }
+}
+
+void count_row_alleles(const ViewPlan& plan, const RowBlock& block, const MergedRow& row,
+                       std::vector<uint32_t>& counts) {
+  counts.clear();
+  for (const SiteSource& source : row.sources) {
+    const BatchMapping& batch = plan.batches[source.batch_index];
+    if (batch.genotype_column_index == kNoColumn) continue;
+    const TypedValue codes =
+        get_field_cells(block, source, batch.genotype_column_index).get_cells(batch.sample_count);
+    if (!codes.is_integer()) continue;
+    while (counts.size() < row.allele_count) counts.push_back(0);
+    if (source.allele_map.empty()) {
+      const uint32_t allele_count = get_sites(block, source).allele_counts[source.site_index];
+      add_calls(codes, std::span(counts).first(std::min(allele_count, row.allele_count)));
+      continue;
+    }
+    std::vector<uint32_t> source_counts(source.allele_map.size());
+    add_calls(codes, source_counts);
+    for (size_t index = 0; index < source_counts.size(); ++index) {
+      counts[source.allele_map[index]] += source_counts[index];
+    }
+  }
+}
+
+}  // namespace fidelis

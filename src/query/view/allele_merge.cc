@@ -1,0 +1,162 @@
+#include "query/view/allele_merge.h"
+
+#include <algorithm>
+#include <map>
+
+#include "matrix/allele_list.h"
+
+namespace fidelis {
+namespace {
+
+struct PendingSite {
+  SiteSource source;
+  AlleleList alleles;
+  uint8_t classes = 0;
+  uint32_t reference_length = 0;
+  ByteSpan sv_lengths;
+
+  /// Whether END or SVLEN says more about the record than its alleles do.
+  bool has_explicit_extent() const {
+    return !sv_lengths.empty() || reference_length != alleles[0].size();
+  }
+};
+
+/// The records of the position that may enter the next row, and the union of their alleles.
+struct Candidates {
+  /// Their allele maps refer to `alleles`.
+  std::vector<PendingSite*> sites;
+  AlleleList alleles;
+  /// Of all pending records.
+  uint8_t classes = 0;
+  /// A record of one of these classes joins a row whose leading allele it lacks.
+  uint8_t joining_classes = kSnp | kIndel;
+};
+
+PendingSite read_site(const RowBlock& block, const SiteSource& source) {
+  const SiteBlock& sites = get_sites(block, source);
+  PendingSite site{.source = source,
+                   .reference_length = sites.reference_lengths[source.site_index],
+                   .sv_lengths = sites.sv_lengths.get_value(source.site_index)};
+  ByteReader reader(sites.alleles.get_value(source.site_index));
+  while (const std::optional<TypedValue> allele = read_typed_value(reader)) {
+    site.alleles.emplace_back(view_as_text(allele->data));
+  }
+  if (site.alleles.empty()) site.alleles.emplace_back();
+  site.classes = classify_alleles(site.alleles);
+  return site;
+}
+
+Candidates find_candidates(std::vector<PendingSite>& pending) {
+  Candidates candidates;
+  for (const PendingSite& site : pending) {
+    candidates.classes |= site.classes;
+    if (site.classes == 0) candidates.joining_classes |= kOtherVariant;
+  }
+  constexpr uint8_t kSubstitution = kSnp | kMnp;
+  for (PendingSite& site : pending) {
+    site.source.allele_map.clear();
+    const bool waits_for_substitutions = (site.classes & (kIndel | kSubstitution)) == kIndel &&
+                                         (candidates.classes & kSubstitution) != 0;
+    if (waits_for_substitutions) continue;
+    site.source.allele_map = merge_allele_lists(site.alleles, candidates.alleles);
+    if (!site.source.allele_map.empty()) candidates.sites.push_back(&site);
+  }
+  return candidates;
+}
+
+/// Returns the ALT allele that the most candidates list, or 0 when they list none. As in bcftools
+/// 1.16, `counts` carries over from the previous row of the position, which affects only the order
+/// and grouping of three or more records.
+uint32_t find_leading_allele(const Candidates& candidates, std::vector<uint32_t>& counts) {
+  if (candidates.alleles.size() == 1) return 0;
+  counts.resize(std::max(counts.size(), candidates.alleles.size()));
+  for (const PendingSite* site : candidates.sites) {
+    for (const uint32_t index : site->source.allele_map) {
+      counts[index] = site == candidates.sites[0] ? 1 : counts[index] + 1;
+    }
+  }
+  return std::max_element(counts.data() + 1, counts.data() + candidates.alleles.size()) -
+         counts.data();
+}
+
+bool has_same_extent(const PendingSite& left, const PendingSite& right) {
+  return (!left.has_explicit_extent() && !right.has_explicit_extent()) ||
+         (left.reference_length == right.reference_length &&
+          std::ranges::equal(left.sv_lengths, right.sv_lengths));
+}
+
+/// Chooses per batch its first record with the leading allele, or else of a class that may join.
+std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates,
+                                                    uint32_t leading_allele) {
+  const auto has_leading_allele = [&](const PendingSite* site) {
+    return std::ranges::count(site->source.allele_map, leading_allele) > 0;
+  };
+  const PendingSite& leader = **std::ranges::find_if(candidates.sites, has_leading_allele);
+  std::map<uint32_t, const PendingSite*> chosen;
+  for (const bool requires_leading_allele : {true, false}) {
+    for (const PendingSite* site : candidates.sites) {
+      const bool may_join = site->classes == 0 || (site->classes & candidates.joining_classes) != 0;
+      if ((requires_leading_allele ? has_leading_allele(site) : may_join) &&
+          has_same_extent(*site, leader)) {
+        chosen.try_emplace(site->source.batch_index, site);
+      }
+    }
+  }
+  return chosen;
+}
+
+MergedRow build_row(const Candidates& candidates,
+                    const std::map<uint32_t, const PendingSite*>& chosen) {
+  std::map<uint32_t, uint32_t> output_indexes;
+  for (const auto& [batch_index, site] : chosen) {
+    for (const uint32_t index : site->source.allele_map) output_indexes[index] = 0;
+  }
+  AlleleList alleles;
+  for (auto& [index, output_index] : output_indexes) {
+    output_index = alleles.size();
+    alleles.push_back(candidates.alleles[index]);
+  }
+  const PendingSite& first = *chosen.begin()->second;
+  trim_common_suffix(alleles);
+  MergedRow row{.allele_count = static_cast<uint32_t>(alleles.size()),
+                .reference_length = first.has_explicit_extent()
+                                        ? first.reference_length
+                                        : static_cast<uint32_t>(alleles[0].size())};
+  for (const std::string& allele : alleles) append_typed_string(row.alleles, view_as_bytes(allele));
+  for (const auto& [batch_index, site] : chosen) {
+    std::vector<uint32_t>& allele_map = row.sources.emplace_back(site->source).allele_map;
+    for (uint32_t& index : allele_map) index = output_indexes[index];
+    if (allele_map.size() == alleles.size() && std::ranges::is_sorted(allele_map))
+      allele_map.clear();
+  }
+  return row;
+}
+
+}  // namespace
+
+std::vector<MergedRow> merge_position_alleles(const RowBlock& block,
+                                              const std::vector<MergedRow>& rows) {
+  std::vector<PendingSite> pending;
+  for (const MergedRow& row : rows) {
+    for (const SiteSource& source : row.sources) pending.push_back(read_site(block, source));
+  }
+  std::ranges::sort(pending, {}, [](const PendingSite& site) {
+    return std::pair(site.source.batch_index, site.source.site_index);
+  });
+  std::vector<MergedRow> merged_rows;
+  std::vector<uint32_t> allele_counts;
+  while (!pending.empty()) {
+    const Candidates candidates = find_candidates(pending);
+    const auto chosen = choose_sites(candidates, find_leading_allele(candidates, allele_counts));
+    const MergedRow& row = merged_rows.emplace_back(build_row(candidates, chosen));
+    std::erase_if(pending, [&](const PendingSite& site) {
+      return std::ranges::any_of(row.sources, [&](const SiteSource& source) {
+        return source.batch_index == site.source.batch_index &&
+               source.site_index == site.source.site_index;
+      });
+    });
+  }
+  return merged_rows;
+}
+
+}  // namespace fidelis

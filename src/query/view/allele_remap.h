@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "base/result.h"
+#include "query/view/merged_row.h"
+#include "query/view/scratch_arena.h"
+#include "query/view/view_plan.h"
+
+namespace fidelis {
+
+struct AlleleMap {
+  /// The new index of each old allele.
+  std::span<const uint32_t> indexes;
+  /// The length of the new allele list.
+  uint32_t allele_count = 0;
+};
+
+/// Returns `cells`, which are not empty, rewritten in `arena` for a new allele list. Values of new
+/// alleles and genotypes are missing, and a missing cell stays ".".
+/// Errors: kFailedPrecondition when a vector's length does not fit the old alleles, or when a
+/// Number=G vector is neither haploid nor diploid.
+Result<FieldCells> remap_cells(const FieldCells& cells, uint32_t sample_count,
+                               AlleleDependence dependence, AlleleMap map, ScratchArena& arena);
+
+}  // namespace fidelis

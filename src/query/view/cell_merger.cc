@@ -1,0 +1,140 @@
+#include "query/view/cell_merger.h"
+
+#include <algorithm>
+
+#include "query/view/allele_remap.h"
+#include "query/view/cell_conversion.h"
+
+namespace fidelis {
+
+Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
+  arena_.release_bytes();
+  if (record.segment_sample_counts.size() != plan_.batches.size()) {
+    record.segment_sample_counts.clear();
+    for (const BatchMapping& batch : plan_.batches)
+      record.segment_sample_counts.push_back(batch.sample_count);
+  }
+  record.fields.clear();
+  record.segments.clear();
+  source_fields_.clear();
+  for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
+  FIDELIS_TRY(choose_shapes(record));
+  convert_segments(record);
+  if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
+  return {};
+}
+
+Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource& source) {
+  const BatchMapping& batch = plan_.batches[source.batch_index];
+  const FieldColumn* const columns = block_.batches[source.batch_index].cells.columns.data();
+  for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
+    const FieldMapping& mapping = batch.fields[field.field_id];
+    if (mapping.column_index == kNoColumn) continue;
+    // Filled in place: a copy of a struct that was just written member by member stalls.
+    SourceField& entry = source_fields_.emplace_back();
+    entry.batch_index = source.batch_index;
+    entry.key_index = mapping.key_index;
+    entry.cells.shape = field.shape;
+    entry.cells.data = columns[mapping.column_index].rows[source.site_index];
+    entry.is_temporary = !source.allele_map.empty() && field.shape.get_cell_size() > 0 &&
+                         mapping.dependence != AlleleDependence::kNone;
+    if (!entry.is_temporary) continue;
+    const auto remapped = remap_cells(entry.cells, batch.sample_count, mapping.dependence,
+                                      {source.allele_map, row.allele_count}, arena_);
+    if (!remapped) {
+      return remapped.get_error().add_context("FORMAT/" +
+                                              plan_.header.key_names[mapping.key_index]);
+    }
+    entry.cells = *remapped;
+  }
+  return {};
+}
+
+Status CellMerger::choose_shapes(OutputRecord& record) const {
+  for (const SourceField& source : source_fields_) {
+    auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
+    if (field == record.fields.end()) {
+      const bool is_genotype = source.key_index == plan_.header.genotype_key_index;
+      record.fields.emplace_back().key_index = source.key_index;
+      field = record.fields.end() - 1;
+      if (is_genotype) {
+        std::rotate(record.fields.begin(), field, record.fields.end());
+        field = record.fields.begin();
+      }
+    }
+    const FieldShape shape = source.cells.shape;
+    if (shape == field->shape || shape.get_cell_size() == 0) continue;
+    const ValueType wider_type = std::max(shape.type, field->shape.type);
+    if (field->shape.type != ValueType::kAbsent && field->shape.type != shape.type &&
+        wider_type > ValueType::kInt32) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batches store FORMAT/{} with the BCF types {} and {}",
+                        plan_.header.key_names[source.key_index],
+                        static_cast<int>(field->shape.type), static_cast<int>(shape.type));
+    }
+    field->shape = {wider_type, std::max(shape.value_count, field->shape.value_count)};
+  }
+  return {};
+}
+
+void CellMerger::convert_segments(OutputRecord& record) {
+  const size_t batch_count = plan_.batches.size();
+  record.segments.resize(record.fields.size() * batch_count);
+  for (const SourceField& source : source_fields_) {
+    if (source.cells.shape.get_cell_size() == 0) continue;
+    const auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
+    CellSegment& segment =
+        record.segments[((field - record.fields.begin()) * batch_count) + source.batch_index];
+    segment = {source.cells.data, source.is_temporary};
+    if (source.cells.shape == field->shape) continue;
+    const uint32_t sample_count = plan_.batches[source.batch_index].sample_count;
+    uint8_t* const cells = arena_.allocate_bytes(sample_count * field->shape.get_cell_size());
+    widen_cells(source.cells, field->shape, sample_count, cells);
+    segment = {cells, true};
+  }
+  CellSegment* segment = record.segments.data();
+  for (const OutputField& field : record.fields) {
+    for (const BatchMapping& batch : plan_.batches) {
+      if (segment->data == nullptr) *segment = get_missing_cells(field, batch.sample_count);
+      ++segment;
+    }
+  }
+}
+
+CellSegment CellMerger::get_missing_cells(const OutputField& field, uint32_t sample_count) {
+  const bool is_genotype = field.key_index == plan_.header.genotype_key_index;
+  MissingRow& latest =
+      missing_rows_[(field.key_index + (7 * field.shape.value_count)) % missing_rows_.size()];
+  if (latest.cells == nullptr || latest.field.key_index != field.key_index ||
+      latest.field.shape != field.shape) {
+    latest = {field, plan_.missing_cells->find_cells(field.shape, is_genotype)};
+  }
+  if (latest.cells != nullptr) return {latest.cells, false};
+  uint8_t* const cells = arena_.allocate_bytes(sample_count * field.shape.get_cell_size());
+  fill_missing_cells(field.shape, is_genotype, sample_count, cells);
+  return {cells, true};
+}
+
+void reorder_samples(std::span<const uint32_t> sample_order, ScratchArena& arena,
+                     OutputRecord& record) {
+  const size_t segment_count = record.segment_sample_counts.size();
+  for (size_t index = 0; index < record.fields.size(); ++index) {
+    const size_t cell_size = record.fields[index].shape.get_cell_size();
+    const uint8_t* input = record.get_segment(index, 0).data;
+    uint8_t* const output = arena.allocate_bytes(sample_order.size() * cell_size);
+    if (segment_count > 1) {
+      uint8_t* end = arena.allocate_bytes(sample_order.size() * cell_size);
+      input = end;
+      for (size_t segment = 0; segment < segment_count; ++segment) {
+        end = std::copy_n(record.get_segment(index, segment).data,
+                          record.segment_sample_counts[segment] * cell_size, end);
+      }
+    }
+    if (cell_size > 0) gather_cells(input, cell_size, sample_order, output);
+    record.segments[index] = {output, true};
+  }
+  record.segments.resize(record.fields.size());
+  record.segment_sample_counts.assign(1, sample_order.size());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/result.h"
+#include "formats/vcf/output_record.h"
+#include "query/view/merged_row.h"
+#include "query/view/scratch_arena.h"
+#include "query/view/view_plan.h"
+
+namespace fidelis {
+
+/// Gives each FORMAT field of a row one shape across the batches, and the samples their output
+/// order. Cells that need no change are not copied. Not thread-safe.
+class CellMerger {
+ public:
+  /// Both arguments must outlive the merger.
+  CellMerger(const ViewPlan& plan, const RowBlock& block) : plan_(plan), block_(block) {}
+
+  /// Sets the fields and segments of `record`, which are valid until the next call.
+  /// Errors: kFailedPrecondition when batches store a field with incompatible types, or when a
+  /// vector cannot be remapped to the row's alleles.
+  Status merge_cells(const MergedRow& row, OutputRecord& record);
+
+ private:
+  /// One field of one batch's record.
+  struct SourceField {
+    uint32_t batch_index;
+    int32_t key_index;
+    FieldCells cells;
+    bool is_temporary;
+  };
+  struct MissingRow {
+    OutputField field;
+    const uint8_t* cells = nullptr;
+  };
+
+  Status collect_source_fields(const MergedRow& row, const SiteSource& source);
+  Status choose_shapes(OutputRecord& record) const;
+  void convert_segments(OutputRecord& record);
+  CellSegment get_missing_cells(const OutputField& field, uint32_t sample_count);
+
+  const ViewPlan& plan_;
+  const RowBlock& block_;
+  ScratchArena arena_;
+  std::vector<SourceField> source_fields_;
+  /// A direct-mapped cache of ViewPlan::missing_cells, which takes a lock.
+  std::array<MissingRow, 64> missing_rows_;
+};
+
+/// Replaces the segments of `record` by one per field in `arena`, in ViewPlan::sample_order.
+void reorder_samples(std::span<const uint32_t> sample_order, ScratchArena& arena,
+                     OutputRecord& record);
+
+}  // namespace fidelis

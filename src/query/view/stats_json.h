@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string>
+
+#include "executor/scan_stats.h"
+
+namespace fidelis {
+
+/// Returns the JSON object that docs/querying.md describes.
+std::string format_stats_json(const ScanStats& stats);
+
+}  // namespace fidelis

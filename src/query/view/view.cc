@@ -1,0 +1,90 @@
+#include "query/view/view.h"
+
+#include <atomic>
+
+#include "formats/output_file.h"
+#include "formats/vcf/bgzf_compressor.h"
+#include "formats/vcf/vcf_formatter.h"
+#include "query/view/bcf_block.h"
+#include "query/view/record_builder.h"
+
+namespace fidelis {
+namespace {
+
+constexpr size_t kMaxInitialBytes = 64 << 20;
+
+OutputBuffer compress_output(OutputBuffer buffer, const OutputFormat& format) {
+  if (!format.compression_level) return buffer;
+  return compress_bgzf(buffer, *format.compression_level);
+}
+
+OutputBuffer format_header(const OutputHeader& header, const OutputFormat& format) {
+  OutputBuffer buffer;
+  format.is_bcf ? append_bcf_header(header, buffer) : append_vcf_header(header, buffer);
+  return compress_output(std::move(buffer), format);
+}
+
+/// `row_size_estimate` passes from block to block, and saves the copies of a growing buffer.
+Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
+                                  const OutputFormat& format,
+                                  std::atomic<size_t>& row_size_estimate) {
+  OutputBuffer buffer;
+  buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
+  if (format.is_bcf) {
+    FIDELIS_TRY(append_bcf_block(plan, block, buffer));
+  } else {
+    VcfFormatter formatter(plan.header, buffer);
+    FIDELIS_TRY(visit_block_records(
+        plan, block, [&](const OutputRecord& record) { return formatter.append_record(record); }));
+  }
+  row_size_estimate = buffer.get_copied_size() / block.row_count;
+  return compress_output(std::move(buffer), format);
+}
+
+/// Returns the bytes that tell a reader whether the output is complete.
+OutputBuffer make_trailer(const OutputFormat& format, bool is_complete) {
+  OutputBuffer trailer;
+  if (format.compression_level) {
+    if (is_complete) trailer.append_bytes(get_bgzf_eof_block());
+  } else if (format.is_bcf && !is_complete) {
+    trailer.append_text("\xff");
+  }
+  return trailer;
+}
+
+}  // namespace
+
+Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  options.configure_request(request);
+  const std::vector<std::string> sample_order =
+      request.excludes_samples ? std::vector<std::string>() : request.sample_names;
+  std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(request)));
+  ViewPlan plan = make_view_plan(scan->get_snapshot(), options, sample_order);
+  return View{std::move(scan), std::move(plan)};
+}
+
+Status write_view(const View& view, const OutputOptions& options,
+                  const ProgressCallback& progress) {
+  if (options.format.is_bcf && !options.includes_header) {
+    return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
+  }
+  const OutputFile file = FIDELIS_TRY(OutputFile::open_path(options.path));
+  if (options.includes_header) {
+    FIDELIS_TRY(file.write_buffer(format_header(view.plan.header, options.format)));
+  }
+  Status status;
+  std::atomic<size_t> row_size_estimate = 0;
+  if (options.includes_records) {
+    status = view.scan->run_scan<OutputBuffer>(
+        [&](RowBlock& block) {
+          return format_block(view.plan, block, options.format, row_size_estimate);
+        },
+        [&](const OutputBuffer& buffer) { return file.write_buffer(buffer); }, progress);
+  }
+  const Status trailer_status = file.write_buffer(make_trailer(options.format, status.is_ok()));
+  FIDELIS_TRY(status);
+  FIDELIS_TRY(trailer_status);
+  return file.finish_output();
+}
+
+}  // namespace fidelis

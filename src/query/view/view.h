@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "formats/output_format.h"
+#include "query/scan/scan_client.h"
+#include "query/view/view_plan.h"
+
+namespace fidelis {
+
+/// A scan that has not run yet, and the plan that turns its blocks into records.
+struct View {
+  std::unique_ptr<Scan> scan;
+  ViewPlan plan;
+};
+
+/// `request` has the selection and the layout; its `sample_names` give the output order.
+/// Errors: those of ScanClient::open_scan().
+Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
+
+struct OutputOptions {
+  /// "-" is stdout.
+  std::filesystem::path path = "-";
+  OutputFormat format;
+  /// BCF always has its header.
+  bool includes_header = true;
+  bool includes_records = true;
+};
+
+/// Runs the scan and writes VCF or BCF. The scan's workers format and compress; the calling thread
+/// only writes. After an error, compressed output has no EOF block and uncompressed BCF ends inside
+/// a record, so that a reader of the output notices too.
+/// Errors: kCancelled when the output is a pipe that its reader closed; those of Scan::run_scan().
+Status write_view(const View& view, const OutputOptions& options,
+                  const ProgressCallback& progress = {});
+
+}  // namespace fidelis
