@@ -13,6 +13,7 @@ class Selection:
     sample_names: list[str] | None
     samples_file: str | None
     excludes_samples: bool
+    ignores_unknown_samples: bool
     batch_names: list[str] | None
     freeze_name: str | None
 

@@ -19,6 +19,7 @@ class SelectionOptions(TypedDict, total=False):
     genes: Names | None
     samples_file: FilePath | None
     exclude_samples: Names | None
+    force_samples: bool
     batches: Names | None
     freeze: str | None
 
@@ -62,6 +63,7 @@ def make_selection(
     selection.sample_names = convert_names(excluded_samples if samples is None else samples)
     selection.samples_file = convert_path(options.get("samples_file"))
     selection.excludes_samples = excluded_samples is not None
+    selection.ignores_unknown_samples = options.get("force_samples", False)
     selection.batch_names = convert_names(options.get("batches"))
     selection.freeze_name = options.get("freeze")
     return selection

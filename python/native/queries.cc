@@ -72,6 +72,7 @@ void bind_parameters(nb::module_& module) {
       .def_rw("sample_names", &Selection::sample_names)
       .def_rw("samples_file", &Selection::samples_file)
       .def_rw("excludes_samples", &Selection::excludes_samples)
+      .def_rw("ignores_unknown_samples", &Selection::ignores_unknown_samples)
       .def_rw("batch_names", &Selection::batch_names)
       .def_rw("freeze_name", &Selection::freeze_name);
   nb::class_<ViewOptions>(module, "ViewOptions")

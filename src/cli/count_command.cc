@@ -5,6 +5,7 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
+#include "formats/text_output.h"
 #include "query/count/count.h"
 #include "query/count/count_format.h"
 
@@ -21,18 +22,16 @@ struct CountArguments {
 
 Status run_count(const CommandLine& command_line, const CountArguments& arguments) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
+  TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   ScanClient client(session, {.site_cache_bytes = 0});
   const bool lists_carriers = arguments.options.lists_carriers;
   std::string text = arguments.omits_header ? "" : format_count_header(lists_carriers);
-  // Opened late, so that a refused selection leaves an existing file as it was.
-  std::optional<OutputFile> output;
   const auto write_alleles = [&](std::span<const AlleleCount> alleles) -> Status {
-    if (!output) output = FIDELIS_TRY(OutputFile::open_path(arguments.output_path));
     for (const AlleleCount& allele : alleles) append_count_row(allele, lists_carriers, text);
-    FIDELIS_TRY(output->write_text(text));
+    FIDELIS_TRY(output.write_text(text));
     text.clear();
     return {};
   };
@@ -40,7 +39,7 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   const CountStats stats = FIDELIS_TRY(
       count_alleles(*session, client, std::move(request), arguments.options, write_alleles,
                     writes_to_terminal ? ProgressCallback() : make_progress_bar("count", "sites")));
-  if (output) FIDELIS_TRY(output->finish_output());
+  FIDELIS_TRY(output.finish_output());
   if (stats.has_withdrawn_samples) print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
   return stats_file.write_json(format_count_stats_json(stats));
 }
@@ -57,7 +56,8 @@ void add_count_command(CommandLine& command_line) {
   command.add_flag("--non-reference", arguments->options.is_non_reference_only,
                    "Keep the alleles that a selected sample carries");
   command.add_flag("-H,--no-header", arguments->omits_header, "Omit the header line");
-  command.add_option("-o,--output", arguments->output_path, "Output file; default: stdout");
+  command.add_option("-o,--output", arguments->output_path,
+                     "Output file, compressed if it ends in .gz; default: stdout");
   command.add_option("--stats", arguments->stats_path, "Write the bytes received to a JSON file");
 }
 

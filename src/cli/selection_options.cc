@@ -22,7 +22,7 @@ void add_selection_options(CLI::App& command, Selection& selection) {
   };
   add_option("-r,--regions", "REGIONS", "Comma-separated regions, such as chr17:43.0M-43.2M",
              [&](const auto& text) { selection.regions = text; });
-  add_option("-R,--regions-file", "FILE", "Regions in a BED or tab-separated file",
+  add_option("-R,--regions-file", "FILE", "Regions in a BED file or a table",
              [&](const auto& text) { selection.regions_file = text; });
   add_option("--gene", "NAMES", "Comma-separated genes from `fidelis genes import`",
              [&](const auto& text) { selection.gene_names = split_name_list(text); });
@@ -31,8 +31,12 @@ void add_selection_options(CLI::App& command, Selection& selection) {
                selection.sample_names = split_name_list(take_exclusion_prefix(text, selection));
              });
   add_option(
-      "-S,--samples-file", "[^]FILE", "File with one sample per line; ^ excludes",
+      "-S,--samples-file", "[^]FILE", "List or table of samples; ^ excludes",
       [&](const auto& text) { selection.samples_file = take_exclusion_prefix(text, selection); });
+  command
+      .add_flag("--force-samples", selection.ignores_unknown_samples,
+                "Only warn about listed samples that are unknown or withdrawn")
+      ->group("Selection");
   add_option("--batch", "NAMES", "The samples of these batches",
              [&](const auto& text) { selection.batch_names = split_name_list(text); });
   add_option("--freeze", "NAME", "The batches of this freeze",

@@ -1,5 +1,9 @@
 #include "formats/output_format.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+
 #include "formats/tables/text_lines.h"
 #include "formats/vcf/bgzf_compressor.h"
 
@@ -17,15 +21,37 @@ Result<OutputFormat> choose_output_format(std::string_view type,
     return make_error(ErrorCode::kInvalidArgument,
                       "output type \"{}\" is not v, z, b, u, z0-z9 or b0-b9", type);
   }
-  const std::string last_suffix = convert_to_lower_case(path.extension().string());
-  const bool has_gzip_suffix = last_suffix == ".gz" || last_suffix == ".bgz";
+  if (type.empty()) FIDELIS_TRY(check_output_suffix(path, {".vcf", ".bcf"}));
   const std::string suffix = get_format_suffix(path);
   if (suffix == ".vcf" || (letters.empty() && suffix != ".bcf"))
-    letters = has_gzip_suffix ? "z" : "v";
+    letters = has_gzip_suffix(path) ? "z" : "v";
   if (suffix == ".bcf" && letters != "u") letters = "b";
   OutputFormat format{.is_bcf = letters == "b" || letters == "u"};
   if (letters == "b" || letters == "z") format.compression_level = level;
   return format;
+}
+
+Status check_output_suffix(const std::filesystem::path& path,
+                           std::initializer_list<std::string_view> supported_suffixes) {
+  static constexpr std::string_view kFormatSuffixes[] = {
+      ".7z",  ".arrow",   ".bam",     ".bcf",  ".bed",  ".bgen", ".bim",  ".bz2",  ".cram", ".csi",
+      ".csv", ".fam",     ".feather", ".gds",  ".gen",  ".h5",   ".hdf5", ".json", ".lz4",  ".npy",
+      ".npz", ".parquet", ".ped",     ".pgen", ".psam", ".sav",  ".tar",  ".tbi",  ".tgz",  ".vcf",
+      ".vcz", ".vds",     ".xls",     ".xlsx", ".xz",   ".zarr", ".zip",  ".zst"};
+  const std::string suffix = get_format_suffix(path);
+  if (std::ranges::count(kFormatSuffixes, suffix) == 0 ||
+      std::ranges::count(supported_suffixes, suffix) != 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "output={}: this command does not write the format {}; use the suffix {}, "
+                    "optionally followed by .gz",
+                    path.string(), suffix, fmt::join(supported_suffixes, " or "));
+}
+
+bool has_gzip_suffix(const std::filesystem::path& path) {
+  const std::string suffix = convert_to_lower_case(path.extension().string());
+  return suffix == ".gz" || suffix == ".bgz";
 }
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <initializer_list>
 #include <optional>
 #include <string_view>
 
@@ -18,7 +19,14 @@ struct OutputFormat {
 
 /// `type` is bcftools' -O: v, z, b or u, with an optional level such as z1, or empty. As in
 /// bcftools, a suffix .vcf, .vcf.gz, .vcf.bgz or .bcf of `path` takes precedence, except that
-/// "u" leaves a .bcf file uncompressed.
+/// "u" leaves a .bcf file uncompressed. Without `type`, check_output_suffix() applies.
 Result<OutputFormat> choose_output_format(std::string_view type, const std::filesystem::path& path);
+
+/// Refuses a `path` whose suffix names a known file format or compression other than
+/// `supported_suffixes` and gzip. A suffix without such a meaning, such as .txt, is accepted.
+Status check_output_suffix(const std::filesystem::path& path,
+                           std::initializer_list<std::string_view> supported_suffixes);
+
+bool has_gzip_suffix(const std::filesystem::path& path);
 
 }  // namespace fidelis

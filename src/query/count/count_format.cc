@@ -5,6 +5,20 @@
 #include <nlohmann/json.hpp>
 
 namespace fidelis {
+namespace {
+
+/// Percent-encodes, as in VCF, what would read as a separator or as the empty list.
+void append_carrier(std::string_view name, std::string& text) {
+  for (const char character : name) {
+    if (character == ',' || character == '%' || name == ".") {
+      text += fmt::format("%{:02X}", static_cast<int>(character));
+    } else {
+      text += character;
+    }
+  }
+}
+
+}  // namespace
 
 std::string format_count_header(bool lists_carriers) {
   return fmt::format(
@@ -32,7 +46,7 @@ void append_count_row(const AlleleCount& count, bool lists_carriers, std::string
   char separator = '\t';
   for (const std::string_view carrier : count.carriers) {
     text += std::exchange(separator, ',');
-    text += carrier;
+    append_carrier(carrier, text);
   }
   text += lists_carriers && count.carriers.empty() ? "\t.\n" : "\n";
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "base/log.h"
 #include "base/text.h"
 #include "executor/catalog_queries.h"
 #include "formats/tables/text_lines.h"
@@ -86,6 +87,28 @@ Result<std::vector<std::string>> resolve_sample_names(const Selection& selection
   return names;
 }
 
+Status remove_unknown_samples(Session& session, ScanRequest& request) {
+  const std::vector<std::string> stored_names =
+      FIDELIS_TRY(list_samples(session, request.batch_names, request.freeze_name));
+  const std::unordered_set<std::string_view> known_names(stored_names.begin(), stored_names.end());
+  std::string unknown_name;
+  const size_t listed_count = request.sample_names.size();
+  const size_t unknown_count = std::erase_if(request.sample_names, [&](const std::string& name) {
+    if (known_names.contains(name)) return false;
+    if (unknown_name.empty()) unknown_name = name;
+    return true;
+  });
+  if (unknown_count == 0) return {};
+  const std::string message = fmt::format("{} of {} listed samples are unknown, such as \"{}\"",
+                                          unknown_count, listed_count, unknown_name);
+  // An empty list would select every sample.
+  if (request.sample_names.empty() && !request.excludes_samples) {
+    return Error{ErrorCode::kNotFound, message};
+  }
+  log_warning("{}", message);
+  return {};
+}
+
 }  // namespace
 
 std::vector<std::string> split_name_list(std::string_view text) {
@@ -117,6 +140,9 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
   request.regions = FIDELIS_TRY(resolve_rows(session, selection));
   if (selection.batch_names) request.batch_names = *selection.batch_names;
   request.freeze_name = selection.freeze_name.value_or("");
+  if (selection.ignores_unknown_samples && !request.sample_names.empty()) {
+    FIDELIS_TRY(remove_unknown_samples(session, request));
+  }
   return request;
 }
 

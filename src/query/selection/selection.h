@@ -25,6 +25,8 @@ struct Selection {
 
   /// Selects every sample but the listed ones.
   bool excludes_samples = false;
+  /// Skips, with a warning on stderr, the listed samples that the selected batches lack.
+  bool ignores_unknown_samples = false;
   std::optional<std::vector<std::string>> batch_names;
   std::optional<std::string> freeze_name;
 };
