@@ -1,6 +1,7 @@
 #include "catalog/batch_transitions.h"
 
 #include "catalog/catalog_keys.h"
+#include "catalog/withdrawal.h"
 
 namespace fidelis {
 
@@ -38,6 +39,8 @@ void add_batch_removal(const Batch& batch, proto::BatchState state, const std::s
   record.set_abort_reason(reason);
   record.clear_manifest();
   record.clear_withdrawn_sample_indexes();
+  const std::vector<uint64_t> hashes = hash_withdrawn_names(batch);
+  record.mutable_withdrawn_name_hashes()->Assign(hashes.begin(), hashes.end());
   add_record_change(batch, record, transaction);
   add_attempt_deletions(record.attempt_id(), transaction);
 }

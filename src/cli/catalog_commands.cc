@@ -1,4 +1,4 @@
-// `samples`, `batches`, `freeze`, `withdraw` and `admin recover-catalog`.
+// `samples`, `batches`, `freeze` and `admin recover-catalog`.
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
@@ -6,7 +6,6 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "base/text.h"
 #include "cli/command.h"
 #include "cli/standard_streams.h"
 #include "client/data_management.h"
@@ -86,40 +85,6 @@ Status run_freeze_create(Session& session, const std::string& name) {
   return {};
 }
 
-struct WithdrawOptions {
-  Withdrawal withdrawal;
-  bool is_confirmed = false;
-};
-
-std::string describe_withdrawal(const proto::WithdrawResponse& scope) {
-  return fmt::format(
-      "{} sample{} of {} {}", scope.sample_count(), scope.sample_count() == 1 ? "" : "s",
-      scope.batch_names_size() == 1 ? "batch" : "batches", fmt::join(scope.batch_names(), ", "));
-}
-
-Status confirm_withdrawal(const proto::WithdrawResponse& scope) {
-  if (scope.batch_names().empty()) return {};
-  print_diagnostic(
-      "This erases {} from the store and every freeze, and cannot be undone.\n"
-      "Continue? [y/N] ",
-      describe_withdrawal(scope));
-  std::string line;
-  std::getline(std::cin, line);
-  const std::string_view answer = trim_whitespace(line);
-  if (answer == "y" || answer == "Y" || answer == "yes") return {};
-  return make_error(ErrorCode::kCancelled, "nothing was withdrawn: answer yes, or pass --yes");
-}
-
-Status run_withdraw(Session& session, const WithdrawOptions& options) {
-  Withdrawal withdrawal = options.withdrawal;
-  if (!options.is_confirmed) withdrawal.confirm_scope = confirm_withdrawal;
-  const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, withdrawal));
-  print_diagnostic(
-      "{}. `fidelis status` shows when the erasure is complete.\n",
-      scope.batch_names().empty() ? "Already withdrawn" : "Withdrew " + describe_withdrawal(scope));
-  return {};
-}
-
 struct RecoverOptions {
   bool allows_incomplete = false;
   double timeout_seconds = 600;
@@ -185,13 +150,6 @@ void add_change_commands(CommandLine& command_line) {
   const auto [freeze, name] = add_client_command(
       command_line, "freeze create", "Name the current set of batches", run_freeze_create);
   freeze.add_option("NAME", name, "The name for --freeze")->required();
-
-  const auto [withdraw, options] =
-      add_client_command(command_line, "withdraw",
-                         "Remove samples or a batch for good, and erase their cells", run_withdraw);
-  CLI::Option* samples = withdraw.add_option("SAMPLE", options.withdrawal.sample_names, "Samples");
-  withdraw.add_option("--batch", options.withdrawal.batch_name, "A whole batch")->excludes(samples);
-  withdraw.add_flag("--yes", options.is_confirmed, "Do not ask for confirmation");
 
   const auto [recover, recover_options] = add_client_command(
       command_line, "admin recover-catalog",

@@ -7,6 +7,7 @@
 #include "base/large_allocator.h"
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/literal_arguments.h"
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
 #include "cli/standard_streams.h"
@@ -134,15 +135,16 @@ void add_ingest_command(CommandLine& command_line) {
       "ingest", "Add a batch of samples from VCF or BCF files",
       [&command_line, arguments] { return run_ingest(command_line, *arguments); });
   command.add_option("--batch", arguments->options.batch_name, "Name of the new batch")->required();
-  command
-      .add_option("FILE", arguments->options.paths,
-                  "Files with the same samples and disjoint regions, each sorted; - is stdin")
+  add_literal_arguments(command, "FILE", arguments->options.paths,
+                        "Files with the same samples and disjoint regions, each sorted; - is stdin")
       ->required();
   command
       .add_option("--position-fields", arguments->position_fields,
                   "Keep the position-major copy of these FORMAT keys only, such as GT,DP")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command.add_flag("--allow-reused-names", arguments->options.allows_reused_names,
+                   "Accept the names of withdrawn samples");
   command.add_option("--stats", arguments->stats_path, "Write sizes and times to this JSON file");
   add_tuning_options(command, arguments->options);
 }

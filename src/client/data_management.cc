@@ -19,6 +19,11 @@ Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal
   request.mutable_sample_names()->Assign(withdrawal.sample_names.begin(),
                                          withdrawal.sample_names.end());
   request.set_batch_name(withdrawal.batch_name);
+  request.set_allows_reused_names(withdrawal.allows_reused_names);
+  if (const auto& keys = withdrawal.kept_info_keys) {
+    request.set_decides_info_keys(true);
+    request.mutable_kept_info_keys()->Assign(keys->begin(), keys->end());
+  }
   request.set_is_dry_run(true);
   auto scope = FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
   if (withdrawal.is_dry_run) return scope;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,19 +17,24 @@ Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& 
 /// In order of creation.
 Result<std::vector<proto::FreezeSummary>> list_freezes(Session& session);
 
-/// Has either samples or a batch.
+/// Has samples, a batch, or only `kept_info_keys`.
 struct Withdrawal {
   std::vector<std::string> sample_names;
   std::string batch_name;
   /// Only reports what would be withdrawn.
   bool is_dry_run = false;
+  /// Erases the other INFO keys that the withdrawal hides; absent leaves them hidden and stored.
+  /// Without samples it applies to every batch that awaits this decision.
+  std::optional<std::vector<std::string>> kept_info_keys;
+  /// Accepts a name that was withdrawn before and now belongs to a later batch.
+  bool allows_reused_names = false;
   /// Receives what would be withdrawn, and may prevent it with an error.
   std::function<Status(const proto::WithdrawResponse&)> confirm_scope = nullptr;
 };
 
 /// On return no new scan has the samples, and the cluster erases them. It cannot be undone, and is
 /// safe to repeat. Needs the admin role. Errors: kNotFound for a name, and nothing is withdrawn;
-/// kFailedPrecondition when a name has passed to a new batch since the call began.
+/// kFailedPrecondition when a name has passed to a later batch.
 Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal);
 
 }  // namespace fidelis

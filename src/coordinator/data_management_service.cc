@@ -1,8 +1,10 @@
 #include "coordinator/data_management_service.h"
 
 #include "base/failpoint.h"
+#include "base/text.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 
@@ -36,6 +38,89 @@ Status check_commit_sequence(const IndexedBatch& batch, const proto::WithdrawReq
                     "commit_sequence={} max_commit_sequence={}",
                     batch.record.batch_name(), batch.record.commit_sequence(),
                     request.max_commit_sequence());
+}
+
+Status check_name_reuse(const proto::WithdrawRequest& request, std::string_view kind,
+                        std::string_view name, const IndexedBatch& batch) {
+  if (request.allows_reused_names()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} \"{}\" was withdrawn before, and the name is in use again since the commit "
+                    "of batch \"{}\"; pass --allow-reused-names to withdraw that one too",
+                    kind, name, batch.record.batch_name());
+}
+
+/// A mistyped key would have the intended one erased.
+Status check_kept_keys(const proto::WithdrawRequest& request, const CatalogSnapshot& snapshot) {
+  std::vector<std::string> names;
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    for (const proto::KeyDefinition& key : batch->manifest->info_keys())
+      names.push_back(key.name());
+  }
+  for (const std::string& name : request.kept_info_keys()) {
+    if (std::ranges::find(names, name) != names.end()) continue;
+    return make_error(ErrorCode::kNotFound, "unknown INFO key \"{}\" to keep{}", name,
+                      suggest_near_match(name, names));
+  }
+  return {};
+}
+
+void add_distinct_names(const std::vector<std::string>& names,
+                        google::protobuf::RepeatedPtrField<std::string>& output) {
+  for (const std::string& name : names) {
+    if (std::find(output.begin(), output.end(), name) == output.end()) *output.Add() = name;
+  }
+}
+
+/// Returns the record of `batch` after the withdrawal of `sample_indexes` and the decision of
+/// `request`, and adds the changes to `response`. Returns nothing when nothing changes.
+std::optional<proto::BatchRecord> apply_withdrawal(const Batch& batch,
+                                                   std::set<uint32_t> sample_indexes,
+                                                   const proto::WithdrawRequest& request,
+                                                   proto::WithdrawResponse& response) {
+  proto::BatchRecord record = batch.record;
+  for (const uint32_t index : record.withdrawn_sample_indexes()) sample_indexes.erase(index);
+  record.mutable_withdrawn_sample_indexes()->Add(sample_indexes.begin(), sample_indexes.end());
+  if (request.decides_info_keys()) {
+    const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
+    add_distinct_names(decide_info_keys(*batch.manifest, kept_keys, record),
+                       *response.mutable_erased_info_keys());
+  }
+  add_distinct_names(list_undecided_info_keys(*batch.manifest, record),
+                     *response.mutable_undecided_info_keys());
+  if (record.SerializeAsString() == batch.record.SerializeAsString()) return std::nullopt;
+  response.add_batch_names(record.batch_name());
+  response.set_sample_count(response.sample_count() + sample_indexes.size());
+  return record;
+}
+
+using SamplesByAttempt = std::map<uint64_t, std::set<uint32_t>>;
+
+/// A batch without sample indexes is affected only by the request's decision on INFO keys.
+Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
+                                           const MatrixIndex& index,
+                                           const proto::WithdrawRequest& request) {
+  SamplesByAttempt samples;
+  const WithdrawnNames withdrawn_names(snapshot);
+  for (const std::string& name : request.sample_names()) {
+    const Batch* former_batch = withdrawn_names.find_batch(name);
+    if (const std::optional<SampleLocation> location = index.find_sample(name)) {
+      const IndexedBatch& batch = *location->batch;
+      FIDELIS_TRY(check_commit_sequence(batch, request));
+      if (former_batch != nullptr) FIDELIS_TRY(check_name_reuse(request, "sample", name, batch));
+      samples[batch.record.attempt_id()].insert(location->sample_index);
+    } else if (former_batch != nullptr) {
+      samples.try_emplace(former_batch->record.attempt_id());
+    } else {
+      return index.describe_missing_sample(name);
+    }
+  }
+  if (!request.sample_names().empty()) return samples;
+  for (const Batch* batch : snapshot.list_committed_batches()) {
+    if (!list_undecided_info_keys(*batch->manifest, batch->record).empty()) {
+      samples.try_emplace(batch->record.attempt_id());
+    }
+  }
+  return samples;
 }
 
 }  // namespace
@@ -93,8 +178,11 @@ Result<proto::ListFreezesResponse> DataManagementService::list_freezes(
 
 Result<proto::WithdrawResponse> DataManagementService::withdraw_data(
     const proto::WithdrawRequest& request) {
-  if (request.sample_names().empty() == request.batch_name().empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "expected either sample names or a batch name");
+  const bool concerns_samples = !request.sample_names().empty() || request.decides_info_keys();
+  if (concerns_samples != request.batch_name().empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected either sample names or a batch name, and INFO keys to keep only "
+                      "without a batch name");
   }
   proto::WithdrawResponse response =
       FIDELIS_TRY(request.batch_name().empty()
@@ -122,6 +210,9 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   response.add_batch_names(request.batch_name());
   const IndexedBatch& batch = *FIDELIS_TRY(stored.select_batches(response.batch_names())).front();
   FIDELIS_TRY(check_commit_sequence(batch, request));
+  if (has_withdrawn_batch(snapshot, request.batch_name())) {
+    FIDELIS_TRY(check_name_reuse(request, "batch", request.batch_name(), batch));
+  }
   response.set_sample_count(batch.sample_indexes.size());
   if (request.is_dry_run()) return response;
   Transaction transaction;
@@ -135,25 +226,18 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
     const proto::WithdrawRequest& request) {
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  const auto withdrawn_names = index->list_withdrawn_samples();
-  std::map<const IndexedBatch*, std::set<uint32_t>> samples;
-  for (const std::string& name : request.sample_names()) {
-    if (const std::optional<SampleLocation> location = index->find_sample(name)) {
-      FIDELIS_TRY(check_commit_sequence(*location->batch, request));
-      samples[location->batch].insert(location->sample_index);
-    } else if (!withdrawn_names.contains(name)) {
-      return index->describe_missing_sample(name);
-    }
-  }
+  FIDELIS_TRY(check_kept_keys(request, *snapshot));
+  const SamplesByAttempt samples = FIDELIS_TRY(locate_withdrawal(*snapshot, *index, request));
   // An event per batch keeps each within etcd's limits.
   proto::WithdrawResponse response;
   response.set_sequence(snapshot->get_last_sequence());
-  for (const auto& [batch, sample_indexes] : samples) {
-    response.add_batch_names(batch->record.batch_name());
-    response.set_sample_count(response.sample_count() + sample_indexes.size());
-    if (request.is_dry_run()) continue;
+  for (const Batch* batch : snapshot->list_committed_batches()) {
+    const auto entry = samples.find(batch->record.attempt_id());
+    if (entry == samples.end()) continue;
+    if (!apply_withdrawal(*batch, entry->second, request, response) || request.is_dry_run())
+      continue;
     FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) {
-      return append_withdrawal(current, batch->record.attempt_id(), sample_indexes);
+      return append_withdrawal(current, entry->first, entry->second, request);
     }));
   }
   return response;
@@ -161,15 +245,15 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
 
 Status DataManagementService::append_withdrawal(const CatalogSnapshot& snapshot,
                                                 uint64_t attempt_id,
-                                                std::set<uint32_t> sample_indexes) {
+                                                const std::set<uint32_t>& sample_indexes,
+                                                const proto::WithdrawRequest& request) {
   const Batch* batch = snapshot.find_batch(attempt_id);
   if (batch == nullptr || !batch->is_committed()) return {};
-  proto::BatchRecord record = batch->record;
-  for (const uint32_t index : record.withdrawn_sample_indexes()) sample_indexes.erase(index);
-  if (sample_indexes.empty()) return {};
-  record.mutable_withdrawn_sample_indexes()->Add(sample_indexes.begin(), sample_indexes.end());
+  proto::WithdrawResponse changes;
+  const auto record = apply_withdrawal(*batch, sample_indexes, request, changes);
+  if (!record) return {};
   Transaction transaction;
-  add_record_change(*batch, record, transaction);
+  add_record_change(*batch, *record, transaction);
   FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
   return {};
 }

@@ -22,7 +22,8 @@ class DataManagementService {
                                                  const proto::WithdrawRequest& request);
   Result<proto::WithdrawResponse> withdraw_samples(const proto::WithdrawRequest& request);
   Status append_withdrawal(const CatalogSnapshot& snapshot, uint64_t attempt_id,
-                           std::set<uint32_t> sample_indexes);
+                           const std::set<uint32_t>& sample_indexes,
+                           const proto::WithdrawRequest& request);
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;

@@ -24,8 +24,8 @@ struct OpenedIndex {
   std::shared_ptr<const SiteChunkReader> site;
 };
 
-/// The chunk's digest, the page index and the decoded columns.
-using SitePageKey = std::tuple<Digest, uint32_t, SiteColumnMask>;
+/// The chunk's digest, the page index, the decoded columns and the removed INFO keys.
+using SitePageKey = std::tuple<Digest, uint32_t, SiteColumnMask, std::vector<int32_t>>;
 
 /// What the scans of one client share. Every member is thread-safe.
 struct ScanResources {

@@ -23,9 +23,11 @@ Duration IngestAttempt::get_retry_timeout() const {
   return std::clamp(Clock::now() - start_time_, kMinRetryTimeout, kMaxRetryTimeout);
 }
 
-Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(const proto::Manifest& manifest) {
+Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(const proto::Manifest& manifest,
+                                                                bool allows_reused_names) {
   proto::BeginIngestRequest request;
   *request.mutable_manifest() = manifest;
+  request.set_allows_reused_names(allows_reused_names);
   FIDELIS_TRY(check_active());
   may_hold_reservation_ = true;
   auto response = session_.call_coordinator<proto::BeginIngestResponse>(request);

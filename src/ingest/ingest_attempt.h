@@ -23,7 +23,8 @@ class IngestAttempt {
   Duration get_retry_timeout() const;
 
   /// Reserves the names and keeps renewing them, unless a batch of this name is committed.
-  Result<proto::BeginIngestResponse> begin_attempt(const proto::Manifest& manifest);
+  Result<proto::BeginIngestResponse> begin_attempt(const proto::Manifest& manifest,
+                                                   bool allows_reused_names);
 
   /// Makes check_active() fail with `reason`, and frees the names unless the batch is committed.
   /// If no coordinator answers, the names are freed when the reservation expires.

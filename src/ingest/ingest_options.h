@@ -19,6 +19,8 @@ struct IngestOptions {
   /// then read sample-major chunks, and repair reads a whole stripe for one chunk. Use it for data
   /// that the codec cannot shrink; see journal/position-fields.md.
   std::optional<std::vector<std::string>> position_fields;
+  /// Accepts the names of samples that were withdrawn.
+  bool allows_reused_names = false;
 
   /// For each of the following, zero or empty selects the default; docs/ingest.md lists them.
   uint32_t samples_per_tile = 0;

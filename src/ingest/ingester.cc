@@ -37,7 +37,8 @@ class Ingester::Execution {
   Result<IngestStats> run_ingest() {
     reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *read_pool_));
     const proto::BeginIngestResponse cluster = FIDELIS_TRY(
-        attempt_.begin_attempt(describe_batch(*reader_, options_, attempt_.get_attempt_id())));
+        attempt_.begin_attempt(describe_batch(*reader_, options_, attempt_.get_attempt_id()),
+                               options_.allows_reused_names));
     hit_failpoint("ingest.reserved");
     adopt_store_keys(cluster, reader_->get_header());
     stats_.was_already_stored = !cluster.committed_content_digest().empty();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/withdrawal.h"
 #include "formats/vcf/output_header.h"
 #include "model/stripe_record.h"
 #include "operators/genotype_counts.h"
@@ -58,21 +59,27 @@ proto::EraseStripeRequest make_erasure_request(const Batch& batch, proto::Stripe
   const proto::CountKeys keys = find_count_keys(*batch.manifest);
   const bool has_count_key = std::max({keys.allele_count_key(), keys.allele_number_key(),
                                        keys.allele_frequency_key()}) != kNoKey;
+  const bool erases_info_keys =
+      std::cmp_less(stripe.erased_info_key_count(), batch.record.erased_info_keys_size());
 
   proto::EraseStripeRequest request;
+  for (const int32_t index : find_erased_key_indexes(*batch.manifest, batch.record)) {
+    request.add_erased_info_key_indexes(index);
+  }
   for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
     const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
     proto::SlotErasure erasure;
     erasure.set_slot_index(slot_index);
     if (slot.kind() == proto::SLOT_KIND_TILE) {
       add_tile_samples(*batch.manifest, slot.sample_group_index(), sample_indexes, erasure);
-    } else if (has_count_key) {
+    } else if (has_count_key || erases_info_keys) {
       add_site_regions(*batch.manifest, slot.site_group_index(), erasure);
     }
     if (!erasure.sample_indexes().empty() || !erasure.regions().empty()) {
       *request.add_slots() = std::move(erasure);
     }
   }
+  stripe.set_erased_info_key_count(batch.record.erased_info_keys_size());
   *request.mutable_stripe() = std::move(stripe);
   *request.mutable_count_keys() = keys;
   request.set_batch_name(batch.record.batch_name());

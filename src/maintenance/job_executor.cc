@@ -113,6 +113,7 @@ class JobExecution {
       hit_failpoint("erasure_before_publish");
     }
     stripe_.set_erased_sample_count(request.erased_sample_count());
+    stripe_.set_erased_info_key_count(request.stripe().erased_info_key_count());
   }
 
   /// The other slots keep their recorded locations, which may differ from the readable ones.

@@ -157,9 +157,12 @@ void Reconciler::apply_catalog_changes() {
   StripeTable& table = scheduler_.get_table();
   for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
     if (batch->is_removed()) collector_.add_removed_attempt(attempt_id);
-    table.update_batch(attempt_id, {.is_committed = batch->is_committed(),
-                                    .withdrawn_sample_count = static_cast<uint32_t>(
-                                        batch->record.withdrawn_sample_indexes_size())});
+    table.update_batch(
+        attempt_id,
+        {.is_committed = batch->is_committed(),
+         .withdrawn_sample_count =
+             static_cast<uint32_t>(batch->record.withdrawn_sample_indexes_size()),
+         .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size())});
   }
   visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
     if (after == nullptr) return table.remove_stripe(get_stripe_id(before->parse_stripe()));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/withdrawal.h"
+
 namespace fidelis {
 namespace {
 
@@ -169,10 +171,15 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
     status.set_is_complete(true);
     return status;
   }
+  std::set<std::string> undecided_keys;
   for (const Batch* batch : snapshot.list_committed_batches()) {
     status.set_withdrawn_sample_count(status.withdrawn_sample_count() +
                                       batch->record.withdrawn_sample_indexes_size());
+    const std::vector<std::string> keys = list_undecided_info_keys(*batch->manifest, batch->record);
+    if (!keys.empty()) status.add_undecided_batch_names(batch->record.batch_name());
+    undecided_keys.insert(keys.begin(), keys.end());
   }
+  status.mutable_undecided_info_keys()->Assign(undecided_keys.begin(), undecided_keys.end());
   status.set_pending_stripe_count(table.get_totals()[Total::kUnerasedStripeCount]);
   status.set_pending_deletion_count(table.get_totals()[Total::kReplacedCopyCount] +
                                     removed_chunk_count);

@@ -4,6 +4,7 @@
 
 #include "base/failpoint.h"
 #include "executor/chunk_recovery.h"
+#include "model/info_keys.h"
 #include "node/info_recount.h"
 #include "query/count/scan_counter.h"
 
@@ -102,8 +103,11 @@ class StripeErasure {
     if (request_.count_keys().genotype_field_id() >= 0) {
       FIDELIS_TRY(count_site_group(site_group_index, erasure, counts));
     }
+    const std::vector erased_key_indexes(request_.erased_info_key_indexes().begin(),
+                                         request_.erased_info_key_indexes().end());
     uint32_t first_site_index = 0;
     for (SiteBlock& page : pages) {
+      remove_info_keys(erased_key_indexes, page.info);
       recount_info(request_.count_keys(), counts, first_site_index, page);
       first_site_index += page.get_site_count();
     }

@@ -21,8 +21,8 @@ HEADER = """##fileformat=VCFv4.2
 #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t"""
 
 
-def fill_counts(text, path):
-    run_program("bcftools", "+fill-tags", "-o", path, "--", "-t", "AC,AN,AF", input=text)
+def fill_counts(text, path, tags="AC,AN,AF"):
+    run_program("bcftools", "+fill-tags", "-o", path, "--", "-t", tags, input=text)
     return path
 
 
@@ -71,11 +71,17 @@ def store(start_cluster):
 
 def test_remaining_bytes_do_not_depend_on_the_erased_cells(store, tmp_path):
     for name in ("a", "b"):
-        store.ingest_batch(name, *SMALL_TILES, write_batch(tmp_path, name), wait=True)
+        text = write_batch(tmp_path, name).read_text()
+        path = fill_counts(text, tmp_path / "annotated.vcf", "AC_Het")
+        store.ingest_batch(name, *SMALL_TILES, path, wait=True)
     first_payloads, second_payloads = read_data_payloads(store)
     assert first_payloads != second_payloads
 
     store.run_command("withdraw", "--yes", f"a{ERASED_INDEX}", f"b{ERASED_INDEX}")
+    store.wait_for_chunks()
+    first_payloads, second_payloads = read_data_payloads(store)
+    assert first_payloads != second_payloads, "AC_Het is stored until the decision"
+    store.run_command("withdraw", "--yes", "--keep-info", "MQ")
     store.wait_for_chunks()
     status = store.get_status()
     assert status["erasure"]["is_complete"]
@@ -99,7 +105,7 @@ def test_erasure_is_complete_only_after_a_machine_has_returned(store, tmp_path):
     old_files = set(list_chunk_files(store))
     store.kill_machines(store.get_machine_names()[-3:])
     store.run_command("withdraw", "--yes", "a0")
-    store.run_command("withdraw", "--yes", "a1", "a20")
+    store.run_command("withdraw", "--yes", "--keep-info", "MQ", "a1", "a20")
     store.run_command("withdraw", "--yes", "--batch", "b")
     store.wait_for_chunks()
     erasure = store.get_status()["erasure"]

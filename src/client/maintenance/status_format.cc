@@ -95,6 +95,14 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("  parity repaired", format_transfers(status.repair().repaired_parity()));
   append_line("  moved", format_transfers(status.repair().moved()));
   append_line("erasure", format_erasure(status.erasure()));
+  if (!status.erasure().undecided_batch_names().empty()) {
+    append_line(
+        "  INFO decision",
+        fmt::format(
+            "pending: {} of {} hidden but stored; run `fidelis withdraw --keep-info KEYS|none`",
+            fmt::join(status.erasure().undecided_info_keys(), ","),
+            fmt::join(status.erasure().undecided_batch_names(), ", ")));
+  }
   for (const std::string& attempt_id : status.erasure().unlisted_attempt_ids()) {
     append_line("  unlisted chunks", attempt_id + "-*.chunk, of an ingest that the catalog lost");
   }

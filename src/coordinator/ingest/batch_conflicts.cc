@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "catalog/withdrawal.h"
+
 namespace fidelis {
 namespace {
 
@@ -91,6 +93,19 @@ Status check_name(std::string_view kind, const std::string& name) {
                       "invalid {} name \"{}\": expected 1 to {} bytes without commas or control "
                       "characters",
                       kind, name.substr(0, kMaxNameBytes), kMaxNameBytes);
+  }
+  return {};
+}
+
+Status check_reused_names(const proto::Manifest& manifest, const CatalogSnapshot& snapshot) {
+  const WithdrawnNames withdrawn_names(snapshot);
+  for (const std::string& name : manifest.sample_names()) {
+    if (const Batch* batch = withdrawn_names.find_batch(name)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "sample \"{}\" was withdrawn from batch \"{}\"; remove it from the input, "
+                        "or pass --allow-reused-names to store it again",
+                        name, batch->record.batch_name());
+    }
   }
   return {};
 }

@@ -15,4 +15,7 @@ Status check_name(std::string_view kind, const std::string& name);
 Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnapshot& snapshot,
                              const MatrixIndex& index);
 
+/// Errors: kFailedPrecondition for the name of a withdrawn sample.
+Status check_reused_names(const proto::Manifest& manifest, const CatalogSnapshot& snapshot);
+
 }  // namespace fidelis

@@ -66,13 +66,14 @@ Result<proto::BeginIngestResponse> IngestService::begin_ingest(
   if (manifest.attempt_id() == 0) return make_error(ErrorCode::kInvalidArgument, "attempt_id=0");
   // An attempt that is refused after its record was created holds no name, and expires.
   return retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
-    return attempt_begin(snapshot, manifest, call);
+    return attempt_begin(snapshot, request, call);
   });
 }
 
-Result<proto::BeginIngestResponse> IngestService::attempt_begin(const CatalogSnapshot& snapshot,
-                                                                const proto::Manifest& manifest,
-                                                                const ServerCall& call) {
+Result<proto::BeginIngestResponse> IngestService::attempt_begin(
+    const CatalogSnapshot& snapshot, const proto::BeginIngestRequest& request,
+    const ServerCall& call) {
+  const proto::Manifest& manifest = request.manifest();
   proto::BeginIngestResponse response;
   const auto index = FIDELIS_TRY(indexes_.get_index(snapshot));
   const BatchSet& stored = *FIDELIS_TRY(index->get_batch_set(""));
@@ -86,6 +87,8 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(const CatalogSna
     return response;
   }
   FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
+  // The commit need not repeat this: a reserved name is in no batch, and cannot be withdrawn.
+  if (!request.allows_reused_names()) FIDELIS_TRY(check_reused_names(manifest, snapshot));
   if (Status capacity = placer_.check_ingest_capacity(); !capacity) {
     // This coordinator may be the only one that misses heartbeats, after a start, a pause or a
     // partition. A retryable error makes the client ask the others.

@@ -24,7 +24,7 @@ class IngestService {
   Result<proto::Empty> abort_ingest(const proto::AbortIngestRequest& request);
 
   Result<proto::BeginIngestResponse> attempt_begin(const CatalogSnapshot& snapshot,
-                                                   const proto::Manifest& manifest,
+                                                   const proto::BeginIngestRequest& request,
                                                    const ServerCall& call);
   Status reserve_names(const CatalogSnapshot& snapshot, const proto::Manifest& manifest,
                        const ServerCall& call);

@@ -45,7 +45,10 @@ class StripeAssessor {
     for (const ChunkCopy& copy : copies_) assess_copy(copy);
     result_.totals[Total::kDueTombstoneCount] = std::ssize(result_.tombstones);
     result_.totals[Total::kUnerasedStripeCount] =
-        stripe_.erased_sample_count() < batch.withdrawn_sample_count ? 1 : 0;
+        stripe_.erased_sample_count() < batch.withdrawn_sample_count ||
+                stripe_.erased_info_key_count() < batch.erased_info_key_count
+            ? 1
+            : 0;
     return std::move(result_);
   }
 

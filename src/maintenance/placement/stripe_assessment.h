@@ -73,6 +73,7 @@ struct ChunkNeed {
 struct BatchPolicy {
   bool is_committed = false;
   uint32_t withdrawn_sample_count = 0;
+  uint32_t erased_info_key_count = 0;
 
   bool operator==(const BatchPolicy&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "query/scan/pipeline/site_page_load.h"
 
+#include "model/info_keys.h"
+
 namespace fidelis {
 
 uint32_t SitePageLoad::count_selected_sites() const {
@@ -11,11 +13,14 @@ uint32_t SitePageLoad::count_selected_sites() const {
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
                       const SlotData& index_data, SiteColumnMask columns,
                       std::span<SitePageLoad* const> pages, double output_fraction) {
+  const auto& hidden_keys = sources->state->batch->manifest->hidden_info_key_indexes();
   std::vector<uint32_t> page_indexes;
   for (SitePageLoad* load : pages) {
     if (load->sites) continue;
+    load->hidden_key_indexes.assign(hidden_keys.begin(), hidden_keys.end());
     load->sites =
-        context.resources.site_pages.find_value({index_data.digest, load->page_index, columns})
+        context.resources.site_pages
+            .find_value({index_data.digest, load->page_index, columns, load->hidden_key_indexes})
             .value_or(nullptr);
     if (!load->sites) page_indexes.push_back(load->page_index);
   }
@@ -39,6 +44,7 @@ SitePageTask::SitePageTask(const SitePageLoad& load, SiteColumnMask page_columns
     : page_index(load.page_index),
       site_count(load.page.site_count),
       columns(page_columns),
+      hidden_key_indexes(load.hidden_key_indexes),
       sites(load.sites),
       data(load.sites ? nullptr : load.read->get_data()) {}
 
@@ -50,6 +56,7 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page() const {
     return make_error(ErrorCode::kCorruption, "page_index={} has site_count={}, expected {}",
                       page_index, decoded.get_site_count(), site_count);
   }
+  remove_info_keys(hidden_key_indexes, decoded.info);
   return std::make_shared<const SiteBlock>(std::move(decoded));
 }
 
@@ -57,8 +64,8 @@ void SitePageTask::cache_page(ScanResources& resources,
                               std::shared_ptr<const SiteBlock> decoded) const {
   if (!data || resources.options.site_cache_bytes == 0) return;
   const size_t size_bytes = decoded->get_memory_size();
-  resources.site_pages.insert_value({data->digest, page_index, columns}, std::move(decoded),
-                                    size_bytes);
+  resources.site_pages.insert_value({data->digest, page_index, columns, hidden_key_indexes},
+                                    std::move(decoded), size_bytes);
 }
 
 uint64_t SitePageTask::count_useful_bytes(const SitePageLoad& load) const {

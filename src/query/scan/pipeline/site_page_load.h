@@ -16,6 +16,8 @@ struct SitePageLoad {
   SitePage page;
   /// The selected sites, relative to the page.
   std::vector<SiteRange> ranges;
+  /// As Manifest.hidden_info_key_indexes; set by start_page_loads().
+  std::vector<int32_t> hidden_key_indexes;
   /// Set when the page is decoded already; otherwise `read` fetches it.
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<SlotRead> read;
@@ -43,6 +45,7 @@ struct SitePageTask {
   uint32_t page_index;
   uint32_t site_count;
   SiteColumnMask columns;
+  std::vector<int32_t> hidden_key_indexes;
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<const SlotData> data;
 };

@@ -1,0 +1,148 @@
+#include "catalog/withdrawal.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "base/byte_io.h"
+#include "base/digest.h"
+#include "base/text.h"
+#include "formats/vcf/output_header.h"
+#include "model/info_keys.h"
+
+namespace fidelis {
+namespace {
+
+bool contains_name(const auto& names, std::string_view name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
+std::vector<std::string> list_stored_optional_keys(const proto::Manifest& manifest,
+                                                   const proto::BatchRecord& record) {
+  std::vector<std::string> names;
+  for (const proto::KeyDefinition& key : manifest.info_keys()) {
+    if (!is_structural_info_key(key.name()) && !is_recomputed_info_key(key.name()) &&
+        !contains_name(record.erased_info_keys(), key.name())) {
+      names.push_back(key.name());
+    }
+  }
+  return names;
+}
+
+bool defines_info_key(const HeaderLine& line, const auto& names) {
+  return line.get_kind() == "INFO" && contains_name(names, line.find_attribute("ID"));
+}
+
+/// SAMPLE and PEDIGREE lines hold a name as a whole value or word. Other lines, such as a command
+/// line, may hold it inside a file name.
+bool names_sample(const HeaderLine& line, std::string_view name) {
+  const bool has_whole_names = line.get_kind() == "SAMPLE" || line.get_kind() == "PEDIGREE";
+  const std::string_view text = line.text;
+  const auto is_boundary = [&](size_t offset) {
+    if (offset >= text.size()) return true;
+    return has_whole_names ? std::string_view("=,;<>\" ").find(text[offset]) != text.npos
+                           : std::isalnum(static_cast<uint8_t>(text[offset])) == 0;
+  };
+  for (size_t offset = text.find(name, 1); offset != text.npos;
+       offset = text.find(name, offset + 1)) {
+    if (is_boundary(offset - 1) && is_boundary(offset + name.size())) return true;
+  }
+  return false;
+}
+
+bool names_withdrawn_sample(const HeaderLine& line, const proto::Manifest& manifest,
+                            const proto::BatchRecord& record) {
+  // Records cannot be read without these.
+  if (line.dictionary_index != kNoKey || line.get_kind() == "fileformat" ||
+      line.get_kind() == "ALT") {
+    return false;
+  }
+  return std::ranges::any_of(record.withdrawn_sample_indexes(), [&](uint32_t index) {
+    return names_sample(line, manifest.sample_names(static_cast<int>(index)));
+  });
+}
+
+uint64_t hash_sample_name(std::string_view name) {
+  const Digest digest = compute_digest(view_as_bytes(name));
+  return ByteReader(digest.bytes).read_fixed<uint64_t>();
+}
+
+}  // namespace
+
+std::vector<std::string> list_undecided_info_keys(const proto::Manifest& manifest,
+                                                  const proto::BatchRecord& record) {
+  if (std::cmp_equal(record.decided_withdrawal_count(), record.withdrawn_sample_indexes_size())) {
+    return {};
+  }
+  return list_stored_optional_keys(manifest, record);
+}
+
+std::vector<std::string> decide_info_keys(const proto::Manifest& manifest,
+                                          std::span<const std::string> kept_keys,
+                                          proto::BatchRecord& record) {
+  std::vector<std::string> names = list_stored_optional_keys(manifest, record);
+  std::erase_if(names, [&](const std::string& name) { return contains_name(kept_keys, name); });
+  record.mutable_erased_info_keys()->Add(names.begin(), names.end());
+  record.set_decided_withdrawal_count(record.withdrawn_sample_indexes_size());
+  return names;
+}
+
+std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
+                                             const proto::BatchRecord& record) {
+  std::vector<int32_t> indexes;
+  for (const HeaderLine& line : parse_header_lines(manifest.header_text())) {
+    if (defines_info_key(line, record.erased_info_keys())) indexes.push_back(line.dictionary_index);
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record) {
+  std::vector<std::string> hidden_keys = list_undecided_info_keys(manifest, record);
+  hidden_keys.insert(hidden_keys.end(), record.erased_info_keys().begin(),
+                     record.erased_info_keys().end());
+  proto::Manifest redacted = manifest;
+  redacted.clear_content_digest();
+  redacted.clear_info_keys();
+  for (const proto::KeyDefinition& key : manifest.info_keys()) {
+    if (!contains_name(hidden_keys, key.name())) *redacted.add_info_keys() = key;
+  }
+  redacted.clear_header_text();
+  for (const std::string_view text : split_text(manifest.header_text(), '\n')) {
+    for (const HeaderLine& line : parse_header_lines(text)) {
+      if (defines_info_key(line, hidden_keys)) {
+        redacted.add_hidden_info_key_indexes(line.dictionary_index);
+      } else if (!names_withdrawn_sample(line, manifest, record)) {
+        redacted.mutable_header_text()->append(text).push_back('\n');
+      }
+    }
+  }
+  std::ranges::sort(*redacted.mutable_hidden_info_key_indexes());
+  return redacted;
+}
+
+std::vector<uint64_t> hash_withdrawn_names(const Batch& batch) {
+  std::vector<uint64_t> hashes(batch.record.withdrawn_name_hashes().begin(),
+                               batch.record.withdrawn_name_hashes().end());
+  for (const uint32_t index : batch.record.withdrawn_sample_indexes()) {
+    hashes.push_back(hash_sample_name(batch.manifest->sample_names(static_cast<int>(index))));
+  }
+  return hashes;
+}
+
+WithdrawnNames::WithdrawnNames(const CatalogSnapshot& snapshot) {
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    for (const uint64_t hash : hash_withdrawn_names(*batch)) {
+      const Batch*& latest = batches_by_hash_[hash];
+      if (latest == nullptr || latest->record.commit_sequence() < batch->record.commit_sequence()) {
+        latest = batch.get();
+      }
+    }
+  }
+}
+
+const Batch* WithdrawnNames::find_batch(std::string_view sample_name) const {
+  const auto found = batches_by_hash_.find(hash_sample_name(sample_name));
+  return found == batches_by_hash_.end() ? nullptr : found->second;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "catalog/catalog_snapshot.h"
+
+/// What a withdrawal of samples means for their batch and for their names; no I/O.
+///
+/// An INFO key is optional unless it is structural or recomputed. Optional keys can reveal a
+/// withdrawn sample's calls, so each withdrawal hides them until an administrator decides which
+/// ones to keep. The decision erases the others.
+namespace fidelis {
+
+/// Returns the optional keys that are hidden and await a decision.
+std::vector<std::string> list_undecided_info_keys(const proto::Manifest& manifest,
+                                                  const proto::BatchRecord& record);
+
+/// Records the decision to erase the optional keys other than `kept_keys`, and returns those that
+/// no earlier decision has erased. `record` has a withdrawn sample.
+std::vector<std::string> decide_info_keys(const proto::Manifest& manifest,
+                                          std::span<const std::string> kept_keys,
+                                          proto::BatchRecord& record);
+
+/// Returns the ascending dictionary indexes of record.erased_info_keys().
+std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
+                                             const proto::BatchRecord& record);
+
+/// Returns the manifest that clients receive. It lacks the definitions of hidden and erased keys,
+/// and the header lines that name a withdrawn sample.
+proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record);
+
+/// Returns a hash of each name that was withdrawn from `batch`. The hashes outlive its manifest.
+std::vector<uint64_t> hash_withdrawn_names(const Batch& batch);
+
+/// The names that were withdrawn as samples, also from batches that were withdrawn later.
+class WithdrawnNames {
+ public:
+  /// `snapshot` must outlive the object.
+  explicit WithdrawnNames(const CatalogSnapshot& snapshot);
+
+  /// Returns the latest batch from which the sample was withdrawn, or null.
+  const Batch* find_batch(std::string_view sample_name) const;
+
+ private:
+  std::unordered_map<uint64_t, const Batch*> batches_by_hash_;
+};
+
+}  // namespace fidelis
