@@ -1,0 +1,46 @@
+"""Reads and signs a local cluster's certificates with the openssl program."""
+
+import secrets
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.commands import run_program
+
+
+def read_serial_number(certificate_path: Path) -> str:
+    output: str = run_program(
+        "openssl", "x509", "-noout", "-serial", "-in", certificate_path
+    ).stdout
+    return output.strip().removeprefix("serial=")
+
+
+def sign_again(cluster: Cluster, certificate_path: Path, authority: str, day_count: int) -> None:
+    """Replaces a certificate by one of `authority` that expires in `day_count` days."""
+    directory = cluster.directory / "ca" / authority
+    temporary_path = certificate_path.with_suffix(".tmp")
+    run_program(
+        *("openssl", "x509", "-in", certificate_path, "-out", temporary_path, "-days", day_count),
+        *("-CA", directory / "ca.crt", "-CAkey", directory / "ca.key"),
+        *("-set_serial", secrets.randbits(63)),
+    )
+    temporary_path.replace(certificate_path)
+
+
+def set_certificate_validity(cluster: Cluster, machine: str, day_count: int) -> None:
+    for name, authority in (("server", "cluster"), ("etcd", "etcd")):
+        path = cluster.directory / "config" / machine / f"{name}.crt"
+        if path.exists():
+            sign_again(cluster, path, authority, day_count)
+
+
+def expire_certificates(cluster: Cluster, machine: str) -> None:
+    """Makes the certificates of `machine` expire yesterday.
+
+    Its processes use them for their next connections. Restart them to end the open ones too.
+    """
+    set_certificate_validity(cluster, machine, -1)
+
+
+def renew_certificates(cluster: Cluster, machine: str) -> None:
+    """Undoes expire_certificates(), and needs no restart."""
+    set_certificate_validity(cluster, machine, 730)
