@@ -63,7 +63,12 @@ def start_scenario(has_private_network, start_cluster, tmp_path):
         )
         print(f"logs: {cluster.directory / 'logs'}")
         client = RecordingClient(
-            history, get_program_path(), cluster.config_path, INGEST_OPTIONS, cluster.environment
+            history,
+            get_program_path(),
+            cluster.config_path,
+            tmp_path / "users",
+            INGEST_OPTIONS,
+            cluster.environment,
         )
         workload = stack.enter_context(Workload(client, WorkloadOptions(**workload_options)))
         return Scenario(FaultyCluster(cluster, shims, packet_filter, SEED), workload)

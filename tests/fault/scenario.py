@@ -1,6 +1,8 @@
 """A faulty cluster with a recorded workload."""
 
 import copy
+import math
+import time
 from dataclasses import dataclass
 
 from faulty_cluster import FaultyCluster
@@ -23,6 +25,7 @@ class Scenario:
         self.cluster = self.faults.cluster
         self.client = self.workload.client
         self.history = self.client.history
+        self.last_check_time = -math.inf
 
     def count_operations(self, kind: str, *, only_succeeded: bool = False) -> int:
         return len(self.history.select_operations(kind, only_succeeded=only_succeeded))
@@ -45,9 +48,12 @@ class Scenario:
         self.cluster.wait_for_chunks(TIMEOUT_SECONDS)
 
     def assert_promises(self, *, is_finished: bool = False) -> None:
+        """Checks what ended since the last call, and with `is_finished` the whole history."""
+        min_end_time = -math.inf if is_finished else self.last_check_time
+        self.last_check_time = time.monotonic()
         # The clients may still be running.
-        history = History(self.history.matrix, copy.deepcopy(self.history.operations[:]))
-        violations = find_violations(history, is_finished=is_finished)
+        history = History(self.history.matrix, [*map(copy.copy, self.history.operations[:])])
+        violations = find_violations(history, is_finished=is_finished, min_end_time=min_end_time)
         assert not violations, format_violations(violations)
 
     def finish_run(self) -> None:

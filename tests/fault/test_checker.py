@@ -4,6 +4,7 @@ import dataclasses
 
 import pytest
 from history.checker import find_violations
+from history.count_model import RECORDED_COLUMNS
 from history.model import Matrix, compute_rows_digest, erase_cells, find_erased_rows
 from history.operations import History, Operation
 from remove_guards import GUARDS, REPOSITORY_DIRECTORY
@@ -102,6 +103,105 @@ def test_allowed_history_passes(operations):
 )
 def test_violation_is_reported(promise, operations):
     assert find_broken_promises(*operations) == {promise}
+
+
+def make_count(names, start_time, erased_names=(), **changes):
+    """Counts the rows of a scan, and so shares no code with the checker's tallies."""
+    count = Operation("count", start_time, start_time + 1, True)
+    for row in MATRIX.get_expected_rows(names, None):
+        _, position, _, _, *cells = row.split("\t")
+        dosages = [
+            cell[:3].count("1")
+            for name, cell in zip(names, cells, strict=True)
+            if cell[0] != "." and name not in erased_names
+        ]
+        unlisted_count, allele_number = cells.count("."), 2 * len(dosages)
+        frequency = "." if unlisted_count or not dosages else sum(dosages) / allele_number
+        count.count_rows.append(
+            f"{position} {sum(dosages)} {allele_number} {frequency} {dosages.count(1)} "
+            f"{dosages.count(2)} 0 {dosages.count(0)} "
+            f"{len(cells) - len(dosages) - unlisted_count} {unlisted_count}"
+        )
+    return dataclasses.replace(count, **changes)
+
+
+def change_count_column(column_name, value):
+    count = make_count(FIRST, 2)
+    columns = count.count_rows[-1].split()
+    columns[RECORDED_COLUMNS.index(column_name)] = value
+    count.count_rows[-1] = " ".join(columns)
+    return count
+
+
+def make_operation(kind, start_time, succeeded=True, **fields):
+    error = "" if succeeded else "exit_code=1"
+    return Operation(kind, start_time, start_time + 0.5, succeeded, error, **fields)
+
+
+def make_freeze(start_time, **fields):
+    return make_operation("create_freeze", start_time, freeze_name="v1", **fields)
+
+
+def make_listing(start_time, *batch_indexes):
+    batch_names = [MATRIX.get_batch_name(index) for index in batch_indexes]
+    return make_operation("list_freezes", start_time, listed_freezes={"v1": batch_names})
+
+
+FREEZE = make_freeze(1.2)
+REVOCATION = make_operation("revoke_user", 2, credential="ada/0")
+FIRST_ROWS = make_count(FIRST, 2).count_rows[:3]
+WARNING = {"has_withdrawal_warning": True}
+
+
+@pytest.mark.parametrize(
+    ("promise", "operations"),
+    [
+        (None, [ACKNOWLEDGED, make_count(FIRST, 2.5), make_count(FIRST + SECOND, 2.5)]),
+        (None, [ACKNOWLEDGED, make_count(SECOND[1:], 4, sample_names=SECOND[1:])]),
+        (None, [WITHDRAWAL, make_count(FIRST, 2.5), make_count(FIRST[1:], 2.5)]),
+        (None, [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[:1], **WARNING)]),
+        (None, [make_count(FIRST, 2, count_rows=FIRST_ROWS, succeeded=False)]),
+        (None, [FREEZE, ACKNOWLEDGED, make_count(FIRST, 4, freeze_name="v1")]),
+        ("count", [ACKNOWLEDGED, make_count(FIRST, 4)]),
+        ("count", [UNACKNOWLEDGED, make_count(FIRST + SECOND[:2], 4)]),
+        ("count", [UNACKNOWLEDGED, make_scan(FIRST + SECOND, 4), make_count(FIRST, 6)]),
+        ("count", [make_count(FIRST + SECOND, 2)]),
+        ("count", [make_count(FIRST[1:2], 2, sample_names=FIRST[2:])]),
+        ("count", [make_count(FIRST, 2, count_rows=FIRST_ROWS)]),
+        ("count", [make_count(FIRST, 2, count_rows=FIRST_ROWS[1:], succeeded=False)]),
+        ("count", [WITHDRAWAL, make_count(FIRST, 4)]),
+        ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[:1])]),
+        ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[1:2], **WARNING)]),
+        ("count", [FREEZE, ACKNOWLEDGED, make_count(FIRST + SECOND, 4, freeze_name="v1")]),
+        *(("count", [change_count_column(name, "7")]) for name in RECORDED_COLUMNS),
+        (None, [FREEZE, ACKNOWLEDGED, make_scan(FIRST, 4, freeze_name="v1"), make_listing(4, 0)]),
+        (None, [ACKNOWLEDGED, make_freeze(2.2), make_freeze(4), make_listing(5, 0, 1)]),
+        (None, [FREEZE, ACKNOWLEDGED, make_freeze(4, succeeded=False, must_succeed=False)]),
+        ("freeze", [FREEZE, ACKNOWLEDGED, make_scan(FIRST + SECOND, 4, freeze_name="v1")]),
+        ("freeze", [FREEZE, ACKNOWLEDGED, make_freeze(4)]),
+        ("freeze", [ACKNOWLEDGED, make_freeze(2.2), make_listing(4, 0), make_listing(5, 0, 1)]),
+        ("freeze", [ACKNOWLEDGED, make_freeze(4), make_listing(5, 0)]),
+        ("freeze", [FREEZE, make_listing(4, 1)]),
+        ("freeze", [FREEZE, make_operation("list_freezes", 4)]),
+        ("freeze", [make_listing(4, 0)]),
+        ("withdrawal", [FREEZE, WITHDRAWAL, make_scan(FIRST, 4, freeze_name="v1")]),
+        (None, [REVOCATION, make_scan(FIRST, 2.2, credential="ada/0")]),
+        (None, [REVOCATION, make_scan(FIRST, 4, credential="ada/1")]),
+        (None, [REVOCATION, make_operation("scan", 4, False, credential="ada/0")]),
+        ("revocation", [REVOCATION, make_scan(FIRST, 4, credential="ada/0")]),
+        ("revocation", [REVOCATION, make_scan(FIRST, 4, credential="ada/0", succeeded=False)]),
+        ("revocation", [REVOCATION, make_operation("call_node", 4, credential="ada/0")]),
+        ("P5", [REVOCATION, make_operation("scan", 4, False, credential="ada/1")]),
+        *(
+            ("P5", [make_operation(kind, 2, False, credential="ada/0")])
+            for kind in ("count", "create_freeze", "list_freezes", "add_user", "revoke_user")
+        ),
+    ],
+)
+def test_counts_freezes_and_users_are_checked(promise, operations):
+    history = History(MATRIX, [make_change("ingest", FIRST, 0), *operations])
+    promises = {violation.promise for violation in find_violations(history, is_finished=False)}
+    assert promises == ({promise} if promise else set())
 
 
 @pytest.mark.parametrize("guard_name", GUARDS)

@@ -102,7 +102,9 @@ def run_round(scenario):
 
 @pytest.mark.parametrize(("machine_count", "nodes_per_machine"), [(7, 2), (12, 1)])
 def test_random_faults(start_scenario, machine_count, nodes_per_machine):
-    scenario = start_scenario(machine_count, nodes_per_machine, withdraws_samples=True)
+    scenario = start_scenario(
+        machine_count, nodes_per_machine, withdraws_samples=True, runs_all_commands=True
+    )
     scenario.faults.generator.seed(f"{scenario.history.matrix.seed}/{machine_count}")
     for round_index in range(ROUND_COUNT):
         print(f"round {round_index}")

@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ingest-interval", type=float, default=2, metavar="SECONDS")
     parser.add_argument("--ingest-options", type=shlex.split, default=[])
     parser.add_argument("--withdraw", action="store_true", help="withdraw samples too")
+    parser.add_argument("--all-commands", action="store_true", help="add counts, freezes and users")
     parser.add_argument("--outage-file", type=Path)
     parser.add_argument("--wait-timeout", type=int, default=300, metavar="SECONDS")
     return parser.parse_args()
@@ -50,11 +51,15 @@ def track_outages(client: RecordingClient, outage_file: Path | None, seconds: fl
 def record_history(arguments: argparse.Namespace) -> str:
     """Writes the history file, and returns the error of the final `fidelis wait`, or ""."""
     history = History(Matrix(arguments.seed, arguments.samples_per_batch, arguments.sites))
-    client = RecordingClient(history, arguments.program, arguments.config, arguments.ingest_options)
+    credential_directory = arguments.history.with_suffix(".users")
+    client = RecordingClient(
+        history, arguments.program, arguments.config, credential_directory, arguments.ingest_options
+    )
     options = WorkloadOptions(
         scanner_count=arguments.scanners,
         ingest_interval_seconds=arguments.ingest_interval,
         withdraws_samples=arguments.withdraw,
+        runs_all_commands=arguments.all_commands,
     )
     try:
         with Workload(client, options) as workload:
@@ -66,8 +71,10 @@ def record_history(arguments: argparse.Namespace) -> str:
 
 
 def print_summary(history: History) -> None:
-    for kind in ("ingest", "withdraw", "scan"):
+    for kind in ("ingest", "withdraw", "scan", "count", "create_freeze", "add_user", "revoke_user"):
         operations = [item for item in history.select_operations(kind) if item.must_succeed]
+        # The scans of revoked users are expected to fail.
+        operations = [item for item in operations if kind != "scan" or not item.credential]
         durations = sorted(item.end_time - item.start_time for item in operations)
         if durations:
             print(

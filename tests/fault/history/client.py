@@ -1,6 +1,7 @@
 """Runs client commands and records them in a history."""
 
 import contextlib
+import json
 import signal
 import subprocess
 import time
@@ -9,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from history.count_model import select_recorded_columns
 from history.model import CONTIG, Region, compute_rows_digest, find_erased_rows, normalize_record
 from history.operations import History, Operation
 
@@ -23,15 +25,19 @@ class RecordingClient:
     history: History
     program: Path
     config_path: Path
+    # Receives a directory for each credential.
+    credential_directory: Path
     ingest_options: Sequence[str] = ()
     environment: Mapping[str, str] | None = None
     running_processes: set[subprocess.Popen[str]] = field(default_factory=set)
 
     def run_command(
-        self, *arguments: str, timeout: float, input_text: str = ""
+        self, *arguments: str, timeout: float, input_text: str = "", credential: str = ""
     ) -> tuple[int | None, str, str]:
         """Returns the exit code (None after `timeout`), stdout and stderr."""
-        command = [str(self.program), "--config", str(self.config_path), *arguments]
+        user_config_path = self.credential_directory / credential / "client.toml"
+        config_path = user_config_path if credential else self.config_path
+        command = [str(self.program), "--config", str(config_path), *arguments]
         pipes: dict[str, Any] = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
         with subprocess.Popen(command, env=self.environment, errors="replace", **pipes) as process:
             self.running_processes.add(process)
@@ -48,13 +54,9 @@ class RecordingClient:
         for process in self.running_processes.copy():
             process.kill()
 
-    def run_operation(
-        self, operation: Operation, *arguments: str, timeout: float, input_text: str = ""
-    ) -> str:
+    def run_operation(self, operation: Operation, *arguments: str, **options: Any) -> str:
         """Runs the command of `operation`, fills in its outcome, and returns its stdout."""
-        exit_code, output, errors = self.run_command(
-            *arguments, timeout=timeout, input_text=input_text
-        )
+        exit_code, output, errors = self.run_command(*arguments, **options)
         operation.end_time = time.monotonic()
         operation.succeeded = exit_code == 0
         operation.must_succeed &= exit_code != -signal.SIGKILL
@@ -62,49 +64,88 @@ class RecordingClient:
         operation.error = "" if operation.succeeded else f"exit_code={exit_code} {errors[:2000]}"
         return output
 
+    def run_change(self, operation: Operation, *arguments: str, input_text: str = "") -> Operation:
+        """Records `operation` first, because a read may see its effect before it returns."""
+        self.history.operations.append(operation)
+        self.run_operation(
+            operation, *arguments, timeout=CHANGE_TIMEOUT_SECONDS, input_text=input_text
+        )
+        return operation
+
+    def run_query(self, query: Operation, *arguments: str) -> list[str]:
+        """Adds the selection of `query` to `arguments`, and returns the lines of the output."""
+        if query.sample_names:
+            arguments += ("-s", ",".join(query.sample_names))
+        if query.region:
+            arguments += ("-r", f"{CONTIG}:{query.region[0]}-{query.region[1]}")
+        if query.freeze_name:
+            arguments += ("--freeze", query.freeze_name)
+        output = self.run_operation(
+            query, *arguments, timeout=SCAN_TIMEOUT_SECONDS, credential=query.credential
+        )
+        # The last element is empty, or a line that a failure cut short.
+        return [line for line in output.split("\n")[:-1] if not line.startswith("##")]
+
     def ingest_batch(self, batch_index: int) -> Operation:
         matrix = self.history.matrix
         vcf_text = matrix.format_batch(batch_index)
         operation = Operation("ingest", time.monotonic(), batch_index=batch_index)
         operation.sample_names = matrix.get_sample_names(batch_index)
-        self.history.operations.append(operation)
         arguments = ["--batch", matrix.get_batch_name(batch_index), *self.ingest_options, "-"]
-        self.run_operation(
-            operation, "ingest", *arguments, timeout=CHANGE_TIMEOUT_SECONDS, input_text=vcf_text
-        )
-        return operation
+        return self.run_change(operation, "ingest", *arguments, input_text=vcf_text)
 
     def withdraw_sample(self, name: str) -> Operation:
         operation = Operation("withdraw", time.monotonic(), sample_names=[name])
-        self.history.operations.append(operation)
-        self.run_operation(operation, "withdraw", "--yes", name, timeout=CHANGE_TIMEOUT_SECONDS)
-        return operation
+        return self.run_change(operation, "withdraw", "--yes", name)
+
+    def create_freeze(self, name: str, *, must_succeed: bool = True) -> Operation:
+        operation = Operation("create_freeze", time.monotonic(), freeze_name=name)
+        operation.must_succeed = must_succeed
+        return self.run_change(operation, "freeze", "create", name)
+
+    def add_user(self, credential: str) -> Operation:
+        operation = Operation("add_user", time.monotonic(), credential=credential)
+        options = ["--role=reader", f"--output-directory={self.credential_directory / credential}"]
+        return self.run_change(operation, "user", "add", credential.partition("/")[0], *options)
+
+    def revoke_user(self, credential: str) -> Operation:
+        operation = Operation("revoke_user", time.monotonic(), credential=credential)
+        return self.run_change(operation, "user", "revoke", credential.partition("/")[0])
 
     def scan_cells(
         self,
         sample_names: Sequence[str] = (),
         region: Region | None = None,
         layout: str = "auto",
-        *,
-        must_succeed: bool = True,
+        **fields: Any,
     ) -> Operation:
-        scan = Operation("scan", time.monotonic(), sample_names=list(sample_names), region=region)
-        scan.layout, scan.must_succeed = layout, must_succeed
-        arguments = ["view", "--threads=2", f"--layout={layout}"]
-        if sample_names:
-            arguments += ["-s", ",".join(sample_names)]
-        if region:
-            arguments += ["-r", f"{CONTIG}:{region[0]}-{region[1]}"]
-        output = self.run_operation(scan, *arguments, timeout=SCAN_TIMEOUT_SECONDS)
-
-        # The last element is empty, or a line that a failure cut short.
-        lines = [line for line in output.split("\n")[:-1] if not line.startswith("##")]
+        """`fields` are further fields of the Operation."""
+        scan = Operation("scan", time.monotonic(), region=region, layout=layout, **fields)
+        scan.sample_names = list(sample_names)
+        lines = self.run_query(scan, "view", "--threads=2", f"--layout={layout}")
         scan.returned_samples = lines[0].split("\t")[9:] if lines else []
         rows = [normalize_record(line) for line in lines[1:]]
         scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
         scan.erased_rows = find_erased_rows(scan.returned_samples, rows)
         self.history.operations.append(scan)
         return scan
+
+    def count_alleles(self, **fields: Any) -> Operation:
+        """`fields` are the fields of the Operation that select."""
+        count = Operation("count", time.monotonic(), **fields)
+        count.count_rows = select_recorded_columns(self.run_query(count, "count"))
+        self.history.operations.append(count)
+        return count
+
+    def list_freezes(self) -> Operation:
+        listing = Operation("list_freezes", time.monotonic())
+        output = self.run_operation(
+            listing, "freeze", "list", "--json", timeout=SCAN_TIMEOUT_SECONDS
+        )
+        if listing.succeeded:
+            listing.listed_freezes = {item["name"]: item["batches"] for item in json.loads(output)}
+        self.history.operations.append(listing)
+        return listing
 
     @contextlib.contextmanager
     def record_outage(self) -> Iterator[None]:

@@ -45,9 +45,11 @@ class Matrix:
             raise ValueError(f"sample={name} was never ingested")
         return int(match[1]), int(match[2])
 
-    def choose_region(self, generator: random.Random) -> Region:
+    def choose_region(self, generator: random.Random, max_site_count: int | None = None) -> Region:
+        """`max_site_count` is by default a quarter of the sites."""
         start = generator.randrange(1, self.site_count * POSITION_STEP)
-        return start, start + generator.randrange(self.site_count * POSITION_STEP // 4)
+        max_length = (max_site_count or self.site_count / 4) * POSITION_STEP
+        return start, start + generator.randrange(int(max_length))
 
     def format_batch(self, batch_index: int) -> str:
         lines = [VCF_HEADER + "\t".join(self.get_sample_names(batch_index))]

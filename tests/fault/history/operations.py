@@ -8,23 +8,40 @@ from typing import Literal, Self
 
 from history.model import Matrix, Region
 
+OperationKind = Literal[
+    "ingest",
+    "withdraw",
+    "create_freeze",
+    "add_user",
+    "revoke_user",
+    "scan",
+    "count",
+    "list_freezes",
+    # A read request straight to a node. Its start_time precedes the start of the node's process.
+    "call_node",
+    "outage",
+]
+
 
 @dataclass
 class Operation:
     """One client command, or a period in which the test has more than 3 machines down."""
 
-    kind: Literal["ingest", "withdraw", "scan", "outage"]
+    kind: OperationKind
     # Monotonic seconds.
     start_time: float
     end_time: float = math.inf
     succeeded: bool = False
     # Empty unless the command has failed.
     error: str = ""
-    # Ingest: the batch. Withdraw: the sample. Scan: the selection, empty for all samples.
+    # Ingest: the batch. Withdraw: the sample. Scan, count: the selection, empty for all samples.
     batch_index: int | None = None
     sample_names: list[str] = field(default_factory=list)
     region: Region | None = None
     layout: str = "auto"
+    freeze_name: str = ""
+    # "USER/KEY_INDEX": the certificate that is issued, revoked or used. Empty for the admin's.
+    credential: str = ""
     # Whether a failure breaks P5. A forced layout may be absent until repair has ended, and a
     # test may kill a client.
     must_succeed: bool = True
@@ -34,6 +51,10 @@ class Operation:
     rows_digest: str = ""
     has_withdrawal_warning: bool = False
     erased_rows: dict[str, list[int]] = field(default_factory=dict)
+    # The RECORDED_COLUMNS that a count wrote.
+    count_rows: list[str] = field(default_factory=list)
+    # The batch names of each freeze.
+    listed_freezes: dict[str, list[str]] = field(default_factory=dict)
 
     def overlaps(self, other: Self) -> bool:
         return self.start_time <= other.end_time and other.start_time <= self.end_time
@@ -41,7 +62,8 @@ class Operation:
     def format_summary(self) -> str:
         return (
             f"{self.kind} start_time={self.start_time:.3f} end_time={self.end_time:.3f} "
-            f"samples={self.sample_names[:2] or 'all'} region={self.region} layout={self.layout}"
+            f"samples={self.sample_names[:2] or 'all'} region={self.region} layout={self.layout} "
+            f"freeze={self.freeze_name or None} credential={self.credential or None}"
         )
 
 

@@ -1,15 +1,19 @@
-"""Concurrent ingests, scans and withdrawals."""
+"""Concurrent ingests, scans, counts, withdrawals, freezes and changes of users."""
 
+import itertools
 import random
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from typing import Self
 
 from history.client import RecordingClient
+from history.users import cycle_users
 
 RETRY_INTERVAL_SECONDS = 0.3
+# The history holds every row of a count.
+MAX_COUNT_SITE_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -20,6 +24,8 @@ class WorkloadOptions:
     ingest_interval_seconds: float = 1.0
     # Whether the first sample of every other batch is withdrawn.
     withdraws_samples: bool = False
+    # Whether further clients count alleles, create and read freezes, and add and revoke users.
+    runs_all_commands: bool = False
 
 
 class Workload:
@@ -31,8 +37,10 @@ class Workload:
         self.matrix = client.history.matrix
         # Batches from 0 to this count are acknowledged, in order.
         self.batch_count = 0
+        # The acknowledged ones.
+        self.freeze_names: list[str] = []
         self.stop_event = threading.Event()
-        self.executor = ThreadPoolExecutor(options.scanner_count + 2)
+        self.executor = ThreadPoolExecutor(options.scanner_count + 5)
         self.futures: list[Future[None]] = []
 
     def __enter__(self) -> Self:
@@ -46,12 +54,18 @@ class Workload:
             self.futures.append(self.executor.submit(self.run_scanner, generator))
         if self.options.withdraws_samples:
             self.futures.append(self.executor.submit(self.run_withdrawer))
+        if self.options.runs_all_commands:
+            for run_client in (self.run_count_client, self.run_freeze_client, self.run_user_client):
+                generator = random.Random(f"{self.matrix.seed}/{run_client.__name__}")
+                self.futures.append(self.executor.submit(run_client, generator))
         return self
 
     def __exit__(self, *_: object) -> None:
         """Kills what still runs, so that a failed run ends at once."""
         self.stop_event.set()
         self.client.kill_commands()
+        while wait(self.futures, RETRY_INTERVAL_SECONDS).not_done:
+            self.client.kill_commands()
         self.stop_clients()
 
     def stop_clients(self) -> None:
@@ -103,6 +117,46 @@ class Workload:
             return scan.succeeded
 
         self.repeat_until_stopped(self.options.scan_interval_seconds, scan_once)
+
+    def run_count_client(self, generator: random.Random) -> None:
+        def count_once() -> bool:
+            region = self.matrix.choose_region(generator, MAX_COUNT_SITE_COUNT)
+            names, freeze_name = [], ""
+            selection = generator.choice(["all", "all", "samples", "freeze"])
+            if selection == "samples":
+                for batch_index in {self.batch_count - 1, generator.randrange(self.batch_count)}:
+                    names.append(generator.choice(self.matrix.get_sample_names(batch_index)[1:]))
+            elif selection == "freeze" and self.freeze_names:
+                freeze_name = generator.choice(self.freeze_names)
+            return self.client.count_alleles(
+                sample_names=names, region=region, freeze_name=freeze_name
+            ).succeeded
+
+        self.repeat_until_stopped(3 * self.options.scan_interval_seconds, count_once)
+
+    def run_freeze_client(self, generator: random.Random) -> None:
+        # A creation that failed may have taken effect, so each attempt has a new name.
+        names = (f"freeze{self.matrix.seed}-{index}" for index in itertools.count())
+
+        def create_and_read_freezes() -> bool:
+            creation = self.client.create_freeze(next(names))
+            if not creation.succeeded:
+                return False
+            self.freeze_names.append(creation.freeze_name)
+            earlier_name = generator.choice(self.freeze_names)
+            self.client.list_freezes()
+            # It must be refused unless the store still has the same batches.
+            self.client.create_freeze(earlier_name, must_succeed=False)
+            for name in (creation.freeze_name, earlier_name):
+                region = self.matrix.choose_region(generator)
+                self.client.scan_cells(region=region, freeze_name=name)
+            return True
+
+        self.repeat_until_stopped(2 * self.options.ingest_interval_seconds, create_and_read_freezes)
+
+    def run_user_client(self, generator: random.Random) -> None:
+        steps = cycle_users(self.client, generator)
+        self.repeat_until_stopped(self.options.ingest_interval_seconds, lambda: next(steps))
 
     def scan_whole_matrix(self, wait_timeout_seconds: int) -> str:
         """Waits for repair and scans both layouts. Returns the error of `wait`, or ""."""
