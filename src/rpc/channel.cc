@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/byte_io.h"
+#include "rpc/wire_version.h"
 
 namespace fidelis {
 namespace {
@@ -118,6 +119,7 @@ Status Channel::advance_handshake() {
   const int result = SSL_do_handshake(connection_.get());
   if (result != 1) return handle_ssl_result(result);
   FIDELIS_TRY(listener_->handle_handshake(FIDELIS_TRY(get_peer_identity(*connection_))));
+  if (SSL_is_server(connection_.get()) == 0) FIDELIS_TRY(check_server_wire_version(*connection_));
   is_established_ = true;
   return {};
 }

@@ -23,7 +23,9 @@ Status check_sizes(size_t message_size, size_t attachment_size) {
 }
 
 Status check_header(const FrameHeader& header) {
-  if (header.magic != FrameHeader::kMagic || header.version != FrameHeader::kVersion ||
+  // A request of another version is parsed, so that the server can answer it with the reason.
+  if (header.magic != FrameHeader::kMagic ||
+      (header.version != FrameHeader::kVersion && header.kind != FrameKind::kRequest) ||
       header.kind < FrameKind::kRequest || header.kind > FrameKind::kKeepalive) {
     return make_error(ErrorCode::kUnsupported, "unknown frame: magic={:#06x} version={} kind={}",
                       header.magic, header.version, static_cast<int>(header.kind));
@@ -80,9 +82,10 @@ Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
   return attachment;
 }
 
-EncodedFrame encode_error_frame(uint64_t call_id, const Error& error) {
+EncodedFrame encode_error_frame(uint64_t call_id, const Error& error, uint8_t wire_version) {
   const std::string_view text = std::string_view(error.message).substr(0, kMaxMessageBytes);
-  return {allocate_frame({.kind = FrameKind::kError,
+  return {allocate_frame({.version = wire_version,
+                          .kind = FrameKind::kError,
                           .error_code = static_cast<uint8_t>(error.code),
                           .message_size = static_cast<uint32_t>(text.size()),
                           .call_id = call_id},

@@ -13,7 +13,7 @@ enum class FrameKind : uint8_t { kRequest = 1, kResponse, kError, kCancel, kKeep
 
 struct FrameHeader {
   static constexpr uint16_t kMagic = 0x4446;
-  static constexpr uint8_t kVersion = 1;
+  static constexpr uint8_t kVersion = 2;
 
   uint16_t magic = kMagic;
   uint8_t version = kVersion;
@@ -45,7 +45,9 @@ using EncodedFrame = std::vector<Buffer>;
 Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
                                           const google::protobuf::MessageLite& message,
                                           Attachment attachment);
-EncodedFrame encode_error_frame(uint64_t call_id, const Error& error);
+/// The header and the error frame are the same in every `wire_version`.
+EncodedFrame encode_error_frame(uint64_t call_id, const Error& error,
+                                uint8_t wire_version = FrameHeader::kVersion);
 EncodedFrame encode_empty_frame(FrameKind kind, uint64_t call_id);
 
 /// Parses a byte stream that the caller reads directly into the frames' own buffers.

@@ -2,6 +2,9 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/log.h"
+#include "rpc/wire_version.h"
+
 namespace fidelis {
 namespace {
 
@@ -100,6 +103,16 @@ void ServerConnection::handle_frame(Frame frame) {
   }
   if (frame.header.kind != FrameKind::kRequest || existing != open_calls_.end()) {
     return close_connection({ErrorCode::kInvalidArgument, "unexpected frame"});
+  }
+  if (const Status status = check_client_wire_version(frame.header.version); !status) {
+    // A node of another version repeats its heartbeat, and does not log the answer.
+    static std::atomic<TimePoint> next_log_time;
+    if (Clock::now() >= next_log_time.load()) {
+      next_log_time = Clock::now() + 10s;
+      log_warning("refusing peer={}: {}", peer_->name, status.get_error().message);
+    }
+    return channel_->send_frame(
+        encode_error_frame(call_id, status.get_error(), frame.header.version));
   }
   const auto method = authorize_method(frame.get_method());
   if (!method) return channel_->send_frame(encode_error_frame(call_id, method.get_error()));

@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "rpc/crypto_library.h"
+#include "rpc/wire_version.h"
 
 namespace fidelis {
 namespace {
@@ -22,6 +23,7 @@ void configure_protocol(SSL_CTX* context) {
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadBufferBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  configure_wire_version(*context);
 }
 
 /// OpenSSL parses a certificate's extensions on first use, which would be inside concurrent

@@ -13,6 +13,7 @@ from harness.deployment import read_server_config
 
 FRAME_HEADER = struct.Struct("<2sBBBBxxIIQ")
 REQUEST_KIND, KEEPALIVE_KIND = 1, 5
+WIRE_VERSION = 2
 
 
 @contextlib.contextmanager
@@ -22,6 +23,7 @@ def open_connection(
     """`credentials` is a path without its .crt or .key suffix."""
     context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
     context.check_hostname = False
+    context.set_alpn_protocols([f"fidelis/{WIRE_VERSION}"])
     if credentials:
         context.load_cert_chain(f"{credentials}.crt", f"{credentials}.key")
     host, _, port = read_server_config(cluster, machine, server)["listen_address"].partition(":")
@@ -40,7 +42,9 @@ def encode_message(proto_name: str, method: str, text: str) -> bytes:
 
 def send_request(connection: ssl.SSLSocket, method: str, message: bytes) -> None:
     name = f"fidelis.proto.{method}".encode()
-    header = FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(name), len(message), 0, 1)
+    # A server of wire version 1 selects no protocol.
+    version = WIRE_VERSION if connection.selected_alpn_protocol() else 1
+    header = FRAME_HEADER.pack(b"FD", version, REQUEST_KIND, 0, len(name), len(message), 0, 1)
     connection.sendall(header + name + message)
 
 

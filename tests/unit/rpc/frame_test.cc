@@ -42,9 +42,9 @@ TEST(Frame, HeaderPastALimitIsRefusedBeforeItsBody) {
       parse_header({.kind = FrameKind::kRequest, .attachment_size = kMaxAttachmentBytes + 1}));
 }
 
-TEST(Frame, UnknownVersionIsRefused) {
+TEST(Frame, ResponseOfAnotherVersionIsRefused) {
   EXPECT_TRUE(
-      parse_header({.version = 2, .kind = FrameKind::kRequest}).has_code(ErrorCode::kUnsupported));
+      parse_header({.version = 1, .kind = FrameKind::kResponse}).has_code(ErrorCode::kUnsupported));
 }
 
 }  // namespace
