@@ -7,6 +7,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/manifest_encoding.h"
 #include "catalog/node_calls.h"
+#include "catalog/node_list.h"
 #include "catalog/stripe_recovery.h"
 #include "model/stripe_record.h"
 
@@ -39,9 +40,9 @@ class CatalogRecovery {
         Transaction()
             .require_revision(kHeadKey, snapshot_.get_mod_revision(kHeadKey))
             .put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
-    for (const proto::HeartbeatRequest& node : survey_.get_nodes()) {
-      FIDELIS_TRY(
-          put_value(make_node_key(node.node_id()), make_node_record(node).SerializeAsString()));
+    for (const auto& [node_id, node] :
+         recover_node_list(context_.session.get_rpc_client(), survey_.get_nodes())) {
+      FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
     for (const auto& [key, value] : values_) {
       FIDELIS_TRY(restore_value(key, value));

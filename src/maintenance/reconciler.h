@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "catalog/node_list.h"
 #include "maintenance/attempt_collector.h"
 #include "maintenance/grace_suspension.h"
 #include "maintenance/job_executor.h"
@@ -59,6 +60,7 @@ class Reconciler {
   int64_t withdrawal_revision_ = 0;
   TimePoint erasure_start_time_;
 
+  NodeListWriter node_list_writer_;
   CallGroup job_calls_;
   MemoryBudget write_budget_;
   ThreadPool job_pool_;
