@@ -18,10 +18,15 @@ def sign_again(cluster: Cluster, certificate_path: Path, authority: str, day_cou
     """Replaces a certificate by one of `authority` that expires in `day_count` days."""
     directory = cluster.directory / "ca" / authority
     temporary_path = certificate_path.with_suffix(".tmp")
+    request = run_program(
+        *("openssl", "x509", "-x509toreq", "-copy_extensions=copy", "-in", certificate_path),
+        *("-key", certificate_path.with_suffix(".key")),
+    ).stdout
     run_program(
-        *("openssl", "x509", "-in", certificate_path, "-out", temporary_path, "-days", day_count),
+        *("openssl", "x509", "-req", "-copy_extensions=copy", "-out", temporary_path),
         *("-CA", directory / "ca.crt", "-CAkey", directory / "ca.key"),
-        *("-set_serial", secrets.randbits(63)),
+        *("-set_serial", secrets.randbits(63), "-days", day_count),
+        input=request,
     )
     temporary_path.replace(certificate_path)
 
