@@ -49,7 +49,12 @@ def open_connection(config_path: str, thread_count: int, /) -> Connection: ...
 def open_cursor(connection: Connection, query: Query, /) -> Cursor: ...
 def split_name_list(text: str, /) -> list[str]: ...
 def ingest_batch(
-    connection: Connection, batch_name: str, paths: list[str], position_fields: list[str] | None, /
+    connection: Connection,
+    batch_name: str,
+    paths: list[str],
+    position_fields: list[str] | None,
+    allows_reused_names: bool,
+    /,
 ) -> tuple[int, int, bool]: ...
 def list_samples(
     connection: Connection, batch_names: list[str], freeze_name: str, /
@@ -60,8 +65,14 @@ def list_batches(
 def create_freeze(connection: Connection, name: str, /) -> tuple[str, list[str], int]: ...
 def list_freezes(connection: Connection, /) -> list[tuple[str, list[str], int]]: ...
 def withdraw_data(
-    connection: Connection, sample_names: list[str], batch_name: str, is_dry_run: bool, /
-) -> tuple[int, list[str]]: ...
+    connection: Connection,
+    sample_names: list[str],
+    batch_name: str,
+    is_dry_run: bool,
+    kept_info_keys: list[str] | None,
+    allows_reused_names: bool,
+    /,
+) -> tuple[int, list[str], list[str], list[str]]: ...
 def import_genes(connection: Connection, path: str, /) -> int: ...
 def count_alleles(
     connection: Connection,

@@ -129,13 +129,16 @@ class Client:
         paths: FilePath | Iterable[FilePath],
         *,
         position_fields: Names | None = None,
+        allow_reused_names: bool = False,
     ) -> IngestResult:
         """Stores VCF or BCF files as one batch. The return is the acknowledgment."""
         files = [paths] if isinstance(paths, str | os.PathLike) else paths
         file_names = [os.fspath(path) for path in files]
         fields = convert_names(position_fields)
         return IngestResult(
-            *_native.ingest_batch(self._get_connection(), batch, file_names, fields)
+            *_native.ingest_batch(
+                self._get_connection(), batch, file_names, fields, allow_reused_names
+            )
         )
 
     def create_freeze(self, name: str) -> Freeze:
@@ -150,13 +153,26 @@ class Client:
         return _native.import_genes(self._get_connection(), os.fspath(path))
 
     def withdraw(
-        self, samples: Names | None = None, *, batch: str | None = None, confirm: bool
+        self,
+        samples: Names | None = None,
+        *,
+        batch: str | None = None,
+        keep_info: Names | None = None,
+        allow_reused_names: bool = False,
+        confirm: bool,
     ) -> Withdrawal:
-        """Removes samples or a batch for good. `confirm=False` only reports what that would be."""
+        """Removes samples or a batch for good. `confirm=False` only reports what that would be.
+
+        `keep_info` names the hidden INFO keys to return again, and erases the others. An empty
+        list erases all of them.
+        """
         sample_names = convert_names(samples) or []
+        kept_keys = [] if keep_info == "none" else convert_names(keep_info)
         connection = self._get_connection()
         return Withdrawal(
-            *_native.withdraw_data(connection, sample_names, batch or "", not confirm)
+            *_native.withdraw_data(
+                connection, sample_names, batch or "", not confirm, kept_keys, allow_reused_names
+            )
         )
 
     def _get_connection(self) -> _native.Connection:

@@ -1,7 +1,7 @@
 """The values that the client returns."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 from numpy.typing import NDArray
@@ -64,3 +64,6 @@ class IngestResult:
 class Withdrawal:
     sample_count: int
     batch_names: list[str]
+    erased_info_keys: list[str] = field(default_factory=list)
+    # Hidden but still stored, until a call with `keep_info` decides.
+    undecided_info_keys: list[str] = field(default_factory=list)

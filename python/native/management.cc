@@ -18,11 +18,13 @@ namespace nb = nanobind;
 using Names = std::vector<std::string>;
 
 nb::tuple run_ingest(const Connection& connection, const std::string& batch_name,
-                     const Names& paths, const std::optional<Names>& position_fields) {
+                     const Names& paths, const std::optional<Names>& position_fields,
+                     bool allows_reused_names) {
   const auto ingester = std::make_shared<Ingester>(
       connection.session, IngestOptions{.batch_name = batch_name,
                                         .paths = paths,
                                         .position_fields = position_fields,
+                                        .allows_reused_names = allows_reused_names,
                                         .thread_count = connection.pool->get_max_thread_count()});
   const IngestStats stats =
       call_blocking([=] { return ingester->ingest_batch(); }, [=] { ingester->cancel_ingest(); });
@@ -62,10 +64,15 @@ nb::list fetch_freezes(const Connection& connection) {
 }
 
 nb::tuple request_withdrawal(const Connection& connection, const Names& sample_names,
-                             const std::string& batch_name, bool is_dry_run) {
-  const proto::WithdrawResponse response = call_blocking(
-      [=] { return withdraw_data(*connection.session, {sample_names, batch_name, is_dry_run}); });
-  return nb::make_tuple(response.sample_count(), convert_texts(response.batch_names()));
+                             const std::string& batch_name, bool is_dry_run,
+                             const std::optional<Names>& kept_info_keys, bool allows_reused_names) {
+  const Withdrawal withdrawal{sample_names, batch_name, is_dry_run, kept_info_keys,
+                              allows_reused_names};
+  const proto::WithdrawResponse response =
+      call_blocking([=] { return withdraw_data(*connection.session, withdrawal); });
+  return nb::make_tuple(response.sample_count(), convert_texts(response.batch_names()),
+                        convert_texts(response.erased_info_keys()),
+                        convert_texts(response.undecided_info_keys()));
 }
 
 size_t run_gene_import(const Connection& connection, const std::string& path) {
@@ -75,12 +82,14 @@ size_t run_gene_import(const Connection& connection, const std::string& path) {
 }  // namespace
 
 void bind_management(nb::module_& module) {
-  module.def("ingest_batch", run_ingest, nb::arg(), nb::arg(), nb::arg(), nb::arg().none());
+  module.def("ingest_batch", run_ingest, nb::arg(), nb::arg(), nb::arg(), nb::arg().none(),
+             nb::arg());
   module.def("list_samples", fetch_samples);
   module.def("list_batches", fetch_batches);
   module.def("create_freeze", request_freeze);
   module.def("list_freezes", fetch_freezes);
-  module.def("withdraw_data", request_withdrawal);
+  module.def("withdraw_data", request_withdrawal, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
+             nb::arg().none(), nb::arg());
   module.def("import_genes", run_gene_import);
 }
 
