@@ -76,15 +76,32 @@ Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
 
 Result<proto::Empty> put_record(const NodeContext& context, const proto::PutRecordRequest& request,
                                 const ServerCall& call) {
-  FIDELIS_TRY(context.store.record_write_status(
-      context.records.put_record(request.name(), call.get_attachment().get_span())));
+  Status status = context.records.put_record(request.name(), call.get_attachment().get_span(),
+                                             request.epoch_number());
+  if (status.has_code(ErrorCode::kConflict)) return status.get_error();
+  FIDELIS_TRY(context.store.record_write_status(std::move(status)));
   return proto::Empty();
+}
+
+Result<proto::Empty> claim_epoch(const NodeContext& context,
+                                 const proto::ClaimEpochRequest& request, const ServerCall&) {
+  FIDELIS_TRY(context.records.claim_epoch(request.epoch_number()));
+  return proto::Empty();
+}
+
+proto::GetFenceResponse describe_fence(const RecordStore& records) {
+  const EpochFence fence = records.get_fence();
+  proto::GetFenceResponse response;
+  response.set_epoch_number(fence.epoch_number);
+  response.set_is_open(fence.is_open);
+  return response;
 }
 
 Result<proto::ListRecordsResponse> list_records(const NodeContext& context,
                                                 const proto::ListRecordsRequest&,
                                                 const ServerCall&) {
   proto::ListRecordsResponse response;
+  *response.mutable_fence() = describe_fence(context.records);
   for (const std::string& name : FIDELIS_TRY(context.records.list_records())) {
     response.add_names(name);
   }
@@ -149,6 +166,12 @@ void add_inventory_methods(const NodeContext& context) {
                                              std::bind_front(scrub_node, context));
   server.add_method<proto::PutRecordRequest>(Access::kServerOnly, pool,
                                              std::bind_front(put_record, context));
+  server.add_method<proto::ClaimEpochRequest>(Access::kServerOnly, pool,
+                                              std::bind_front(claim_epoch, context));
+  server.add_async_method<proto::GetFenceRequest>(
+      Access::kServerOnly, [&records = context.records](const auto&, const auto& call) {
+        call->send_response(describe_fence(records));
+      });
   server.add_method<proto::ListRecordsRequest>(Access::kAdminOrServer, pool,
                                                std::bind_front(list_records, context));
   server.add_async_method<proto::GetRecordRequest>(Access::kAdminOrServer,

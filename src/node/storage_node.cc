@@ -37,7 +37,7 @@ StorageNode::StorageNode(NodeConfig config, DataDirectory directory)
     : config_(std::move(config)),
       directory_(std::move(directory)),
       incarnation_id_(generate_random_id()),
-      records_(config_.data_directory / "records"),
+      records_(config_.data_directory / "records", config_.cluster_id),
       control_pool_(kControlThreadCount),
       build_pool_(static_cast<unsigned>(config_.build_thread_count)),
       verify_pool_(kVerifyThreadCount),
@@ -55,7 +55,7 @@ Status StorageNode::start_components() {
   const TlsFiles& tls = config_.session.tls;
   store_ = FIDELIS_TRY(ChunkStore::open_store(config_.data_directory, config_.store));
   // A listed record counts as a copy, and a node's start makes the leader top the copies up.
-  FIDELIS_TRY(records_.remove_corrupt_records());
+  FIDELIS_TRY(records_.load_records());
   session_ = FIDELIS_TRY(Session::create_session(config_.session));
   server_ = FIDELIS_TRY(RpcServer::create_server(
       {config_.listen_address, tls, static_cast<unsigned>(config_.io_thread_count)}));

@@ -11,12 +11,117 @@ namespace {
 
 constexpr std::string_view kExtension = ".record";
 constexpr size_t kMaxNameLength = 200;
+const std::string kFenceName = "epoch";
 
-uint32_t compute_record_checksum(const std::string& name, ByteSpan content) {
-  return compute_crc32c(content, compute_crc32c(view_as_bytes(name)));
+/// An empty `cluster_id` gives the checksum of release 0.1.0.
+uint32_t compute_record_checksum(const std::string& cluster_id, const std::string& name,
+                                 ByteSpan content) {
+  return compute_crc32c(content, compute_crc32c(view_as_bytes(cluster_id + name)));
 }
 
 }  // namespace
+
+Status RecordStore::load_records() {
+  if (const Status status = migrate_records(); !status) {
+    log_warning("cannot migrate the records yet: {}", status.get_error().message);
+  }
+  FIDELIS_TRY(remove_corrupt_records());
+  if (const Result<Buffer> content = get_record(kFenceName)) {
+    ByteReader reader(content->get_span());
+    const std::scoped_lock lock(write_mutex_, mutex_);
+    fence_ = stored_fence_ = {reader.read_fixed<uint32_t>(), reader.read_fixed<uint8_t>() != 0};
+  }
+  return {};
+}
+
+Status RecordStore::migrate_records() {
+  const std::filesystem::path marker_path = directory_.string() + ".migrated";
+  if (std::error_code error; std::filesystem::exists(marker_path, error)) return {};
+  accepts_former_checksums_ = true;
+  const std::lock_guard lock(write_mutex_);
+  for (const std::string& name : FIDELIS_TRY(list_files())) {
+    if (const Result<Buffer> content = read_record(name)) {
+      FIDELIS_TRY(write_record(name, content->get_span()));
+    }
+  }
+  accepts_former_checksums_ = false;
+  return write_file_atomically(marker_path, "");
+}
+
+Status RecordStore::put_record(const std::string& name, ByteSpan content, uint32_t epoch_number) {
+  const std::lock_guard lock(write_mutex_);
+  FIDELIS_TRY(raise_fence(apply_record_write(get_fence(), epoch_number), epoch_number));
+  return write_record(name, content);
+}
+
+Result<Buffer> RecordStore::get_record(const std::string& name) const {
+  Result<Buffer> content = read_record(name);
+  const std::lock_guard lock(mutex_);
+  if (content) {
+    verified_names_.insert(name);
+  } else {
+    verified_names_.erase(name);
+  }
+  return content;
+}
+
+Result<std::vector<std::string>> RecordStore::list_records() const {
+  const auto is_verified = [this](const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    return verified_names_.contains(name);
+  };
+  std::vector<std::string> names;
+  for (std::string& name : FIDELIS_TRY(list_files())) {
+    if (!is_verified(name)) {
+      Result<Buffer> content = get_record(name);
+      if (content.has_code(ErrorCode::kCorruption)) continue;
+      FIDELIS_TRY(content);
+    }
+    names.push_back(std::move(name));
+  }
+  return names;
+}
+
+Status RecordStore::remove_corrupt_records() {
+  for (const std::string& name : FIDELIS_TRY(list_files())) {
+    const std::lock_guard lock(write_mutex_);
+    const Result<Buffer> content = get_record(name);
+    if (!content.has_code(ErrorCode::kCorruption)) continue;
+    log_error("removing a corrupt record: {}", content.get_error().message);
+    if (name == kFenceName) stored_fence_ = {};
+    FIDELIS_TRY(remove_file(FIDELIS_TRY(get_record_path(name))));
+  }
+  return {};
+}
+
+EpochFence RecordStore::get_fence() const {
+  const std::lock_guard lock(mutex_);
+  return fence_;
+}
+
+Status RecordStore::claim_epoch(uint32_t epoch_number) {
+  const std::lock_guard lock(write_mutex_);
+  return raise_fence(apply_epoch_claim(get_fence(), epoch_number), epoch_number);
+}
+
+Status RecordStore::raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number) {
+  if (!fence) {
+    return make_error(ErrorCode::kConflict, "epoch_number={} is refused: the node has reached {}",
+                      epoch_number, get_fence().epoch_number);
+  }
+  {
+    // First in memory, so that a node with a full disk refuses the former epoch too.
+    const std::lock_guard lock(mutex_);
+    fence_ = *fence;
+  }
+  if (*fence == stored_fence_) return {};
+  Bytes content;
+  append_fixed(content, fence->epoch_number);
+  append_fixed(content, static_cast<uint8_t>(fence->is_open));
+  FIDELIS_TRY(write_record(kFenceName, content));
+  stored_fence_ = *fence;
+  return {};
+}
 
 Result<std::filesystem::path> RecordStore::get_record_path(const std::string& name) const {
   if (name.empty() || name.size() > kMaxNameLength ||
@@ -26,28 +131,7 @@ Result<std::filesystem::path> RecordStore::get_record_path(const std::string& na
   return directory_ / (name + std::string(kExtension));
 }
 
-Status RecordStore::put_record(const std::string& name, ByteSpan content) {
-  const std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
-  Bytes file_content(content.begin(), content.end());
-  append_fixed(file_content, compute_record_checksum(name, content));
-  const std::lock_guard lock(write_mutex_);
-  FIDELIS_TRY(fidelis::create_directories(directory_));
-  return write_file_atomically(path, view_as_text(file_content));
-}
-
-Result<Buffer> RecordStore::get_record(const std::string& name) const {
-  const std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
-  const std::string file_content = FIDELIS_TRY(read_file(path));
-  ByteReader reader(view_as_bytes(file_content));
-  const ByteSpan content = reader.read_bytes(file_content.size() - sizeof(uint32_t));
-  if (reader.read_fixed<uint32_t>() != compute_record_checksum(name, content) ||
-      reader.has_failed()) {
-    return make_error(ErrorCode::kCorruption, "checksum mismatch: path={}", path.string());
-  }
-  return Buffer::copy_from(content);
-}
-
-Result<std::vector<std::string>> RecordStore::list_records() const {
+Result<std::vector<std::string>> RecordStore::list_files() const {
   std::vector<std::string> names;
   auto paths = list_directory(directory_);
   if (paths.has_code(ErrorCode::kNotFound)) return names;
@@ -57,15 +141,27 @@ Result<std::vector<std::string>> RecordStore::list_records() const {
   return names;
 }
 
-Status RecordStore::remove_corrupt_records() {
-  for (const std::string& name : FIDELIS_TRY(list_records())) {
-    const std::lock_guard lock(write_mutex_);
-    const Result<Buffer> content = get_record(name);
-    if (!content.has_code(ErrorCode::kCorruption)) continue;
-    log_error("removing a corrupt record: {}", content.get_error().message);
-    FIDELIS_TRY(remove_file(FIDELIS_TRY(get_record_path(name))));
+Result<Buffer> RecordStore::read_record(const std::string& name) const {
+  const std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
+  const std::string file_content = FIDELIS_TRY(read_file(path));
+  ByteReader reader(view_as_bytes(file_content));
+  const ByteSpan content = reader.read_bytes(file_content.size() - sizeof(uint32_t));
+  const auto checksum = reader.read_fixed<uint32_t>();
+  if (!reader.has_failed() &&
+      (checksum == compute_record_checksum(cluster_id_, name, content) ||
+       (accepts_former_checksums_ && checksum == compute_record_checksum("", name, content)))) {
+    return Buffer::copy_from(content);
   }
-  return {};
+  return make_error(ErrorCode::kCorruption, "checksum mismatch: path={} cluster_id={}",
+                    path.string(), cluster_id_);
+}
+
+Status RecordStore::write_record(const std::string& name, ByteSpan content) {
+  const std::filesystem::path path = FIDELIS_TRY(get_record_path(name));
+  Bytes file_content(content.begin(), content.end());
+  append_fixed(file_content, compute_record_checksum(cluster_id_, name, content));
+  FIDELIS_TRY(fidelis::create_directories(directory_));
+  return write_file_atomically(path, view_as_text(file_content));
 }
 
 }  // namespace fidelis

@@ -1,35 +1,64 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "model/epoch_fence.h"
 
 namespace fidelis {
 
-/// Small, durable, checksummed files by name. Thread-safe. A name must match [a-z0-9_.-]{1,200},
-/// else the error is kInvalidArgument.
+/// Small, durable files by name, whose checksums cover the cluster ID, and the epoch fence that
+/// guards them. Thread-safe. A name must match [a-z0-9_.-]{1,200}, else the error is
+/// kInvalidArgument.
 class RecordStore {
  public:
-  /// `directory` is created by the first write.
-  explicit RecordStore(std::filesystem::path directory) : directory_(std::move(directory)) {}
+  RecordStore(std::filesystem::path directory, std::string cluster_id)
+      : directory_(std::move(directory)), cluster_id_(std::move(cluster_id)) {}
+
+  /// Call first. Migrates the records of release 0.1.0, removes corrupt ones, and reads the fence.
+  Status load_records();
 
   /// Replaces the record atomically; it is durable on success.
-  Status put_record(const std::string& name, ByteSpan content);
-  /// Errors: kNotFound; kCorruption.
+  /// Errors: kConflict when the fence is past `epoch_number`.
+  Status put_record(const std::string& name, ByteSpan content, uint32_t epoch_number);
+  /// Errors: kNotFound; kCorruption, also for another cluster's record.
   Result<Buffer> get_record(const std::string& name) const;
+  /// Omits the records that failed their latest read; each is read at least once.
   Result<std::vector<std::string>> list_records() const;
   /// Removes each record whose checksum is wrong, so that a coordinator writes it again.
   Status remove_corrupt_records();
 
+  /// Does not wait for the disk.
+  EpochFence get_fence() const;
+  /// Raises the fence durably. Errors: kConflict unless `epoch_number` is above it.
+  Status claim_epoch(uint32_t epoch_number);
+
  private:
   Result<std::filesystem::path> get_record_path(const std::string& name) const;
+  Result<std::vector<std::string>> list_files() const;
+  Result<Buffer> read_record(const std::string& name) const;
+  Status migrate_records();
+  // These two require `write_mutex_`.
+  Status write_record(const std::string& name, ByteSpan content);
+  Status raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number);
 
   const std::filesystem::path directory_;
+  const std::string cluster_id_;
+  /// True only until the migration has finished, which a full disk can delay.
+  std::atomic<bool> accepts_former_checksums_ = false;
+
   std::mutex write_mutex_;
+  EpochFence stored_fence_;
+
+  mutable std::mutex mutex_;
+  EpochFence fence_;
+  mutable std::set<std::string> verified_names_;
 };
 
 }  // namespace fidelis

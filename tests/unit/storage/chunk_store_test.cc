@@ -1,6 +1,5 @@
 #include "storage/data_directory.h"
 #include "storage/directory_listing.h"
-#include "storage/record_store.h"
 #include "tests/unit/storage/store_fixture.h"
 
 namespace fidelis {
@@ -139,26 +138,6 @@ TEST(DataDirectory, ReplacesAnIdentityWithAChangedValue) {
   content[content.find("intact")] ^= 1;
   std::ofstream(path) << content;
   EXPECT_TRUE(DataDirectory::open_directory(directory.get_path(), "intact", 1));
-}
-
-TEST(RecordStore, ReplacesListsAndDetectsDamage) {
-  const ScratchDirectory directory;
-  RecordStore records(directory.get_path() / "records");
-  EXPECT_TRUE(records.list_records()->empty());
-  ASSERT_TRUE(records.put_record("commit.1", view_as_bytes("old")));
-  ASSERT_TRUE(records.put_record("commit.1", view_as_bytes("new")));
-  EXPECT_EQ(view_as_text(records.get_record("commit.1")->get_span()), "new");
-  EXPECT_EQ(*records.list_records(), std::vector<std::string>{"commit.1"});
-  EXPECT_TRUE(records.get_record("absent").has_code(ErrorCode::kNotFound));
-  EXPECT_TRUE(records.put_record("../x", {}).has_code(ErrorCode::kInvalidArgument));
-
-  const std::filesystem::path path = directory.get_path() / "records/commit.1.record";
-  flip_file_bit(path, 1);
-  EXPECT_TRUE(records.get_record("commit.1").has_code(ErrorCode::kCorruption));
-  std::filesystem::resize_file(path, 2);
-  ASSERT_TRUE(records.put_record("commit.2", {}));
-  ASSERT_TRUE(records.remove_corrupt_records());
-  EXPECT_EQ(*records.list_records(), std::vector<std::string>{"commit.2"});
 }
 
 }  // namespace

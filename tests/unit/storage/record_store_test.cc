@@ -1,0 +1,74 @@
+#include "storage/record_store.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/unit/storage/test_support.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class RecordStoreTest : public ::testing::Test {
+ protected:
+  RecordStore& open_store(const std::string& cluster_id = "own") {
+    EXPECT_TRUE(store_.emplace(directory_.get_path() / "records", cluster_id).load_records());
+    return *store_;
+  }
+
+  const ScratchDirectory directory_;
+  std::optional<RecordStore> store_;
+};
+
+TEST_F(RecordStoreTest, ReplacesListsAndDetectsDamage) {
+  RecordStore& records = open_store();
+  EXPECT_THAT(*records.list_records(), IsEmpty());
+  ASSERT_TRUE(records.put_record("commit.1", view_as_bytes("old"), 0));
+  ASSERT_TRUE(records.put_record("commit.1", view_as_bytes("new"), 0));
+  EXPECT_EQ(view_as_text(records.get_record("commit.1")->get_span()), "new");
+  EXPECT_THAT(*records.list_records(), ElementsAre("commit.1"));
+  EXPECT_TRUE(records.get_record("absent").has_code(ErrorCode::kNotFound));
+  EXPECT_TRUE(records.put_record("../x", {}, 0).has_code(ErrorCode::kInvalidArgument));
+
+  const std::filesystem::path path = directory_.get_path() / "records/commit.1.record";
+  flip_file_bit(path, 1);
+  EXPECT_TRUE(records.get_record("commit.1").has_code(ErrorCode::kCorruption));
+  EXPECT_THAT(*records.list_records(), IsEmpty());
+  std::filesystem::resize_file(path, 2);
+  ASSERT_TRUE(records.put_record("commit.2", {}, 0));
+  ASSERT_TRUE(records.remove_corrupt_records());
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_THAT(*records.list_records(), ElementsAre("commit.2"));
+}
+
+TEST_F(RecordStoreTest, RecordsAndFenceOfAnotherClusterAreDropped) {
+  ASSERT_TRUE(open_store("other").put_record("commit.1", {}, 9));
+  RecordStore& records = open_store();
+  EXPECT_THAT(*records.list_records(), IsEmpty());
+  EXPECT_EQ(records.get_fence(), EpochFence());
+}
+
+TEST_F(RecordStoreTest, ChecksumsWithoutAClusterIdAreMigratedOnce) {
+  ASSERT_TRUE(open_store("").put_record("commit.1", view_as_bytes("kept"), 0));
+  ASSERT_TRUE(std::filesystem::remove(directory_.get_path() / "records.migrated"));
+  open_store();
+  ASSERT_TRUE(RecordStore(directory_.get_path() / "records", "").put_record("commit.2", {}, 0));
+  RecordStore& records = open_store();
+  EXPECT_THAT(*records.list_records(), ElementsAre("commit.1"));
+  EXPECT_EQ(view_as_text(records.get_record("commit.1")->get_span()), "kept");
+}
+
+TEST_F(RecordStoreTest, FenceGrantsAnEpochOnceAndSurvivesARestart) {
+  ASSERT_TRUE(open_store().claim_epoch(2));
+  RecordStore& records = open_store();
+  EXPECT_EQ(records.get_fence(), (EpochFence{2, false}));
+  EXPECT_TRUE(records.claim_epoch(2).has_code(ErrorCode::kConflict));
+  EXPECT_TRUE(records.put_record("commit.1", {}, 1).has_code(ErrorCode::kConflict));
+  EXPECT_TRUE(records.put_record("commit.1", {}, 2));
+  EXPECT_EQ(open_store().get_fence(), (EpochFence{2, true}));
+}
+
+}  // namespace
+}  // namespace fidelis
