@@ -66,6 +66,7 @@ ScanRequest make_scan_request(const Cohort& cohort, uint32_t batch_count, const 
   }
   if (query.fields != QueryFields::kAll) request.field_names = {{"GT"}};
   request.returns_alternate_counts = query.fields == QueryFields::kAlternateCounts;
+  request.loads_sample_names = false;
   request.site_columns = kSiteCore | kSiteAlleles;
   return request;
 }

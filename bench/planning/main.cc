@@ -80,12 +80,11 @@ struct Query {
 };
 
 Query make_query(const Options& options, const QueryClass& query_class, uint64_t seed,
-                 const std::vector<std::string>& cached_digests) {
+                 const std::string& contigs_digest) {
   std::mt19937_64 random(seed);
   const SyntheticBatch shape = make_batch(options, 0);
   Query query;
-  query.request.mutable_cached_manifest_digests()->Assign(cached_digests.begin(),
-                                                          cached_digests.end());
+  query.request.set_cached_contigs_digest(contigs_digest);
   const uint32_t first_group = query_class.has_region ? random() % shape.site_group_count : 0;
   for (uint32_t group = first_group; group < shape.site_group_count; ++group) {
     query.site_groups.insert(group);
@@ -164,14 +163,13 @@ Result<PlanTiming> time_plan(const PlanClient& client, const Options& options, c
 }
 
 Status measure_plans(std::span<const PlanClient> clients, const Options& options,
-                     const QueryClass& query_class,
-                     const std::vector<std::string>& cached_digests) {
+                     const QueryClass& query_class, const std::string& contigs_digest) {
   std::vector<double> received_seconds(options.plan_count);
   std::vector<double> parsed_seconds(options.plan_count);
   std::atomic<uint64_t> size_bytes = 0;
   const auto run_client = [&](size_t client_index) -> Status {
     for (size_t index = client_index; index < options.plan_count; index += clients.size()) {
-      const Query query = make_query(options, query_class, index, cached_digests);
+      const Query query = make_query(options, query_class, index, contigs_digest);
       const PlanTiming timing = FIDELIS_TRY(time_plan(clients[client_index], options, query));
       received_seconds[index] = timing.received_seconds;
       parsed_seconds[index] = timing.parsed_seconds;
@@ -180,8 +178,8 @@ Status measure_plans(std::span<const PlanClient> clients, const Options& options
     return {};
   };
   FIDELIS_TRY(ThreadPool(clients.size() - 1).run_parallel(clients.size(), run_client));
-  fmt::print("{}, {} manifests, {} a plan\n", query_class.name,
-             cached_digests.empty() ? "with" : "cached",
+  fmt::print("{}, {} contigs, {} a plan\n", query_class.name,
+             contigs_digest.empty() ? "with" : "cached",
              format_byte_count(static_cast<double>(size_bytes) / options.plan_count));
   print_percentiles("received", received_seconds);
   print_percentiles("received and parsed", parsed_seconds);
@@ -190,8 +188,7 @@ Status measure_plans(std::span<const PlanClient> clients, const Options& options
 
 /// Unlike the latencies, this depends little on the machine's other load.
 Status measure_planner_cpu(const Catalog& catalog, const Options& options,
-                           const QueryClass& query_class,
-                           const std::vector<std::string>& cached_digests) {
+                           const QueryClass& query_class, const std::string& contigs_digest) {
   const auto get_thread_seconds = [] {
     timespec time{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -201,7 +198,7 @@ Status measure_planner_cpu(const Catalog& catalog, const Options& options,
   const auto index = FIDELIS_TRY(MatrixIndex::build_index(*snapshot, nullptr));
   std::vector<double> seconds;
   for (uint32_t seed = 0; seed < options.plan_count; ++seed) {
-    const Query query = make_query(options, query_class, seed, cached_digests);
+    const Query query = make_query(options, query_class, seed, contigs_digest);
     const double start = get_thread_seconds();
     FIDELIS_TRY(plan_scan(*snapshot, *index, query.request, SIZE_MAX)).SerializeAsString();
     seconds.push_back(get_thread_seconds() - start);
@@ -212,12 +209,9 @@ Status measure_planner_cpu(const Catalog& catalog, const Options& options,
 
 Status measure_query_classes(Session& session, Catalog& catalog, const Options& options) {
   TimePoint start = Clock::now();
-  std::vector<std::string> digests;
   const Query query = make_query(options, {.has_region = true}, 0, {});
   const proto::PlanScanResponse first_plan = FIDELIS_TRY(request_scan_plan(session, query.request));
-  for (const proto::BatchPlan& batch : first_plan.batches()) {
-    digests.push_back(batch.manifest_digest());
-  }
+  const std::string& contigs_digest = first_plan.contigs_digest();
   fmt::print("first plan: {:.0f} ms, resident {:.0f} MB\n", 1e3 * get_elapsed_seconds(start),
              get_resident_megabytes(getpid()));
 
@@ -240,8 +234,8 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
   for (const QueryClass& query_class :
        {QueryClass{"gene region, all samples", true, 0}, QueryClass{"one genome", false, 1},
         QueryClass{"gene region, 1,000 samples", true, 1000}}) {
-    FIDELIS_TRY(measure_plans(clients, options, query_class, digests));
-    FIDELIS_TRY(measure_planner_cpu(catalog, options, query_class, digests));
+    FIDELIS_TRY(measure_plans(clients, options, query_class, contigs_digest));
+    FIDELIS_TRY(measure_planner_cpu(catalog, options, query_class, contigs_digest));
     FIDELIS_TRY(measure_plans(clients, options, query_class, {}));
   }
   fmt::print("concurrent stripe updates: {:.0f} a second\n",

@@ -3,37 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cctype>
-#include <numeric>
+
+#include "base/near_match.h"
 
 namespace fidelis {
-namespace {
-
-constexpr size_t kMaxComparedLength = 128;
-
-std::string normalize_name(std::string_view name) {
-  std::string normalized(name.substr(0, kMaxComparedLength));
-  for (char& character : normalized) {
-    character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
-  }
-  return normalized.starts_with("chr") ? normalized.substr(3) : normalized;
-}
-
-size_t compute_edit_distance(std::string_view left, std::string_view right) {
-  size_t distances[kMaxComparedLength + 1];
-  std::iota(distances, distances + right.size() + 1, 0);
-  for (const char character : left) {
-    size_t diagonal = distances[0]++;
-    for (size_t column = 1; column <= right.size(); ++column) {
-      const size_t substitution = diagonal + (character != right[column - 1]);
-      diagonal = distances[column];
-      distances[column] = std::min({substitution, diagonal + 1, distances[column - 1] + 1});
-    }
-  }
-  return distances[right.size()];
-}
-
-}  // namespace
 
 std::vector<std::string_view> split_text(std::string_view text, char separator) {
   std::vector<std::string_view> parts;
@@ -53,17 +26,9 @@ std::string_view trim_whitespace(std::string_view text) {
 }
 
 std::string suggest_near_match(std::string_view name, std::span<const std::string> candidates) {
-  const std::string normalized = normalize_name(name);
-  const std::string* best_candidate = nullptr;
-  size_t best_distance = normalized.size() < 4 ? 2 : 3;
-  for (const std::string& candidate : candidates) {
-    const size_t distance = compute_edit_distance(normalized, normalize_name(candidate));
-    if (distance < best_distance) {
-      best_distance = distance;
-      best_candidate = &candidate;
-    }
-  }
-  return best_candidate ? fmt::format("; did you mean \"{}\"?", *best_candidate) : "";
+  NearMatchFinder finder(name);
+  for (const std::string& candidate : candidates) finder.add_candidate(candidate);
+  return finder.format_suggestion();
 }
 
 std::string format_byte_count(double byte_count) {

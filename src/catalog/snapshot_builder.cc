@@ -4,7 +4,7 @@
 
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/manifest_encoding.h"
+#include "model/manifest_encoding.h"
 
 namespace fidelis {
 namespace {

@@ -72,6 +72,7 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
   request.memory_limit_bytes = arguments.memory_limit_bytes;
+  request.loads_sample_names = arguments.output.includes_header;
   ScanClient client(session, {.thread_pool = std::make_shared<ThreadPool>(arguments.thread_count),
                               .site_cache_bytes = 0});
   const View view = FIDELIS_TRY(open_view(client, std::move(request), arguments.view));

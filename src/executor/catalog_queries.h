@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -9,11 +10,34 @@
 
 namespace fidelis {
 
+/// Repeats a read that takes several calls while it fails with kConflict. Each repetition follows a
+/// change of the catalog between two of its calls.
+template <typename Function>
+auto repeat_on_conflict(const Function& read_catalog) {
+  while (true) {
+    auto result = read_catalog();
+    if (!result.has_code(ErrorCode::kConflict)) return result;
+  }
+}
+
 /// With `thread_pool`, parses the batches in parallel. Errors: kCorruption.
 Result<proto::PlanScanResponse> parse_scan_plan(const proto::SerializedPlan& serialized_plan,
                                                 ThreadPool* thread_pool = nullptr);
 
+/// Sets `sample_names` of `request`, or `located_samples` for a list that takes several pages.
+/// `excludes_samples` must be set already. Errors: kNotFound for a sample.
+Status add_sample_selection(Session& session, std::span<const std::string> sample_names,
+                            proto::PlanScanRequest& request);
+
+/// Returns the ascending indexes of the names that are withdrawn or in no selected batch.
+/// Errors: kNotFound for a batch or a freeze.
+Result<std::vector<size_t>> find_unknown_samples(Session& session,
+                                                 std::span<const std::string> sample_names,
+                                                 const std::vector<std::string>& batch_names = {},
+                                                 const std::string& freeze_name = "");
+
 /// Returns the plan with all of its slots, however many responses they take.
+/// Errors: kConflict after a withdrawal between two calls.
 Result<proto::PlanScanResponse> request_scan_plan(Session& session,
                                                   const proto::PlanScanRequest& request,
                                                   ThreadPool* thread_pool = nullptr);
@@ -21,6 +45,9 @@ Result<proto::PlanScanResponse> request_scan_plan(Session& session,
 /// Returns the committed batches of the store, or of a freeze, in commit order.
 Result<std::vector<proto::BatchSummary>> list_batches(Session& session,
                                                       const std::string& freeze_name = "");
+
+/// Returns the contigs of all batches, in output order.
+Result<std::vector<proto::Contig>> list_contigs(Session& session);
 
 /// Returns the samples that are not withdrawn, in the order of an unrestricted scan. Empty
 /// `batch_names` selects all batches. Errors: kNotFound for a batch or a freeze.

@@ -2,31 +2,111 @@
 
 #include <algorithm>
 
-namespace fidelis {
+#include "executor/session.h"
+#include "model/manifest_encoding.h"
+#include "model/manifest_parts.h"
+#include "proto/manifest_parts.pb.h"
 
-ManifestCache::Manifests ManifestCache::copy_manifests() const {
-  const std::lock_guard lock(mutex_);
-  Manifests manifests;
-  for (const Entry& entry : entries_) manifests.emplace(entry.digest, entry.manifest);
-  return manifests;
+namespace fidelis {
+namespace {
+
+constexpr size_t kMaxRequestedPartCount = 1024;
+
+size_t estimate_parsed_bytes(const proto::Manifest& part) {
+  constexpr size_t kStringOverheadBytes = 40;
+  constexpr size_t kMessageOverheadBytes = 80;
+  return part.ByteSizeLong() + kStringOverheadBytes * part.sample_names().size() +
+         kMessageOverheadBytes * (part.contigs().size() + part.site_groups().size());
 }
 
-void ManifestCache::record_use(const std::string& digest,
-                               std::shared_ptr<const proto::Manifest> manifest) {
+}  // namespace
+
+struct ManifestCache::PartLoad {
+  const ManifestQuery* query = nullptr;
+  uint32_t part_index = kDescriptionPartIndex;
+  /// Those of the query whose names are in this part.
+  std::span<const uint32_t> sample_indexes;
+  std::shared_ptr<const proto::Manifest> part;
+
+  auto get_key() const { return std::pair(query->manifest_digest, part_index); }
+
+  Status add_content(ManifestContent& content) const {
+    if (part_index == kDescriptionPartIndex) content.description = part;
+    for (const uint32_t sample_index : sample_indexes) {
+      const auto name_index = static_cast<int>(sample_index % kSampleNamesPerPart);
+      if (name_index >= part->sample_names_size()) {
+        return make_error(ErrorCode::kCorruption, "attempt_id={:016x} lacks sample_index={}",
+                          query->attempt_id, sample_index);
+      }
+      content.sample_names.append_name(part, name_index);
+    }
+    return {};
+  }
+};
+
+Result<std::vector<ManifestContent>> ManifestCache::load_manifests(
+    Session& session, std::span<const ManifestQuery> queries, ThreadPool& thread_pool) {
+  std::vector<PartLoad> loads;
+  for (const ManifestQuery& query : queries) {
+    if (query.loads_description) loads.push_back({.query = &query});
+    for (std::span<const uint32_t> rest = query.sample_indexes; !rest.empty();) {
+      const uint32_t part_index = get_name_part_index(rest.front());
+      const auto end = std::ranges::upper_bound(rest, part_index, {}, get_name_part_index);
+      loads.push_back(
+          {.query = &query, .part_index = part_index, .sample_indexes = {rest.begin(), end}});
+      rest = {end, rest.end()};
+    }
+  }
+  std::vector<PartLoad*> misses;
+  for (PartLoad& load : loads) {
+    load.part = parts_.find_value(load.get_key()).value_or(nullptr);
+    if (!load.part) misses.push_back(&load);
+  }
+  for (std::span<PartLoad* const> rest = misses; !rest.empty();) {
+    const auto page = rest.first(std::min(rest.size(), kMaxRequestedPartCount));
+    rest = rest.subspan(FIDELIS_TRY(fetch_parts(session, page, thread_pool)));
+  }
+  std::vector<ManifestContent> contents(queries.size());
+  for (const PartLoad& load : loads) {
+    FIDELIS_TRY(load.add_content(contents[load.query - queries.data()]));
+  }
+  return contents;
+}
+
+Result<size_t> ManifestCache::fetch_parts(Session& session, std::span<PartLoad* const> loads,
+                                          ThreadPool& thread_pool) {
+  proto::GetManifestPartsRequest request;
+  for (const PartLoad* load : loads) {
+    proto::ManifestPartId& id = *request.add_part_ids();
+    id.set_attempt_id(load->query->attempt_id);
+    id.set_manifest_digest(load->query->manifest_digest);
+    id.set_part_index(load->part_index);
+  }
+  const auto response =
+      FIDELIS_TRY(session.call_coordinator<proto::GetManifestPartsResponse>(request));
+  const size_t frame_count = response.frames_size();
+  if (frame_count == 0 || frame_count > loads.size()) {
+    return make_error(ErrorCode::kCorruption, "received frame_count={} for part_count={}",
+                      frame_count, loads.size());
+  }
+  FIDELIS_TRY(thread_pool.run_parallel(frame_count, [&](size_t index) -> Status {
+    PartLoad& load = *loads[index];
+    load.part = std::make_shared<proto::Manifest>(
+        FIDELIS_TRY(decompress_manifest(response.frames(static_cast<int>(index)))));
+    parts_.insert_value(load.get_key(), load.part, estimate_parsed_bytes(*load.part));
+    return {};
+  }));
+  return frame_count;
+}
+
+std::shared_ptr<const ContigList> ManifestCache::get_contigs() const {
   const std::lock_guard lock(mutex_);
-  const auto found = std::ranges::find(entries_, digest, &Entry::digest);
-  if (found != entries_.end()) {
-    entries_.splice(entries_.begin(), entries_, found);
-    return;
-  }
-  // The parsed message is dominated by its sample names, each a heap-allocated string.
-  const size_t size_bytes = manifest->ByteSizeLong() + 40 * manifest->sample_names().size();
-  entries_.push_front({digest, std::move(manifest), size_bytes});
-  size_bytes_ += size_bytes;
-  while (size_bytes_ > capacity_bytes_) {
-    size_bytes_ -= entries_.back().size_bytes;
-    entries_.pop_back();
-  }
+  return contigs_;
+}
+
+void ManifestCache::set_contigs(std::shared_ptr<const ContigList> contigs) {
+  const std::lock_guard lock(mutex_);
+  contigs_ = std::move(contigs);
 }
 
 }  // namespace fidelis

@@ -1,41 +1,69 @@
 #pragma once
 
-#include <list>
-#include <map>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <string>
+#include <utility>
+#include <vector>
 
+#include "base/lru_cache.h"
+#include "base/thread_pool.h"
+#include "executor/sample_names.h"
 #include "proto/manifest.pb.h"
 
 namespace fidelis {
 
-/// The most recently used manifests, by digest. Unlike LruCache it can list its entries, because a
-/// plan request names the manifests that the client has. Thread-safe.
+class Session;
+
+/// What to read of one manifest.
+struct ManifestQuery {
+  uint64_t attempt_id = 0;
+  std::string manifest_digest;
+  bool loads_description = false;
+  /// The samples whose names are read, ascending.
+  std::span<const uint32_t> sample_indexes;
+};
+
+struct ManifestContent {
+  /// The manifest without its sample names. Null unless requested.
+  std::shared_ptr<const proto::Manifest> description;
+  SampleNames sample_names;
+};
+
+struct ContigList {
+  std::string digest;
+  std::vector<proto::Contig> contigs;
+};
+
+/// A client's copy of what plans refer to by digest: the most recently used manifest parts, and the
+/// latest contig list. Thread-safe.
 class ManifestCache {
  public:
-  using Manifests = std::map<std::string, std::shared_ptr<const proto::Manifest>>;
+  explicit ManifestCache(size_t capacity_bytes) : parts_(capacity_bytes) {}
 
-  explicit ManifestCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  /// Returns one result per query. Fetches the missing parts, and parses them on `thread_pool`.
+  /// Errors: kConflict when a withdrawal has replaced a digest; kCorruption; those of
+  /// Session::call_coordinator().
+  Result<std::vector<ManifestContent>> load_manifests(Session& session,
+                                                      std::span<const ManifestQuery> queries,
+                                                      ThreadPool& thread_pool);
 
-  /// The copy keeps its manifests alive while the coordinator answers.
-  Manifests copy_manifests() const;
-
-  /// Inserts `manifest`, or marks it as the most recently used.
-  void record_use(const std::string& digest, std::shared_ptr<const proto::Manifest> manifest);
+  /// Never null.
+  std::shared_ptr<const ContigList> get_contigs() const;
+  void set_contigs(std::shared_ptr<const ContigList> contigs);
 
  private:
-  struct Entry {
-    std::string digest;
-    std::shared_ptr<const proto::Manifest> manifest;
-    size_t size_bytes;
-  };
+  struct PartLoad;
 
-  const size_t capacity_bytes_;
+  /// Completes the first of `loads`, at least one, and returns their number.
+  Result<size_t> fetch_parts(Session& session, std::span<PartLoad* const> loads,
+                             ThreadPool& thread_pool);
+
+  /// By manifest digest and part index.
+  LruCache<std::pair<std::string, uint32_t>, std::shared_ptr<const proto::Manifest>> parts_;
   mutable std::mutex mutex_;
-  /// The most recently used first.
-  std::list<Entry> entries_;
-  size_t size_bytes_ = 0;
+  std::shared_ptr<const ContigList> contigs_ = std::make_shared<ContigList>();
 };
 
 }  // namespace fidelis

@@ -33,6 +33,8 @@ struct ScanRequest {
   SiteColumnMask site_columns = kAllSiteColumns;
   /// Makes a site-only scan list the tile slots in ScanBatch::slots too.
   bool lists_tile_slots = false;
+  /// False leaves ScanBatch::sample_names empty, which saves fetching them.
+  bool loads_sample_names = true;
 
   /// Absent for the cheapest source of each tile. A forced layout never falls back to the other
   /// one; sample-major chunks may still be decoded from parity.

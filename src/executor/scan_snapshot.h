@@ -5,14 +5,16 @@
 #include <vector>
 
 #include "codec/cell_block.h"
+#include "executor/sample_names.h"
 #include "proto/coordinator.pb.h"
 
 namespace fidelis {
 
 /// A batch with a selected sample.
 struct ScanBatch {
+  /// Its `sample_names` is empty.
   std::shared_ptr<const proto::Manifest> manifest;
-  /// Ascending indexes into manifest->sample_names(). Sample j of this batch's CellBlocks is
+  /// Ascending indexes among the stored samples. Sample j of this batch's CellBlocks is
   /// sample_indexes[j].
   std::vector<uint32_t> sample_indexes;
   /// The requested fields that the batch defines, ascending. They index manifest->format_keys(),
@@ -26,13 +28,18 @@ struct ScanBatch {
   std::optional<uint32_t> only_site_group_index;
   /// Site chunks may still hold AC, AN and AF that count a withdrawn sample.
   bool has_unerased_samples = false;
+  /// The name of each of `sample_indexes`, if ScanRequest::loads_sample_names is set.
+  SampleNames sample_names = {};
 
+  /// Includes withdrawn samples.
+  uint32_t get_stored_sample_count() const {
+    const auto& starts = manifest->sample_group_starts();
+    return starts.empty() ? 0 : *starts.rbegin();
+  }
   bool selects_only_genotypes() const {
     return field_ids.size() == 1 && manifest->format_keys(field_ids[0]).name() == "GT";
   }
-  bool selects_all_samples() const {
-    return sample_indexes.size() == static_cast<size_t>(manifest->sample_names_size());
-  }
+  bool selects_all_samples() const { return sample_indexes.size() == get_stored_sample_count(); }
 };
 
 /// The catalog content that a scan pins. It reflects every change that was acknowledged before

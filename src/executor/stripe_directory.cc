@@ -2,35 +2,37 @@
 
 #include <algorithm>
 
-#include "executor/catalog_queries.h"
+#include "model/sample_runs.h"
 
 namespace fidelis {
 namespace {
 
 /// The reads retry, and a short call lets the client's destructor return promptly.
 constexpr Duration kCallTimeout = 5s;
+/// A record takes a few kilobytes.
+constexpr size_t kMaxRequestedStripeCount = 1024;
 
-/// Returns the batch's current samples, or nothing when all of them or the batch are withdrawn.
-Result<std::optional<proto::BatchPlan>> fetch_batch_plan(Session& session,
-                                                         const proto::Manifest& manifest) {
-  proto::PlanScanRequest request;
+/// Returns nothing when the batch has been withdrawn.
+Result<std::optional<proto::BatchSummary>> fetch_batch_summary(Session& session,
+                                                               const proto::Manifest& manifest) {
+  proto::ListBatchesRequest request;
   request.add_batch_names(manifest.batch_name());
-  request.set_omits_tiles(true);
-  auto response = session.call_coordinator<proto::SerializedPlan>(request, kCallTimeout);
-  if (response.has_code(ErrorCode::kNotFound)) return std::optional<proto::BatchPlan>();
-  const proto::PlanScanResponse plan = FIDELIS_TRY(parse_scan_plan(FIDELIS_TRY(response)));
-  for (const proto::BatchPlan& batch : plan.batches()) {
+  auto reply = session.call_coordinator<proto::ListBatchesResponse>(request, kCallTimeout);
+  if (reply.has_code(ErrorCode::kNotFound)) return std::nullopt;
+  const proto::ListBatchesResponse response = FIDELIS_TRY(reply);
+  for (const proto::BatchSummary& batch : response.batches()) {
     if (batch.attempt_id() == manifest.attempt_id()) return std::optional(batch);
   }
-  return std::optional<proto::BatchPlan>();
+  return std::nullopt;
 }
 
 /// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
 Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& manifest,
                                      std::span<const uint32_t> sample_indexes) {
-  const std::optional<proto::BatchPlan> batch = FIDELIS_TRY(fetch_batch_plan(session, manifest));
-  return !batch || (!batch->selects_all_samples() &&
-                    !std::ranges::includes(batch->sample_indexes(), sample_indexes));
+  const auto batch = FIDELIS_TRY(fetch_batch_summary(session, manifest));
+  if (!batch) return true;
+  const auto current_indexes = FIDELIS_TRY(decode_sample_runs(batch->sample_runs()));
+  return !std::ranges::includes(current_indexes, sample_indexes);
 }
 
 uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
@@ -61,7 +63,13 @@ void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index
 
 void StripeDirectory::flush_requests() {
   for (auto& [batch, waiters] : std::exchange(queued_waiters_, {})) {
-    send_request(*batch, std::move(waiters));
+    while (!waiters.empty()) {
+      Waiters page;
+      while (!waiters.empty() && page.size() < kMaxRequestedStripeCount) {
+        page.insert(waiters.extract(waiters.begin()));
+      }
+      send_request(*batch, std::move(page));
+    }
   }
 }
 
@@ -76,7 +84,7 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
     auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout,
                                                                       Session::kScanSilenceLimit);
     if (reply.has_code(ErrorCode::kNotFound) &&
-        !FIDELIS_TRY(fetch_batch_plan(*session, *manifest))) {
+        !FIDELIS_TRY(fetch_batch_summary(*session, *manifest))) {
       return StripeLookup{.is_batch_withdrawn = true};
     }
     auto response = FIDELIS_TRY(std::move(reply));

@@ -23,7 +23,7 @@ HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembership
 READER_METHODS = {
     *("ReadChunks", "ReportCorruption", "CountTile", "PlanScan", "GetSlots", "GetStripes"),
     *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
-    "RenewUser",
+    *("RenewUser", "ListContigs", "FindSamples", "FindUnknownSamples", "GetManifestParts"),
 }
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),

@@ -7,7 +7,7 @@
 #include "base/digest.h"
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/manifest_encoding.h"
+#include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {

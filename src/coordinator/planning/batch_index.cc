@@ -17,11 +17,22 @@ Status check_contig_order(const proto::Manifest& manifest) {
                     manifest.contigs_size());
 }
 
+Digest compute_contigs_digest(const proto::Manifest& manifest) {
+  DigestBuilder builder;
+  for (const proto::Contig& contig : manifest.contigs()) {
+    const uint64_t lengths[] = {contig.name().size(), contig.length()};
+    builder.add_bytes({reinterpret_cast<const uint8_t*>(lengths), sizeof(lengths)});
+    builder.add_bytes(view_as_bytes(contig.name()));
+  }
+  return builder.get_digest();
+}
+
 }  // namespace
 
 Result<BatchIndex> BatchIndex::build_index(const proto::Manifest& manifest, const Batch& batch) {
   FIDELIS_TRY(check_contig_order(manifest));
   BatchIndex index;
+  index.contigs_digest_ = compute_contigs_digest(manifest);
   FIDELIS_TRY(index.add_geometry(manifest));
   FIDELIS_TRY(index.add_slots(batch, manifest.stripe_count()));
   return index;

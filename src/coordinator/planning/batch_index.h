@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "base/digest.h"
 #include "catalog/catalog_snapshot.h"
 #include "model/region_set.h"
 
@@ -30,6 +31,8 @@ class BatchIndex {
   std::vector<uint32_t> find_site_groups(const RegionSet& regions) const;
   std::vector<uint32_t> find_sample_groups(std::span<const uint32_t> sample_indexes) const;
 
+  /// Equal for batches with the same contig names and lengths.
+  const Digest& get_contigs_digest() const { return contigs_digest_; }
   uint32_t get_sample_group_count() const { return sample_group_starts_.size() - 1; }
   SlotPosition get_site_slot(uint32_t site_group_index) const {
     return slots_[get_table_index(site_group_index, get_sample_group_count())];
@@ -50,6 +53,7 @@ class BatchIndex {
     return size_t{site_group_index} * sample_group_starts_.size() + column_index;
   }
 
+  Digest contigs_digest_;
   uint32_t site_group_count_ = 0;
   std::vector<uint32_t> sample_group_starts_;
   std::unordered_map<std::string, std::vector<Span>> spans_by_contig_;

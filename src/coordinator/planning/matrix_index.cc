@@ -1,9 +1,9 @@
 #include "coordinator/planning/matrix_index.h"
 
 #include <algorithm>
-#include <bit>
 #include <set>
 
+#include "base/near_match.h"
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
 #include "proto/coordinator.pb.h"
@@ -30,8 +30,12 @@ void merge_keys(const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& 
 BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
   BatchSet set{.batches = std::move(batches)};
   std::unordered_map<std::string_view, size_t> contig_indexes;
+  std::set<Digest> merged_contig_digests;
   for (const IndexedBatch* batch : set.batches) {
     const proto::Manifest& manifest = *batch->manifest;
+    merge_keys(manifest.format_keys(), set.format_keys);
+    merge_keys(manifest.info_keys(), set.info_keys);
+    if (!merged_contig_digests.insert(batch->index->get_contigs_digest()).second) continue;
     for (int rank = 0; rank < manifest.contigs_size(); ++rank) {
       const proto::Contig& contig = manifest.contigs(
           manifest.contig_order().empty() ? rank : static_cast<int>(manifest.contig_order(rank)));
@@ -43,11 +47,13 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
         set.contigs[entry->second].set_length(contig.length());
       }
     }
-    merge_keys(manifest.format_keys(), set.format_keys);
-    merge_keys(manifest.info_keys(), set.info_keys);
   }
   proto::PlanScanResponse definitions;
   definitions.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
+  set.serialized_contigs = definitions.SerializeAsString();
+  set.contigs_digest = compute_digest(view_as_bytes(set.serialized_contigs)).serialize_bytes();
+  definitions.clear_contigs();
+  definitions.set_contigs_digest(set.contigs_digest);
   definitions.mutable_format_keys()->Assign(set.format_keys.begin(), set.format_keys.end());
   set.serialized_definitions = definitions.SerializeAsString();
   return set;
@@ -83,6 +89,10 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
     index->freezes_.push_back(snapshot.parse_value<proto::FreezeRecord>(entry->key));
   }
   std::ranges::sort(index->freezes_, {}, &proto::FreezeRecord::sequence);
+  if (previous != nullptr) {
+    const std::lock_guard lock(previous->mutex_);
+    index->sample_table_ = previous->sample_table_;
+  }
   return index;
 }
 
@@ -90,6 +100,9 @@ Status MatrixIndex::add_batch(const Batch& batch, const MatrixIndex* previous) {
   const IndexedBatch* known =
       previous != nullptr ? previous->find_batch(batch.record.attempt_id()) : nullptr;
   IndexedBatch indexed{.record = batch.record, .manifest = batch.manifest};
+  // The record includes the digest of the stored manifest.
+  indexed.manifest_digest =
+      compute_digest(view_as_bytes(batch.record.SerializeAsString())).serialize_bytes();
   // A reload or a recovery gives the manifest a new address.
   indexed.index = known != nullptr && known->manifest == batch.manifest
                       ? known->index
@@ -105,19 +118,15 @@ Status MatrixIndex::add_batch(const Batch& batch, const MatrixIndex* previous) {
   return {};
 }
 
-void MatrixIndex::build_sample_table() const {
-  size_t sample_count = 0;
-  for (const IndexedBatch& batch : batches_) sample_count += batch.sample_indexes.size();
-  sample_table_.resize(std::bit_ceil(2 * sample_count + 1));
-  const size_t mask = sample_table_.size() - 1;
-  for (uint32_t batch_index = 0; batch_index < batches_.size(); ++batch_index) {
-    for (const uint32_t sample_index : batches_[batch_index].sample_indexes) {
-      size_t position =
-          std::hash<std::string_view>()(get_sample_name(batches_[batch_index], sample_index));
-      while (sample_table_[position & mask].batch_number != 0) ++position;
-      sample_table_[position & mask] = {batch_index + 1, sample_index};
-    }
-  }
+const SampleTable& MatrixIndex::get_sample_table() const {
+  std::call_once(sample_table_flag_, [this] {
+    SampleTable::Manifests manifests;
+    std::ranges::transform(batches_, std::back_inserter(manifests), &IndexedBatch::manifest);
+    auto table = SampleTable::build_table(manifests, sample_table_);
+    const std::lock_guard lock(mutex_);
+    sample_table_.swap(table);
+  });
+  return *sample_table_;
 }
 
 Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_name) const {
@@ -145,30 +154,39 @@ const IndexedBatch* MatrixIndex::find_batch(uint64_t attempt_id) const {
   return batch == batches_.end() ? nullptr : &*batch;
 }
 
-std::optional<SampleLocation> MatrixIndex::find_sample(std::string_view sample_name) const {
-  std::call_once(sample_table_flag_, [this] { build_sample_table(); });
-  for (size_t position = std::hash<std::string_view>()(sample_name);; ++position) {
-    const SampleEntry& entry = sample_table_[position & (sample_table_.size() - 1)];
-    if (entry.batch_number == 0) return std::nullopt;
-    const IndexedBatch& batch = batches_[entry.batch_number - 1];
-    if (get_sample_name(batch, entry.sample_index) == sample_name) {
-      return SampleLocation{&batch, entry.sample_index};
+std::optional<SampleLocation> MatrixIndex::find_match(std::string_view sample_name,
+                                                      bool is_withdrawn) const {
+  std::optional<SampleLocation> location;
+  get_sample_table().visit_matches(sample_name, [&](size_t batch_index, uint32_t sample_index) {
+    const IndexedBatch& batch = batches_[batch_index];
+    if (std::ranges::binary_search(batch.sample_indexes, sample_index) != is_withdrawn) {
+      location = {&batch, sample_index};
     }
-  }
+  });
+  return location;
+}
+
+std::optional<SampleLocation> MatrixIndex::find_sample(std::string_view sample_name) const {
+  return find_match(sample_name, /*is_withdrawn=*/false);
+}
+
+std::optional<SampleLocation> MatrixIndex::find_withdrawn_sample(
+    std::string_view sample_name) const {
+  return find_match(sample_name, /*is_withdrawn=*/true);
 }
 
 Error MatrixIndex::describe_missing_sample(std::string_view sample_name) const {
-  if (list_withdrawn_samples().contains(sample_name)) {
+  if (find_withdrawn_sample(sample_name)) {
     return make_error(ErrorCode::kNotFound, "sample \"{}\" has been withdrawn", sample_name);
   }
-  std::vector<std::string> names;
+  NearMatchFinder finder(sample_name);
   for (const IndexedBatch& batch : batches_) {
     for (const uint32_t index : batch.sample_indexes) {
-      names.push_back(get_sample_name(batch, index));
+      finder.add_candidate(get_sample_name(batch, index));
     }
   }
   return make_error(ErrorCode::kNotFound, "unknown sample \"{}\"{}", sample_name,
-                    suggest_near_match(sample_name, names));
+                    finder.format_suggestion());
 }
 
 std::unordered_set<std::string_view> MatrixIndex::list_withdrawn_samples() const {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "coordinator/planning/batch_index.h"
+#include "coordinator/planning/sample_table.h"
 
 namespace fidelis {
 
@@ -16,6 +17,8 @@ namespace fidelis {
 struct IndexedBatch {
   proto::BatchRecord record;
   std::shared_ptr<const proto::Manifest> manifest;
+  /// Identifies what clients receive of the manifest, which depends on the withdrawals too.
+  std::string manifest_digest;
   std::shared_ptr<const BatchIndex> index;
   /// The samples that are not withdrawn, ascending.
   std::vector<uint32_t> sample_indexes;
@@ -30,7 +33,10 @@ struct BatchSet {
   std::vector<proto::KeyDefinition> format_keys;
   std::vector<proto::KeyDefinition> info_keys;
   std::unordered_set<std::string_view> contig_names;
-  /// A PlanScanResponse with `contigs` and `format_keys`.
+  /// A PlanScanResponse with `contigs`, and its digest.
+  std::string serialized_contigs;
+  std::string contigs_digest;
+  /// A PlanScanResponse with `contigs_digest` and `format_keys`.
   std::string serialized_definitions;
 
   /// Returns the named batches in commit order, or all without a name. Errors: kNotFound.
@@ -54,29 +60,29 @@ class MatrixIndex {
   Result<const BatchSet*> get_batch_set(const std::string& freeze_name) const;
   const IndexedBatch* find_batch(uint64_t attempt_id) const;
   const std::vector<proto::FreezeRecord>& get_freezes() const { return freezes_; }
+  /// Zero without a batch.
+  uint64_t get_last_commit_sequence() const {
+    return batches_.empty() ? 0 : batches_.back().record.commit_sequence();
+  }
 
   /// Does not find a withdrawn sample.
   std::optional<SampleLocation> find_sample(std::string_view sample_name) const;
+  std::optional<SampleLocation> find_withdrawn_sample(std::string_view sample_name) const;
   /// Returns the kNotFound for a name that find_sample() does not find.
   Error describe_missing_sample(std::string_view sample_name) const;
   /// Returns the names of the withdrawn samples of the committed batches.
   std::unordered_set<std::string_view> list_withdrawn_samples() const;
 
  private:
-  /// A slot of an open-addressing hash table, which is built several times faster than a map.
-  struct SampleEntry {
-    /// One more than an index into `batches_`; 0 in an empty slot.
-    uint32_t batch_number = 0;
-    uint32_t sample_index = 0;
-  };
-
   Status add_batch(const Batch& batch, const MatrixIndex* previous);
-  void build_sample_table() const;
+  const SampleTable& get_sample_table() const;
+  std::optional<SampleLocation> find_match(std::string_view sample_name, bool is_withdrawn) const;
 
   std::vector<IndexedBatch> batches_;
   std::vector<proto::FreezeRecord> freezes_;
-  /// Built on first use, so that plans of all samples do not wait for it after an event.
-  mutable std::vector<SampleEntry> sample_table_;
+  /// That of an earlier index, or null, until `sample_table_flag_` is set. It is updated on first
+  /// use, under `mutex_`, so that plans of all samples do not wait for it.
+  mutable std::shared_ptr<const SampleTable> sample_table_;
   mutable std::once_flag sample_table_flag_;
   mutable std::mutex mutex_;
   mutable std::map<std::string, BatchSet> batch_sets_;

@@ -2,15 +2,18 @@
 
 #include "base/metrics.h"
 #include "coordinator/add_method.h"
+#include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
+#include "model/sample_runs.h"
 
 namespace fidelis {
 namespace {
 
-/// About 12 MB, which leaves room in a response for the manifests.
+/// About 12 MB.
 constexpr size_t kMaxResponseSlotCount = 100'000;
+constexpr size_t kManifestResponseBytes = 4 << 20;
 
-proto::BatchSummary summarize_batch(const IndexedBatch& batch, bool includes_sample_names) {
+proto::BatchSummary summarize_batch(const IndexedBatch& batch) {
   const proto::Manifest& manifest = *batch.manifest;
   proto::BatchSummary summary;
   summary.set_name(batch.record.batch_name());
@@ -25,23 +28,30 @@ proto::BatchSummary summarize_batch(const IndexedBatch& batch, bool includes_sam
   for (const proto::KeyDefinition& key : manifest.format_keys()) {
     summary.add_format_keys(key.name());
   }
-  if (includes_sample_names) {
-    for (const uint32_t index : batch.sample_indexes) {
-      summary.add_sample_names(manifest.sample_names(static_cast<int>(index)));
-    }
-  }
+  summary.set_manifest_digest(batch.manifest_digest);
+  *summary.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
   return summary;
 }
 
 }  // namespace
 
 QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& indexes)
-    : context_(context), indexes_(indexes) {
+    : context_(context), indexes_(indexes), endpoints_(context.registry) {
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::plan_scan);
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_slots);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_stripes);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_nodes);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_batches);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_contigs);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::find_samples);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this,
+             &QueryService::find_unknown_samples);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_manifest_parts);
+}
+
+Result<std::shared_ptr<const MatrixIndex>> QueryService::read_index() {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  return indexes_.get_index(*snapshot);
 }
 
 Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanRequest& request) {
@@ -54,8 +64,8 @@ Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanReque
       FIDELIS_TRY(fidelis::plan_scan(*snapshot, *index, request, kMaxResponseSlotCount));
   proto::PlanScanResponse part;
   part.set_revision(snapshot->get_revision());
-  context_.registry.add_endpoints(*part.mutable_nodes());
   response.add_parts(part.SerializeAsString());
+  response.add_parts(endpoints_.serialize_nodes(snapshot->get_revision()));
   latency.record_seconds(get_elapsed_seconds(start));
   return response;
 }
@@ -102,14 +112,38 @@ Result<proto::ListNodesResponse> QueryService::list_nodes(const proto::ListNodes
 
 Result<proto::ListBatchesResponse> QueryService::list_batches(
     const proto::ListBatchesRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
-  const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
+  const auto index = FIDELIS_TRY(read_index());
   const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   proto::ListBatchesResponse response;
   for (const IndexedBatch* batch : FIDELIS_TRY(set.select_batches(request.batch_names()))) {
-    *response.add_batches() = summarize_batch(*batch, request.includes_sample_names());
+    *response.add_batches() = summarize_batch(*batch);
   }
   return response;
+}
+
+Result<proto::ListContigsResponse> QueryService::list_contigs(const proto::ListContigsRequest&) {
+  const auto index = FIDELIS_TRY(read_index());
+  const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(""));
+  proto::ListContigsResponse response;
+  response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
+  return response;
+}
+
+Result<proto::LocatedSamples> QueryService::find_samples(const proto::FindSamplesRequest& request) {
+  const auto index = FIDELIS_TRY(read_index());
+  return fidelis::find_samples(*index, request);
+}
+
+Result<proto::FindUnknownSamplesResponse> QueryService::find_unknown_samples(
+    const proto::FindUnknownSamplesRequest& request) {
+  const auto index = FIDELIS_TRY(read_index());
+  return fidelis::find_unknown_samples(*index, request);
+}
+
+Result<proto::GetManifestPartsResponse> QueryService::get_manifest_parts(
+    const proto::GetManifestPartsRequest& request) {
+  const auto index = FIDELIS_TRY(read_index());
+  return manifest_parts_.encode_parts(*index, request, kManifestResponseBytes);
 }
 
 }  // namespace fidelis

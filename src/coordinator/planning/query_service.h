@@ -1,12 +1,14 @@
 #pragma once
 
 #include "catalog/coordinator_context.h"
+#include "coordinator/planning/endpoint_cache.h"
+#include "coordinator/planning/manifest_part_encoder.h"
 #include "coordinator/planning/matrix_index.h"
 
 namespace fidelis {
 
-/// Serves the methods that read the catalog: plans, stripes, nodes and batches. Each answers from
-/// RevisionQuorum::read_snapshot().
+/// Serves the methods that read the catalog: plans, manifests, stripes and listings. Each answers
+/// from RevisionQuorum::read_snapshot().
 class QueryService {
  public:
   QueryService(const CoordinatorContext& context, MatrixIndexCache& indexes);
@@ -17,9 +19,19 @@ class QueryService {
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request);
   Result<proto::ListNodesResponse> list_nodes(const proto::ListNodesRequest& request);
   Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest& request);
+  Result<proto::ListContigsResponse> list_contigs(const proto::ListContigsRequest& request);
+  Result<proto::LocatedSamples> find_samples(const proto::FindSamplesRequest& request);
+  Result<proto::FindUnknownSamplesResponse> find_unknown_samples(
+      const proto::FindUnknownSamplesRequest& request);
+  Result<proto::GetManifestPartsResponse> get_manifest_parts(
+      const proto::GetManifestPartsRequest& request);
+
+  Result<std::shared_ptr<const MatrixIndex>> read_index();
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;
+  EndpointCache endpoints_;
+  ManifestPartEncoder manifest_parts_;
 };
 
 }  // namespace fidelis

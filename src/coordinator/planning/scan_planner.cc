@@ -4,14 +4,13 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/text.h"
+#include "coordinator/planning/sample_selection.h"
+#include "model/sample_runs.h"
 
 namespace fidelis {
 namespace {
-
-using SamplesByBatch = std::map<const IndexedBatch*, std::vector<uint32_t>>;
 
 struct GroupSelection {
   std::vector<uint32_t> site_groups;
@@ -41,57 +40,10 @@ Status check_contigs(const RegionSet& regions, const BatchSet& set) {
   return {};
 }
 
-/// Returns the ascending indexes of the request's sample names in each of `batches`.
-Result<SamplesByBatch> locate_samples(const MatrixIndex& index,
-                                      const std::vector<const IndexedBatch*>& batches,
-                                      const proto::PlanScanRequest& request) {
-  SamplesByBatch samples;
-  for (const IndexedBatch* batch : batches) samples[batch];
-  // An exclusion list stays valid when one of its samples is withdrawn.
-  const auto ignored_names = request.excludes_samples() ? index.list_withdrawn_samples()
-                                                        : std::unordered_set<std::string_view>();
-  for (const std::string& name : request.sample_names()) {
-    const std::optional<SampleLocation> location = index.find_sample(name);
-    if (!location && ignored_names.contains(name)) continue;
-    if (!location) return index.describe_missing_sample(name);
-    if (const auto entry = samples.find(location->batch); entry != samples.end()) {
-      entry->second.push_back(location->sample_index);
-    } else if (!request.excludes_samples()) {
-      return make_error(ErrorCode::kNotFound,
-                        "sample \"{}\" is in batch \"{}\", which is outside the selected {}", name,
-                        location->batch->record.batch_name(),
-                        request.batch_names().empty() ? "freeze" : "batches");
-    }
-  }
-  for (auto& [batch, indexes] : samples) {
-    std::ranges::sort(indexes);
-    indexes.erase(std::ranges::unique(indexes).begin(), indexes.end());
-  }
-  return samples;
-}
-
-/// Returns the selected samples of `batch`; they are stored in `named_samples` or in `batch`.
-std::span<const uint32_t> select_samples(const IndexedBatch& batch,
-                                         const proto::PlanScanRequest& request,
-                                         std::vector<uint32_t>& named_samples) {
-  if (!request.sample_names().empty() && !request.excludes_samples()) return named_samples;
-  if (named_samples.empty()) return batch.sample_indexes;
-  std::vector<uint32_t> remaining;
-  std::ranges::set_difference(batch.sample_indexes, named_samples, std::back_inserter(remaining));
-  return named_samples = std::move(remaining);
-}
-
 GroupSelection select_groups(const BatchIndex& index, const RegionSet& regions,
-                             std::span<const uint32_t> sample_indexes, bool selects_all_samples,
-                             bool omits_tiles) {
+                             std::span<const uint32_t> sample_indexes, bool omits_tiles) {
   GroupSelection groups{.site_groups = index.find_site_groups(regions)};
-  if (omits_tiles) return groups;
-  if (selects_all_samples) {
-    groups.sample_groups.resize(index.get_sample_group_count());
-    std::iota(groups.sample_groups.begin(), groups.sample_groups.end(), 0);
-  } else {
-    groups.sample_groups = index.find_sample_groups(sample_indexes);
-  }
+  if (!omits_tiles) groups.sample_groups = index.find_sample_groups(sample_indexes);
   return groups;
 }
 
@@ -162,19 +114,17 @@ bool has_unerased_samples(const Batch& batch, const BatchIndex& index,
          });
 }
 
-void describe_batch(const Batch& batch, std::span<const uint32_t> sample_indexes,
-                    const std::unordered_set<std::string_view>& cached_digests,
-                    proto::BatchPlan& plan) {
-  plan.set_attempt_id(batch.record.attempt_id());
-  plan.set_manifest_digest(batch.record.manifest().digest());
-  if (!cached_digests.contains(plan.manifest_digest())) {
-    plan.set_compressed_manifest(*batch.compressed_manifest);
+proto::BatchPlan describe_batch(const SelectedBatch& selected,
+                                const proto::PlanScanRequest& request) {
+  proto::BatchPlan plan;
+  plan.set_attempt_id(selected.batch->record.attempt_id());
+  plan.set_manifest_digest(selected.batch->manifest_digest);
+  *plan.mutable_sample_runs() = encode_sample_runs(selected.get_sample_indexes());
+  if (request.sample_names().empty() || request.excludes_samples()) return plan;
+  for (const uint32_t index : selected.get_sample_indexes()) {
+    plan.add_sample_names(selected.batch->manifest->sample_names(static_cast<int>(index)));
   }
-  plan.set_selects_all_samples(
-      std::cmp_equal(sample_indexes.size(), batch.manifest->sample_names_size()));
-  if (!plan.selects_all_samples()) {
-    plan.mutable_sample_indexes()->Assign(sample_indexes.begin(), sample_indexes.end());
-  }
+  return plan;
 }
 
 }  // namespace
@@ -186,21 +136,20 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
   const RegionSet regions = parse_regions(request.regions());
   FIDELIS_TRY(check_contigs(regions, set));
-  SamplesByBatch named_samples = FIDELIS_TRY(locate_samples(index, batches, request));
-  const std::unordered_set<std::string_view> cached_digests(
-      request.cached_manifest_digests().begin(), request.cached_manifest_digests().end());
+  const std::vector<SelectedBatch> selection = FIDELIS_TRY(select_samples(index, batches, request));
 
   proto::SerializedPlan response;
   response.add_parts(set.serialized_definitions);
+  if (request.cached_contigs_digest() != set.contigs_digest) {
+    response.add_parts(set.serialized_contigs);
+  }
   size_t slot_count = 0;
-  for (const IndexedBatch* indexed : batches) {
-    const auto sample_indexes = select_samples(*indexed, request, named_samples[indexed]);
-    if (sample_indexes.empty()) continue;
+  for (const SelectedBatch& selected : selection) {
+    const IndexedBatch* indexed = selected.batch;
     const Batch& batch = *snapshot.find_batch(indexed->record.attempt_id());
-    proto::BatchPlan plan;
-    describe_batch(batch, sample_indexes, cached_digests, plan);
-    const GroupSelection groups = select_groups(*indexed->index, regions, sample_indexes,
-                                                plan.selects_all_samples(), request.omits_tiles());
+    proto::BatchPlan plan = describe_batch(selected, request);
+    const GroupSelection groups = select_groups(
+        *indexed->index, regions, selected.get_sample_indexes(), request.omits_tiles());
     plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));
     slot_count += groups.get_slot_count();
     plan.set_has_deferred_slots(slot_count > max_slot_count);
@@ -216,27 +165,18 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
                                     const proto::GetSlotsRequest& request, size_t max_slot_count) {
   const IndexedBatch* indexed = index.find_batch(request.attempt_id());
   if (indexed == nullptr) {
-    return make_error(ErrorCode::kNotFound, "no committed batch has attempt_id={:016x}",
+    return make_error(ErrorCode::kConflict, "no committed batch has attempt_id={:016x}",
                       request.attempt_id());
   }
-  std::span<const uint32_t> sample_indexes(request.sample_indexes().data(),
-                                           request.sample_indexes_size());
-  const int sample_count = indexed->manifest->sample_names_size();
-  if (!std::ranges::is_sorted(sample_indexes) ||
-      (!sample_indexes.empty() && std::cmp_greater_equal(sample_indexes.back(), sample_count))) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "sample_indexes must ascend and be less than sample_count={}", sample_count);
-  }
+  const std::vector<uint32_t> sample_indexes = FIDELIS_TRY(
+      decode_sample_runs(request.sample_runs(), indexed->manifest->sample_names_size()));
   // These slots may be erased already, and the scan would take their cells for missing ones.
-  if (request.selects_all_samples()
-          ? std::cmp_not_equal(indexed->sample_indexes.size(), sample_count)
-          : !std::ranges::includes(indexed->sample_indexes, sample_indexes)) {
+  if (!std::ranges::includes(indexed->sample_indexes, sample_indexes)) {
     return make_error(ErrorCode::kConflict, "a sample of batch \"{}\" was withdrawn after the plan",
                       indexed->record.batch_name());
   }
-  GroupSelection groups =
-      select_groups(*indexed->index, parse_regions(request.regions()), sample_indexes,
-                    request.selects_all_samples(), request.omits_tiles());
+  GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
+                                        sample_indexes, request.omits_tiles());
 
   const size_t slots_per_site_group = groups.sample_groups.size() + 1;
   const size_t skipped_count = std::min<size_t>(request.skipped_slot_count() / slots_per_site_group,

@@ -7,14 +7,14 @@ namespace fidelis {
 
 /// Plans a scan from a snapshot and its index, and leaves out `revision` and `nodes`. A batch whose
 /// slots would exceed `max_slot_count` in total gets `has_deferred_slots`. Errors: kNotFound for a
-/// contig, sample, batch or freeze.
+/// contig, sample, batch or freeze; those of select_samples().
 Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                         const proto::PlanScanRequest& request,
                                         size_t max_slot_count);
 
 /// Returns the slots of whole site groups, about `max_slot_count` at most.
-/// Errors: kNotFound for a batch that is not committed; kInvalidArgument for a sample index;
-/// kConflict when a selected sample has been withdrawn.
+/// Errors: kInvalidArgument for sample runs; kConflict when the batch or a selected sample has been
+/// withdrawn.
 Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                     const proto::GetSlotsRequest& request, size_t max_slot_count);
 

@@ -140,11 +140,8 @@ void AlleleMerger::add_batch(PendingAllele& pending, size_t batch_index,
   }
   pending.batches.insert(next_batch, {batch_index, carriers.size()});
   const ScanBatch& batch = snapshot_.batches[batch_index];
-  std::ranges::transform(
-      carriers, pending.count.carriers.insert(next_carrier, carriers.size(), {}),
-      [&](uint32_t carrier) -> std::string_view {
-        return batch.manifest->sample_names(static_cast<int>(batch.sample_indexes[carrier]));
-      });
+  std::ranges::transform(carriers, pending.count.carriers.insert(next_carrier, carriers.size(), {}),
+                         [&](uint32_t carrier) { return batch.sample_names[carrier]; });
 }
 
 }  // namespace fidelis

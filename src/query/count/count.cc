@@ -110,6 +110,7 @@ Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanReque
   request.field_names.emplace();
   request.site_columns = kSiteCore | kSiteAlleles | kSiteStructuralInfo;
   request.lists_tile_slots = true;
+  request.loads_sample_names = options.lists_carriers;
   request.is_ordered = true;
   const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
   const ScanSnapshot& snapshot = scan->get_snapshot();

@@ -230,11 +230,8 @@ Result<std::unique_ptr<Scan>> NodeCounter::open_tile_scan(const TileCall& call) 
                        .slots = {*tiles.site_slots.at(site_group_index), *call.slot},
                        .only_site_group_index = site_group_index};
   ScanRequest request = make_segment_request(*call.segment);
-  if (request_.names_samples()) {
-    for (const uint32_t sample_index : samples) {
-      request.sample_names.push_back(batch.manifest->sample_names(static_cast<int>(sample_index)));
-    }
-  }
+  // A pinned scan only tests whether its request has a name.
+  if (request_.names_samples()) request.sample_names = {request_.sample_names.front()};
   return scan_client_.open_pinned_scan(std::move(request), {.revision = snapshot_.revision,
                                                             .batches = {std::move(tile_batch)},
                                                             .contigs = snapshot_.contigs,

@@ -1,11 +1,10 @@
 #include "query/scan/scan_client.h"
 
 #include <algorithm>
-#include <numeric>
 
-#include "base/compression.h"
 #include "base/text.h"
 #include "executor/catalog_queries.h"
+#include "model/sample_runs.h"
 #include "query/scan/scan_execution.h"
 
 namespace fidelis {
@@ -13,38 +12,20 @@ namespace {
 
 /// Gaps between regions that the coordinator is told about. It only selects site groups by them.
 constexpr size_t kMaxPlanGapCount = 4096;
-constexpr size_t kMaxManifestBytes = size_t{1} << 30;
 
-proto::PlanScanRequest make_plan_request(const ScanRequest& request,
-                                         const ManifestCache::Manifests& cached_manifests) {
+Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanRequest& request) {
   proto::PlanScanRequest message;
   if (request.regions) {
     const auto intervals = request.regions->make_coarse_intervals(kMaxPlanGapCount);
     message.mutable_regions()->Add(intervals.begin(), intervals.end());
   }
-  message.mutable_sample_names()->Add(request.sample_names.begin(), request.sample_names.end());
   message.set_excludes_samples(request.excludes_samples);
+  FIDELIS_TRY(add_sample_selection(session, request.sample_names, message));
   message.mutable_batch_names()->Add(request.batch_names.begin(), request.batch_names.end());
   message.set_freeze_name(request.freeze_name);
-  for (const auto& [digest, manifest] : cached_manifests)
-    message.add_cached_manifest_digests(digest);
   message.set_omits_tiles(request.field_names && request.field_names->empty() &&
                           !request.lists_tile_slots);
   return message;
-}
-
-Result<std::shared_ptr<const proto::Manifest>> load_manifest(
-    const proto::BatchPlan& plan, const ManifestCache::Manifests& cached_manifests) {
-  const auto cached = cached_manifests.find(plan.manifest_digest());
-  if (cached != cached_manifests.end()) return cached->second;
-  const Buffer bytes =
-      FIDELIS_TRY(decompress_zstd(view_as_bytes(plan.compressed_manifest()), kMaxManifestBytes));
-  auto manifest = std::make_shared<proto::Manifest>();
-  if (!manifest->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::kCorruption, "invalid manifest: attempt_id={:016x}",
-                      plan.attempt_id());
-  }
-  return manifest;
 }
 
 Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys) {
@@ -81,48 +62,65 @@ Result<std::vector<FieldId>> select_fields(const ScanRequest& request,
   return field_ids;
 }
 
-Result<ScanBatch> make_scan_batch(const ScanRequest& request, proto::BatchPlan& plan,
-                                  const ManifestCache::Manifests& cached_manifests) {
-  ScanBatch batch{.manifest = FIDELIS_TRY(load_manifest(plan, cached_manifests)),
-                  .has_alternate_counts = request.returns_alternate_counts,
-                  .has_unerased_samples = plan.has_unerased_samples()};
-  batch.sample_indexes.assign(plan.sample_indexes().begin(), plan.sample_indexes().end());
-  if (plan.selects_all_samples()) {
-    batch.sample_indexes.resize(batch.manifest->sample_names_size());
-    std::iota(batch.sample_indexes.begin(), batch.sample_indexes.end(), 0);
+SampleNames take_sample_names(proto::BatchPlan& plan) {
+  proto::Manifest manifest;
+  manifest.mutable_sample_names()->Swap(plan.mutable_sample_names());
+  const auto part = std::make_shared<const proto::Manifest>(std::move(manifest));
+  SampleNames names;
+  for (int index = 0; index < part->sample_names_size(); ++index) names.append_name(part, index);
+  return names;
+}
+
+Result<std::vector<ScanBatch>> load_batches(
+    ScanResources& resources, const ScanRequest& request,
+    google::protobuf::RepeatedPtrField<proto::BatchPlan>& plans) {
+  std::vector<ScanBatch> batches(plans.size());
+  std::vector<ManifestQuery> queries;
+  for (proto::BatchPlan& plan : plans) {
+    ScanBatch& batch = batches[queries.size()];
+    batch.sample_indexes = FIDELIS_TRY(decode_sample_runs(plan.sample_runs()));
+    batch.has_alternate_counts = request.returns_alternate_counts;
+    batch.slots.assign(std::make_move_iterator(plan.mutable_slots()->begin()),
+                       std::make_move_iterator(plan.mutable_slots()->end()));
+    batch.has_unerased_samples = plan.has_unerased_samples();
+    queries.push_back({.attempt_id = plan.attempt_id(),
+                       .manifest_digest = plan.manifest_digest(),
+                       .loads_description = true});
+    if (!request.loads_sample_names) continue;
+    batch.sample_names = take_sample_names(plan);
+    if (batch.sample_names.empty()) queries.back().sample_indexes = batch.sample_indexes;
   }
-  batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
-  batch.slots.assign(std::make_move_iterator(plan.mutable_slots()->begin()),
-                     std::make_move_iterator(plan.mutable_slots()->end()));
-  return batch;
+  std::vector<ManifestContent> contents = FIDELIS_TRY(resources.manifests.load_manifests(
+      *resources.session, queries, *resources.options.thread_pool));
+  for (size_t index = 0; index < batches.size(); ++index) {
+    ScanBatch& batch = batches[index];
+    batch.manifest = std::move(contents[index].description);
+    if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
+    batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
+  }
+  return batches;
 }
 
 Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request) {
-  const ManifestCache::Manifests cached_manifests = resources.manifests.copy_manifests();
+  proto::PlanScanRequest message = FIDELIS_TRY(make_plan_request(*resources.session, request));
+  std::shared_ptr<const ContigList> contig_list = resources.manifests.get_contigs();
+  message.set_cached_contigs_digest(contig_list->digest);
   proto::PlanScanResponse response = FIDELIS_TRY(
-      request_scan_plan(*resources.session, make_plan_request(request, cached_manifests),
-                        resources.options.thread_pool.get()));
+      request_scan_plan(*resources.session, message, resources.options.thread_pool.get()));
+  if (response.contigs_digest() != contig_list->digest) {
+    contig_list = std::make_shared<ContigList>(
+        ContigList{response.contigs_digest(),
+                   {std::make_move_iterator(response.mutable_contigs()->begin()),
+                    std::make_move_iterator(response.mutable_contigs()->end())}});
+    resources.manifests.set_contigs(contig_list);
+  }
   ScanSnapshot snapshot{
       .revision = response.revision(),
-      .batches = std::vector<ScanBatch>(response.batches_size()),
-      .contigs = {std::make_move_iterator(response.mutable_contigs()->begin()),
-                  std::make_move_iterator(response.mutable_contigs()->end())},
+      .contigs = contig_list->contigs,
       .format_keys = {response.format_keys().begin(), response.format_keys().end()},
       .nodes = std::move(*response.mutable_nodes())};
   FIDELIS_TRY(check_field_names(request, snapshot.format_keys));
-
-  const auto load_batch = [&](size_t index) -> Status {
-    proto::BatchPlan& plan = *response.mutable_batches(static_cast<int>(index));
-    snapshot.batches[index] = FIDELIS_TRY(make_scan_batch(request, plan, cached_manifests));
-    resources.manifests.record_use(plan.manifest_digest(), snapshot.batches[index].manifest);
-    return {};
-  };
-  // A manifest of 20,000 samples takes about a millisecond to parse.
-  if (cached_manifests.empty()) {
-    FIDELIS_TRY(resources.options.thread_pool->run_parallel(snapshot.batches.size(), load_batch));
-  } else {
-    for (size_t index = 0; index < snapshot.batches.size(); ++index) FIDELIS_TRY(load_batch(index));
-  }
+  snapshot.batches = FIDELIS_TRY(load_batches(resources, request, *response.mutable_batches()));
   return snapshot;
 }
 
@@ -145,7 +143,8 @@ ScanClient::~ScanClient() = default;
 
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
-  ScanSnapshot snapshot = FIDELIS_TRY(fetch_snapshot(*resources_, request));
+  ScanSnapshot snapshot =
+      FIDELIS_TRY(repeat_on_conflict([&] { return fetch_snapshot(*resources_, request); }));
   return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
 }
 

@@ -19,7 +19,7 @@ class ScanClient {
   explicit ScanClient(std::shared_ptr<Session> session, ScanClientOptions options = {});
   ~ScanClient();
 
-  /// Pins a catalog snapshot, with one call to a coordinator. Reads no chunk.
+  /// Pins a catalog snapshot, and fetches the manifests that are not cached. Reads no chunk.
   /// Errors: kInvalidArgument or kNotFound, with a suggestion, for an unknown contig, sample,
   /// batch, freeze or field; those of Session::call_coordinator().
   Result<std::unique_ptr<Scan>> open_scan(ScanRequest request);

@@ -28,11 +28,9 @@ bool may_be_contig_prefix(const proto::Interval& interval) {
 Result<Intervals> resolve_regions(Session& session, std::string_view text) {
   auto intervals = parse_regions(text);
   if (intervals && std::ranges::none_of(*intervals, may_be_contig_prefix)) return intervals;
-  proto::PlanScanRequest request;
-  request.set_omits_tiles(true);
-  const auto response = FIDELIS_TRY(request_scan_plan(session, request));
+  const std::vector<proto::Contig> contigs = FIDELIS_TRY(list_contigs(session));
   std::vector<std::string> contig_names;
-  for (const proto::Contig& contig : response.contigs()) contig_names.push_back(contig.name());
+  for (const proto::Contig& contig : contigs) contig_names.push_back(contig.name());
   return parse_regions(text, contig_names);
 }
 
@@ -88,19 +86,16 @@ Result<std::vector<std::string>> resolve_sample_names(const Selection& selection
 }
 
 Status remove_unknown_samples(Session& session, ScanRequest& request) {
-  const std::vector<std::string> stored_names =
-      FIDELIS_TRY(list_samples(session, request.batch_names, request.freeze_name));
-  const std::unordered_set<std::string_view> known_names(stored_names.begin(), stored_names.end());
-  std::string unknown_name;
-  const size_t listed_count = request.sample_names.size();
-  const size_t unknown_count = std::erase_if(request.sample_names, [&](const std::string& name) {
-    if (known_names.contains(name)) return false;
-    if (unknown_name.empty()) unknown_name = name;
-    return true;
-  });
-  if (unknown_count == 0) return {};
-  const std::string message = fmt::format("{} of {} listed samples are unknown, such as \"{}\"",
-                                          unknown_count, listed_count, unknown_name);
+  std::vector<std::string>& names = request.sample_names;
+  const std::vector<size_t> unknown_indexes =
+      FIDELIS_TRY(find_unknown_samples(session, names, request.batch_names, request.freeze_name));
+  if (unknown_indexes.empty()) return {};
+  const std::string message =
+      fmt::format("{} of {} listed samples are unknown, such as \"{}\"", unknown_indexes.size(),
+                  names.size(), names[unknown_indexes.front()]);
+  std::unordered_set<std::string> unknown_names;
+  for (const size_t index : unknown_indexes) unknown_names.insert(names[index]);
+  std::erase_if(names, [&](const std::string& name) { return unknown_names.contains(name); });
   // An empty list would select every sample.
   if (request.sample_names.empty() && !request.excludes_samples) {
     return Error{ErrorCode::kNotFound, message};

@@ -104,10 +104,10 @@ void order_samples(ViewPlan& plan, const ScanSnapshot& snapshot,
                    const std::vector<std::string>& requested_names) {
   std::vector<std::string>& names = plan.header.sample_names;
   for (const ScanBatch& batch : snapshot.batches) {
-    for (const uint32_t index : batch.sample_indexes) {
-      names.push_back(batch.manifest->sample_names(static_cast<int>(index)));
-    }
+    for (const std::string_view name : batch.sample_names) names.emplace_back(name);
   }
+  // Output without a header loads no names, and needs only their number.
+  names.resize(plan.sample_count);
   if (requested_names.empty()) return;
   std::unordered_map<std::string_view, uint32_t> sample_indexes;
   for (uint32_t index = 0; index < names.size(); ++index) sample_indexes[names[index]] = index;

@@ -3,8 +3,12 @@
 
 #include "catalog/snapshot_builder.h"
 #include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/planning/manifest_part_encoder.h"
+#include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
 #include "executor/catalog_queries.h"
+#include "model/manifest_parts.h"
+#include "model/sample_runs.h"
 #include "tests/support/synthetic_batch.h"
 
 namespace fidelis {
@@ -24,6 +28,10 @@ std::vector<Group> list_groups(const proto::BatchPlan& plan) {
                         slot.kind() == proto::SLOT_KIND_SITE ? -1 : slot.sample_group_index());
   }
   return groups;
+}
+
+std::vector<uint32_t> list_sample_indexes(const proto::BatchPlan& plan) {
+  return *decode_sample_runs(plan.sample_runs());
 }
 
 class PlanningTest : public ::testing::Test {
@@ -48,6 +56,13 @@ class PlanningTest : public ::testing::Test {
     region.set_contig(contig);
     region.set_start(start);
     region.set_end(end);
+  }
+
+  void locate_samples(const std::vector<std::string>& names) {
+    proto::FindSamplesRequest request;
+    request.mutable_sample_names()->Assign(names.begin(), names.end());
+    request.set_excludes_samples(request_.excludes_samples());
+    *request_.mutable_located_samples() = *find_samples(*index_, request);
   }
 
   proto::PlanScanResponse get_plan(size_t max_slot_count = 1000) const {
@@ -83,7 +98,7 @@ TEST_F(PlanningTest, ParallelParsingKeepsTheOrderOfTheBatches) {
 TEST_F(PlanningTest, PlannedSlotsEqualTheStripeRecords) {
   const std::vector<proto::Stripe> stripes = second_.make_stripes();
   const proto::BatchPlan plan = get_plan().batches(1);
-  EXPECT_TRUE(plan.selects_all_samples());
+  EXPECT_THAT(plan.sample_runs(), ElementsAre(0, 10));
   ASSERT_EQ(plan.slots_size(), 30 * 4);
   for (const proto::LocatedSlot& located : plan.slots()) {
     proto::Slot expected = stripes[located.stripe_index()].slots(located.slot_index());
@@ -100,7 +115,8 @@ TEST_F(PlanningTest, SelectsOnlyTheOverlappingGroups) {
   request_.add_sample_names(second_.get_sample_name(8));
   const proto::PlanScanResponse response = get_plan();
   ASSERT_EQ(response.batches_size(), 1);
-  EXPECT_THAT(response.batches(0).sample_indexes(), ElementsAre(8, 9));
+  EXPECT_THAT(list_sample_indexes(response.batches(0)), ElementsAre(8, 9));
+  EXPECT_THAT(response.batches(0).sample_names(), ElementsAre("S00000018", "S00000019"));
   EXPECT_EQ(list_groups(response.batches(0)),
             (std::vector<Group>{{1, -1}, {1, 2}, {26, -1}, {26, 2}, {27, -1}, {27, 2}}));
 }
@@ -122,7 +138,7 @@ TEST_F(PlanningTest, DeferredSlotsArriveInPages) {
   ASSERT_TRUE(plan.has_deferred_slots());
   proto::GetSlotsRequest request;
   request.set_attempt_id(plan.attempt_id());
-  request.set_selects_all_samples(true);
+  *request.mutable_sample_runs() = plan.sample_runs();
   while (plan.has_deferred_slots()) {
     request.set_skipped_slot_count(plan.slots_size());
     const auto page = *list_slots(*snapshot_, *index_, request, 30);
@@ -136,13 +152,12 @@ TEST_F(PlanningTest, DeferredSlotsArriveInPages) {
 TEST_F(PlanningTest, PageAfterTheWithdrawalOfASelectedSampleIsRefused) {
   proto::GetSlotsRequest request;
   request.set_attempt_id(get_plan().batches(0).attempt_id());
+  *request.mutable_sample_runs() = get_plan().batches(0).sample_runs();
   apply_writes(first_.make_writes(first_.make_manifest(), {9}));
-  request.set_selects_all_samples(true);
   EXPECT_TRUE(list_slots(*snapshot_, *index_, request, 30).has_code(ErrorCode::kConflict));
-  request.set_selects_all_samples(false);
-  request.add_sample_indexes(8);
+  *request.mutable_sample_runs() = encode_sample_runs(std::vector<uint32_t>{8});
   EXPECT_TRUE(list_slots(*snapshot_, *index_, request, 30));
-  request.add_sample_indexes(9);
+  *request.mutable_sample_runs() = encode_sample_runs(std::vector<uint32_t>{8, 9});
   EXPECT_TRUE(list_slots(*snapshot_, *index_, request, 30).has_code(ErrorCode::kConflict));
 }
 
@@ -150,7 +165,7 @@ TEST_F(PlanningTest, WithdrawnSamplesAreInNoPlan) {
   apply_writes(first_.make_writes(first_.make_manifest(), {9, 0, 8}));
   add_region("chr1", 0, 1);
   const proto::BatchPlan plan = get_plan().batches(0);
-  EXPECT_THAT(plan.sample_indexes(), ElementsAre(1, 2, 3, 4, 5, 6, 7));
+  EXPECT_THAT(list_sample_indexes(plan), ElementsAre(1, 2, 3, 4, 5, 6, 7));
   EXPECT_EQ(list_groups(plan), (std::vector<Group>{{0, -1}, {0, 0}, {0, 1}}));
   EXPECT_TRUE(plan.has_unerased_samples());
 
@@ -158,7 +173,7 @@ TEST_F(PlanningTest, WithdrawnSamplesAreInNoPlan) {
   request_.add_sample_names(first_.get_sample_name(2));
   EXPECT_THAT(get_refusal(), HasSubstr("\"S00000009\" has been withdrawn"));
   request_.set_excludes_samples(true);
-  EXPECT_THAT(get_plan().batches(0).sample_indexes(), ElementsAre(1, 3, 4, 5, 6, 7));
+  EXPECT_THAT(list_sample_indexes(get_plan().batches(0)), ElementsAre(1, 3, 4, 5, 6, 7));
 }
 
 TEST_F(PlanningTest, UnknownNamesSuggestTheNearMatch) {
@@ -170,12 +185,91 @@ TEST_F(PlanningTest, UnknownNamesSuggestTheNearMatch) {
   EXPECT_THAT(get_refusal(), HasSubstr("did you mean \"batch-1\""));
 }
 
-TEST_F(PlanningTest, CachedManifestIsNotSentAgain) {
-  request_.add_cached_manifest_digests(get_plan().batches(0).manifest_digest());
-  const proto::PlanScanResponse response = get_plan();
-  EXPECT_EQ(response.batches(0).compressed_manifest(), "");
-  EXPECT_EQ(decompress_manifest(response.batches(1).compressed_manifest())->batch_name(),
-            "batch-1");
+TEST_F(PlanningTest, PlanOfOneSampleDoesNotGrowWithTheStore) {
+  const auto measure_plan = [&] {
+    request_.set_cached_contigs_digest(get_plan().contigs_digest());
+    return get_plan().ByteSizeLong();
+  };
+  request_.add_sample_names(first_.get_sample_name(3));
+  const size_t size_bytes = measure_plan();
+  const SyntheticBatch large{
+      .batch_index = 2, .sample_count = 5000, .samples_per_group = 5000, .contig_count = 3366};
+  apply_writes(large.make_writes(large.make_manifest()));
+  EXPECT_EQ(get_plan().contigs_size(), 3366);
+  EXPECT_EQ(measure_plan(), size_bytes);
+}
+
+TEST_F(PlanningTest, ManifestPartsArePagedAndOmitWithdrawnNames) {
+  const SyntheticBatch large{
+      .batch_index = 2, .sample_count = kSampleNamesPerPart + 2, .samples_per_group = 5000};
+  const auto make_request = [&](const std::vector<uint32_t>& part_indexes) {
+    proto::GetManifestPartsRequest request;
+    for (const uint32_t part_index : part_indexes) {
+      proto::ManifestPartId& id = *request.add_part_ids();
+      id.set_attempt_id(large.get_attempt_id());
+      id.set_manifest_digest(get_plan().batches(2).manifest_digest());
+      id.set_part_index(part_index);
+    }
+    return request;
+  };
+  apply_writes(large.make_writes(large.make_manifest()));
+  ManifestPartEncoder encoder;
+  const proto::GetManifestPartsRequest request = make_request({0, 2});
+  EXPECT_EQ(encoder.encode_parts(*index_, request, 1)->frames_size(), 1);
+  const auto response = *encoder.encode_parts(*index_, request, SIZE_MAX);
+  proto::Manifest description = large.make_manifest();
+  description.clear_sample_names();
+  EXPECT_EQ(decompress_manifest(response.frames(0))->SerializeAsString(),
+            description.SerializeAsString());
+  const std::string last_name = large.get_sample_name(kSampleNamesPerPart + 1);
+  EXPECT_THAT(decompress_manifest(response.frames(1))->sample_names(),
+              ElementsAre(large.get_sample_name(kSampleNamesPerPart), last_name));
+  EXPECT_TRUE(
+      encoder.encode_parts(*index_, make_request({3}), 1).has_code(ErrorCode::kInvalidArgument));
+
+  apply_writes(large.make_writes(large.make_manifest(), {kSampleNamesPerPart}));
+  EXPECT_TRUE(encoder.encode_parts(*index_, request, 1).has_code(ErrorCode::kConflict));
+  const auto current = *encoder.encode_parts(*index_, make_request({2}), 1);
+  EXPECT_THAT(decompress_manifest(current.frames(0))->sample_names(), ElementsAre("", last_name));
+}
+
+TEST_F(PlanningTest, LocatedSamplesAreOutdatedByTheirWithdrawal) {
+  locate_samples(
+      {second_.get_sample_name(7), first_.get_sample_name(9), first_.get_sample_name(2)});
+  EXPECT_THAT(list_sample_indexes(get_plan().batches(0)), ElementsAre(2, 9));
+  EXPECT_THAT(list_sample_indexes(get_plan().batches(1)), ElementsAre(7));
+  apply_writes(first_.make_writes(first_.make_manifest(), {9}));
+  EXPECT_TRUE(plan_scan(*snapshot_, *index_, request_, 1000).has_code(ErrorCode::kConflict));
+  request_.set_excludes_samples(true);
+  EXPECT_THAT(list_sample_indexes(get_plan().batches(0)), ElementsAre(0, 1, 3, 4, 5, 6, 7, 8));
+  request_.mutable_located_samples()->mutable_batches(1)->set_sample_runs(1, UINT32_MAX);
+  EXPECT_THAT(get_refusal(), HasSubstr("invalid sample_runs"));
+}
+
+TEST_F(PlanningTest, ExcludedNameThatIsReusedBeforeThePlanStaysExcluded) {
+  const std::string name = first_.get_sample_name(9);
+  apply_writes(first_.make_writes(first_.make_manifest(), {9}));
+  request_.set_excludes_samples(true);
+  locate_samples({name});
+  const SyntheticBatch third{.batch_index = 2};
+  proto::Manifest manifest = third.make_manifest();
+  manifest.set_sample_names(4, name);
+  apply_writes(third.make_writes(manifest));
+  EXPECT_EQ(get_plan().batches_size(), 2);
+  locate_samples({name, second_.get_sample_name(0)});
+  EXPECT_THAT(get_plan().batches(1).sample_runs(), ElementsAre(1, 9));
+  EXPECT_THAT(get_plan().batches(2).sample_runs(), ElementsAre(0, 4, 1, 5));
+}
+
+TEST_F(PlanningTest, UnknownSamplesIncludeWithdrawnOnesAndThoseOfOtherBatches) {
+  apply_writes(first_.make_writes(first_.make_manifest(), {9}));
+  proto::FindUnknownSamplesRequest request;
+  for (const char* name : {"S00000001", "S00000009", "S00000011", "absent"}) {
+    request.add_sample_names(name);
+  }
+  EXPECT_THAT(find_unknown_samples(*index_, request)->name_indexes(), ElementsAre(1, 3));
+  request.add_batch_names("batch-0");
+  EXPECT_THAT(find_unknown_samples(*index_, request)->name_indexes(), ElementsAre(1, 2, 3));
 }
 
 TEST_F(PlanningTest, BatchWithAMissingOrRepeatedTileHasNoIndex) {
