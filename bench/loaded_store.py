@@ -34,6 +34,7 @@ def make_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--samples", type=int, default=1024, help="samples per batch")
     parser.add_argument("--sites", type=int, default=2_200_000, help="distinct sites")
     parser.add_argument("--genes", type=int, default=0, help="0 for one per 4,000 sites")
+    parser.add_argument("--realistic", action="store_true", help="as in fidelis-generate")
     parser.add_argument("--profile", choices=["all", "gt"], default="all", help="stored fields")
     parser.add_argument("--seed", type=int, default=1, help="seed of the cohort and the trace")
     parser.add_argument("--users", type=int, default=120, help="users with a certificate each")
@@ -196,7 +197,12 @@ def open_loaded_store(
     The kernel's cache does the same for a peer's files.
     """
     cohort = Cohort(
-        arguments.samples, arguments.sites, arguments.profile, arguments.genes, arguments.seed
+        arguments.samples,
+        arguments.sites,
+        arguments.profile,
+        arguments.genes,
+        arguments.seed,
+        arguments.realistic,
     )
     with contextlib.ExitStack() as stack:
         directory = arguments.store or stack.enter_context(

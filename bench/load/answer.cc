@@ -1,5 +1,6 @@
 #include "bench/load/answer.h"
 
+#include <algorithm>
 #include <bit>
 #include <mutex>
 #include <numeric>
@@ -106,16 +107,19 @@ class QueryGroup {
   /// Returns each query's part of its answer.
   std::vector<Answer> compute_answers(const SiteTask& task) const {
     std::vector<Answer> answers(query_count_);
-    // Per query, the site that was last counted as a row.
-    std::vector<uint32_t> counted_sites(query_count_, UINT32_MAX);
+    // Per query, a bit for each Site::alternate_mask that has a row at the current site.
+    std::vector<uint8_t> counted_masks(query_count_);
     std::vector<FieldRow> rows;
     for (uint32_t index = task.first_site_index; index < task.end_site_index; ++index) {
       const Site site = cohort_.make_site(index);
       if (site.position + std::ssize(site.alleles[0]) <= task.range.start) continue;
+      std::ranges::fill(counted_masks, 0);
       for (uint32_t batch_index = 0; batch_index < batches_.size(); ++batch_index) {
         const Batch& batch = batches_[batch_index];
-        if (batch.runs.empty() || !cohort_.is_site_listed(site, batch_index)) continue;
-        generate_padded_rows(site, batch, rows);
+        if (batch.runs.empty()) continue;
+        const std::optional<Site> listed = cohort_.make_batch_site(site, batch_index);
+        if (!listed) continue;
+        generate_padded_rows(*listed, batch, rows);
         for (const SampleRun& run : batch.runs) {
           uint64_t hash = make_site_key(batch_index, site.contig_index, site.position);
           for (const FieldRow& row : rows) {
@@ -123,7 +127,9 @@ class QueryGroup {
             hash = hash_row(hash, &row.values[run.first_sample * cell_size],
                             run.sample_count * cell_size);
           }
-          const bool is_new_row = std::exchange(counted_sites[run.query_index], index) != index;
+          const bool is_new_row =
+              (counted_masks[run.query_index] >> listed->alternate_mask & 1) == 0;
+          counted_masks[run.query_index] |= 1U << listed->alternate_mask;
           answers[run.query_index].add_answer({is_new_row, mix_bits(hash)});
         }
       }
@@ -159,9 +165,6 @@ class QueryGroup {
 }  // namespace
 
 BlockSummarizer::BlockSummarizer(const ScanSnapshot& snapshot) {
-  for (const proto::Contig& contig : snapshot.contigs) {
-    contig_indexes_.push_back(parse_trailing_number(contig.name()) - 1);
-  }
   for (const ScanBatch& batch : snapshot.batches) {
     batch_indexes_.push_back(parse_trailing_number(batch.manifest->batch_name()));
   }
@@ -172,8 +175,9 @@ Answer BlockSummarizer::summarize_block(const RowBlock& block) const {
   for (size_t batch = 0; batch < block.batches.size(); ++batch) {
     const BatchRows& rows = block.batches[batch];
     std::vector<uint64_t> hashes(rows.sites->positions.begin(), rows.sites->positions.end());
+    // The store has the contigs in the order of the cohort's header.
     for (uint64_t& hash : hashes) {
-      hash = make_site_key(batch_indexes_[batch], contig_indexes_[block.contig_index], hash);
+      hash = make_site_key(batch_indexes_[batch], block.contig_index, hash);
     }
     const size_t sample_count = rows.cells.sample_count;
     for (const FieldColumn& column : rows.cells.columns) {

@@ -30,7 +30,6 @@ class BlockSummarizer {
   Answer summarize_block(const RowBlock& block) const;
 
  private:
-  std::vector<uint32_t> contig_indexes_;
   std::vector<uint32_t> batch_indexes_;
 };
 

@@ -59,7 +59,7 @@ ScanRequest make_scan_request(const Cohort& cohort, uint32_t batch_count, const 
   }
   if (!ranges.empty()) request.regions = RegionSet(std::move(ranges));
   for (const uint32_t index : query.sample_indexes) {
-    request.sample_names.push_back(Cohort::get_sample_name(index));
+    request.sample_names.push_back(cohort.get_sample_name(index));
   }
   for (uint32_t index = 0; index < batch_count; ++index) {
     request.batch_names.push_back(fmt::format("batch-{}", index));

@@ -1,5 +1,6 @@
 """Synthetic input, and reference output from bcftools."""
 
+import hashlib
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,6 +18,8 @@ class Cohort:
     # Zero for one gene per 4,000 sites. Genes lie on chr17, chr18, ... chr22, chr1, ...
     gene_count: int = 0
     seed: int = 1
+    # Mostly rare alleles, a quarter of the sites per batch, long names and 3,366 contigs.
+    is_realistic: bool = False
 
     def get_options(self) -> list[str]:
         return [
@@ -25,6 +28,7 @@ class Cohort:
             f"--profile={self.profile}",
             f"--genes={self.gene_count}",
             f"--seed={self.seed}",
+            *(["--realistic"] if self.is_realistic else []),
         ]
 
     def get_generate_command(self, batch_index: int) -> list[str]:
@@ -43,7 +47,10 @@ class Cohort:
 
     def get_sample_names(self, batch_index: int = 0) -> list[str]:
         first_index = batch_index * self.samples_per_batch
-        return [f"S{first_index + index:07}" for index in range(self.samples_per_batch)]
+        indexes = range(first_index, first_index + self.samples_per_batch)
+        if self.is_realistic:
+            return [hashlib.sha256(str(index).encode()).hexdigest() for index in indexes]
+        return [f"S{index:07}" for index in indexes]
 
 
 def split_records(vcf_text: str) -> list[str]:

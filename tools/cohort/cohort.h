@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,11 +19,15 @@ enum class Profile : uint8_t { kAllFields, kGenotypes, kDosages };
 struct CohortOptions {
   uint64_t seed = 1;
   uint32_t samples_per_batch = 1000;
-  /// Distinct sites of all batches. A batch lists every common site and most of the rare ones.
+  /// Distinct sites of all batches.
   uint32_t site_count = 10000;
   /// Zero for one gene per 4,000 sites.
   uint32_t gene_count = 0;
   Profile profile = Profile::kAllFields;
+  /// Resembles batches that were called separately: each lists only the alleles that it carries,
+  /// and so about a quarter of the sites. Otherwise a batch lists about 90%, with all their
+  /// alleles.
+  bool is_realistic = false;
 };
 
 void add_cohort_options(CLI::App& application, CohortOptions& options);
@@ -38,6 +43,11 @@ struct Gene {
   uint32_t site_count;
 };
 
+struct Contig {
+  std::string name;
+  int64_t length;
+};
+
 struct Site {
   static constexpr size_t kMaxAlleleCount = 4;
 
@@ -51,6 +61,11 @@ struct Site {
   /// A haplotype carries ALT allele i + 1 when its rank lies in [starts[i], starts[i] + widths[i]).
   uint32_t rank_starts[kMaxAlleleCount - 1];
   uint32_t rank_widths[kMaxAlleleCount - 1];
+  /// Bit i is set when `alleles` has the cohort's ALT allele i + 1.
+  uint8_t alternate_mask = 0;
+  /// In a realistic batch, haplotype 2 * sample_index + {0, 1} that carries ALT allele i + 1
+  /// whatever its rank, and whose call is not missing.
+  std::optional<uint64_t> carrier_haplotypes[kMaxAlleleCount - 1] = {};
 };
 
 /// One field of one site, in BCF's encoding.
@@ -66,9 +81,10 @@ class Cohort {
   static Result<Cohort> create_cohort(const CohortOptions& options);
 
   static std::string get_contig_name(uint32_t contig_index);
-  static std::span<const int64_t> get_contig_lengths();
+  /// Those of the header. Only the first 22 have sites.
+  std::vector<Contig> list_contigs() const;
   /// Samples are numbered across the batches.
-  static std::string get_sample_name(uint32_t sample_index);
+  std::string get_sample_name(uint32_t sample_index) const;
 
   const CohortOptions& get_options() const { return options_; }
   /// In genome order.
@@ -77,8 +93,9 @@ class Cohort {
 
   /// Site indexes ascend in genome order.
   Site make_site(uint32_t site_index) const;
-  bool is_site_listed(const Site& site, uint32_t batch_index) const;
-  /// Fills one row per field. `genotypes_only` fills just the first, GT.
+  /// Returns `site` as the batch lists it, or nothing if it does not.
+  std::optional<Site> make_batch_site(const Site& site, uint32_t batch_index) const;
+  /// Fills one row per field of a batch's site. `genotypes_only` fills just the first, GT.
   void generate_rows(const Site& site, std::span<const uint32_t> sample_indexes,
                      bool genotypes_only, std::vector<FieldRow>& rows) const;
 

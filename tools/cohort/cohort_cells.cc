@@ -24,6 +24,7 @@ struct Call {
   /// Independent random bits of this cell.
   uint64_t bits;
   std::array<uint8_t, 2> alleles;
+  bool may_be_missing = true;
 };
 
 uint8_t find_allele(const Site& site, uint64_t haplotype_seed) {
@@ -37,9 +38,16 @@ uint8_t find_allele(const Site& site, uint64_t haplotype_seed) {
 
 Call make_call(const Site& site, uint64_t cohort_seed, uint32_t sample_index) {
   const uint64_t sample_seed = mix_bits(~cohort_seed * 0x9e3779b97f4a7c15ULL + sample_index);
-  return {sample_seed,
-          mix_bits(sample_seed ^ site.seed),
-          {find_allele(site, sample_seed), find_allele(site, std::rotl(sample_seed, 32))}};
+  Call call{sample_seed,
+            mix_bits(sample_seed ^ site.seed),
+            {find_allele(site, sample_seed), find_allele(site, std::rotl(sample_seed, 32))}};
+  for (size_t index = 0; index + 1 < site.alleles.size(); ++index) {
+    const std::optional<uint64_t>& haplotype = site.carrier_haplotypes[index];
+    if (!haplotype || *haplotype / 2 != sample_index) continue;
+    call.alleles[*haplotype % 2] = index + 1;
+    call.may_be_missing = false;
+  }
+  return call;
 }
 
 /// Writes the cells of GT:AD:DP:GQ:PL as a joint caller does at about 30x coverage.
@@ -55,7 +63,9 @@ class ReadSimulator {
         base_quality_(33 + 2.5F * convert_to_normal(site.seed >> 32)),
         missing_threshold_(site.seed % 16 == 0 ? 3000 : 130) {}
 
-  bool is_missing(const Call& call) const { return (call.bits & 0xffff) < missing_threshold_; }
+  bool is_missing(const Call& call) const {
+    return call.may_be_missing && (call.bits & 0xffff) < missing_threshold_;
+  }
 
   void write_reads(const Call& call, size_t output_index) {
     uint8_t* const depths = &rows_[1].values[output_index * allele_count_];

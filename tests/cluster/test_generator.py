@@ -1,0 +1,70 @@
+"""The batches of fidelis-generate, as bcftools reads them."""
+
+import hashlib
+from collections import defaultdict
+
+import pytest
+
+from harness import Cohort, get_program_path, run_program, split_records
+
+REALISTIC = Cohort(1000, 2000, is_realistic=True)
+
+
+@pytest.mark.parametrize(
+    ("profile", "expected_digest"),
+    [
+        ("all", "2f8c3c2d75450867ff03d872bdf31f940558e7f435576028881898a5eec9cf52"),
+        ("gt", "6eb74db40414e91d4d95f07df7f4b09ba9fb6032ae2cf6edee4cf36d3614e1a6"),
+        ("dosage", "b8fa4e911d7a9334fd8c3577a2a2c0335939164f1b6618013c4442e5948e9c4a"),
+    ],
+)
+def test_default_cohort_is_that_of_the_published_measurements(profile, expected_digest):
+    command = Cohort(50, 500, profile).get_generate_command(1)
+    output = run_program(*command, "-Ou", text=False).stdout
+    assert hashlib.sha256(output).hexdigest() == expected_digest
+
+
+@pytest.fixture(scope="module")
+def realistic_paths(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("input")
+    return [REALISTIC.write_batch(directory, index, index=False) for index in range(3)]
+
+
+def test_realistic_header_has_long_names_and_every_contig(realistic_paths):
+    lines = run_program("bcftools", "view", "-h", realistic_paths[1]).stdout.splitlines()
+    assert sum(line.startswith("##contig=") for line in lines) == 3366
+    assert sum(line.startswith("##INFO=") for line in lines) == 15
+    names = lines[-1].split("\t")[9:]
+    assert names == REALISTIC.get_sample_names(1)
+    assert {len(name) for name in names} == {64}
+
+
+def test_realistic_batches_list_only_their_own_alleles(realistic_paths):
+    alternate_lists = defaultdict(set)
+    for path in realistic_paths:
+        recounted = run_program("bcftools", "+fill-tags", path, "--", "-t", "AC").stdout
+        rows = split_records(recounted)[1:]
+        assert 0.2 < len(rows) / REALISTIC.site_count < 0.3
+        counts = []
+        for row in rows:
+            columns = row.split("\t", 8)
+            info = dict(entry.split("=") for entry in columns[7].split(";"))
+            assert len(info) == 15
+            assert info["AC"] == info["MLEAC"]
+            counts += map(int, info["AC"].split(","))
+            alternate_lists[columns[1]].add(columns[4])
+        assert min(counts) == 1
+        rare_count = sum(count < 0.01 * 2 * REALISTIC.samples_per_batch for count in counts)
+        assert 0.8 < rare_count / len(counts) < 0.98
+    assert sum(len(lists) > 1 for lists in alternate_lists.values()) > 20
+
+
+def test_load_driver_checks_answers_on_realistic_batches(cluster, realistic_paths):
+    for index, path in enumerate(realistic_paths):
+        cluster.ingest_batch(f"batch-{index}", path)
+    options = [f"--config={cluster.config_path}", "--classes=region/all,genome/all", "--batches=3"]
+    options += ["--queries=6", "--seconds=1e6", "--threads=2", *REALISTIC.get_options()]
+    # It exits with 1 after a wrong answer.
+    output = run_program(get_program_path("fidelis-load"), *options).stdout
+    assert "region/all" in output
+    assert "genome/all" in output
