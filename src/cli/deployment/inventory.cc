@@ -5,12 +5,14 @@
 #include <regex>
 #include <sstream>
 
-#include "base/text.h"
+#include "formats/tables/table_reader.h"
 
 namespace fidelis {
 namespace {
 
 constexpr uint32_t kFirstNodePortOffset = 10;
+const ColumnNames kNameColumn = {"name", "host", "hostname", "machine"};
+const ColumnNames kAddressColumn = {"address", "ip", "ipaddress"};
 
 Result<proto::MachineLayout*> find_or_add_machine(const std::string& name, const std::string& host,
                                                   proto::Deployment& deployment) {
@@ -48,6 +50,12 @@ Status merge_host(const std::vector<std::string>& words, const InventoryOptions&
     if (!word.starts_with('/')) {
       return make_error(ErrorCode::kInvalidArgument, "directory=\"{}\" must be absolute", word);
     }
+    if (word.find_first_of(",;") != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "directory=\"{}\" contains a comma or semicolon; separate directories as "
+                        "the other columns are, or by spaces",
+                        word);
+    }
     const std::string directory =
         (std::filesystem::path(word) / "").lexically_normal().parent_path();
     if (std::ranges::count(machine.nodes(), directory, &proto::NodeLayout::data_directory) != 0) {
@@ -61,6 +69,59 @@ Status merge_host(const std::vector<std::string>& words, const InventoryOptions&
   }
   return {};
 }
+
+/// A cell may hold several words, and # starts a comment. Returns false after a comment.
+bool append_words(std::string_view cell, std::vector<std::string>& words) {
+  const size_t comment_offset = cell.find('#');
+  std::istringstream input{std::string(cell.substr(0, comment_offset))};
+  words.insert(words.end(), std::istream_iterator<std::string>(input), {});
+  return comment_offset == std::string_view::npos;
+}
+
+class InventoryParser final : public TableParser {
+ public:
+  InventoryParser(const InventoryOptions& options, proto::Deployment& deployment)
+      : options_(options), deployment_(deployment) {}
+
+  bool is_header(const TableHeader& header) const override {
+    return !header.is_comment() && header.has_column(kNameColumn) &&
+           header.has_column(kAddressColumn);
+  }
+  bool is_data(const TableCells& cells) const override {
+    return std::ranges::any_of(cells,
+                               [](const std::string& cell) { return cell.starts_with('/'); });
+  }
+  bool allows_extra_cells(const TableRow& /*row*/, char /*separator*/) const override {
+    return true;
+  }
+
+  Status parse_row(const TableRow& row) override {
+    std::vector<std::string> words;
+    if (row.header.is_present()) {
+      words.emplace_back(FIDELIS_TRY(row.find_cell(kNameColumn, 0)));
+      words.emplace_back(FIDELIS_TRY(row.find_cell(kAddressColumn, 1)));
+    }
+    static const std::regex kDirectoryPattern(
+        "(data)?(dir|directory|directories|dirs|disks?|paths?)[0-9]*");
+    const std::vector<std::string>& names = row.header.get_names();
+    for (size_t index = 0; index < row.cells.size(); ++index) {
+      const std::string& cell = row.cells[index];
+      if (index >= names.size() || std::regex_match(names[index], kDirectoryPattern) ||
+          (names[index].empty() && cell.starts_with('/'))) {
+        if (!append_words(cell, words)) break;
+      } else if (cell.starts_with('/')) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "column {} holds the path \"{}\", but its header is not \"directory\"",
+                          index + 1, cell);
+      }
+    }
+    return merge_host(words, options_, deployment_);
+  }
+
+ private:
+  const InventoryOptions& options_;
+  proto::Deployment& deployment_;
+};
 
 void add_coordinator(const InventoryOptions& options, proto::MachineLayout& machine) {
   proto::CoordinatorLayout& coordinator = *machine.mutable_coordinator();
@@ -76,18 +137,8 @@ void add_coordinator(const InventoryOptions& options, proto::MachineLayout& mach
 
 Status merge_inventory(const std::filesystem::path& inventory_file, const InventoryOptions& options,
                        proto::Deployment& deployment) {
-  const std::string content = FIDELIS_TRY(read_file(inventory_file));
-  size_t line_number = 0;
-  for (const std::string_view line : split_text(content, '\n')) {
-    ++line_number;
-    std::istringstream input{std::string(split_text(line, '#').front())};
-    const std::vector<std::string> words(std::istream_iterator<std::string>(input), {});
-    if (words.empty()) continue;
-    if (const Status status = merge_host(words, options, deployment); !status) {
-      return status.get_error().add_context(
-          fmt::format("{}:{}", inventory_file.string(), line_number));
-    }
-  }
+  InventoryParser parser(options, deployment);
+  FIDELIS_TRY(read_table(inventory_file, parser));
   FIDELIS_TRY(check_machine_count(deployment.machines_size()));
   for (int index = 0; index < std::min(options.coordinator_count, deployment.machines_size());
        ++index) {

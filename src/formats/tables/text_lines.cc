@@ -32,22 +32,25 @@ Result<bool> read_more_text(const GzipFile& file, std::string& text) {
   return size_bytes > 0;
 }
 
-Status visit_raw_line(std::string_view line,
-                      const std::function<Status(std::string_view)>& visit_line) {
+Status check_line(std::string_view line) {
   if (line.find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the file is binary or UTF-16; save it as UTF-8 text");
   }
-  // Concatenated files have a byte order mark on later lines too.
-  if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
-  line = trim_whitespace(line);
-  return line.empty() ? Status() : visit_line(line);
+  if (line.size() <= kMaxTextLineBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the line exceeds the limit of {} bytes",
+                    kMaxTextLineBytes);
 }
 
 }  // namespace
 
-Status visit_text_lines(const std::filesystem::path& path,
-                        const std::function<Status(std::string_view line)>& visit_line) {
+Status add_line_context(const Status& status, const std::filesystem::path& path,
+                        size_t line_number) {
+  if (status) return {};
+  return status.get_error().add_context(fmt::format("{}:{}", path.string(), line_number));
+}
+
+Status visit_text_lines(const std::filesystem::path& path, const LineVisitor& visit_line) {
   const GzipFile file(path == "-" ? gzdopen(dup(STDIN_FILENO), "rb") : gzopen(path.c_str(), "rbe"),
                       gzclose);
   if (!file) return make_errno_error("open", path);
@@ -55,15 +58,17 @@ Status visit_text_lines(const std::filesystem::path& path,
   size_t line_number = 1;
   char previous_terminator = '\n';
   for (bool has_more = true; has_more;) {
+    const size_t searched_size = text.size();
     has_more = FIDELIS_TRY(read_more_text(file, text));
     if (!has_more) text += '\n';
     size_t start = 0;
-    for (size_t end = 0; end < text.size(); ++end) {
-      if (text[end] != '\n' && text[end] != '\r') continue;
-      const Status status = visit_raw_line({text.data() + start, end - start}, visit_line);
-      if (!status) {
-        return status.get_error().add_context(fmt::format("{}:{}", path.string(), line_number));
-      }
+    for (size_t end = searched_size; end < text.size(); ++end) {
+      if (text[end] != '\n' && text[end] != '\r' && end - start <= kMaxTextLineBytes) continue;
+      std::string_view line(text.data() + start, end - start);
+      FIDELIS_TRY(add_line_context(check_line(line), path, line_number));
+      // Concatenated files have a byte order mark on later lines too.
+      if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+      if (!trim_whitespace(line).empty()) FIDELIS_TRY(visit_line(line, line_number));
       const bool ends_crlf = end == start && previous_terminator == '\r' && text[end] == '\n';
       if (!ends_crlf) ++line_number;
       previous_terminator = text[end];

@@ -8,12 +8,19 @@
 
 namespace fidelis {
 
+inline constexpr size_t kMaxTextLineBytes = size_t{64} << 20;
+
+using LineVisitor = std::function<Status(std::string_view line, size_t line_number)>;
+
 /// Calls `visit_line` for each line of a plain or gzip text file that is not blank, without the
-/// byte order mark and the surrounding white space. LF, CRLF and CR end a line. "-" is stdin.
-/// An error of `visit_line` ends the reading and is returned with the path and the line number.
-/// Errors: kNotFound, kIoError; kInvalidArgument for truncated gzip and for binary or UTF-16 data.
-Status visit_text_lines(const std::filesystem::path& path,
-                        const std::function<Status(std::string_view line)>& visit_line);
+/// byte order mark. LF, CRLF and CR end a line. "-" is stdin.
+/// Errors: those of `visit_line`; kNotFound, kIoError; kInvalidArgument for truncated gzip, binary
+/// or UTF-16 data, and a line above kMaxTextLineBytes.
+Status visit_text_lines(const std::filesystem::path& path, const LineVisitor& visit_line);
+
+/// Prefixes an error with "PATH:LINE".
+Status add_line_context(const Status& status, const std::filesystem::path& path,
+                        size_t line_number);
 
 /// Returns the lower-case suffix of `path`, such as ".bed", ignoring a final ".gz" or ".bgz".
 std::string get_format_suffix(const std::filesystem::path& path);

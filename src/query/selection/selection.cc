@@ -6,9 +6,8 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "executor/catalog_queries.h"
-#include "formats/tables/text_lines.h"
+#include "formats/tables/region_table.h"
 #include "proto/genes.pb.h"
-#include "query/selection/regions.h"
 
 namespace fidelis {
 namespace {
@@ -19,18 +18,11 @@ Error make_empty_list_error(std::string_view kind) {
   return make_error(ErrorCode::kInvalidArgument, "the {} list is empty", kind);
 }
 
-/// Names with colons are HLA alleles such as HLA-A*01:01:01 or have further punctuation.
-bool may_be_contig_prefix(const proto::Interval& interval) {
-  return interval.contig().find_first_of(":*-|") != std::string::npos;
-}
-
-/// Asks for the store's contigs only when the text may name one that contains a colon.
 Result<Intervals> resolve_regions(Session& session, std::string_view text) {
-  auto intervals = parse_regions(text);
-  if (intervals && std::ranges::none_of(*intervals, may_be_contig_prefix)) return intervals;
-  const std::vector<proto::Contig> contigs = FIDELIS_TRY(list_contigs(session));
+  if (!needs_contig_names(text)) return parse_regions(text);
   std::vector<std::string> contig_names;
-  for (const proto::Contig& contig : contigs) contig_names.push_back(contig.name());
+  for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session)))
+    contig_names.push_back(contig.name());
   return parse_regions(text, contig_names);
 }
 
@@ -56,13 +48,14 @@ Result<std::optional<RegionSet>> resolve_rows(Session& session, const Selection&
                                            : find_gene_intervals(session, *selection.gene_names));
   RegionSet::RangesByContig ranges;
   for (const proto::Interval& interval : intervals) {
-    ranges[interval.contig()].push_back(
-        {static_cast<int64_t>(interval.start()), static_cast<int64_t>(interval.end())});
+    const int64_t start = interval.end() == 0 ? -1 : static_cast<int64_t>(interval.start());
+    ranges[interval.contig()].push_back({start, static_cast<int64_t>(interval.end())});
   }
   return RegionSet(std::move(ranges));
 }
 
-Result<std::vector<std::string>> resolve_sample_names(const Selection& selection) {
+Result<std::vector<std::string>> resolve_sample_names(Session& session,
+                                                      const Selection& selection) {
   if (!selection.sample_names && !selection.samples_file) return std::vector<std::string>();
   if (selection.sample_names && selection.samples_file) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -70,10 +63,7 @@ Result<std::vector<std::string>> resolve_sample_names(const Selection& selection
   }
   std::vector<std::string> names = selection.sample_names.value_or(std::vector<std::string>());
   if (selection.samples_file) {
-    FIDELIS_TRY(visit_text_lines(*selection.samples_file, [&](std::string_view line) -> Status {
-      names.emplace_back(line);
-      return {};
-    }));
+    names = FIDELIS_TRY(load_sample_table(session, *selection.samples_file)).names;
   }
   if (names.empty()) return make_empty_list_error("sample");
   std::unordered_set<std::string_view> seen_names;
@@ -114,6 +104,23 @@ std::vector<std::string> split_name_list(std::string_view text) {
   return names;
 }
 
+Result<SampleTable> load_sample_table(Session& session, const std::filesystem::path& path,
+                                      SampleColumns columns) {
+  SampleTable table = FIDELIS_TRY(read_sample_table(path, columns));
+  if (table.names.empty()) return make_empty_list_error("sample");
+  if (table.ignored_names.empty()) return table;
+  const std::vector<size_t> unknown_indexes =
+      FIDELIS_TRY(find_unknown_samples(session, table.ignored_names));
+  size_t index = 0;
+  while (index < unknown_indexes.size() && unknown_indexes[index] == index) ++index;
+  if (index == table.ignored_names.size()) return table;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} is ambiguous: \"{}\" is a sample, but reads as a header, a title or another column; "
+      "start the file with a header row that calls the samples' column \"sample_id\"",
+      path.string(), table.ignored_names[index]);
+}
+
 Result<std::optional<Layout>> parse_layout(std::string_view text) {
   if (text == "auto") return std::nullopt;
   if (text == "position") return Layout::kPositionMajor;
@@ -130,7 +137,7 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
     return make_error(ErrorCode::kInvalidArgument, "the freeze name is empty");
   }
   ScanRequest request;
-  request.sample_names = FIDELIS_TRY(resolve_sample_names(selection));
+  request.sample_names = FIDELIS_TRY(resolve_sample_names(session, selection));
   request.excludes_samples = selection.excludes_samples && !request.sample_names.empty();
   request.regions = FIDELIS_TRY(resolve_rows(session, selection));
   if (selection.batch_names) request.batch_names = *selection.batch_names;

@@ -6,6 +6,7 @@
 
 #include "executor/scan_request.h"
 #include "executor/session.h"
+#include "formats/tables/sample_table.h"
 
 namespace fidelis {
 
@@ -20,7 +21,7 @@ struct Selection {
 
   /// In output order.
   std::optional<std::vector<std::string>> sample_names;
-  /// One name per line, in output order.
+  /// As for load_sample_table(), in output order.
   std::optional<std::string> samples_file;
 
   /// Selects every sample but the listed ones.
@@ -33,6 +34,11 @@ struct Selection {
 
 /// Splits at commas, trims white space and drops empty names.
 std::vector<std::string> split_name_list(std::string_view text);
+
+/// Reads a list or table of samples. It is refused if it is empty, or if text that was taken for a
+/// header, a title or another column names a sample of the store.
+Result<SampleTable> load_sample_table(Session& session, const std::filesystem::path& path,
+                                      SampleColumns columns = SampleColumns::kName);
 
 /// Converts "position" or "sample" to that layout, and "auto" to none.
 Result<std::optional<Layout>> parse_layout(std::string_view text);

@@ -1,13 +1,12 @@
-#include "query/selection/regions.h"
+#include "formats/tables/region_text.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/tokenizer.hpp>
 #include <charconv>
 
 #include "base/text.h"
+#include "formats/tables/cell_splitter.h"
 #include "formats/tables/text_lines.h"
 
 namespace fidelis {
@@ -20,15 +19,6 @@ std::string_view take_prefix(std::string_view& text, std::string_view characters
   const std::string_view prefix = text.substr(0, text.find_first_not_of(characters));
   text.remove_prefix(prefix.size());
   return prefix;
-}
-
-bool starts_with_digit(std::string_view text) {
-  return !text.empty() && text[0] >= '0' && text[0] <= '9';
-}
-
-/// Whether `text` begins with a comma and exactly three digits.
-bool starts_with_digit_group(std::string_view text) {
-  return text.starts_with(',') && std::min(text.find_first_not_of(kDigits, 1), text.size()) == 4;
 }
 
 /// Returns the power of ten of a suffix such as "Mb" or "e7", or -1 for an unknown suffix.
@@ -82,6 +72,16 @@ Result<proto::Interval> parse_range(std::string_view contig, std::string_view ra
   return make_inclusive_interval(contig, position, position);
 }
 
+/// Returns the last digit group of `region` if it could also be the next region of a list, or "".
+std::string_view get_possible_contig(std::string_view region) {
+  const size_t comma = region.rfind(',');
+  if (comma == kNotFound) return {};
+  const std::string_view digits = trim_whitespace(region.substr(comma + 1));
+  return digits.size() == 3 && digits[0] != '0' ? digits : "";
+}
+
+}  // namespace
+
 Result<proto::Interval> parse_region(std::string_view text,
                                      std::span<const std::string> contig_names) {
   size_t colon = text.rfind(':');
@@ -92,39 +92,22 @@ Result<proto::Interval> parse_region(std::string_view text,
   if (contig.starts_with('{') && contig.ends_with('}'))
     contig = contig.substr(1, contig.size() - 2);
   if (contig.empty()) return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
+  if (contig.find(' ') != kNotFound) {
+    return make_error(ErrorCode::kInvalidArgument, "the contig name \"{:.60}\" contains a space",
+                      contig);
+  }
   if (colon == kNotFound) return make_inclusive_interval(contig, 1, kUnboundedEnd);
   return parse_range(contig, text.substr(colon + 1));
 }
 
-Result<proto::Interval> parse_table_row(std::span<const std::string_view> columns,
-                                        bool has_end_column) {
-  const uint64_t first_position = FIDELIS_TRY(parse_position(columns[1]));
-  // A third column that does not begin with a digit is an annotation, such as REF or an ID.
-  has_end_column = has_end_column && columns.size() > 2 &&
-                   (columns[2].empty() || starts_with_digit(columns[2])) &&
-                   columns[2].find_first_of(":_") == kNotFound;
-  return make_inclusive_interval(
-      columns[0], first_position,
-      has_end_column ? FIDELIS_TRY(parse_position(columns[2])) : first_position);
+bool needs_contig_names(std::string_view text) {
+  return std::ranges::any_of(split_region_list(text), [](std::string_view region) {
+    const Result<proto::Interval> interval = parse_region(region);
+    // Names with colons are HLA alleles such as HLA-A*01:01:01 or have further punctuation.
+    return !interval || interval->contig().find_first_of(":*-|") != kNotFound ||
+           !get_possible_contig(region).empty();
+  });
 }
-
-/// Spreadsheets separate columns by semicolons in locales that have a decimal comma.
-std::string convert_csv_to_tabs(std::string_view line) {
-  const boost::escaped_list_separator<char> separator(
-      "", line.find(';') < line.find(',') ? ";" : ",", "\"");
-  const boost::tokenizer<boost::escaped_list_separator<char>, std::string_view::iterator> columns(
-      line, separator);
-  return fmt::to_string(fmt::join(columns, "\t"));
-}
-
-Result<proto::Interval> parse_file_line(std::span<const std::string_view> columns,
-                                        std::string_view suffix) {
-  if (suffix == ".bed") return parse_bed_interval(columns);
-  if (columns.size() == 1) return parse_region(columns[0], {});
-  return parse_table_row(columns, suffix != ".vcf");
-}
-
-}  // namespace
 
 Result<uint64_t> parse_position(std::string_view text) {
   std::string_view rest = trim_whitespace(text);
@@ -157,69 +140,19 @@ Result<std::vector<proto::Interval>> parse_regions(std::string_view text,
   for (std::string_view region : split_region_list(text)) {
     region = trim_whitespace(region);
     if (region.empty()) continue;
+    const std::string_view contig = get_possible_contig(region);
+    if (!contig.empty() && std::ranges::count(contig_names, contig) != 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "region \"{}\" is ambiguous, because {} is also a contig; remove the "
+                        "comma, or put a space after it",
+                        region, contig);
+    }
     auto interval = parse_region(region, contig_names);
     if (!interval) return interval.get_error().add_context(fmt::format("region \"{}\"", region));
     intervals.push_back(interval.take_value());
   }
   if (intervals.empty()) return make_error(ErrorCode::kInvalidArgument, "the region list is empty");
   return intervals;
-}
-
-Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path) {
-  const std::string suffix = get_format_suffix(path);
-  std::vector<proto::Interval> intervals;
-  FIDELIS_TRY(visit_text_lines(path, [&](std::string_view line) -> Status {
-    std::string tab_line;
-    if (suffix == ".csv") line = tab_line = convert_csv_to_tabs(line);
-    const std::vector<std::string_view> columns = split_columns(line);
-    if (std::ranges::all_of(columns, &std::string_view::empty)) return {};
-    if (is_table_header(columns)) return {};
-    proto::Interval interval = FIDELIS_TRY(parse_file_line(columns, suffix));
-    if (interval.start() < interval.end()) intervals.push_back(std::move(interval));
-    return {};
-  }));
-  if (intervals.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "regions file {} has no non-empty region",
-                      path.string());
-  }
-  return intervals;
-}
-
-std::vector<std::string_view> split_columns(std::string_view line) {
-  // Between tabs an empty column counts, so that a missing START does not shift END into its place.
-  const bool has_tab = line.find('\t') != kNotFound;
-  std::vector<std::string_view> columns = split_text(line, has_tab ? '\t' : ' ');
-  if (!has_tab) std::erase(columns, "");
-  for (std::string_view& column : columns) {
-    column = trim_whitespace(column);
-    // R quotes the text of a table by default.
-    if (column.size() >= 2 && column.starts_with('"') && column.ends_with('"')) {
-      column = column.substr(1, column.size() - 2);
-    }
-  }
-  return columns;
-}
-
-bool is_table_header(std::span<const std::string_view> columns) {
-  static constexpr std::array<std::string_view, 8> kStartColumnNames = {
-      "start", "chromstart", "beg", "begin", "from", "pos", "position", "bp"};
-  if (columns[0].starts_with('#') || columns[0] == "track" || columns[0] == "browser") return true;
-  return columns.size() > 1 && !starts_with_digit(columns[1]) &&
-         std::ranges::find(kStartColumnNames, convert_to_lower_case(columns[1])) !=
-             kStartColumnNames.end();
-}
-
-Result<proto::Interval> parse_bed_interval(std::span<const std::string_view> columns) {
-  if (columns.size() < 3) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "a BED line has CONTIG, START and END, separated by tabs: column_count={}",
-                      columns.size());
-  }
-  const uint64_t start = FIDELIS_TRY(parse_position(columns[1]));
-  proto::Interval interval = FIDELIS_TRY(
-      make_inclusive_interval(columns[0], start, FIDELIS_TRY(parse_position(columns[2]))));
-  interval.set_start(start);
-  return interval;
 }
 
 Result<proto::Interval> make_inclusive_interval(std::string_view contig, uint64_t first_position,

@@ -1,0 +1,173 @@
+#include "formats/tables/region_table.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "formats/tables/text_lines.h"
+
+namespace fidelis {
+namespace {
+
+const ColumnNames kContigColumn = {
+    "chrom",  "chr",   "chromosome", "chromosomename", "chromosomescaffoldname",
+    "contig", "seqid", "seqname",    "seqnames"};
+const ColumnNames kStartColumn = {"start",     "chromstart", "beg",      "begin",
+                                  "from",      "startbp",    "startpos", "startposition",
+                                  "genestart", "genestartbp"};
+const ColumnNames kEndColumn = {"end",    "chromend",    "stop",    "to",        "endbp",
+                                "endpos", "endposition", "geneend", "geneendbp", "posto"};
+const ColumnNames kPositionColumn = {"pos", "position", "bp", "basepairlocation", "genpos"};
+const ColumnNames kRegionColumn = {"region", "regions", "interval", "locus"};
+const ColumnNames kBedStartColumn = {"chromstart"};
+constexpr size_t kNotFound = std::string_view::npos;
+
+bool is_track_line(std::string_view line) {
+  const std::string_view word = line.substr(0, line.find_first_of(" \t"));
+  return word == "track" || word == "browser";
+}
+
+/// Whether an unnamed third column is meant as END, valid or not, and not as REF, an ID or a label.
+bool is_end_cell(std::string_view cell) {
+  static constexpr std::string_view kMissingValues[] = {"na", "n/a", "nan", "none", "null"};
+  if (cell.starts_with('-')) cell.remove_prefix(1);
+  return (cell.find_first_of("#0123456789") == 0 && cell.find_first_of(":_") == kNotFound) ||
+         std::ranges::count(kMissingValues, convert_to_lower_case(cell)) != 0;
+}
+
+class RegionParser final : public IntervalParser {
+ public:
+  RegionParser(bool is_bed, bool is_vcf) : IntervalParser(is_bed), is_vcf_(is_vcf) {}
+
+  // A sample of a VCF file may have the name of a column.
+  bool is_header(const TableHeader& header) const override {
+    return !is_vcf_ && IntervalParser::is_header(header);
+  }
+
+  void parse_skipped_line(std::string_view line) override {
+    is_vcf_ = is_vcf_ || line.starts_with("##fileformat=VCF");
+    IntervalParser::parse_skipped_line(line);
+  }
+
+  Status parse_row(const TableRow& row) override {
+    proto::Interval interval = FIDELIS_TRY(is_vcf_ ? parse_record(row) : parse_interval(row));
+    if (interval.start() < interval.end() || !is_bed(row.header))
+      intervals_.push_back(std::move(interval));
+    return {};
+  }
+
+  std::vector<proto::Interval> take_intervals() { return std::move(intervals_); }
+
+ private:
+  static Result<proto::Interval> parse_record(const TableRow& row) {
+    const uint64_t position = FIDELIS_TRY(parse_position(row.get_cell(1)));
+    return make_inclusive_interval(row.get_cell(0), position, position);
+  }
+
+  bool is_vcf_;
+  std::vector<proto::Interval> intervals_;
+};
+
+}  // namespace
+
+bool IntervalParser::is_header(const TableHeader& header) const {
+  if (header.get_names().size() == 1)
+    return header.has_column(kContigColumn) || header.has_column(kRegionColumn);
+  // A row of data may have a label such as "region", but it also has a number.
+  const auto is_number = [](const std::string& name) { return parse_position(name).is_ok(); };
+  return (header.has_column(kContigColumn) &&
+          (header.has_column(kStartColumn) || header.has_column(kPositionColumn))) ||
+         (header.has_column(kRegionColumn) && !header.is_comment() &&
+          std::ranges::none_of(header.get_names(), is_number));
+}
+
+bool IntervalParser::is_data(const TableCells& cells) const {
+  const std::string& contig = cells[0];
+  if (contig.find(' ') != kNotFound) return false;
+  const bool is_region = contig.find(':') != kNotFound && parse_region(contig).is_ok();
+  const bool is_chromosome = contig.starts_with("chr") || (!contig.empty() && contig.size() <= 2);
+  return is_region || is_chromosome || (cells.size() > 1 && parse_position(cells[1]).is_ok());
+}
+
+bool IntervalParser::is_comment(std::string_view line) const {
+  return TableParser::is_comment(line) || is_track_line(line);
+}
+
+// A comma may be a thousands separator, and a leading number may be the index of the row.
+bool IntervalParser::allows_extra_cells(const TableRow& row, char separator) const {
+  return separator != ',' && (row.header.is_comment() || !parse_position(row.cells[0]));
+}
+
+void IntervalParser::parse_skipped_line(std::string_view line) {
+  is_bed_ = is_bed_ || is_track_line(trim_whitespace(line));
+}
+
+bool IntervalParser::is_bed(const TableHeader& header) const {
+  return is_bed_ || header.has_column(kBedStartColumn);
+}
+
+Result<proto::Interval> IntervalParser::parse_interval(const TableRow& row) {
+  Result<proto::Interval> interval = parse_columns(row);
+  if (interval || row.header.is_present()) return interval;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}; without a header row such as \"chrom start end\", each line is CONTIG "
+                    "START END{}, and a title needs a leading #",
+                    interval.get_error().message, is_bed_ ? "" : " or CONTIG POS");
+}
+
+Result<proto::Interval> IntervalParser::parse_columns(const TableRow& row) {
+  const TableHeader& header = row.header;
+  const bool has_start = header.has_column(kStartColumn);
+  const bool has_position = header.has_column(kPositionColumn);
+  if (has_start && has_position) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the header is ambiguous: it names both a start and a position column; rename one");
+  }
+  if (header.is_present() && !has_start && !has_position) {
+    return parse_region(FIDELIS_TRY(
+        row.find_cell(header.has_column(kRegionColumn) ? kRegionColumn : kContigColumn, 0)));
+  }
+  const std::string_view contig = FIDELIS_TRY(row.find_cell(kContigColumn, 0));
+  if (contig.empty()) return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
+  if (!header.is_present() && !is_bed_) {
+    const bool has_one_value =
+        std::all_of(row.cells.begin() + 1, row.cells.end(), std::mem_fn(&std::string::empty));
+    if (row.cells.size() == 1 || (has_one_value && contig.find(':') != kNotFound))
+      return parse_region(contig);
+  }
+  const uint64_t start = FIDELIS_TRY(
+      parse_position(FIDELIS_TRY(row.find_cell(has_start ? kStartColumn : kPositionColumn, 1))));
+  const bool has_end =
+      is_bed_ || has_start ||
+      (header.is_present() ? header.has_column(kEndColumn) : FIDELIS_TRY(has_unnamed_end(row)));
+  const uint64_t end =
+      has_end ? FIDELIS_TRY(parse_position(FIDELIS_TRY(row.find_cell(kEndColumn, 2)))) : start;
+  proto::Interval interval = FIDELIS_TRY(make_inclusive_interval(contig, start, end));
+  if (is_bed(header)) interval.set_start(start);
+  return interval;
+}
+
+Result<bool> IntervalParser::has_unnamed_end(const TableRow& row) {
+  if (row.cells.size() < 3) return false;
+  const bool has_end = is_end_cell(row.cells[2]);
+  if (has_end_column_.value_or(has_end) != has_end) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "column 3 is \"{:.60}\" here, but {} on earlier lines", row.cells[2],
+                      has_end ? "not a position" : "END");
+  }
+  has_end_column_ = has_end;
+  return has_end;
+}
+
+Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path,
+                                                       bool is_bed) {
+  const std::string suffix = get_format_suffix(path);
+  RegionParser parser(is_bed || suffix == ".bed", suffix == ".vcf");
+  FIDELIS_TRY(read_table(path, parser));
+  std::vector<proto::Interval> intervals = parser.take_intervals();
+  if (!intervals.empty()) return intervals;
+  return make_error(ErrorCode::kInvalidArgument, "regions file {} has no non-empty region",
+                    path.string());
+}
+
+}  // namespace fidelis

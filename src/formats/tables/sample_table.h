@@ -1,0 +1,27 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+enum class SampleColumns : uint8_t { kName, kNameAndGroup };
+
+struct SampleTable {
+  /// In the order of the rows, with any repetitions.
+  std::vector<std::string> names;
+  /// Parallel to `names` with SampleColumns::kNameAndGroup, and otherwise empty.
+  std::vector<std::string> groups;
+  /// Text that was not taken for a sample but might be one: titles, the header
+  /// and unnamed columns. The file is ambiguous if the store has a sample of such a name.
+  std::vector<std::string> ignored_names;
+};
+
+/// Reads one sample per line, or a table with a column of samples (docs/tables.md).
+/// load_sample_table() also checks `ignored_names`, so commands call that.
+Result<SampleTable> read_sample_table(const std::filesystem::path& path, SampleColumns columns);
+
+}  // namespace fidelis

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "formats/tables/cell_splitter.h"
+
+/// The reader of every table that users supply. docs/tables.md has its rules.
+namespace fidelis {
+
+/// The header names of a column, in lower case and without spaces and punctuation.
+using ColumnNames = std::vector<std::string_view>;
+
+class TableHeader {
+ public:
+  TableHeader() = default;
+  TableHeader(const TableCells& cells, bool is_comment);
+
+  /// Spelled as in ColumnNames. Empty for a table without a header row.
+  const std::vector<std::string>& get_names() const { return names_; }
+  bool is_present() const { return !names_.empty(); }
+  bool is_comment() const { return is_comment_; }
+  bool has_column(const ColumnNames& column) const;
+  /// Errors: kInvalidArgument unless exactly one column has one of these names.
+  Result<size_t> find_column(const ColumnNames& column) const;
+
+ private:
+  std::vector<std::string> names_;
+  bool is_comment_ = false;
+};
+
+struct TableRow {
+  const TableHeader& header;
+  TableCells cells;
+
+  /// Returns "" after the last cell.
+  std::string_view get_cell(size_t index) const {
+    return index < cells.size() ? cells[index] : std::string_view();
+  }
+  /// Returns the cell of `column`, or that at `default_index` in a table without a header row.
+  /// Errors: those of TableHeader::find_column().
+  Result<std::string_view> find_cell(const ColumnNames& column, size_t default_index) const;
+};
+
+/// Describes one kind of table, and receives its rows.
+class TableParser {
+ public:
+  virtual ~TableParser() = default;
+
+  /// Whether `header` names the columns that the table needs.
+  virtual bool is_header(const TableHeader& header) const = 0;
+  /// Whether `cells` are certainly meant as data. The search for the header ends at such a row, so
+  /// it is never skipped as a title.
+  virtual bool is_data(const TableCells& cells) const = 0;
+  /// Whether `line` is a comment. A comment before the data may also be the header.
+  virtual bool is_comment(std::string_view line) const;
+  /// Returns the separator of a line for which the header gives none.
+  virtual char choose_separator(std::string_view line) const { return detect_separator(line); }
+  /// Whether a row with more cells than the header is unambiguous.
+  virtual bool allows_extra_cells(const TableRow& /*row*/, char /*separator*/) const {
+    return false;
+  }
+
+  virtual Status parse_row(const TableRow& row) = 0;
+  /// Receives the comments, the titles and the header.
+  virtual void parse_skipped_line(std::string_view /*line*/) {}
+};
+
+/// Reads a plain or gzip file; "-" is stdin. Errors: those of visit_text_lines() and of `parser`,
+/// with the path and the line number.
+Status read_table(const std::filesystem::path& path, TableParser& parser);
+
+}  // namespace fidelis
