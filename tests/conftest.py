@@ -32,8 +32,8 @@ def run_checked_cluster(directory, **options):
 def open_cluster_factory(tmp_path_factory):
     with contextlib.ExitStack() as stack:
 
-        def start_cluster(**options):
-            directory = tmp_path_factory.mktemp("cluster")
+        def start_cluster(directory=None, **options):
+            directory = directory or tmp_path_factory.mktemp("cluster")
             return stack.enter_context(run_checked_cluster(directory, **options))
 
         yield start_cluster

@@ -1,0 +1,71 @@
+"""Stores the whole directory of a stopped local cluster, and restores it years later."""
+
+import contextlib
+import fcntl
+import itertools
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from harness.cluster import Cluster
+from harness.commands import run_program
+
+# etcd's data contains its members' addresses, so a stored cluster has fixed ports. These are below
+# the ports that `cluster up` allocates.
+FIRST_PORT = 10100
+PORT_LOCK_PATH = Path(f"/tmp/fidelis-port-{FIRST_PORT}.lock")
+
+
+@contextlib.contextmanager
+def lock_fixed_ports() -> Iterator[None]:
+    with PORT_LOCK_PATH.open("a") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
+
+
+def assign_fixed_ports(cluster: Cluster) -> None:
+    """Leaves a directory from which `cluster up` creates an empty cluster on the fixed ports."""
+    cluster.start_cluster("--no-wait")
+    cluster.stop_cluster()
+    path = cluster.directory / "deployment.json"
+    ports = itertools.count(FIRST_PORT)
+    deployment = re.sub(r'(?<=port": )\d+', lambda _: str(next(ports)), path.read_text())
+    shutil.rmtree(cluster.directory)
+    cluster.directory.mkdir()
+    path.write_text(deployment)
+
+
+def archive_deployment(directory: Path, archive_path: Path) -> None:
+    # etcd preallocates 64 MB for each log file.
+    for path in directory.glob("machines/*/etcd/**/wal/*"):
+        run_program("cp", "--sparse=always", path, directory / "sparse")
+        (directory / "sparse").replace(path)
+    options = ["--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=./logs"]
+    run_program("tar", "-cJf", archive_path, *options, "-C", directory, ".")
+
+
+def reissue_certificate(path: Path, *signer_options: object) -> str:
+    """Returns the certificate with new dates, and the same key, serial number and extensions."""
+    command = ["openssl", "x509", "-copy_extensions", "copyall"]
+    key_path = path.with_suffix(".key")
+    request = run_program(*command, "-in", path, "-x509toreq", "-key", key_path).stdout
+    serial_line = run_program(*command, "-in", path, "-noout", "-serial").stdout
+    options = ["-set_serial", serial_line.strip().replace("serial=", "0x"), "-days", 365]
+    return str(run_program(*command, "-req", *options, *signer_options, input=request).stdout)
+
+
+def restore_deployment(archive_path: Path, directory: Path) -> None:
+    """Changes only the dates of the certificates, so that the archive never expires."""
+    run_program("tar", "-xf", archive_path, "--no-same-owner", "--touch", "-C", directory)
+    etcd_paths = {*directory.glob("config/*/etcd*.crt"), directory / "ca/etcd/ca.crt"}
+    cluster_paths = set(directory.rglob("*.crt")) - etcd_paths
+    for authority, paths in (("cluster", cluster_paths), ("etcd", etcd_paths)):
+        root_path = directory / "ca" / authority / "ca.crt"
+        key_path = root_path.with_suffix(".key")
+        root = reissue_certificate(root_path, "-key", key_path)
+        for path in paths:
+            if path.name.endswith("ca.crt"):
+                path.write_text(root)
+            else:
+                path.write_text(reissue_certificate(path, "-CA", root_path, "-CAkey", key_path))
