@@ -23,6 +23,7 @@ constexpr uint64_t kMinRetainingLimitBytes = uint64_t{8} << 30;
 struct IngestArguments {
   IngestOptions options;
   std::vector<std::string> position_fields;
+  std::optional<std::string> unlisted;
   std::string stats_path;
 };
 
@@ -92,6 +93,7 @@ Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
 }
 
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
+  arguments.options.unlisted = FIDELIS_TRY(parse_unlisted(arguments.unlisted));
   const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
   if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
@@ -143,6 +145,18 @@ void add_ingest_command(CommandLine& command_line) {
                   "Keep the position-major copy of these FORMAT keys only, such as GT,DP")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command
+      .add_option_function<std::string>(
+          "--unlisted", [arguments](const std::string& text) { arguments->unlisted = text; },
+          "What the samples are at a site that the files lack; reference suits files that list "
+          "every site with a carrier")
+      ->type_name("missing|reference");
+  command
+      .add_option_function<std::string>(
+          "--callable",
+          [arguments](const std::string& path) { arguments->options.callable_path = path; },
+          "Limit --unlisted reference to these regions, such as an exome's targets")
+      ->type_name("BED");
   command.add_flag("--allow-reused-names", arguments->options.allows_reused_names,
                    "Accept the names of withdrawn samples");
   command.add_option("--stats", arguments->stats_path, "Write sizes and times to this JSON file");

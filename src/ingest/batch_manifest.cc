@@ -7,7 +7,7 @@
 namespace fidelis {
 namespace {
 
-constexpr uint32_t kManifestFormatVersion = 1;
+constexpr uint32_t kManifestFormatVersion = 2;
 
 using KeyDefinitions = google::protobuf::RepeatedPtrField<proto::KeyDefinition>;
 

@@ -7,6 +7,7 @@
 
 #include "base/progress.h"
 #include "base/result.h"
+#include "matrix/matrix_options.h"
 
 namespace fidelis {
 
@@ -21,6 +22,10 @@ struct IngestOptions {
   std::optional<std::vector<std::string>> position_fields;
   /// Accepts the names of samples that were withdrawn.
   bool allows_reused_names = false;
+  /// What the batch's cells are where it has no record; absent when the producer has not said.
+  std::optional<Unlisted> unlisted;
+  /// A BED file that limits Unlisted::kReference.
+  std::optional<std::string> callable_path;
 
   /// For each of the following, zero or empty selects the default; docs/ingest.md lists them.
   uint32_t samples_per_tile = 0;

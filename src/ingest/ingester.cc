@@ -5,6 +5,7 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "ingest/batch_manifest.h"
+#include "ingest/batch_profile.h"
 #include "ingest/batch_writer.h"
 
 namespace fidelis {
@@ -35,7 +36,9 @@ class Ingester::Execution {
         scan_client_(session, {.thread_pool = read_pool_, .site_cache_bytes = 0}) {}
 
   Result<IngestStats> run_ingest() {
+    profile_ = FIDELIS_TRY(BatchProfile::create_profile(options_));
     reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *read_pool_));
+    FIDELIS_TRY(profile_.check_callable_contigs(reader_->get_header().get_contigs()));
     const proto::BeginIngestResponse cluster = FIDELIS_TRY(
         attempt_.begin_attempt(describe_batch(*reader_, options_, attempt_.get_attempt_id()),
                                options_.allows_reused_names));
@@ -63,6 +66,7 @@ class Ingester::Execution {
       is_at_end = records.blocks.empty();
       for (const auto& block : records.blocks) stats_.site_count += block->cells.site_count;
       stats_.input_bytes = records.consumed_bytes;
+      FIDELIS_TRY(profile_.add_records(records));
       if (writer_) FIDELIS_TRY(writer_->add_records(records));
       if (options_.progress) options_.progress(static_cast<double>(stats_.input_bytes), input_size);
     }
@@ -72,9 +76,14 @@ class Ingester::Execution {
     return {};
   }
 
+  Digest compute_content_digest() const {
+    return profile_.compute_content_digest(reader_->compute_content_digest());
+  }
+
   Status commit_new_batch() {
     proto::Manifest manifest = describe_batch(*reader_, options_, attempt_.get_attempt_id());
-    manifest.set_content_digest(reader_->compute_content_digest().serialize_bytes());
+    profile_.complete_manifest(manifest);
+    manifest.set_content_digest(compute_content_digest().serialize_bytes());
     manifest.set_input_size_bytes(stats_.input_bytes);
     // Waiting for a repair is worthwhile for as long as repeating the ingest would take.
     FIDELIS_TRY(
@@ -87,10 +96,11 @@ class Ingester::Execution {
   }
 
   Status confirm_stored_batch(const proto::BeginIngestResponse& cluster) {
-    if (reader_->compute_content_digest() !=
-        Digest::parse_bytes(cluster.committed_content_digest())) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "batch \"{}\" already exists with different content", options_.batch_name);
+    if (compute_content_digest() != Digest::parse_bytes(cluster.committed_content_digest())) {
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          "batch \"{}\" already exists with different content, --unlisted or --callable",
+          options_.batch_name);
     }
     // The earlier ingest may have ended before its commit records were written.
     proto::CommitBatchRequest request;
@@ -105,6 +115,7 @@ class Ingester::Execution {
   const std::shared_ptr<ThreadPool> read_pool_;
   ScanClient scan_client_;
   std::unique_ptr<BatchReader> reader_;
+  BatchProfile profile_;
   std::optional<BatchWriter> writer_;
   std::optional<RecordPrefetcher> prefetcher_;
 };

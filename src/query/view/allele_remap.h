@@ -3,8 +3,8 @@
 #include <span>
 
 #include "base/result.h"
+#include "matrix/scratch_arena.h"
 #include "query/view/merged_row.h"
-#include "query/view/scratch_arena.h"
 #include "query/view/view_plan.h"
 
 namespace fidelis {

@@ -5,8 +5,8 @@
 
 #include "base/result.h"
 #include "formats/vcf/output_record.h"
+#include "matrix/scratch_arena.h"
 #include "query/view/merged_row.h"
-#include "query/view/scratch_arena.h"
 #include "query/view/view_plan.h"
 
 namespace fidelis {

@@ -1,0 +1,138 @@
+#include "ingest/batch_profile.h"
+
+#include <algorithm>
+
+#include "matrix/local_alleles.h"
+#include "query/selection/regions.h"
+
+namespace fidelis {
+namespace {
+
+/// Every client loads the ranges with the manifest.
+constexpr size_t kMaxCallableRangeCount = 1'000'000;
+
+Status read_callable_ranges(const std::string& path, proto::Manifest& declaration) {
+  RegionSet::RangesByContig ranges_by_contig;
+  const std::vector<proto::Interval> intervals = FIDELIS_TRY(read_regions_file(path));
+  for (const proto::Interval& interval : intervals) {
+    ranges_by_contig[interval.contig()].push_back(
+        {static_cast<int64_t>(interval.start()), static_cast<int64_t>(interval.end())});
+  }
+  const RegionSet regions(std::move(ranges_by_contig));
+  size_t range_count = 0;
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    proto::ContigRanges& added = *declaration.add_callable_ranges();
+    added.set_contig(contig);
+    for (const PositionRange& range : ranges) {
+      added.add_bounds(range.start);
+      added.add_bounds(range.end);
+    }
+    range_count += ranges.size();
+  }
+  if (range_count <= kMaxCallableRangeCount) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the callable regions have range_count={}, and the limit is {}", range_count,
+                    kMaxCallableRangeCount);
+}
+
+}  // namespace
+
+Result<BatchProfile> BatchProfile::create_profile(const IngestOptions& options) {
+  BatchProfile profile;
+  if (options.unlisted) {
+    profile.declaration_.set_unlisted_policy(options.unlisted == Unlisted::kReference
+                                                 ? proto::UNLISTED_POLICY_REFERENCE
+                                                 : proto::UNLISTED_POLICY_MISSING);
+  }
+  if (!options.callable_path) return profile;
+  if (options.unlisted != Unlisted::kReference) {
+    return make_error(ErrorCode::kInvalidArgument, "--callable needs --unlisted reference");
+  }
+  FIDELIS_TRY(read_callable_ranges(*options.callable_path, profile.declaration_));
+  return profile;
+}
+
+Status BatchProfile::check_callable_contigs(const std::vector<HeaderContig>& contigs) const {
+  const auto& ranges = declaration_.callable_ranges();
+  const auto is_known = [&](const proto::ContigRanges& callable) {
+    return std::ranges::count(contigs, callable.contig(), &HeaderContig::name) > 0;
+  };
+  if (ranges.empty() || contigs.empty() || std::ranges::any_of(ranges, is_known)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the callable regions name no contig of the input: they have \"{}\", and the "
+                    "input has \"{}\"",
+                    ranges[0].contig(), contigs[0].name);
+}
+
+Status BatchProfile::add_records(const PrefetchedRecords& records) {
+  contigs_.insert(contigs_.end(), records.new_contigs.begin(), records.new_contigs.end());
+  proto::Manifest header;
+  for (const HeaderKey& key : records.format_keys) header.add_format_keys()->set_name(key.name);
+  schema_ = make_record_schema(header);
+  for (const auto& block : records.blocks) FIDELIS_TRY(add_block(*block));
+  return records.blocks.empty() ? check_callable_contigs(contigs_) : Status();
+}
+
+Status BatchProfile::add_block(const RecordBlock& block) {
+  const uint32_t contig_index = block.sites.contig_index;
+  const uint32_t sample_count = block.cells.sample_count;
+  const PloidyZones zones(contigs_[contig_index].name, contigs_[contig_index].length);
+  PloidyTracker* tracker = nullptr;
+  for (uint32_t site_index = 0; site_index < block.sites.get_site_count(); ++site_index) {
+    const Record record{block.sites, site_index, schema_};
+    has_reference_blocks_ = has_reference_blocks_ || record.is_reference_block();
+    if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
+      FIDELIS_TRY(check_left_alignment(record));
+    }
+    if (tracker == nullptr || record.get_position() >= tracker->get_zone().end) {
+      const PositionRange zone = zones.find_zone(record.get_position());
+      tracker = &trackers_.try_emplace({contig_index, zone.start}, zones, zone, sample_count)
+                     .first->second;
+    }
+    arena_.release_bytes();
+    const FieldCells genotypes = read_genotypes(block.cells, site_index, schema_.fields, arena_);
+    if (genotypes.has_integers()) {
+      tracker->add_genotypes(record.get_position(), genotypes.get_cells(sample_count));
+    }
+  }
+  return {};
+}
+
+Status BatchProfile::check_left_alignment(const Record& record) {
+  record.normalize_alleles(alleles_);
+  for (const NormalizedAllele& allele : alleles_) {
+    if (allele.may_be_left_aligned()) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}:{}: the indel {:.60}>{:.60} is not left-aligned, so --unlisted reference "
+                      "would count its carriers as reference for another spelling of it; run "
+                      "`bcftools norm -f REFERENCE` first",
+                      contigs_[record.sites.contig_index].name, record.get_position() + 1,
+                      allele.reference, allele.alternate);
+  }
+  return {};
+}
+
+Digest BatchProfile::compute_content_digest(const Digest& input_digest) const {
+  if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return input_digest;
+  Bytes bytes(input_digest.bytes.begin(), input_digest.bytes.end());
+  bytes.push_back(declaration_.unlisted_policy());
+  for (const proto::ContigRanges& ranges : declaration_.callable_ranges()) {
+    append_bytes(bytes, view_as_bytes(ranges.contig()));
+    bytes.push_back(0);
+    for (const int64_t bound : ranges.bounds()) append_fixed(bytes, bound);
+  }
+  return compute_digest(bytes);
+}
+
+void BatchProfile::complete_manifest(proto::Manifest& manifest) const {
+  manifest.MergeFrom(declaration_);
+  manifest.set_has_reference_blocks(has_reference_blocks_);
+  for (const auto& [key, tracker] : trackers_) {
+    std::optional<proto::PloidyZone> zone = tracker.describe_zone();
+    if (!zone) continue;
+    zone->set_contig(contigs_[key.first].name);
+    *manifest.add_ploidy_zones() = std::move(*zone);
+  }
+}
+
+}  // namespace fidelis

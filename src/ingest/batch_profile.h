@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "ingest/ingest_options.h"
+#include "ingest/record_prefetcher.h"
+#include "matrix/ploidy_tracker.h"
+#include "matrix/record.h"
+#include "matrix/scratch_arena.h"
+
+namespace fidelis {
+
+/// Collects what queries need for the rows that a batch lacks: the declaration of its unlisted
+/// sites, whether it has reference blocks, and its samples' ploidies. Not thread-safe.
+class BatchProfile {
+ public:
+  /// Reads the callable regions. Errors: kInvalidArgument for a bad declaration or file.
+  static Result<BatchProfile> create_profile(const IngestOptions& options);
+
+  /// Errors: kInvalidArgument when the callable regions name none of `contigs`.
+  Status check_callable_contigs(const std::vector<HeaderContig>& contigs) const;
+
+  /// Errors: kInvalidArgument for an indel that is not left-aligned, where unlisted is reference.
+  Status add_records(const PrefetchedRecords& records);
+
+  /// Returns the content digest of a batch whose input has `input_digest`. A declaration changes
+  /// the answers, so it is part of the content.
+  Digest compute_content_digest(const Digest& input_digest) const;
+
+  void complete_manifest(proto::Manifest& manifest) const;
+
+ private:
+  Status add_block(const RecordBlock& block);
+  Status check_left_alignment(const Record& record);
+
+  /// Has only the unlisted policy and the callable ranges.
+  proto::Manifest declaration_;
+  bool has_reference_blocks_ = false;
+  std::vector<HeaderContig> contigs_;
+  RecordSchema schema_;
+  /// By contig index and the start of the zone.
+  std::map<std::pair<uint32_t, int64_t>, PloidyTracker> trackers_;
+  ScratchArena arena_;
+  std::vector<NormalizedAllele> alleles_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace fidelis {
+
+enum class AlleleKind : uint8_t {
+  kSequence,
+  /// ".", <*>, <NON_REF> and <X>, which stand for no allele in particular.
+  kUnspecified,
+  /// "*".
+  kOverlappingDeletion,
+  kSymbolic,
+  kBreakend,
+};
+
+AlleleKind get_allele_kind(std::string_view allele);
+
+std::string convert_to_upper_case(std::string_view bases);
+
+/// Removes the bases that all `alleles` share, leaving at least one in each: first those at the
+/// end, then up to `max_prefix_size` at the start. Returns the number removed at the start.
+size_t trim_alleles(std::span<std::string> alleles, size_t max_prefix_size);
+
+/// One ALT allele in the form that does not depend on the other alleles of its record. Two records
+/// list the same allele when these are equal.
+struct NormalizedAllele {
+  /// Zero-based and half-open.
+  int64_t position = 0;
+  int64_t end = 0;
+  /// Sequences are in upper case and trimmed.
+  std::string reference;
+  std::string alternate;
+  /// What else tells symbolic alleles apart: their length and their partner locus. Opaque.
+  std::string qualifier;
+  AlleleKind kind = AlleleKind::kSequence;
+
+  bool is_structural() const { return kind >= AlleleKind::kSymbolic; }
+  /// False when the bases prove that an indel has an equivalent spelling further left.
+  bool may_be_left_aligned() const;
+
+  bool operator==(const NormalizedAllele&) const = default;
+};
+
+/// `position` and `end` are the record's. The result starts before `end`, and has no qualifier.
+NormalizedAllele normalize_allele(int64_t position, int64_t end, std::string_view reference,
+                                  std::string_view alternate);
+
+}  // namespace fidelis

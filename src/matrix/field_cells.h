@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "codec/typed_value.h"
+
+namespace fidelis {
+
+/// The cells of one field of one record, for the selected samples of its batch.
+struct FieldCells {
+  FieldShape shape;
+  const uint8_t* data = nullptr;
+
+  bool has_integers() const { return shape.value_count > 0 && TypedValue{shape}.is_integer(); }
+  TypedValue get_cell(size_t sample_index) const {
+    return {shape, {data + (sample_index * shape.get_cell_size()), shape.get_cell_size()}};
+  }
+  /// The values of the first `sample_count` cells.
+  TypedValue get_cells(size_t sample_count) const {
+    return {shape, {data, sample_count * shape.get_cell_size()}};
+  }
+};
+
+/// Returns cells of ValueType::kAbsent when `cells` or the record lacks the field.
+inline FieldCells find_field_cells(const CellBlock& cells, uint32_t site_index,
+                                   std::optional<FieldId> field_id) {
+  if (!field_id) return {};
+  const auto column = std::ranges::find(cells.columns, *field_id, &FieldColumn::field_id);
+  if (column == cells.columns.end()) return {};
+  return {column->shapes[site_index], column->rows[site_index]};
+}
+
+}  // namespace fidelis

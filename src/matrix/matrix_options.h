@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+/// What the cells are at a position where a batch has no record.
+enum class Unlisted : uint8_t { kMissing, kReference };
+
+/// Converts "missing" or "reference"; an absent `text` gives an absent result.
+inline Result<std::optional<Unlisted>> parse_unlisted(const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  if (text == "missing") return Unlisted::kMissing;
+  if (text == "reference") return Unlisted::kReference;
+  return make_error(ErrorCode::kInvalidArgument, "unlisted \"{}\" is not missing or reference",
+                    *text);
+}
+
+enum class RowForm : uint8_t {
+  /// Records of different batches are one row when their allele lists are the same.
+  kStored,
+  /// Records whose ALT lists differ are joined, as by `bcftools merge`.
+  kMerged,
+  /// One row per normalized ALT allele.
+  kSplit,
+};
+
+/// The options that define the matrix for every kind of query.
+struct MatrixOptions {
+  /// Overrides the declarations of all batches.
+  std::optional<Unlisted> unlisted;
+  /// A record counts only if its FILTER has one of these names, of which "." matches an empty
+  /// FILTER. Absent for all records.
+  std::optional<std::vector<std::string>> filter_names;
+};
+
+/// For a query in which the unlisted samples of an undeclared batch left AF undefined.
+inline constexpr const char* kUndeclaredBatchWarning =
+    "some rows have no AF, and their AC / AN may be too high, because a batch that was ingested "
+    "without --unlisted lacks them; give --unlisted reference if the batches list every site that "
+    "has a carrier, or else --unlisted missing";
+
+}  // namespace fidelis

@@ -1,0 +1,137 @@
+#include "matrix/ploidy_tracker.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "matrix/genotype_code.h"
+
+namespace fidelis {
+namespace {
+
+/// A sample has a ploidy if this percentage of its calls has it. The others are such as haploid
+/// calls inside a deletion.
+constexpr int64_t kMinAgreementPercent = 90;
+
+/// Writes the ploidy of each cell, and kUnknownPloidy for one without a called allele.
+void measure_ploidies(const TypedValue& codes, std::span<uint8_t> ploidies) {
+  const size_t width = codes.shape.value_count;
+  if (codes.shape == FieldShape{ValueType::kInt8, 2}) {
+    // The same result, in a form that is vectorized.
+    const auto* __restrict const input = reinterpret_cast<const int8_t*>(codes.data.data());
+    uint8_t* __restrict const output = ploidies.data();
+    for (size_t sample = 0, count = ploidies.size(); sample < count; ++sample) {
+      const int8_t second = input[(2 * sample) + 1];
+      const uint8_t ploidy = static_cast<uint8_t>(second) == kEndOfVectorInt8 ? 1 : 2;
+      output[sample] = std::max(input[2 * sample], second) >= encode_allele(0) ? ploidy : 0;
+    }
+    return;
+  }
+  for (size_t sample = 0; sample < ploidies.size(); ++sample) {
+    size_t ploidy = 0;
+    bool is_called = false;
+    for (; ploidy < width; ++ploidy) {
+      const int32_t code = codes.get_integer((sample * width) + ploidy);
+      if (code == kEndOfVectorInt32) break;
+      is_called |= decode_allele(code) >= 0;
+    }
+    ploidies[sample] = is_called ? ploidy : kUnknownPloidy;
+  }
+}
+
+}  // namespace
+
+PloidyTracker::PloidyTracker(const PloidyZones& zones, PositionRange zone, uint32_t sample_count)
+    : zones_(zones),
+      zone_(zone),
+      sample_count_(sample_count),
+      sample_runs_(zones.has_unknown_borders() ? sample_count : 0) {}
+
+void PloidyTracker::add_genotypes(int64_t position, const TypedValue& codes) {
+  if (codes.data.empty() || codes.shape.value_count > UINT8_MAX) return;
+  const auto record_ploidy = static_cast<uint8_t>(codes.shape.value_count);
+  ++record_count_;
+  ++cell_counts_[record_ploidy].common_count;
+  // On an autosome, "./." counts as diploid too, so nearly every record ends here.
+  if (zones_.is_autosome() && codes.shape.type == ValueType::kInt8 &&
+      std::memchr(codes.data.data(), kEndOfVectorInt8, codes.data.size()) == nullptr) {
+    return;
+  }
+  ploidies_.resize(sample_count_);
+  measure_ploidies(codes, ploidies_);
+  if (zones_.is_autosome()) {
+    for (uint8_t& ploidy : ploidies_) ploidy = ploidy == kUnknownPloidy ? record_ploidy : ploidy;
+  }
+  correct_counts(record_ploidy);
+  extend_runs(position);
+}
+
+void PloidyTracker::correct_counts(uint8_t record_ploidy) {
+  if (std::ranges::count(ploidies_, record_ploidy) == std::ssize(ploidies_)) return;
+  for (int ploidy = 1; ploidy <= record_ploidy; ++ploidy) {
+    std::vector<int32_t>& corrections = cell_counts_[ploidy].corrections;
+    corrections.resize(sample_count_);
+    const int common_count = ploidy == record_ploidy ? 1 : 0;
+    std::ranges::transform(corrections, ploidies_, corrections.begin(),
+                           [=](int32_t correction, uint8_t cell_ploidy) {
+                             return correction + (cell_ploidy == ploidy ? 1 : 0) - common_count;
+                           });
+  }
+}
+
+void PloidyTracker::extend_runs(int64_t position) {
+  if (position < std::exchange(last_position_, position)) sample_runs_ = {};
+  for (size_t sample = 0; sample < sample_runs_.size(); ++sample) {
+    auto& [runs, run_count] = sample_runs_[sample];
+    if (ploidies_[sample] == kUnknownPloidy || run_count > kMaxRunCount) continue;
+    if (run_count == 0 || runs[run_count - 1].ploidy != ploidies_[sample]) {
+      if (++run_count > kMaxRunCount) continue;
+      runs[run_count - 1] = {{.start = position}, ploidies_[sample]};
+    }
+    runs[run_count - 1].range.end = position + 1;
+  }
+}
+
+uint8_t PloidyTracker::choose_ploidy(uint32_t sample_index) const {
+  int64_t call_count = 0;
+  for (const auto& [ploidy, counts] : cell_counts_) call_count += counts.get_count(sample_index);
+  // Mismapped reads give a sample without chrY a few calls there.
+  if (call_count == 0 || (zones_.is_chromosome_y() && 2 * call_count < record_count_)) {
+    return zones_.get_default_ploidy(zone_);
+  }
+  for (const auto& [ploidy, counts] : cell_counts_) {
+    if (100 * counts.get_count(sample_index) >= kMinAgreementPercent * call_count) return ploidy;
+  }
+  return kUnknownPloidy;
+}
+
+bool PloidyTracker::add_exceptions(uint32_t sample_index, proto::PloidyZone& zone) const {
+  if (sample_runs_.empty()) return false;
+  const auto& [runs, run_count] = sample_runs_[sample_index];
+  if (run_count < 2 || run_count > kMaxRunCount) return false;
+  for (size_t index = 0; index < run_count; ++index) {
+    proto::PloidyException& exception = *zone.add_exceptions();
+    exception.set_sample_index(sample_index);
+    exception.set_start(index == 0 ? zone_.start : runs[index].range.start);
+    exception.set_end(index + 1 == run_count ? zone_.end : runs[index].range.end);
+    exception.set_ploidy(runs[index].ploidy);
+  }
+  return true;
+}
+
+std::optional<proto::PloidyZone> PloidyTracker::describe_zone() const {
+  proto::PloidyZone zone;
+  zone.set_start(zone_.start);
+  std::string& ploidies = *zone.mutable_ploidies();
+  for (uint32_t sample = 0; sample < sample_count_; ++sample) {
+    ploidies.push_back(
+        static_cast<char>(add_exceptions(sample, zone) ? kUnknownPloidy : choose_ploidy(sample)));
+  }
+  if (ploidies.find_first_not_of(ploidies[0]) != std::string::npos) return zone;
+  ploidies.resize(1);
+  const bool is_default = static_cast<uint8_t>(ploidies[0]) == zones_.get_default_ploidy(zone_);
+  if (is_default && zone.exceptions().empty()) return std::nullopt;
+  return zone;
+}
+
+}  // namespace fidelis

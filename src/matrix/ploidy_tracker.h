@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "codec/typed_value.h"
+#include "matrix/ploidy_zones.h"
+#include "proto/manifest.pb.h"
+
+namespace fidelis {
+
+/// Infers the ploidy of each sample in one zone from its GT there. docs/matrix.md has the rules.
+class PloidyTracker {
+ public:
+  PloidyTracker(const PloidyZones& zones, PositionRange zone, uint32_t sample_count);
+
+  PositionRange get_zone() const { return zone_; }
+
+  /// `codes` holds the integer GT of all samples.
+  void add_genotypes(int64_t position, const TypedValue& codes);
+
+  /// Returns the zone without its contig, or nothing when every ploidy is the default.
+  std::optional<proto::PloidyZone> describe_zone() const;
+
+ private:
+  /// The cells of one ploidy that each sample has: `common_count` plus its correction. Most zones
+  /// need no correction, and so no memory per sample.
+  struct CellCounts {
+    int64_t common_count = 0;
+    std::vector<int32_t> corrections;
+
+    int64_t get_count(uint32_t sample_index) const {
+      return common_count + (corrections.empty() ? 0 : corrections[sample_index]);
+    }
+  };
+  /// Consecutive calls of a sample with one ploidy.
+  struct Run {
+    PositionRange range;
+    uint8_t ploidy = 0;
+  };
+  /// The two PARs and the part between them.
+  static constexpr size_t kMaxRunCount = 3;
+  struct SampleRuns {
+    std::array<Run, kMaxRunCount> runs;
+    /// Above kMaxRunCount, the runs are not used.
+    size_t run_count = 0;
+  };
+
+  void correct_counts(uint8_t record_ploidy);
+  void extend_runs(int64_t position);
+  uint8_t choose_ploidy(uint32_t sample_index) const;
+  /// Returns false when the runs of the sample do not describe it.
+  bool add_exceptions(uint32_t sample_index, proto::PloidyZone& zone) const;
+
+  PloidyZones zones_;
+  PositionRange zone_;
+  uint32_t sample_count_;
+  int64_t record_count_ = 0;
+  /// By ploidy.
+  std::map<uint8_t, CellCounts> cell_counts_;
+  /// Empty when the zone's borders are known, and after records arrived out of order.
+  std::vector<SampleRuns> sample_runs_;
+  int64_t last_position_ = -1;
+  /// Of the latest record.
+  std::vector<uint8_t> ploidies_;
+};
+
+}  // namespace fidelis

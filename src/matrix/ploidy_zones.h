@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "model/region_set.h"
+
+namespace fidelis {
+
+inline constexpr uint8_t kUnknownPloidy = 0;
+
+/// Cuts a contig into the zones in which a sample has one ploidy: chrX at the borders of its
+/// pseudoautosomal regions (PARs), and any other contig nowhere.
+class PloidyZones {
+ public:
+  PloidyZones(std::string_view contig_name, uint64_t contig_length);
+
+  PositionRange find_zone(int64_t position) const;
+
+  /// The ploidy of a sample without a call in the zone: unknown on chrY, chrM and chrX outside
+  /// the PARs, and otherwise 2.
+  uint8_t get_default_ploidy(PositionRange zone) const;
+
+  bool is_autosome() const { return kind_ == ContigKind::kAutosome; }
+  /// Whether a sample may lack the contig.
+  bool is_chromosome_y() const { return kind_ == ContigKind::kY; }
+  /// True for a chrX whose length is that of no known assembly, so that a zone may span a border.
+  bool has_unknown_borders() const { return has_unknown_borders_; }
+
+ private:
+  enum class ContigKind : uint8_t { kAutosome, kX, kY, kMitochondrial };
+
+  ContigKind kind_ = ContigKind::kAutosome;
+  /// Ascending.
+  std::span<const int64_t> borders_;
+  bool has_unknown_borders_ = false;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "codec/site_block.h"
+#include "matrix/allele.h"
+#include "matrix/record_schema.h"
+
+namespace fidelis {
+
+/// A batch's record, with its alleles and structural INFO. Where the schema has partner keys,
+/// comparing it with another batch's record needs all of INFO.
+struct Record {
+  const SiteBlock& sites;
+  uint32_t site_index;
+  const RecordSchema& schema;
+
+  int64_t get_position() const { return sites.positions[site_index]; }
+  int64_t get_end() const { return sites.get_end(site_index); }
+  /// The end of the bases of REF, which END and SVLEN do not extend.
+  int64_t get_reference_end() const;
+
+  /// Whether it has END or FORMAT/LEN, and only unspecified ALT alleles.
+  bool is_reference_block() const;
+
+  /// Sets `alleles` to one element per ALT allele, the unspecified ones included.
+  void normalize_alleles(std::vector<NormalizedAllele>& alleles) const;
+
+  /// Records at one position are one stored row when their keys are equal: they have the same span
+  /// and the same alleles in the same order, whatever the letter case and the sign of SVLEN.
+  std::string make_row_key() const;
+  /// As a comparison of the keys, but faster for identical records.
+  bool has_same_row_key(const Record& other) const;
+};
+
+/// Only the records that start in this many first bases of an allele, or before it, decide its
+/// absent cells. The limit bounds what a scan holds in memory for a structural variant.
+inline constexpr int64_t kMaxContextLength = 200;
+
+inline int64_t get_context_end(int64_t position, int64_t end) {
+  return std::min(end, position + kMaxContextLength);
+}
+
+/// Returns a bound of get_context_end() for the record and for each of its normalized alleles.
+int64_t get_context_end(const SiteBlock& sites, uint32_t site_index);
+
+}  // namespace fidelis

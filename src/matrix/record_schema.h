@@ -1,0 +1,47 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "codec/cell_block.h"
+
+namespace fidelis {
+
+namespace proto {
+class Manifest;
+}
+
+inline constexpr std::string_view kGenotypeFieldName = "GT";
+
+/// The FORMAT fields of a batch that decide its samples' calls; absent where it defines none.
+struct CallFields {
+  std::optional<FieldId> genotype;
+  /// LGT, whose indexes refer to LA, which starts with REF, or to LAA, which does not.
+  std::optional<FieldId> local_genotype;
+  std::optional<FieldId> local_alleles;
+  std::optional<FieldId> local_alternates;
+  /// LEN.
+  std::optional<FieldId> block_length;
+
+  bool has_genotypes() const { return genotype || local_genotype; }
+  /// Ascending.
+  std::vector<FieldId> list_field_ids() const;
+};
+
+/// What the matrix needs to know of a batch's header.
+struct RecordSchema {
+  CallFields fields;
+  /// The dictionary indexes of CHR2, and then of POS2, END2 and END. Empty without CHR2.
+  std::vector<int32_t> partner_key_indexes;
+};
+
+RecordSchema make_record_schema(const proto::Manifest& manifest);
+
+std::optional<FieldId> find_field_id(const proto::Manifest& manifest, std::string_view name);
+
+/// Returns the dictionary index of the key `name` of `kind` "INFO" or "FILTER".
+std::optional<int32_t> find_dictionary_index(const proto::Manifest& manifest, std::string_view kind,
+                                             std::string_view name);
+
+}  // namespace fidelis
