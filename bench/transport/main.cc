@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "base/random.h"
-#include "proto/stripe.pb.h"
+#include "proto/node.pb.h"
 #include "rpc/certificate_authority.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -20,7 +20,7 @@ class BulkServer {
         ->issue_certificate({.name = "server", .role = Role::kServer}, files_)
         .take_value();
     server_ = RpcServer::create_server({"127.0.0.1:0", files_}).take_value();
-    server_->add_async_method<proto::Empty>(
+    server_->add_async_method<proto::ReadChunksRequest>(
         Access::kAnyRole,
         [bytes = Buffer::copy_from(Bytes(size_bytes))](const auto& request, auto call) {
           call->send_response(request, {bytes});
@@ -47,7 +47,8 @@ void measure_calls(benchmark::State& state) {
   std::deque<std::future<Result<Reply<proto::Empty>>>> replies;
   while (state.KeepRunning()) {
     while (std::ssize(replies) < state.range(1)) {
-      replies.push_back(client->submit_call<proto::Empty>(server.get_address(), proto::Empty()));
+      replies.push_back(
+          client->submit_call<proto::Empty>(server.get_address(), proto::ReadChunksRequest()));
     }
     replies.front().get().take_value();
     replies.pop_front();
@@ -66,7 +67,7 @@ void measure_new_client(benchmark::State& state) {
   const BulkServer server(0);
   while (state.KeepRunning()) {
     server.create_client()
-        ->call_method<proto::Empty>(server.get_address(), proto::Empty())
+        ->call_method<proto::Empty>(server.get_address(), proto::ReadChunksRequest())
         .take_value();
   }
 }

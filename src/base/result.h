@@ -32,6 +32,10 @@ enum class ErrorCode : uint8_t {
   kCancelled = 12,
   kUnsupported = 13,
   kInternal = 14,
+  /// The server is live, but its queue is too long. It has not started the request.
+  kBusy = 15,
+  /// An allocation failed, or a result would not fit in memory.
+  kOutOfMemory = 16,
 };
 
 struct Error {
@@ -40,7 +44,8 @@ struct Error {
 
   /// Whether the same request may succeed later or on another server.
   bool is_retryable() const {
-    return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
+    return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
+           code == ErrorCode::kBusy;
   }
   /// Returns a copy whose message is "`context`: message".
   Error add_context(std::string_view context) const {

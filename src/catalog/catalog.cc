@@ -4,6 +4,7 @@
 
 #include "base/digest.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/request_log.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -65,6 +66,7 @@ Result<SnapshotPointer> Catalog::wait_for_revision(int64_t revision, Duration ti
 
 Result<int64_t> Catalog::commit_transaction(Transaction transaction) {
   const uint64_t epoch = FIDELIS_TRY(get_admitted_epoch());
+  FIDELIS_TRY(add_request_guards(*get_snapshot(), transaction));
   transaction.require_revision(kRecoveryKey, 0);
   const int64_t revision = FIDELIS_TRY(etcd_.commit_transaction(transaction));
   FIDELIS_TRY(watcher_.wait_for_revision(epoch, revision, kWatchTimeout));

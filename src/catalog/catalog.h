@@ -4,11 +4,13 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <thread>
 
 #include "catalog/catalog_snapshot.h"
 #include "catalog/catalog_watcher.h"
 #include "catalog/revision_reader.h"
 #include "etcd/etcd_client.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 
@@ -87,6 +89,7 @@ template <typename Function>
 auto retry_transaction(Catalog& catalog, Function attempt_change)
     -> std::invoke_result_t<Function, const CatalogSnapshot&> {
   constexpr int kMaxAttemptCount = 50;
+  Backoff backoff(2ms, 250ms);
   for (int attempt_count = 1;; ++attempt_count) {
     const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
     auto result = attempt_change(*snapshot);
@@ -94,6 +97,7 @@ auto retry_transaction(Catalog& catalog, Function attempt_change)
     if (attempt_count == kMaxAttemptCount) {
       return Error{ErrorCode::kUnavailable, result.get_error().message};
     }
+    std::this_thread::sleep_for(backoff.take_delay());
   }
 }
 

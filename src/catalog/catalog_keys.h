@@ -42,11 +42,6 @@ inline std::string make_node_key(uint32_t node_id) {
 inline std::string make_page_key(const std::string& key_prefix, uint32_t page_index) {
   return fmt::format("{}{:06}", key_prefix, page_index);
 }
-/// Written with the change of a request that a later request can undo. A coordinator that was
-/// paused may execute its copy of the request at any later time, and then finds this key.
-inline std::string make_request_key(uint64_t request_id) {
-  return fmt::format("requests/{:016x}", request_id);
-}
 inline std::string make_stripe_prefix(uint64_t attempt_id) {
   return fmt::format("{}{:016x}/", kStripePrefix, attempt_id);
 }

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_recovery.h"
+#include "catalog/request_log.h"
 #include "coordinator/data_management_service.h"
 #include "coordinator/gene_service.h"
 #include "coordinator/heartbeat_service.h"
@@ -68,6 +69,8 @@ Status run_coordinator(const std::filesystem::path& config_path,
       catalog, *server, FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls})),
       [&] { return supervisor->get_voter_set(); }, operations_config.etcd.election_timeout / 2);
   EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
+  RequestLog request_log(catalog, [&] { return event_log.replicate_events(); });
+  request_log.attach_to_server(*server, *pool);
   AuditLog audit_log(config.data_directory / "audit");
   const CoordinatorContext context{
       config,   *session,  *server,

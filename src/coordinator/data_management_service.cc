@@ -156,7 +156,9 @@ Result<proto::FreezeSummary> DataManagementService::attempt_freeze(const Catalog
     freeze.set_sequence(snapshot.get_last_sequence() + 1);
     freeze.set_creation_unix_seconds(get_unix_seconds());
     FIDELIS_TRY(context_.event_log.append_event(
-        snapshot, Transaction().put_value(key, freeze.SerializeAsString())));
+        snapshot, Transaction()
+                      .put_value(key, freeze.SerializeAsString())
+                      .set_response(summarize_freeze(freeze, current).SerializeAsString())));
   } else if (FIDELIS_TRY(index->get_batch_set(name))->batches != current.batches) {
     return make_error(ErrorCode::kAlreadyExists,
                       "freeze \"{}\" already exists with other batches, and never changes", name);
@@ -218,6 +220,7 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   Transaction transaction;
   add_batch_removal(*snapshot.find_batch(batch.record.attempt_id()), proto::BATCH_STATE_WITHDRAWN,
                     "", transaction);
+  transaction.set_response(response.SerializeAsString());
   FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
   return response;
 }

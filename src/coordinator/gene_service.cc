@@ -32,24 +32,20 @@ GeneService::GeneService(const CoordinatorContext& context, MatrixIndexCache& in
 }
 
 Result<proto::Empty> GeneService::import_genes(const proto::ImportGenesRequest& request) {
-  proto::ImportGenesRequest annotation = request;
-  annotation.clear_request_id();
-  const Bytes frame = compress_zstd(view_as_bytes(annotation.SerializeAsString()));
+  const Bytes frame = compress_zstd(view_as_bytes(request.SerializeAsString()));
   if (frame.size() > kMaxAnnotationBytes) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the compressed annotation has size_bytes={}, more than {}", frame.size(),
                       kMaxAnnotationBytes);
   }
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
-    return attempt_import(snapshot, make_request_key(request.request_id()), view_as_text(frame));
+    return attempt_import(snapshot, view_as_text(frame));
   }));
   FIDELIS_TRY(context_.event_log.replicate_events());
   return proto::Empty();
 }
 
-Status GeneService::attempt_import(const CatalogSnapshot& snapshot, const std::string& request_key,
-                                   std::string_view frame) {
-  if (snapshot.find_value(request_key) != nullptr) return {};
+Status GeneService::attempt_import(const CatalogSnapshot& snapshot, std::string_view frame) {
   // The guard also keeps a concurrent import from deleting pages that this one publishes.
   Transaction transaction;
   transaction.require_revision(kAnnotationKey, snapshot.get_mod_revision(kAnnotationKey));
@@ -59,7 +55,7 @@ Status GeneService::attempt_import(const CatalogSnapshot& snapshot, const std::s
   if (!replaced.key_prefix().empty() && replaced.key_prefix() != added.key_prefix()) {
     transaction.delete_prefix(replaced.key_prefix());
   }
-  transaction.put_value(request_key, "").put_value(kAnnotationKey, added.SerializeAsString());
+  transaction.set_response().put_value(kAnnotationKey, added.SerializeAsString());
   FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
   return {};
 }

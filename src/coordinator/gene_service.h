@@ -20,8 +20,7 @@ class GeneService {
   using GeneTable = std::map<std::string, std::vector<proto::Interval>>;
 
   Result<proto::Empty> import_genes(const proto::ImportGenesRequest& request);
-  Status attempt_import(const CatalogSnapshot& snapshot, const std::string& request_key,
-                        std::string_view frame);
+  Status attempt_import(const CatalogSnapshot& snapshot, std::string_view frame);
   Result<proto::FindGenesResponse> find_genes(const proto::FindGenesRequest& request);
   Result<std::shared_ptr<const GeneTable>> get_table(const CatalogSnapshot& snapshot);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -50,10 +51,17 @@ struct Transaction {
     deletions.push_back({prefix, get_prefix_end(prefix)});
     return *this;
   }
+  /// Marks the last transaction of the write that this thread executes. Every other copy of the
+  /// request is then answered with `serialized_response` (catalog/request_log.h).
+  Transaction& set_response(std::string serialized_response = "") {
+    response = std::move(serialized_response);
+    return *this;
+  }
 
   std::vector<Guard> guards;
   std::vector<Put> puts;
   std::vector<Deletion> deletions;
+  std::optional<std::string> response;
 };
 
 }  // namespace fidelis

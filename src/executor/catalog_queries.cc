@@ -121,8 +121,8 @@ Result<proto::PlanScanResponse> parse_scan_plan(const proto::SerializedPlan& ser
 Result<proto::PlanScanResponse> request_scan_plan(Session& session,
                                                   const proto::PlanScanRequest& request,
                                                   ThreadPool* thread_pool) {
-  const auto serialized_plan = FIDELIS_TRY(
-      session.call_coordinator<proto::SerializedPlan>(request, 30s, Session::kScanSilenceLimit));
+  const auto serialized_plan =
+      FIDELIS_TRY(session.call_coordinator<proto::SerializedPlan>(request));
   auto response = FIDELIS_TRY(parse_scan_plan(serialized_plan, thread_pool));
   for (proto::BatchPlan& plan : *response.mutable_batches()) {
     if (plan.has_deferred_slots()) FIDELIS_TRY(fetch_deferred_slots(session, request, plan));

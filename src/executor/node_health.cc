@@ -1,6 +1,7 @@
 #include "executor/node_health.h"
 
 #include "proto/node.pb.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
@@ -17,10 +18,12 @@ void NodeHealth::probe_node(RpcClient& rpc_client, const std::string& address) {
   }
   rpc_client.start_raw_call(address, proto::ReadChunksRequest(), {},
                             [health = shared_from_this()](const Result<Reply<Buffer>>& reply) {
-                              if (reply || !reply.get_error().is_retryable()) {
+                              if (reply || !may_be_server_fault(reply.get_error())) {
                                 health->record_response();
                               }
-                              health->next_probe_time_ = Clock::now() + kProbeInterval;
+                              health->next_probe_time_ =
+                                  Clock::now() +
+                                  draw_duration(kProbeInterval / 2, kProbeInterval * 3 / 2);
                             });
 }
 

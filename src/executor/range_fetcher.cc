@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "rpc/retry_policy.h"
+
 namespace fidelis {
 namespace {
 
@@ -179,7 +181,7 @@ void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration
     resources_.hedge_policy.record_response({latency, call.longest_silence}, call.get_size_bytes());
     resources_.read_sizer.record_request_cost(request_cost_bytes);
     link_share_.record_response(call.get_size_bytes());
-  } else if (results.get_error().is_retryable()) {
+  } else if (may_be_server_fault(results.get_error())) {
     node.health->record_failure();
   }
 

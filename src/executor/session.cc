@@ -1,61 +1,12 @@
 #include "executor/session.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <cstdlib>
-#include <map>
-#include <optional>
 
 #include "base/random.h"
+#include "proto/request_log.pb.h"
 
 namespace fidelis {
-namespace {
-
-/// A silence is noticed at most this fraction of its limit late.
-constexpr int kPollsPerSilenceLimit = 6;
-/// With 3 machines down, one of the silent coordinator and these is live.
-constexpr size_t kHedgeCallCount = 3;
-constexpr Duration kMinRetryDelay = 50ms;
-constexpr Duration kMaxRetryDelay = 1s;
-
-/// The calls of one request, at most one per coordinator at a time.
-struct Attempts {
-  std::mutex mutex;
-  std::condition_variable condition;
-  std::map<std::string, CancelFunction> pending_calls;
-  std::optional<Result<Reply<Buffer>>> final_reply;
-  std::string final_address;
-  /// The latest retryable error of each coordinator.
-  std::map<std::string, Error> errors;
-
-  /// Transport errors name their address, so the message that most voters share is the reason.
-  Error select_error(const std::vector<std::string>& voter_addresses) const {
-    Error selected_error{ErrorCode::kTimeout, "no reply"};
-    std::map<std::string, int> counts;
-    for (const std::string& address : voter_addresses) {
-      const auto error = errors.find(address);
-      if (error == errors.end()) continue;
-      if (++counts[error->second.message] > counts[selected_error.message]) {
-        selected_error = error->second;
-      }
-    }
-    return selected_error;
-  }
-
-  void record_reply(const std::string& address, Result<Reply<Buffer>> reply) {
-    const std::lock_guard lock(mutex);
-    pending_calls.erase(address);
-    if (!reply && reply.get_error().is_retryable()) {
-      errors.insert_or_assign(address, reply.get_error());
-    } else if (!final_reply) {
-      final_reply = std::move(reply);
-      final_address = address;
-    }
-    condition.notify_all();
-  }
-};
-
-}  // namespace
 
 std::filesystem::path resolve_config_path(const std::filesystem::path& path) {
   const char* const environment_path = std::getenv("FIDELIS_CONFIG");
@@ -111,63 +62,34 @@ void Session::set_coordinator_addresses(std::vector<std::string> addresses) {
   if (!addresses.empty()) coordinator_addresses_ = std::move(addresses);
 }
 
-std::vector<std::string> Session::get_call_order() const {
+CoordinatorList Session::get_call_order() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> addresses = coordinator_addresses_;
   if (std::ranges::find(addresses, preferred_address_) == addresses.end()) {
     addresses.push_back(preferred_address_);
   }
   std::ranges::rotate(addresses, std::ranges::find(addresses, preferred_address_));
+  const size_t voter_count = addresses.size();
   for (const auto* fallback : {&config_.coordinator_addresses, &config_.standby_addresses}) {
     for (const std::string& address : *fallback) {
       if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
     }
   }
-  return addresses;
+  return {std::move(addresses), voter_count};
 }
 
-Result<Reply<Buffer>> Session::call_raw(const google::protobuf::MessageLite& request,
-                                        Duration timeout, Duration silence_limit) {
-  const TimePoint deadline = Clock::now() + timeout;
-  const auto attempts = std::make_shared<Attempts>();
-  std::vector<std::string> addresses = get_call_order();
-  size_t next_index = 0;
-  Duration retry_delay = kMinRetryDelay;
-  const auto is_silent = [&](const auto& call) {
-    return rpc_client_->get_silence_duration(call.first) > silence_limit;
-  };
-  const auto start_call = [&](const std::string& address) {
-    if (attempts->pending_calls.contains(address)) return;
-    attempts->pending_calls[address] = rpc_client_->start_raw_call(
-        address, request, {.timeout = deadline - Clock::now()},
-        [attempts, address](auto reply) { attempts->record_reply(address, std::move(reply)); });
-  };
-
-  std::unique_lock lock(attempts->mutex);
-  while (!attempts->final_reply && Clock::now() < deadline) {
-    if (!std::ranges::all_of(attempts->pending_calls, is_silent)) {
-      attempts->condition.wait_for(lock, silence_limit / kPollsPerSilenceLimit);
-    } else if (next_index == addresses.size()) {
-      attempts->condition.wait_for(lock, std::min(retry_delay, deadline - Clock::now()),
-                                   [&] { return attempts->final_reply.has_value(); });
-      retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
-      addresses = get_call_order();
-      next_index = 0;
-    } else {
-      const size_t call_count = attempts->pending_calls.empty() ? 1 : kHedgeCallCount;
-      const size_t end_index = std::min(next_index + call_count, addresses.size());
-      for (; next_index < end_index; ++next_index) start_call(addresses[next_index]);
-    }
+Result<Reply<Buffer>> Session::call_raw(CoordinatorRequest request) {
+  if (request.method.kind == MethodKind::kWrite) {
+    // This read is hedged, so it also selects a live coordinator for the write.
+    const auto base = FIDELIS_TRY(
+        call_coordinator<proto::GetRevisionResponse>(proto::GetRevisionRequest(), request.timeout));
+    request.request_id = {generate_random_id(), base.revision()};
   }
-  for (const auto& [address, cancel_call] : attempts->pending_calls) cancel_call();
-  if (!attempts->final_reply) {
-    return attempts->select_error(get_coordinator_addresses())
-        .add_context(fmt::format("no coordinator completed the request within {:.0f} s",
-                                 convert_to_seconds(timeout)));
-  }
-  const std::lock_guard session_lock(mutex_);
-  preferred_address_ = attempts->final_address;
-  return *attempts->final_reply;
+  CoordinatorReply reply = call_any_coordinator(
+      *rpc_client_, retry_budget_, [this] { return get_call_order(); }, request);
+  const std::lock_guard lock(mutex_);
+  if (!reply.address.empty()) preferred_address_ = reply.address;
+  return std::move(reply.result);
 }
 
 }  // namespace fidelis

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/config_file.h"
+#include "executor/coordinator_call.h"
 #include "rpc/rpc_client.h"
 
 namespace fidelis {
@@ -31,10 +32,8 @@ struct SessionConfig {
 /// A process's connections to one cluster. Thread-safe.
 class Session {
  public:
-  /// A coordinator that has sent nothing for this long is probably paused or cut off.
-  static constexpr Duration kDefaultSilenceLimit = 150ms;
-  /// For cheap reads that a user waits for. A live coordinator sends a keepalive every 40 ms.
-  static constexpr Duration kScanSilenceLimit = 60ms;
+  /// A coordinator that has sent nothing for this long is probably paused or partitioned.
+  static constexpr Duration kDefaultInactivityTimeout = 1s;
 
   /// Opens no connection yet.
   static Result<std::shared_ptr<Session>> create_session(SessionConfig config,
@@ -42,15 +41,13 @@ class Session {
 
   RpcClient& get_rpc_client() { return *rpc_client_; }
 
-  /// Calls any coordinator. It moves on to another after a retryable error or `silence_limit`,
-  /// until `timeout`, so `request` may run more than once, concurrently too, and must be
-  /// idempotent.
-  template <typename Response>
-  Result<Response> call_coordinator(const google::protobuf::MessageLite& request,
-                                    Duration timeout = 30s,
-                                    Duration silence_limit = kDefaultSilenceLimit) {
-    return FIDELIS_TRY(RpcClient::parse_reply<Response>(call_raw(request, timeout, silence_limit)))
-        .message;
+  /// Calls any coordinator, by the retry policy of docs/format/wire.md. rpc/method_table.cc decides
+  /// whether `request` is hedged or has a request ID.
+  template <typename Response, typename Request>
+  Result<Response> call_coordinator(const Request& request, Duration timeout = 30s,
+                                    Duration inactivity_timeout = kDefaultInactivityTimeout) {
+    auto reply = call_raw({get_method_info<Request>(), request, timeout, inactivity_timeout, {}});
+    return FIDELIS_TRY(RpcClient::parse_reply<Response>(std::move(reply))).message;
   }
 
   const SessionConfig& get_config() const { return config_; }
@@ -60,15 +57,15 @@ class Session {
 
  private:
   Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client);
-  Result<Reply<Buffer>> call_raw(const google::protobuf::MessageLite& request, Duration timeout,
-                                 Duration silence_limit);
+  Result<Reply<Buffer>> call_raw(CoordinatorRequest request);
   /// The coordinator that answered last, the other voters, then the configured addresses.
-  std::vector<std::string> get_call_order() const;
+  CoordinatorList get_call_order() const;
 
   const SessionConfig config_;
   mutable std::mutex mutex_;
   std::vector<std::string> coordinator_addresses_;
   std::string preferred_address_;
+  RetryBudget retry_budget_;
   std::unique_ptr<RpcClient> rpc_client_;
 };
 

@@ -5,8 +5,6 @@
 namespace fidelis {
 namespace {
 
-constexpr Duration kMaxRetryDelay = 1s;
-
 uint8_t get_source_bit(Source source) { return 1U << static_cast<unsigned>(source); }
 
 bool is_direct(Source source) { return source == Source::kPrimary || source == Source::kSecondary; }
@@ -20,8 +18,8 @@ std::string get_source_name(const proto::Slot& slot, Source source) {
   return source == Source::kPrimary ? "sample-major chunk" : "position-major chunk";
 }
 
-/// A node refuses a read with kResourceExhausted while its queue is full, and cancels it when it
-/// stops.
+/// A read fails with kResourceExhausted while the process has no free descriptor, and with
+/// kCancelled when its node stops.
 bool is_transient(const Error& error) {
   return error.is_retryable() || error.code == ErrorCode::kResourceExhausted ||
          error.code == ErrorCode::kCancelled;
@@ -156,9 +154,6 @@ void SlotRead::finish_source(Source source, Result<SlotData> data) {
   }
   std::erase_if(attempts_, [&](const auto& attempt) { return attempt->get_source() == source; });
   const Error& error = data.get_error();
-  if (error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kUnsupported) {
-    return fail_scan(error);
-  }
   record_error(source, error);
   // The chunk has probably moved, and its new location is cheaper than any other source.
   if (error.code == ErrorCode::kNotFound && !has_refreshed_record_ && !is_waiting_for_record_) {
@@ -215,7 +210,7 @@ void SlotRead::finish_round() {
   const bool may_recover = std::ranges::any_of(round_errors_, is_transient);
   // Permanent errors get a second round too, at fresh locations: a repair may have just finished.
   if (round_index_ == 0 || (may_recover && now < deadline_)) {
-    next_round_time_ = now + std::min<Duration>(kMaxRetryDelay, 50ms * round_index_);
+    next_round_time_ = round_index_ == 0 ? now : now + backoff_.take_delay();
     ++round_index_;
     tried_source_mask_ = 0;
     round_errors_.clear();
@@ -228,7 +223,10 @@ void SlotRead::finish_round() {
   }
   std::string message = "no readable source";
   for (const Error& error : round_errors_) message += "; " + error.message;
-  fail_scan({may_recover ? ErrorCode::kUnavailable : ErrorCode::kCorruption, message});
+  if (may_recover) return fail_scan({ErrorCode::kUnavailable, message});
+  const bool is_denied =
+      std::ranges::count(round_errors_, ErrorCode::kPermissionDenied, &Error::code) != 0;
+  fail_scan({is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kCorruption, message});
 }
 
 void SlotRead::fail_scan(const Error& error) {

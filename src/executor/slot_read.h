@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "executor/source_read.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 
@@ -70,6 +71,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   bool has_refreshed_record_ = false;
 
   uint32_t round_index_ = 0;
+  Backoff backoff_;
   uint8_t tried_source_mask_ = 0;
   /// The locations to which `tried_source_mask_` applies.
   ChunkPlacements tried_placements_;

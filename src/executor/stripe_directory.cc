@@ -81,8 +81,7 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   auto call = [session = resources_.session, request, manifest = batch.manifest,
                sample_indexes = batch.sample_indexes,
                checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
-    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout,
-                                                                      Session::kScanSilenceLimit);
+    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout);
     if (reply.has_code(ErrorCode::kNotFound) &&
         !FIDELIS_TRY(fetch_batch_summary(*session, *manifest))) {
       return StripeLookup{.is_batch_withdrawn = true};

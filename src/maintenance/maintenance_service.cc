@@ -1,5 +1,7 @@
 #include "maintenance/maintenance_service.h"
 
+#include <algorithm>
+
 #include "maintenance/maintenance_settings.h"
 #include "maintenance/scrubber.h"
 
@@ -42,8 +44,13 @@ struct MaintenanceService::Leader {
   }
 
   Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
-    const int64_t revision = FIDELIS_TRY(set_maintenance_paused(context.catalog, term, request));
-    if (request.is_paused()) FIDELIS_TRY(reconciler.wait_until_idle(revision, kIdleTimeout));
+    FIDELIS_TRY(set_maintenance_paused(context.catalog, term, request));
+    return proto::Empty();
+  }
+
+  Result<proto::Empty> wait_until_idle(const proto::WaitForIdleMaintenanceRequest&) {
+    const SnapshotPointer snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
+    FIDELIS_TRY(reconciler.wait_until_idle(snapshot->get_revision(), kIdleTimeout));
     return proto::Empty();
   }
 
@@ -77,6 +84,7 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
       });
   add_leader_method(Access::kAnyRole, &Leader::get_status);
   add_leader_method(Access::kAdminOrServer, &Leader::set_paused);
+  add_leader_method(Access::kAdminOrServer, &Leader::wait_until_idle);
   add_leader_method(Access::kAdminOrServer, &Leader::set_drained);
   add_leader_method(Access::kAdminOrServer, &Leader::scrub_cluster);
 }
@@ -99,7 +107,9 @@ void MaintenanceService::add_leader_method(Access access,
         if (request.is_forwarded() || address.empty()) return make_no_leader_error();
         request.set_is_forwarded(true);
         return context_.session.get_rpc_client().call_method<Response>(
-            address, request, {.timeout = kForwardTimeout});
+            address, request,
+            {.timeout = std::min(kForwardTimeout, call.get_deadline() - Clock::now()),
+             .request_id = call.get_request_id()});
       });
 }
 

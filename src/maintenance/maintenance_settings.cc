@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/text.h"
-#include "catalog/catalog_keys.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
@@ -48,33 +47,27 @@ Result<proto::MaintenanceSettings> update_drains(const CatalogSnapshot& snapshot
 
 }  // namespace
 
-Result<int64_t> set_maintenance_paused(Catalog& catalog, LeaderTerm term,
-                                       const proto::SetMaintenancePausedRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
-  const std::string request_key = make_request_key(request.request_id());
-  if (snapshot->find_value(request_key) != nullptr) return snapshot->get_revision();
+Status set_maintenance_paused(Catalog& catalog, LeaderTerm term,
+                              const proto::SetMaintenancePausedRequest& request) {
   proto::MaintenanceSettings settings;
   settings.set_is_paused(request.is_paused());
-  auto revision =
+  const auto revision =
       catalog.commit_transaction(term.make_fenced_transaction()
-                                     .require_revision(request_key, 0)
-                                     .put_value(request_key, "")
-                                     .put_value(kPauseKey, settings.SerializeAsString()));
-  if (!revision.has_code(ErrorCode::kConflict)) return revision;
+                                     .put_value(kPauseKey, settings.SerializeAsString())
+                                     .set_response());
+  if (revision) return {};
+  if (!revision.has_code(ErrorCode::kConflict)) return revision.get_error();
   return make_error(ErrorCode::kUnavailable, "the maintenance leader or its settings have changed");
 }
 
 Status set_machine_drained(const CoordinatorContext& context,
                            const proto::SetMachineDrainedRequest& request) {
-  const std::string request_key = make_request_key(request.request_id());
   FIDELIS_TRY(retry_transaction(context.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
-    if (snapshot.find_value(request_key) != nullptr) return {};
     const proto::MaintenanceSettings settings =
         FIDELIS_TRY(update_drains(snapshot, request.machine(), request.is_drained()));
     FIDELIS_TRY(context.event_log.append_event(
-        snapshot, Transaction()
-                      .put_value(request_key, "")
-                      .put_value(kDrainsKey, settings.SerializeAsString())));
+        snapshot,
+        Transaction().set_response().put_value(kDrainsKey, settings.SerializeAsString())));
     return {};
   }));
   return context.event_log.replicate_events();

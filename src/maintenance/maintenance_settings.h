@@ -3,14 +3,12 @@
 #include "catalog/coordinator_context.h"
 #include "maintenance/maintenance_keys.h"
 
-/// Changes to proto::MaintenanceSettings. A request whose `request_id` has taken effect before
-/// succeeds without a change.
+/// Changes to proto::MaintenanceSettings.
 namespace fidelis {
 
-/// Returns a revision that has the change.
 /// Errors: kUnavailable when the term has ended or etcd has no quorum.
-Result<int64_t> set_maintenance_paused(Catalog& catalog, LeaderTerm term,
-                                       const proto::SetMaintenancePausedRequest& request);
+Status set_maintenance_paused(Catalog& catalog, LeaderTerm term,
+                              const proto::SetMaintenancePausedRequest& request);
 
 /// Errors: kNotFound for an unknown machine; kFailedPrecondition when the other machines could not
 /// hold the stored stripes; those of EventLog::replicate_events().

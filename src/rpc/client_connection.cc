@@ -1,7 +1,9 @@
 #include "rpc/client_connection.h"
 
-#include <boost/asio/connect.hpp>
+#include <algorithm>
+#include <boost/asio/post.hpp>
 
+#include "rpc/descriptor_limit.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
@@ -15,6 +17,9 @@ constexpr Duration kSilenceCheckInterval = 100ms;
 /// A check that is later than this shows that the I/O thread has stalled, alone or with its process
 /// or machine. It has read nothing meanwhile, so the rest of the delay is not the server's silence.
 constexpr Duration kMaxCheckDelay = 50ms;
+constexpr uint64_t kMaxKeepaliveDelayMilliseconds = 4000;
+constexpr Duration kDescriptorPollInterval = 10ms;
+constexpr Duration kDescriptorTimeout = 500ms;
 
 }  // namespace
 
@@ -32,7 +37,7 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
     callback(Error{ErrorCode::kCancelled, "the client is closing"});
     return;
   }
-  if (pending_calls_.empty()) silence_start_ = Clock::now();
+  if (pending_calls_.empty()) restart_silence();
   PendingCall& call = pending_calls_
                           .emplace(call_id, PendingCall{std::move(callback),
                                                         asio::steady_timer(context_, deadline)})
@@ -78,7 +83,11 @@ Status ClientConnection::handle_handshake(const PeerIdentity& peer) {
 }
 
 void ClientConnection::handle_input() {
-  if (!pending_calls_.empty()) silence_start_ = Clock::now();
+  if (!pending_calls_.empty()) restart_silence();
+}
+
+void ClientConnection::restart_silence() {
+  silence_start_ = std::max(Clock::now(), keepalive_delay_end_);
 }
 
 void ClientConnection::handle_frame(Frame frame) {
@@ -86,11 +95,18 @@ void ClientConnection::handle_frame(Frame frame) {
     finish_call(frame.header.call_id, Reply<Buffer>{frame.get_message(), frame.attachment});
   } else if (frame.header.kind == FrameKind::kError) {
     finish_call(frame.header.call_id, frame.get_error());
+  } else if (frame.header.kind == FrameKind::kKeepalive) {
+    keepalive_delay_end_ =
+        Clock::now() +
+        std::chrono::milliseconds(std::min(frame.header.call_id, kMaxKeepaliveDelayMilliseconds));
+    handle_input();
   }
 }
 
 void ClientConnection::handle_close(const Error& error) {
   channel_ = nullptr;
+  registration_ = nullptr;
+  keepalive_delay_end_ = {};
   while (!pending_calls_.empty()) {
     finish_call(pending_calls_.begin()->first, error.add_context(address_));
   }
@@ -103,7 +119,9 @@ void ClientConnection::open_channel() {
 
   error_code error;
   const asio::ip::address numeric_address = asio::ip::make_address(target->host, error);
-  if (!error) return connect_to_endpoints({{numeric_address, target->port}});
+  if (!error)
+    return connect_to_endpoints({{numeric_address, target->port}},
+                                Clock::now() + kDescriptorTimeout);
   auto resolver = std::make_shared<tcp::resolver>(context_);
   resolver->async_resolve(
       target->host, std::to_string(target->port),
@@ -111,18 +129,48 @@ void ClientConnection::open_channel() {
           error_code error, const tcp::resolver::results_type& results) {
         if (self->channel_ != channel) return;
         if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
-        self->connect_to_endpoints({results.begin(), results.end()});
+        self->connect_to_endpoints({results.begin(), results.end()},
+                                   Clock::now() + kDescriptorTimeout);
       });
 }
 
-void ClientConnection::connect_to_endpoints(const std::vector<tcp::endpoint>& endpoints) {
-  asio::async_connect(
-      channel_->get_socket(), endpoints,
-      [self = shared_from_this(), channel = channel_](error_code error, const tcp::endpoint&) {
-        if (self->channel_ != channel) return;
-        if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
-        channel->start_channel(Channel::Side::kClient, self);
-      });
+void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints,
+                                            TimePoint descriptor_deadline) {
+  const tcp::endpoint endpoint = endpoints.front();
+  tcp::socket& socket = channel_->get_socket() = tcp::socket(context_);
+  error_code open_error;
+  socket.open(endpoint.protocol(), open_error);  // NOLINT(bugprone-unused-return-value)
+  keep_descriptors_free(socket.native_handle());
+  if (open_error == asio::error::no_descriptors) {
+    if (Clock::now() >= descriptor_deadline) return fail_connection(make_descriptor_limit_error());
+    auto timer = std::make_shared<asio::steady_timer>(context_, kDescriptorPollInterval);
+    return timer->async_wait([self = shared_from_this(), channel = channel_, timer, endpoints,
+                              descriptor_deadline](error_code) {
+      if (self->channel_ == channel) self->connect_to_endpoints(endpoints, descriptor_deadline);
+    });
+  }
+  endpoints.erase(endpoints.begin());
+  // After any other `open_error`, this opens the socket again and reports that error.
+  socket.async_connect(endpoint, [self = shared_from_this(), channel = channel_, endpoints,
+                                  descriptor_deadline](error_code error) {
+    if (self->channel_ != channel) return;
+    if (error && !endpoints.empty())
+      return self->connect_to_endpoints(endpoints, descriptor_deadline);
+    if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
+    self->registration_ =
+        register_connection([connection = self.get()] { return connection->close_if_idle(); });
+    channel->start_channel(Channel::Side::kClient, self);
+  });
+}
+
+bool ClientConnection::close_if_idle() {
+  if (silence_start_.load() != TimePoint::max()) return false;
+  asio::post(context_, [weak_self = weak_from_this()] {
+    const auto self = weak_self.lock();
+    if (self && self->pending_calls_.empty())
+      self->fail_connection({ErrorCode::kCancelled, "idle"});
+  });
+  return true;
 }
 
 void ClientConnection::fail_connection(const Error& error) {
@@ -151,7 +199,7 @@ void ClientConnection::check_silence() {
   }
   const TimePoint now = Clock::now();
   const Duration silence = get_silence_duration();
-  if (now > stall_start_.load()) silence_start_ = now - silence;
+  if (now > stall_start_.load()) silence_start_ = std::max(now - silence, keepalive_delay_end_);
   watch_silence();
   if (silence < silence_timeout_) return;
   fail_connection(make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",

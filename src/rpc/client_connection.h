@@ -38,7 +38,12 @@ class ClientConnection : public Channel::Listener,
   };
 
   void open_channel();
-  void connect_to_endpoints(const std::vector<boost::asio::ip::tcp::endpoint>& endpoints);
+  /// Tries `endpoints` in order, and waits for a free descriptor until `descriptor_deadline`.
+  void connect_to_endpoints(std::vector<boost::asio::ip::tcp::endpoint> endpoints,
+                            TimePoint descriptor_deadline);
+  /// Thread-safe.
+  bool close_if_idle();
+  void restart_silence();
   void fail_connection(const Error& error);
   void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
   void watch_silence();
@@ -55,7 +60,11 @@ class ClientConnection : public Channel::Listener,
   std::atomic<TimePoint> silence_start_ = TimePoint::max();
   /// From when the next silence check is overdue; max() when none is scheduled.
   std::atomic<TimePoint> stall_start_ = TimePoint::max();
+  /// The server has announced that it may send no keepalive until then.
+  TimePoint keepalive_delay_end_;
   bool is_stopped_ = false;
+  /// Of register_connection(), while the socket is connected.
+  std::shared_ptr<void> registration_;
 };
 
 }  // namespace fidelis

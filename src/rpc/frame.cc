@@ -30,6 +30,10 @@ Status check_header(const FrameHeader& header) {
     return make_error(ErrorCode::kUnsupported, "unknown frame: magic={:#06x} version={} kind={}",
                       header.magic, header.version, static_cast<int>(header.kind));
   }
+  if (header.request_header_size != 0 && header.request_header_size != sizeof(RequestHeader)) {
+    return make_error(ErrorCode::kUnsupported, "unknown frame: request_header_size={}",
+                      header.request_header_size);
+  }
   return check_sizes(header.message_size, header.attachment_size);
 }
 
@@ -46,40 +50,71 @@ std::string get_method_name(const google::protobuf::MessageLite& request) {
   return name;
 }
 
+size_t get_body_size(const FrameHeader& header) {
+  return size_t{header.method_size} + header.message_size + header.request_header_size;
+}
+
 /// Returns the header followed by `prefix` and room for the rest of the body.
 Buffer allocate_frame(const FrameHeader& header, std::string_view prefix) {
-  Buffer buffer = Buffer::allocate(kHeaderSize + header.method_size + header.message_size);
+  Buffer buffer = Buffer::allocate(kHeaderSize + get_body_size(header));
   store_unaligned(buffer.data(), header);
   std::ranges::copy(prefix, buffer.data() + kHeaderSize);
   return buffer;
 }
 
-}  // namespace
-
-Error Frame::get_error() const {
-  const auto code = static_cast<ErrorCode>(header.error_code);
-  const bool is_known = code >= ErrorCode::kInvalidArgument && code <= ErrorCode::kInternal;
-  return {is_known ? code : ErrorCode::kInternal, std::string(view_as_text(get_message()))};
-}
-
-Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
+/// Fills in the sizes of `header`.
+Result<EncodedFrame> encode_message_frame(FrameHeader header, std::string_view method,
                                           const google::protobuf::MessageLite& message,
                                           Attachment attachment) {
-  const std::string method = kind == FrameKind::kRequest ? get_method_name(message) : "";
   const size_t message_size = message.ByteSizeLong();
   size_t attachment_size = 0;
   for (const Buffer& part : attachment) attachment_size += part.size();
   FIDELIS_TRY(check_sizes(message_size, attachment_size));
 
-  Buffer head = allocate_frame({.kind = kind,
-                                .method_size = static_cast<uint8_t>(method.size()),
-                                .message_size = static_cast<uint32_t>(message_size),
-                                .attachment_size = static_cast<uint32_t>(attachment_size),
-                                .call_id = call_id},
-                               method);
+  header.method_size = static_cast<uint8_t>(method.size());
+  header.message_size = static_cast<uint32_t>(message_size);
+  header.attachment_size = static_cast<uint32_t>(attachment_size);
+  Buffer head = allocate_frame(header, method);
   message.SerializeWithCachedSizesToArray(head.data() + kHeaderSize + method.size());
   attachment.insert(attachment.begin(), std::move(head));
   return attachment;
+}
+
+}  // namespace
+
+Duration RequestHeader::get_timeout() const {
+  return 1ms * std::clamp<int64_t>(timeout_milliseconds, 0, kMaxCallTimeout / 1ms);
+}
+
+RequestHeader Frame::get_request_header() const {
+  if (header.request_header_size == 0) return {};
+  return load_unaligned<RequestHeader>(body.data() + body.size() - sizeof(RequestHeader));
+}
+
+Error Frame::get_error() const {
+  const auto code = static_cast<ErrorCode>(header.error_code);
+  const bool is_known = code >= ErrorCode::kInvalidArgument && code <= ErrorCode::kOutOfMemory;
+  return {is_known ? code : ErrorCode::kInternal, std::string(view_as_text(get_message()))};
+}
+
+Result<EncodedFrame> encode_request_frame(uint64_t call_id, const RequestHeader& request_header,
+                                          const google::protobuf::MessageLite& request,
+                                          Attachment attachment) {
+  EncodedFrame frame =
+      FIDELIS_TRY(encode_message_frame({.kind = FrameKind::kRequest,
+                                        .request_header_size = sizeof(RequestHeader),
+                                        .call_id = call_id},
+                                       get_method_name(request), request, std::move(attachment)));
+  store_unaligned(frame.front().data() + frame.front().size() - sizeof(RequestHeader),
+                  request_header);
+  return frame;
+}
+
+Result<EncodedFrame> encode_response_frame(uint64_t call_id,
+                                           const google::protobuf::MessageLite& response,
+                                           Attachment attachment) {
+  return encode_message_frame({.kind = FrameKind::kResponse, .call_id = call_id}, "", response,
+                              std::move(attachment));
 }
 
 EncodedFrame encode_error_frame(uint64_t call_id, const Error& error, uint8_t wire_version) {
@@ -112,7 +147,7 @@ Result<std::optional<Frame>> FrameParser::commit_bytes(size_t size_bytes) {
   if (received_bytes_ == kHeaderSize && size_bytes > 0) {
     const FrameHeader& header = frame_.header;
     FIDELIS_TRY(check_header(header));
-    frame_.body = Buffer::allocate(header.method_size + header.message_size);
+    frame_.body = Buffer::allocate(get_body_size(header));
     if (header.attachment_size > 0) {
       frame_.attachment = Buffer::allocate_recycled(header.attachment_size, kAttachmentAlignment);
     }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "rpc/message.h"
 
 /// The frames of docs/format/wire.md.
@@ -20,31 +21,47 @@ struct FrameHeader {
   FrameKind kind{};
   uint8_t error_code = 0;
   uint8_t method_size = 0;
-  uint16_t reserved = 0;
+  /// Zero, or sizeof(RequestHeader).
+  uint16_t request_header_size = 0;
   uint32_t message_size = 0;
   uint32_t attachment_size = 0;
+  /// In a keepalive, the milliseconds by which the next one may be late.
   uint64_t call_id = 0;
 };
 static_assert(sizeof(FrameHeader) == 24);
 
+inline constexpr Duration kMaxCallTimeout = 24h * 365;
+
+struct RequestHeader {
+  int64_t timeout_milliseconds = kMaxCallTimeout / 1ms;
+  RequestId request_id;
+
+  Duration get_timeout() const;
+};
+static_assert(sizeof(RequestHeader) == 24);
+
 struct Frame {
   FrameHeader header;
-  /// The method name, then the message.
+  /// The method name, the message, then the RequestHeader.
   Buffer body;
   Buffer attachment;
 
   std::string_view get_method() const { return view_as_text(body).substr(0, header.method_size); }
   Buffer get_message() const { return body.get_slice(header.method_size, header.message_size); }
+  RequestHeader get_request_header() const;
   Error get_error() const;
 };
 
 /// A frame ready to be sent.
 using EncodedFrame = std::vector<Buffer>;
 
-/// `kind` is kRequest or kResponse. Errors: kInvalidArgument past a limit of rpc/message.h.
-Result<EncodedFrame> encode_message_frame(FrameKind kind, uint64_t call_id,
-                                          const google::protobuf::MessageLite& message,
+/// Errors: kInvalidArgument past a limit of rpc/message.h.
+Result<EncodedFrame> encode_request_frame(uint64_t call_id, const RequestHeader& request_header,
+                                          const google::protobuf::MessageLite& request,
                                           Attachment attachment);
+Result<EncodedFrame> encode_response_frame(uint64_t call_id,
+                                           const google::protobuf::MessageLite& response,
+                                           Attachment attachment);
 /// The header and the error frame are the same in every `wire_version`.
 EncodedFrame encode_error_frame(uint64_t call_id, const Error& error,
                                 uint8_t wire_version = FrameHeader::kVersion);

@@ -1,5 +1,6 @@
 #include "rpc/rpc_client.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <unordered_map>
 
@@ -67,10 +68,13 @@ CancelFunction RpcClient::start_raw_call(const std::string& address,
                                          std::function<void(Result<Reply<Buffer>>)> callback) {
   const State::Peer& peer = state_->get_peer(address);
   const uint64_t call_id = state_->next_call_id++;
+  const Duration timeout = std::clamp(options.timeout, Duration::zero(), kMaxCallTimeout);
+  const RequestHeader header{std::chrono::ceil<std::chrono::milliseconds>(timeout).count(),
+                             options.request_id};
   boost::asio::post(
       *peer.context, [connection = peer.connection, call_id, callback = std::move(callback),
-                      deadline = Clock::now() + std::min<Duration>(options.timeout, 24h * 365),
-                      frame = encode_message_frame(FrameKind::kRequest, call_id, request,
+                      deadline = Clock::now() + timeout,
+                      frame = encode_request_frame(call_id, header, request,
                                                    std::move(options.attachment))]() mutable {
         if (!frame) return callback(frame.get_error());
         connection->start_call(call_id, frame.take_value(), deadline, std::move(callback));

@@ -16,14 +16,16 @@ struct RpcClientOptions {
   TlsFiles tls;
   /// Threads that connect, encrypt, decrypt and run callbacks. They start on demand.
   unsigned io_thread_count = 1;
-  /// A server sends a keepalive every 40 ms while it owes a response. Pending calls fail with
+  /// A server sends a keepalive every 40 ms while it has pending requests. Pending calls fail with
   /// kUnavailable when it sends nothing for this long, as when it is paused or partitioned.
   Duration silence_timeout = 4s;
 };
 
 struct CallOptions {
+  /// Sent with the request, so that the server drops it when the caller no longer waits.
   Duration timeout = 30s;
   Attachment attachment;
+  RequestId request_id;
 };
 
 /// Cancels a call: its callback gets kCancelled unless it has completed, and the server is told.

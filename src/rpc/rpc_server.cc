@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "rpc/host_port.h"
 #include "rpc/io_threads.h"
+#include "rpc/request_queue.h"
 #include "rpc/server_connection.h"
 
 namespace fidelis {
@@ -24,7 +25,9 @@ struct RpcServer::State {
   tcp::acceptor acceptor{*accept_context};
   asio::steady_timer accept_retry_timer{*accept_context};
   uint16_t port = 0;
-  MethodTable method_table;
+  HandlerTable handler_table;
+  const std::shared_ptr<WriteExecutor> write_executor = std::make_shared<WriteExecutor>();
+  std::map<ThreadPool*, std::shared_ptr<RequestQueue>> queues;
   std::mutex mutex;
   std::map<uint64_t, Entry> connections;
   uint64_t next_connection_id = 1;
@@ -68,7 +71,7 @@ struct RpcServer::State {
     auto channel = std::make_shared<Channel>(std::move(socket), tls->create_connection());
     const std::lock_guard lock(mutex);
     const uint64_t id = next_connection_id++;
-    auto connection = std::make_shared<ServerConnection>(context, std::move(channel), method_table,
+    auto connection = std::make_shared<ServerConnection>(context, std::move(channel), handler_table,
                                                          id, [this, id] {
                                                            const std::lock_guard lock(mutex);
                                                            connections.erase(id);
@@ -99,15 +102,47 @@ RpcServer::RpcServer(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
 RpcServer::~RpcServer() { stop_serving(); }
 
-void RpcServer::add_raw_method(std::string name, Access access, RawHandler handler) {
-  const bool is_new = state_->method_table.methods
-                          .emplace(std::move(name), MethodTable::Method{access, std::move(handler)})
+void RpcServer::add_raw_method(const MethodInfo& method, Access access, RawHandler handler) {
+  const bool is_new = state_->handler_table.methods
+                          .emplace(method.name, HandlerTable::Method{access, std::move(handler)})
                           .second;
   FIDELIS_CHECK(is_new);
 }
 
+void RpcServer::add_blocking_method(const MethodInfo& method, Access access, ThreadPool& pool,
+                                    const google::protobuf::MessageLite& response_prototype,
+                                    BlockingHandler handler) {
+  const auto answer_call = [&method, &response_prototype, handler = std::move(handler),
+                            write_executor = state_->write_executor](
+                               const Buffer& request, const std::shared_ptr<ServerCall>& call) {
+    const std::unique_ptr<google::protobuf::MessageLite> response(response_prototype.New());
+    const auto run_handler = [&] { return handler(request, *call, *response); };
+    const Status status = method.kind == MethodKind::kWrite
+                              ? (*write_executor)(call->get_request_id(), *response, run_handler)
+                              : run_handler();
+    status ? call->send_response(*response) : call->send_error(status.get_error());
+  };
+  std::shared_ptr<RequestQueue>& queue = state_->queues[&pool];
+  if (!queue) queue = std::make_shared<RequestQueue>(pool);
+  add_raw_method(method, access,
+                 [&method, queue, answer_call](const Buffer& request,
+                                               const std::shared_ptr<ServerCall>& call) {
+                   queue->submit_call(method.priority, call,
+                                      request.size() + call->get_attachment().size(),
+                                      std::bind_front(answer_call, request, call));
+                 });
+}
+
+void RpcServer::set_write_executor(WriteExecutor executor) {
+  *state_->write_executor = std::move(executor);
+}
+
 void RpcServer::set_authorizer(std::function<Status(const PeerIdentity&)> authorizer) {
-  state_->method_table.authorizer = std::move(authorizer);
+  state_->handler_table.authorizer = std::move(authorizer);
+}
+
+void RpcServer::set_refusal_observer(RefusalObserver observer) {
+  state_->handler_table.refusal_observer = std::move(observer);
 }
 
 void RpcServer::close_connections(std::function<bool(const PeerIdentity&)> predicate) {

@@ -8,6 +8,7 @@
 #include "base/thread_pool.h"
 #include "rpc/identity.h"
 #include "rpc/message.h"
+#include "rpc/method_table.h"
 
 namespace fidelis {
 
@@ -21,8 +22,13 @@ class ServerCall {
   /// Unique within the server.
   virtual uint64_t get_connection_id() const = 0;
   virtual const Buffer& get_attachment() const = 0;
-  /// Whether the caller has cancelled, timed out or disconnected.
+  virtual const RequestId& get_request_id() const = 0;
+  /// The caller's timeout, counted from the arrival of the request.
+  virtual TimePoint get_deadline() const = 0;
+  /// Whether the caller has cancelled or disconnected, or the deadline has passed.
   virtual bool is_cancelled() const = 0;
+  /// A connection whose calls all wait in a RequestQueue sends fewer keepalives.
+  virtual void set_queued(bool is_queued) = 0;
 
   virtual void send_response(const google::protobuf::MessageLite& response,
                              Attachment attachment = {}) = 0;
@@ -41,7 +47,13 @@ struct RpcServerOptions {
 /// methods, then call start_serving(). Call stop_serving() before destroying what handlers use.
 class RpcServer {
  public:
-  using RawHandler = std::function<void(ByteSpan request, std::shared_ptr<ServerCall> call)>;
+  using RawHandler = std::function<void(Buffer request, std::shared_ptr<ServerCall> call)>;
+  /// Runs `handler`, which fills `response`, or gives the outcome of another copy of the request.
+  using WriteExecutor =
+      std::function<Status(const RequestId&, google::protobuf::MessageLite& response,
+                           const std::function<Status()>& handler)>;
+  using RefusalObserver =
+      std::function<void(const PeerIdentity&, std::string_view method_name, const Error&)>;
 
   /// Binds the address.
   static Result<std::unique_ptr<RpcServer>> create_server(RpcServerOptions options);
@@ -51,36 +63,39 @@ class RpcServer {
   template <typename Request>
   void add_async_method(Access access,
                         std::function<void(Request, std::shared_ptr<ServerCall>)> handler) {
+    FIDELIS_CHECK(get_method_info<Request>().kind != MethodKind::kWrite);
     add_raw_method(
-        Request().GetTypeName(), access,
-        [handler = std::move(handler)](ByteSpan bytes, std::shared_ptr<ServerCall> call) {
-          Request request;
-          if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-            handler(std::move(request), std::move(call));
-          } else {
-            call->send_error(
-                make_error(ErrorCode::kInvalidArgument, "invalid {}", request.GetTypeName()));
-          }
+        get_method_info<Request>(), access,
+        [handler = std::move(handler)](const Buffer& bytes, std::shared_ptr<ServerCall> call) {
+          Result<Request> request = parse_request<Request>(bytes);
+          if (!request) return call->send_error(request.get_error());
+          handler(request.take_value(), std::move(call));
         });
   }
 
   /// `handler` is `Result<Response>(const Request&, ServerCall&)`. It runs on `pool` and may block.
+  /// The methods of one pool share a RequestQueue.
   template <typename Request, typename Handler>
   void add_method(Access access, ThreadPool& pool, Handler handler) {
-    add_async_method<Request>(access, [&pool, handler](Request request, auto call) {
-      pool.submit_task([handler, request = std::move(request), call = std::move(call)] {
-        if (call->is_cancelled()) return;
-        const auto response = handler(request, *call);
-        response ? call->send_response(*response) : call->send_error(response.get_error());
-      });
-    });
+    using Response = decltype(handler(Request(), std::declval<ServerCall&>()).take_value());
+    add_blocking_method(get_method_info<Request>(), access, pool, Response::default_instance(),
+                        [handler](ByteSpan bytes, ServerCall& call,
+                                  google::protobuf::MessageLite& response) -> Status {
+                          const Request request = FIDELIS_TRY(parse_request<Request>(bytes));
+                          static_cast<Response&>(response) = FIDELIS_TRY(handler(request, call));
+                          return {};
+                        });
   }
 
-  void add_raw_method(std::string name, Access access, RawHandler handler);
+  /// Every call of a MethodKind::kWrite passes through `executor`. Set it before start_serving().
+  void set_write_executor(WriteExecutor executor);
 
   /// `authorizer` runs on an I/O thread before each call, after the role check; its error refuses
   /// the call. Set it before start_serving().
   void set_authorizer(std::function<Status(const PeerIdentity&)> authorizer);
+  /// `observer` runs on an I/O thread for each call that the role check or the authorizer refuses.
+  /// Set it before start_serving().
+  void set_refusal_observer(RefusalObserver observer);
   /// Closes each open connection for which `predicate` holds. Thread-safe.
   void close_connections(std::function<bool(const PeerIdentity&)> predicate);
 
@@ -91,7 +106,23 @@ class RpcServer {
 
  private:
   struct State;
+  using BlockingHandler = std::function<Status(ByteSpan request, ServerCall& call,
+                                               google::protobuf::MessageLite& response)>;
+
   explicit RpcServer(std::shared_ptr<State> state);
+
+  template <typename Request>
+  static Result<Request> parse_request(ByteSpan bytes) {
+    Request request;
+    if (request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return request;
+    return make_error(ErrorCode::kInvalidArgument, "invalid {}", get_method_info<Request>().name);
+  }
+
+  void add_raw_method(const MethodInfo& method, Access access, RawHandler handler);
+  void add_blocking_method(const MethodInfo& method, Access access, ThreadPool& pool,
+                           const google::protobuf::MessageLite& response_prototype,
+                           BlockingHandler handler);
+
   std::shared_ptr<State> state_;
 };
 

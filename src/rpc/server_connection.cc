@@ -1,5 +1,6 @@
 #include "rpc/server_connection.h"
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 
 #include "base/log.h"
@@ -12,6 +13,8 @@ namespace asio = boost::asio;
 
 constexpr Duration kHandshakeTimeout = 20s;
 constexpr Duration kKeepaliveInterval = 40ms;
+/// An overloaded server would otherwise spend its CPU on keepalives to the clients that wait.
+constexpr Duration kQueuedKeepaliveDelay = 1s;
 constexpr size_t kMaxOpenCallCount = 1024;
 constexpr size_t kMaxOpenCallBytes = 128 << 20;
 constexpr size_t kMaxUnsentBytes = 32 << 20;
@@ -28,7 +31,9 @@ class ServerConnection::Call : public ServerCall {
         connection_id_(connection.connection_id_),
         call_id_(request.header.call_id),
         attachment_(request.attachment),
-        is_cancelled_(open_call.is_cancelled) {}
+        request_id_(request.get_request_header().request_id),
+        deadline_(Clock::now() + request.get_request_header().get_timeout()),
+        flags_(open_call.flags) {}
   ~Call() override {
     if (is_answered_) return;
     send_reply(encode_error_frame(call_id_, {ErrorCode::kUnavailable, "the request was dropped"}));
@@ -37,12 +42,14 @@ class ServerConnection::Call : public ServerCall {
   const PeerIdentity& get_peer() const override { return *peer_; }
   uint64_t get_connection_id() const override { return connection_id_; }
   const Buffer& get_attachment() const override { return attachment_; }
-  bool is_cancelled() const override { return *is_cancelled_; }
+  const RequestId& get_request_id() const override { return request_id_; }
+  TimePoint get_deadline() const override { return deadline_; }
+  bool is_cancelled() const override { return flags_->is_cancelled || Clock::now() >= deadline_; }
+  void set_queued(bool is_queued) override { flags_->is_queued = is_queued; }
 
   void send_response(const google::protobuf::MessageLite& response,
                      Attachment attachment) override {
-    auto frame =
-        encode_message_frame(FrameKind::kResponse, call_id_, response, std::move(attachment));
+    auto frame = encode_response_frame(call_id_, response, std::move(attachment));
     frame ? send_reply(frame.take_value()) : send_error(frame.get_error());
   }
   void send_error(const Error& error) override { send_reply(encode_error_frame(call_id_, error)); }
@@ -65,17 +72,19 @@ class ServerConnection::Call : public ServerCall {
   const uint64_t connection_id_;
   const uint64_t call_id_;
   const Buffer attachment_;
-  const std::shared_ptr<std::atomic<bool>> is_cancelled_;
+  const RequestId request_id_;
+  const TimePoint deadline_;
+  const std::shared_ptr<CallFlags> flags_;
   std::atomic<bool> is_answered_ = false;
 };
 
 ServerConnection::ServerConnection(const std::shared_ptr<asio::io_context>& context,
                                    std::shared_ptr<Channel> channel,
-                                   const MethodTable& method_table, uint64_t connection_id,
+                                   const HandlerTable& handler_table, uint64_t connection_id,
                                    std::function<void()> on_close)
     : context_(context),
       channel_(std::move(channel)),
-      method_table_(method_table),
+      handler_table_(handler_table),
       connection_id_(connection_id),
       on_close_(std::move(on_close)),
       timer_(*context) {}
@@ -98,7 +107,7 @@ void ServerConnection::handle_frame(Frame frame) {
   const uint64_t call_id = frame.header.call_id;
   const auto existing = open_calls_.find(call_id);
   if (frame.header.kind == FrameKind::kCancel) {
-    if (existing != open_calls_.end()) *existing->second.is_cancelled = true;
+    if (existing != open_calls_.end()) existing->second.flags->is_cancelled = true;
     return;
   }
   if (frame.header.kind != FrameKind::kRequest || existing != open_calls_.end()) {
@@ -115,9 +124,12 @@ void ServerConnection::handle_frame(Frame frame) {
         encode_error_frame(call_id, status.get_error(), frame.header.version));
   }
   const auto method = authorize_method(frame.get_method());
+  if (method.has_code(ErrorCode::kPermissionDenied) && handler_table_.refusal_observer) {
+    handler_table_.refusal_observer(*peer_, frame.get_method(), method.get_error());
+  }
   if (!method) return channel_->send_frame(encode_error_frame(call_id, method.get_error()));
 
-  const OpenCall& open_call = open_calls_[call_id] = {std::make_shared<std::atomic<bool>>(false),
+  const OpenCall& open_call = open_calls_[call_id] = {std::make_shared<CallFlags>(),
                                                       frame.body.size() + frame.attachment.size()};
   open_call_bytes_ += open_call.size_bytes;
   (*method)->handler(frame.get_message(), std::make_shared<Call>(*this, frame, open_call));
@@ -126,7 +138,7 @@ void ServerConnection::handle_frame(Frame frame) {
 void ServerConnection::handle_close(const Error&) {
   is_closed_ = true;
   timer_.cancel();
-  for (const auto& [call_id, call] : open_calls_) *call.is_cancelled = true;
+  for (const auto& [call_id, call] : open_calls_) call.flags->is_cancelled = true;
   on_close_();
 }
 
@@ -135,9 +147,10 @@ bool ServerConnection::is_accepting_frames() const {
          channel_->get_unsent_bytes() < kMaxUnsentBytes;
 }
 
-Result<const MethodTable::Method*> ServerConnection::authorize_method(std::string_view name) const {
-  const auto found = method_table_.methods.find(name);
-  if (found == method_table_.methods.end()) {
+Result<const HandlerTable::Method*> ServerConnection::authorize_method(
+    std::string_view name) const {
+  const auto found = handler_table_.methods.find(name);
+  if (found == handler_table_.methods.end()) {
     return make_error(ErrorCode::kUnsupported, "unknown method {}", name);
   }
   if ((static_cast<uint8_t>(found->second.access) & static_cast<uint8_t>(peer_->role)) == 0) {
@@ -145,28 +158,32 @@ Result<const MethodTable::Method*> ServerConnection::authorize_method(std::strin
                       "permission denied: user \"{}\" with role {} may not send {}", peer_->name,
                       get_role_name(peer_->role), name);
   }
-  if (method_table_.authorizer) FIDELIS_TRY(method_table_.authorizer(*peer_));
+  if (handler_table_.authorizer) FIDELIS_TRY(handler_table_.authorizer(*peer_));
   return &found->second;
 }
 
 void ServerConnection::finish_call(uint64_t call_id, EncodedFrame reply) {
   const auto call = open_calls_.extract(call_id);
   open_call_bytes_ -= call.mapped().size_bytes;
-  if (*call.mapped().is_cancelled) return channel_->resume_reading();
+  if (call.mapped().flags->is_cancelled) return channel_->resume_reading();
   channel_->send_frame(std::move(reply));
 }
 
-void ServerConnection::schedule_keepalive() {
+void ServerConnection::schedule_keepalive(Duration extra_delay) {
   if (std::exchange(is_keepalive_scheduled_, true)) return;
-  timer_.expires_after(kKeepaliveInterval);
+  timer_.expires_after(kKeepaliveInterval + extra_delay);
   timer_.async_wait([self = shared_from_this()](boost::system::error_code) {
     self->is_keepalive_scheduled_ = false;
     Channel& channel = *self->channel_;
     if (self->is_closed_ || (self->open_calls_.empty() && !channel.has_partial_frame())) return;
-    if (channel.get_unsent_bytes() == 0) {
-      channel.send_frame(encode_empty_frame(FrameKind::kKeepalive, 0));
-    }
-    self->schedule_keepalive();
+    if (channel.get_unsent_bytes() != 0) return self->schedule_keepalive();
+    const bool is_queued = !channel.has_partial_frame() &&
+                           std::ranges::all_of(self->open_calls_, [](const auto& call) {
+                             return call.second.flags->is_queued.load();
+                           });
+    const Duration next_delay = is_queued ? kQueuedKeepaliveDelay : Duration::zero();
+    channel.send_frame(encode_empty_frame(FrameKind::kKeepalive, next_delay / 1ms));
+    self->schedule_keepalive(next_delay);
   });
 }
 

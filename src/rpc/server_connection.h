@@ -11,13 +11,14 @@
 namespace fidelis {
 
 /// Immutable while the server runs.
-struct MethodTable {
+struct HandlerTable {
   struct Method {
     Access access;
     RpcServer::RawHandler handler;
   };
   std::map<std::string, Method, std::less<>> methods;
   std::function<Status(const PeerIdentity&)> authorizer;
+  RpcServer::RefusalObserver refusal_observer;
 };
 
 /// Dispatches the requests of one accepted connection. Use it only on its event loop.
@@ -25,7 +26,7 @@ class ServerConnection : public Channel::Listener,
                          public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(const std::shared_ptr<boost::asio::io_context>& context,
-                   std::shared_ptr<Channel> channel, const MethodTable& method_table,
+                   std::shared_ptr<Channel> channel, const HandlerTable& handler_table,
                    uint64_t connection_id, std::function<void()> on_close);
 
   void start_connection();
@@ -41,18 +42,23 @@ class ServerConnection : public Channel::Listener,
 
  private:
   class Call;
+  /// Shared with the Call.
+  struct CallFlags {
+    std::atomic<bool> is_cancelled = false;
+    std::atomic<bool> is_queued = false;
+  };
   struct OpenCall {
-    std::shared_ptr<std::atomic<bool>> is_cancelled;
+    std::shared_ptr<CallFlags> flags;
     size_t size_bytes;
   };
 
-  Result<const MethodTable::Method*> authorize_method(std::string_view name) const;
+  Result<const HandlerTable::Method*> authorize_method(std::string_view name) const;
   void finish_call(uint64_t call_id, EncodedFrame reply);
-  void schedule_keepalive();
+  void schedule_keepalive(Duration extra_delay = {});
 
   const std::weak_ptr<boost::asio::io_context> context_;
   const std::shared_ptr<Channel> channel_;
-  const MethodTable& method_table_;
+  const HandlerTable& handler_table_;
   const uint64_t connection_id_;
   const std::function<void()> on_close_;
   /// Limits the handshake, and then paces the keepalives.

@@ -10,7 +10,9 @@ namespace {
 
 void parse_frame(const Frame& frame) {
   const Buffer message = frame.get_message();
-  FIDELIS_CHECK(frame.get_method().size() + message.size() == frame.body.size());
+  FIDELIS_CHECK(frame.get_method().size() + message.size() + frame.header.request_header_size ==
+                frame.body.size());
+  FIDELIS_CHECK(frame.get_request_header().get_timeout() <= kMaxCallTimeout);
   FIDELIS_CHECK(frame.get_error().message.size() == message.size());
   proto::WriteChunkRequest request;
   if (request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {

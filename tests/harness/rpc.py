@@ -1,6 +1,7 @@
 """A minimal client of the protocol in docs/format/wire.md."""
 
 import contextlib
+import secrets
 import socket
 import ssl
 import struct
@@ -11,7 +12,8 @@ from harness.cluster import Cluster
 from harness.commands import REPOSITORY_DIRECTORY, run_program
 from harness.deployment import read_server_config
 
-FRAME_HEADER = struct.Struct("<2sBBBBxxIIQ")
+FRAME_HEADER = struct.Struct("<2sBBBBHIIQ")
+REQUEST_HEADER = struct.Struct("<qQq")
 REQUEST_KIND, KEEPALIVE_KIND = 1, 5
 WIRE_VERSION = 2
 
@@ -40,20 +42,29 @@ def encode_message(proto_name: str, method: str, text: str) -> bytes:
     return bytes(result.stdout)
 
 
-def send_request(connection: ssl.SSLSocket, method: str, message: bytes) -> None:
+def send_request(
+    connection: ssl.SSLSocket, method: str, message: bytes, request_id: int = 0
+) -> None:
+    """`request_id` 0 draws a random one."""
     name = f"fidelis.proto.{method}".encode()
     # A server of wire version 1 selects no protocol.
     version = WIRE_VERSION if connection.selected_alpn_protocol() else 1
-    header = FRAME_HEADER.pack(b"FD", version, REQUEST_KIND, 0, len(name), len(message), 0, 1)
-    connection.sendall(header + name + message)
+    request_header = (
+        REQUEST_HEADER.pack(600_000, request_id or secrets.randbits(64), 0) if version > 1 else b""
+    )
+    sizes = (len(name), len(request_header), len(message), 0)
+    header = FRAME_HEADER.pack(b"FD", version, REQUEST_KIND, 0, *sizes, 1)
+    connection.sendall(header + name + message + request_header)
 
 
-def call_method(connection: ssl.SSLSocket, method: str, message: bytes = b"") -> int | None:
+def call_method(
+    connection: ssl.SSLSocket, method: str, message: bytes = b"", request_id: int = 0
+) -> int | None:
     """Returns the error code, 0 for success, or None for a closed peer."""
     with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
-        send_request(connection, method, message)
+        send_request(connection, method, message, request_id)
         while header := stream.read(FRAME_HEADER.size):
-            _, _, kind, error_code, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
+            _, _, kind, error_code, _, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
                 header
             )
             remaining_size = message_size + attachment_size

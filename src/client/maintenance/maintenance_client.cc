@@ -58,7 +58,6 @@ Status set_drained(Session& session, const std::string& machine, bool is_drained
   proto::SetMachineDrainedRequest request;
   request.set_machine(machine);
   request.set_is_drained(is_drained);
-  request.set_request_id(generate_random_id());
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(request, kRequestTimeout));
   return {};
 }
@@ -95,10 +94,10 @@ Status wait_until_settled(Session& session, std::optional<Duration> timeout,
 Status request_maintenance_pause(Session& session, bool is_paused) {
   proto::SetMaintenancePausedRequest request;
   request.set_is_paused(is_paused);
-  request.set_request_id(generate_random_id());
-  // An unreachable cluster should fail now, not after kPauseTimeout.
-  FIDELIS_TRY(session.call_coordinator<proto::ClusterStatus>(proto::GetStatusRequest()));
-  FIDELIS_TRY(session.call_coordinator<proto::Empty>(request, kPauseTimeout));
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(request, kRequestTimeout));
+  if (!is_paused) return {};
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(proto::WaitForIdleMaintenanceRequest(),
+                                                     kPauseTimeout));
   return {};
 }
 

@@ -162,7 +162,7 @@ Result<proto::Empty> UserService::revoke_user(const proto::RevokeUserRequest& re
                         caller.name);
     }
     if (!transaction.puts.empty())
-      FIDELIS_TRY(context_.event_log.append_event(snapshot, transaction));
+      FIDELIS_TRY(context_.event_log.append_event(snapshot, transaction.set_response()));
     return serial_numbers;
   };
   announce_revocations(FIDELIS_TRY(retry_transaction(context_.catalog, save_revocation)));
@@ -193,8 +193,12 @@ Status UserService::issue_certificate(const CatalogSnapshot& snapshot, proto::Us
   proto::UserCertificate& certificate = *user.add_certificates();
   certificate.set_serial_number(summary.identity.serial_number);
   certificate.set_expiry_unix_seconds(summary.expiry_unix_seconds);
+  proto::IssueCertificateResponse response;
+  response.set_certificate(user.certificate());
   FIDELIS_TRY(context_.event_log.append_event(
-      snapshot, Transaction().put_value(kUserPrefix + user.name(), user.SerializeAsString())));
+      snapshot, Transaction()
+                    .put_value(kUserPrefix + user.name(), user.SerializeAsString())
+                    .set_response(response.SerializeAsString())));
   return {};
 }
 

@@ -1,6 +1,5 @@
 #include "query/selection/gene_import.h"
 
-#include "base/random.h"
 #include "executor/catalog_queries.h"
 #include "formats/tables/gene_table.h"
 
@@ -32,7 +31,6 @@ Result<size_t> import_genes(Session& session, const std::filesystem::path& path)
   GeneTable table = FIDELIS_TRY(read_gene_file(path));
   FIDELIS_TRY(check_assembly(session, table));
   proto::ImportGenesRequest& request = table.request;
-  request.set_request_id(generate_random_id());
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(request));
   return request.genes_size();
 }

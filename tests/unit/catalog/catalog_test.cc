@@ -5,9 +5,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/thread_pool.h"
+#include "catalog/request_log.h"
+#include "proto/request_log.pb.h"
 #include "tests/support/local_etcd.h"
 #include "tests/support/synthetic_batch.h"
 
@@ -188,6 +191,103 @@ TEST_F(SmallCatalogTest, FullCatalogRefusesWritesAndStillServesReads) {
   EXPECT_TRUE(result.has_code(ErrorCode::kResourceExhausted)) << result.get_error().message;
   EXPECT_TRUE(etcd_.commit_barrier());
   EXPECT_TRUE(catalog_.synchronize_snapshot());
+}
+
+class RequestLogTest : public CatalogTest {
+ protected:
+  static constexpr size_t kCapacity = 4;
+
+  RequestId make_request_id() {
+    return {++request_count_, catalog_.get_snapshot()->get_revision()};
+  }
+
+  Status execute_write(const RequestId& id, const std::function<Status()>& handler) {
+    proto::GetRevisionResponse response;
+    return log_.execute_write(id, response, handler);
+  }
+
+  /// As another coordinator does while this thread's copy is paused in its handler.
+  Status execute_concurrently(const RequestId& id, const std::function<Status()>& handler) {
+    return std::async(std::launch::async, [&] { return execute_write(id, handler); }).get();
+  }
+
+  /// A write that is not idempotent.
+  Status append_character() {
+    return retry_transaction(catalog_, [&](const CatalogSnapshot&) -> Status {
+      FIDELIS_TRY(catalog_.commit_transaction(
+          Transaction().put_value("text", get_text() + "x").set_response()));
+      return {};
+    });
+  }
+
+  std::string get_text() {
+    const SnapshotPointer snapshot = catalog_.synchronize_snapshot().take_value();
+    const KeyValue* entry = snapshot->find_value("text");
+    return entry == nullptr ? "" : entry->value;
+  }
+
+  uint64_t request_count_ = 0;
+  Status durability_status_;
+  RequestLog log_{catalog_, [this] { return durability_status_; }, kCapacity};
+};
+
+TEST_F(RequestLogTest, CopyGetsTheCommittedResponseOnlyOnceItIsDurable) {
+  const RequestId id = make_request_id();
+  proto::GetRevisionResponse response;
+  int execution_count = 0;
+  const auto commit_and_fail = [&]() -> Status {
+    response.set_revision(++execution_count);
+    FIDELIS_TRY(
+        catalog_.commit_transaction(Transaction().set_response(response.SerializeAsString())));
+    return durability_status_;
+  };
+  durability_status_ = Error{ErrorCode::kUnavailable, "too few records"};
+  EXPECT_TRUE(log_.execute_write(id, response, commit_and_fail).has_code(ErrorCode::kUnavailable));
+  EXPECT_TRUE(log_.execute_write(id, response, commit_and_fail).has_code(ErrorCode::kUnavailable));
+  durability_status_ = {};
+  response.Clear();
+  EXPECT_TRUE(log_.execute_write(id, response, commit_and_fail));
+  EXPECT_EQ(response.revision(), 1);
+  EXPECT_EQ(execution_count, 1);
+}
+
+TEST_F(RequestLogTest, RunningCopyHasNoEffectAfterAnotherOneHasCommitted) {
+  const RequestId id = make_request_id();
+  EXPECT_TRUE(execute_write(id, [&] {
+    EXPECT_TRUE(execute_concurrently(id, [&] { return append_character(); }));
+    return append_character();
+  }));
+  EXPECT_EQ(get_text(), "x");
+}
+
+TEST_F(RequestLogTest, RunningCopyHasNoEffectAfterAnotherOneWasRefused) {
+  const RequestId id = make_request_id();
+  const Status status = execute_write(id, [&] {
+    Transaction transaction;
+    EXPECT_TRUE(add_request_guards(*catalog_.get_snapshot(), transaction.put_value("text", "x")));
+    EXPECT_FALSE(execute_concurrently(id, [] { return Error{ErrorCode::kNotFound, "unknown"}; }));
+    // etcd also refuses a transaction that was prepared before the refusal.
+    EXPECT_TRUE(etcd_.commit_transaction(transaction).has_code(ErrorCode::kConflict));
+    return append_character();
+  });
+  EXPECT_TRUE(status.has_code(ErrorCode::kNotFound));
+  EXPECT_EQ(get_text(), "");
+}
+
+TEST_F(RequestLogTest, SpaceIsBoundedAndACopyWithADeletedOutcomeIsRefused) {
+  const auto handler = [&] { return append_character(); };
+  const RequestId id = make_request_id();
+  const Status status = execute_write(id, [&] {
+    EXPECT_TRUE(execute_concurrently(id, handler));
+    for (size_t index = 0; index < 2 * kCapacity; ++index) {
+      EXPECT_TRUE(execute_concurrently(make_request_id(), handler));
+    }
+    return handler();
+  });
+  EXPECT_TRUE(status.has_code(ErrorCode::kFailedPrecondition));
+  EXPECT_TRUE(execute_write(id, handler).has_code(ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(get_text().size(), 1 + (2 * kCapacity));
+  EXPECT_EQ(catalog_.get_snapshot()->list_values("outcomes/").size(), kCapacity);
 }
 
 }  // namespace

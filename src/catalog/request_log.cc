@@ -1,0 +1,164 @@
+#include "catalog/request_log.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "proto/request_log.pb.h"
+#include "rpc/retry_policy.h"
+
+namespace fidelis {
+namespace {
+
+const std::string kOutcomePrefix = "outcomes/";
+const std::string kHorizonKey = "outcome_horizon";
+constexpr size_t kMaxContentBytes = 64 << 10;
+/// One transaction deletes this fraction of a full log.
+constexpr size_t kDeletionDivisor = 16;
+
+/// One copy of a write, while the constructing thread executes it.
+struct Execution {
+  static inline thread_local const Execution* current = nullptr;
+
+  explicit Execution(const RequestId& id) : request_id(id) { current = this; }
+  Execution(const Execution&) = delete;
+  ~Execution() { current = nullptr; }
+
+  const RequestId request_id;
+  const uint64_t execution_id = generate_random_id();
+};
+
+std::string make_outcome_key(const RequestId& id) {
+  return fmt::format("{}{:016x}", kOutcomePrefix, id.value);
+}
+
+bool has_outcome(const CatalogSnapshot& snapshot, const RequestId& id) {
+  return snapshot.find_value(make_outcome_key(id)) != nullptr;
+}
+
+/// Succeeds if the absence of an outcome from `snapshot` shows that there never was one.
+Status check_horizon(const CatalogSnapshot& snapshot, const RequestId& id) {
+  const int64_t horizon = snapshot.parse_value<proto::OutcomeHorizon>(kHorizonKey).revision();
+  if (horizon <= id.base_revision && id.base_revision <= snapshot.get_revision()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "request_id={:016x} has expired, and may or may not have taken effect; run the "
+                    "command again: base_revision={} is not between {} and {}",
+                    id.value, id.base_revision, horizon, snapshot.get_revision());
+}
+
+void add_outcome(const Execution& execution, Result<std::string> response,
+                 Transaction& transaction) {
+  if (response && response->size() > kMaxContentBytes) {
+    response = make_error(ErrorCode::kFailedPrecondition,
+                          "the request has succeeded, but its response of size_bytes={} was lost",
+                          response->size());
+  }
+  proto::RequestOutcome outcome;
+  outcome.set_execution_id(execution.execution_id);
+  if (!response) outcome.set_error_code(static_cast<uint32_t>(response.get_error().code));
+  outcome.set_content(response ? *response
+                               : response.get_error().message.substr(0, kMaxContentBytes));
+  transaction.put_value(make_outcome_key(execution.request_id), outcome.SerializeAsString());
+}
+
+/// Returns the status of `handler`. Unless the client will send the request again, that is only
+/// once the catalog has an outcome of `id`, from this copy or another one.
+Status run_handler(Catalog& catalog, const RequestId& id,
+                   const google::protobuf::MessageLite& response,
+                   const std::function<Status()>& handler) {
+  const Execution execution(id);
+  Status status = handler();
+  if (status.has_code(ErrorCode::kCancelled) ||
+      (!status && may_be_server_fault(status.get_error())) ||
+      has_outcome(*catalog.get_snapshot(), id)) {
+    return status;
+  }
+  Status stored = retry_transaction(catalog, [&](const CatalogSnapshot&) -> Status {
+    Transaction transaction;
+    add_outcome(execution,
+                status ? Result<std::string>(response.SerializeAsString()) : status.get_error(),
+                transaction);
+    FIDELIS_TRY(catalog.commit_transaction(std::move(transaction)));
+    return {};
+  });
+  // Any other failure means that the catalog refuses the transactions of every copy.
+  return !stored && stored.get_error().is_retryable() ? stored : status;
+}
+
+}  // namespace
+
+void RequestLog::attach_to_server(RpcServer& server, ThreadPool& pool) {
+  server.set_write_executor(std::bind_front(&RequestLog::execute_write, this));
+  server.add_method<proto::GetRevisionRequest>(
+      Access::kAnyRole, pool,
+      [this](const auto&, ServerCall&) -> Result<proto::GetRevisionResponse> {
+        proto::GetRevisionResponse response;
+        response.set_revision(FIDELIS_TRY(catalog_.synchronize_snapshot())->get_revision());
+        return response;
+      });
+}
+
+Status RequestLog::execute_write(const RequestId& id, google::protobuf::MessageLite& response,
+                                 const std::function<Status()>& handler) {
+  if (id.value == 0) return make_error(ErrorCode::kInvalidArgument, "a write has request_id=0");
+  SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
+  if (has_outcome(*snapshot, id)) return replay_outcome(*snapshot, id, response);
+  FIDELIS_TRY(check_horizon(*snapshot, id));
+  delete_oldest_outcomes(*snapshot);
+
+  Status status = run_handler(catalog_, id, response, handler);
+  if (!status && status.get_error().is_retryable()) return status;
+  snapshot = catalog_.get_snapshot();
+  const bool is_stored_success =
+      snapshot->parse_value<proto::RequestOutcome>(make_outcome_key(id)).error_code() == 0;
+  if (!has_outcome(*snapshot, id) || (status && is_stored_success)) return status;
+  return replay_outcome(*snapshot, id, response);
+}
+
+void RequestLog::delete_oldest_outcomes(const CatalogSnapshot& snapshot) {
+  std::vector<const KeyValue*> entries = snapshot.list_values(kOutcomePrefix);
+  if (entries.size() < capacity_) return;
+  std::ranges::sort(entries, {}, &KeyValue::mod_revision);
+  entries.resize(1 + (capacity_ / kDeletionDivisor));
+  proto::OutcomeHorizon horizon;
+  horizon.set_revision(entries.back()->mod_revision);
+  Transaction transaction;
+  transaction.require_revision(kHorizonKey, snapshot.get_mod_revision(kHorizonKey))
+      .put_value(kHorizonKey, horizon.SerializeAsString());
+  for (const KeyValue* entry : entries) transaction.delete_key(entry->key);
+  // After a failure, the next write deletes them.
+  std::ignore = catalog_.commit_transaction(std::move(transaction));
+}
+
+Status RequestLog::replay_outcome(const CatalogSnapshot& snapshot, const RequestId& id,
+                                  google::protobuf::MessageLite& response) const {
+  const std::string key = make_outcome_key(id);
+  const auto outcome = snapshot.parse_value<proto::RequestOutcome>(key);
+  if (outcome.error_code() != 0) {
+    return Error{static_cast<ErrorCode>(outcome.error_code()), outcome.content()};
+  }
+  if (!response.ParseFromString(outcome.content())) {
+    return make_error(ErrorCode::kCorruption, "invalid response: key={}", key);
+  }
+  // The copy that committed the change may have stopped before this step.
+  return make_durable_();
+}
+
+Status add_request_guards(const CatalogSnapshot& snapshot, Transaction& transaction) {
+  if (Execution::current == nullptr) return {};
+  const Execution& execution = *Execution::current;
+  const std::string key = make_outcome_key(execution.request_id);
+  if (has_outcome(snapshot, execution.request_id)) {
+    if (snapshot.parse_value<proto::RequestOutcome>(key).execution_id() == execution.execution_id) {
+      return {};
+    }
+    return make_error(ErrorCode::kAlreadyExists, "another copy of request_id={:016x} has completed",
+                      execution.request_id.value);
+  }
+  FIDELIS_TRY(check_horizon(snapshot, execution.request_id));
+  transaction.require_revision(key, 0).require_revision(kHorizonKey,
+                                                        snapshot.get_mod_revision(kHorizonKey));
+  if (transaction.response) add_outcome(execution, *transaction.response, transaction);
+  return {};
+}
+
+}  // namespace fidelis

@@ -1,0 +1,211 @@
+#include "executor/coordinator_call.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "reed_solomon/reed_solomon.h"
+
+namespace fidelis {
+namespace {
+
+/// A live coordinator sends a keepalive every 40 ms.
+constexpr Duration kScanHedgeDelay = 60ms;
+constexpr Duration kHedgeDelay = 150ms;
+
+/// The calls of one request, at most one per coordinator at a time. Their callbacks share it.
+struct Attempts {
+  struct PendingCall {
+    size_t call_index;
+    CancelFunction cancel;
+  };
+
+  std::mutex mutex;
+  std::condition_variable condition;
+  std::map<std::string, PendingCall> pending_calls;
+  std::optional<CoordinatorReply> final_reply;
+  /// The latest error of each coordinator.
+  std::map<std::string, Error> errors;
+  TimePoint last_busy_time = TimePoint::min();
+
+  void record_reply(const std::string& address, size_t call_index, Result<Reply<Buffer>> reply) {
+    const std::lock_guard lock(mutex);
+    const auto call = pending_calls.find(address);
+    if (final_reply || call == pending_calls.end() || call->second.call_index != call_index) return;
+    pending_calls.erase(call);
+    if (reply || !may_be_server_fault(reply.get_error())) {
+      final_reply = {address, std::move(reply)};
+    } else {
+      record_error(address, reply.get_error());
+    }
+    condition.notify_all();
+  }
+
+  void record_error(const std::string& address, const Error& error) {
+    errors.insert_or_assign(address, error);
+    if (error.code == ErrorCode::kBusy) last_busy_time = Clock::now();
+    const size_t agreeing_count = std::ranges::count_if(
+        errors, [&](const auto& entry) { return entry.second.code == error.code; });
+    // More coordinators than may be faulty at once.
+    if (!error.is_retryable() && agreeing_count > kParitySlotCount) final_reply = {address, error};
+  }
+
+  bool may_succeed() const {
+    return !pending_calls.empty() || std::ranges::any_of(errors, [](const auto& entry) {
+      return entry.second.is_retryable();
+    });
+  }
+
+  /// Transport errors name their address, so the message that most voters share is the reason.
+  Error select_error(const CoordinatorList& list) const {
+    Error selected_error{ErrorCode::kTimeout, "no reply"};
+    std::map<std::string, int> counts;
+    for (const std::string& address : std::span(list.addresses).first(list.voter_count)) {
+      const auto error = errors.find(address);
+      if (error == errors.end()) continue;
+      if (++counts[error->second.message] > counts[selected_error.message]) {
+        selected_error = error->second;
+      }
+    }
+    if (selected_error.code == ErrorCode::kBusy) selected_error.code = ErrorCode::kUnavailable;
+    return selected_error;
+  }
+
+  void cancel_calls() {
+    for (const auto& [address, call] : std::exchange(pending_calls, {})) call.cancel();
+  }
+};
+
+/// Decides when the next coordinator is called. It holds the lock of `attempts_` except while it
+/// waits.
+class CoordinatorCall {
+ public:
+  CoordinatorCall(RpcClient& rpc_client, RetryBudget& budget, const CoordinatorRequest& request)
+      : rpc_client_(rpc_client), budget_(budget), request_(request) {}
+  ~CoordinatorCall() { attempts_->cancel_calls(); }
+
+  CoordinatorReply run_rounds(const std::function<CoordinatorList()>& list_coordinators) {
+    for (Backoff backoff;;) {
+      const CoordinatorList list = list_coordinators();
+      run_round(list.addresses);
+      if (!attempts_->final_reply && !attempts_->may_succeed()) {
+        return {"", attempts_->select_error(list)};
+      }
+      wait_for_final_reply(backoff.take_delay());
+      if (attempts_->final_reply) return *attempts_->final_reply;
+      if (has_ended()) {
+        return {"", attempts_->select_error(list).add_context(
+                        fmt::format("no coordinator completed the request within {:.0f} s",
+                                    convert_to_seconds(request_.timeout)))};
+      }
+      // All coordinators may be slow, and each abandoned write has wasted their time.
+      inactivity_timeout_ = std::min(2 * inactivity_timeout_, request_.timeout);
+    }
+  }
+
+ private:
+  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy.
+  Duration get_remaining_time() const {
+    const TimePoint start =
+        is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
+    return request_.timeout - (Clock::now() - start);
+  }
+
+  bool has_ended() const {
+    return attempts_->final_reply || get_remaining_time() <= Duration::zero();
+  }
+
+  void run_round(const std::vector<std::string>& addresses) {
+    for (const std::string& address : addresses) {
+      if (attempts_->pending_calls.contains(address)) continue;
+      if (attempts_->pending_calls.empty() && address != addresses.front() &&
+          !budget_.take_tokens(RetryBudget::kRetryCost)) {
+        wait_for_final_reply(Backoff().take_delay());
+      }
+      if (has_ended()) return;
+      start_call(address);
+      wait_for_pending_calls();
+      if (has_ended()) return;
+    }
+  }
+
+  void start_call(const std::string& address) {
+    const size_t call_index = call_count_++;
+    attempts_->pending_calls[address] = {
+        call_index, rpc_client_.start_raw_call(
+                        address, request_.message,
+                        {.timeout = get_remaining_time(), .request_id = request_.request_id},
+                        std::bind_front(&Attempts::record_reply, attempts_, address, call_index))};
+  }
+
+  /// Returns when the request has ended or the next coordinator is to be called.
+  void wait_for_pending_calls() {
+    const bool is_read = request_.method.kind == MethodKind::kRead;
+    // The second and third hedges start together, so 3 paused coordinators cost two delays.
+    const Duration delay = is_scan_ ? kScanHedgeDelay : kHedgeDelay;
+    const Duration hedge_delay = attempts_->pending_calls.size() == kParitySlotCount
+                                     ? Duration::zero()
+                                     : draw_duration(delay, delay * 5 / 4);
+    while (!has_ended() && !attempts_->pending_calls.empty()) {
+      const Duration inactivity = get_inactivity();
+      if (is_read && inactivity >= hedge_delay && budget_.take_tokens(RetryBudget::kHedgeCost)) {
+        return;
+      }
+      if (inactivity >= inactivity_timeout_) {
+        if (!is_read) abandon_calls();
+        return;
+      }
+      const Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
+      // The inactivity does not grow while the I/O thread is stalled.
+      attempts_->condition.wait_for(lock_, std::max<Duration>(timeout, 2ms));
+    }
+  }
+
+  /// Returns the time since any coordinator with a pending call has sent something.
+  Duration get_inactivity() const {
+    Duration inactivity = Duration::max();
+    for (const auto& [address, call] : attempts_->pending_calls) {
+      inactivity = std::min(inactivity, rpc_client_.get_silence_duration(address));
+    }
+    return inactivity;
+  }
+
+  void abandon_calls() {
+    for (const auto& [address, call] : attempts_->pending_calls) {
+      attempts_->record_error(
+          address, make_error(ErrorCode::kUnavailable, "{}: no response for {:.1f} s", address,
+                              convert_to_seconds(inactivity_timeout_)));
+    }
+    attempts_->cancel_calls();
+  }
+
+  void wait_for_final_reply(Duration timeout) {
+    attempts_->condition.wait_for(lock_, std::min(timeout, get_remaining_time()),
+                                  [this] { return attempts_->final_reply.has_value(); });
+  }
+
+  RpcClient& rpc_client_;
+  RetryBudget& budget_;
+  const CoordinatorRequest& request_;
+  const bool is_scan_ = request_.method.priority == MethodPriority::kScan;
+  const TimePoint start_time_ = Clock::now();
+  const std::shared_ptr<Attempts> attempts_ = std::make_shared<Attempts>();
+  std::unique_lock<std::mutex> lock_{attempts_->mutex};
+  Duration inactivity_timeout_ = request_.inactivity_timeout;
+  size_t call_count_ = 0;
+};
+
+}  // namespace
+
+CoordinatorReply call_any_coordinator(RpcClient& rpc_client, RetryBudget& budget,
+                                      const std::function<CoordinatorList()>& list_coordinators,
+                                      const CoordinatorRequest& request) {
+  CoordinatorReply reply =
+      CoordinatorCall(rpc_client, budget, request).run_rounds(list_coordinators);
+  if (reply.result) budget.record_success();
+  return reply;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "rpc/method_table.h"
+#include "rpc/retry_policy.h"
+#include "rpc/rpc_client.h"
+
+namespace fidelis {
+
+/// A request that any coordinator can answer.
+struct CoordinatorRequest {
+  const MethodInfo& method;
+  const google::protobuf::MessageLite& message;
+  Duration timeout;
+  /// A coordinator that sends nothing for this long counts as failed.
+  Duration inactivity_timeout;
+  RequestId request_id;
+};
+
+struct CoordinatorReply {
+  /// Of the coordinator that gave `result`; empty if none did.
+  std::string address;
+  Result<Reply<Buffer>> result;
+};
+
+struct CoordinatorList {
+  /// In the order of the attempts.
+  std::vector<std::string> addresses;
+  /// The first addresses are those of the voters, whose errors explain a failure.
+  size_t voter_count = 0;
+};
+
+/// Sends `request` to one coordinator after another until one gives a final answer, by the retry
+/// policy of docs/format/wire.md. `list_coordinators` is called before each round. Blocks.
+CoordinatorReply call_any_coordinator(RpcClient& rpc_client, RetryBudget& budget,
+                                      const std::function<CoordinatorList()>& list_coordinators,
+                                      const CoordinatorRequest& request);
+
+}  // namespace fidelis
