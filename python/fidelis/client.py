@@ -9,7 +9,7 @@ from typing import Any, Self, Unpack
 import numpy as np
 
 from fidelis import _native
-from fidelis.errors import FidelisError
+from fidelis.errors import FidelisError, InvalidArgumentError
 from fidelis.query import (
     FilePath,
     Names,
@@ -167,6 +167,8 @@ class Client:
         list erases all of them.
         """
         sample_names = convert_names(samples) or []
+        if isinstance(samples, str) and "," in samples and samples in self.list_samples():
+            raise InvalidArgumentError(f'samples="{samples}" is one name or several; pass a list')
         kept_keys = [] if keep_info == "none" else convert_names(keep_info)
         connection = self._get_connection()
         return Withdrawal(

@@ -97,6 +97,7 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
 }
 
 proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record) {
+  if (record.withdrawn_sample_indexes().empty()) return manifest;
   std::vector<std::string> hidden_keys = list_undecided_info_keys(manifest, record);
   hidden_keys.insert(hidden_keys.end(), record.erased_info_keys().begin(),
                      record.erased_info_keys().end());

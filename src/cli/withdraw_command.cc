@@ -14,6 +14,7 @@ namespace {
 
 struct WithdrawArguments {
   Withdrawal withdrawal;
+  std::optional<std::string> samples_file;
   std::optional<std::string> kept_info_keys;
   bool is_confirmed = false;
 };
@@ -52,6 +53,10 @@ Result<std::vector<std::string>> parse_kept_keys(const std::string& text) {
 
 Status run_withdraw(Session& session, const WithdrawArguments& arguments) {
   Withdrawal withdrawal = arguments.withdrawal;
+  if (arguments.samples_file) {
+    withdrawal.sample_names =
+        FIDELIS_TRY(load_sample_table(session, *arguments.samples_file)).names;
+  }
   if (arguments.kept_info_keys) {
     withdrawal.kept_info_keys = FIDELIS_TRY(parse_kept_keys(*arguments.kept_info_keys));
   }
@@ -78,7 +83,12 @@ void add_withdraw_command(CommandLine& command_line) {
         return run_withdraw(*FIDELIS_TRY(command_line.open_session()), *arguments);
       });
   CLI::Option* batch = command.add_option("--batch", withdrawal.batch_name, "A whole batch");
-  add_literal_arguments(command, "SAMPLE", withdrawal.sample_names, "Samples")->excludes(batch);
+  CLI::Option* samples =
+      add_literal_arguments(command, "SAMPLE", withdrawal.sample_names, "Samples")->excludes(batch);
+  command.add_option("-S,--samples-file", arguments->samples_file, "Samples in a list or table")
+      ->type_name("FILE")
+      ->excludes(batch)
+      ->excludes(samples);
   command
       .add_option("--keep-info", arguments->kept_info_keys,
                   "Keep these INFO keys of the samples' batches, and erase the other hidden ones; "

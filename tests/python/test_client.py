@@ -136,6 +136,15 @@ def test_ingest_freeze_genes_and_withdraw(cluster, tmp_path):
     assert client.list_batches() == [fidelis.Batch("first", 1, 1, 20, ["GT", "DP"])]
     assert list(client.read(freeze="release")["sample_id"]) == ["b"]
 
+    third_path = write_small_vcf(tmp_path / "third.vcf", ["a", "a,b"])
+    with pytest.raises(fidelis.FidelisError, match="was withdrawn"):
+        client.ingest("third", third_path)
+    client.ingest("third", third_path, allow_reused_names=True)
+    with pytest.raises(fidelis.FidelisError, match="pass a list"):
+        client.withdraw("a,b", allow_reused_names=True, confirm=True)
+    client.withdraw("a", keep_info=[], allow_reused_names=True, confirm=True)
+    assert client.list_samples() == ["b", "a,b"]
+
 
 def test_withdrawal_during_a_scan_warns(cluster, tmp_path):
     path = Cohort(samples_per_batch=64, site_count=40000).write_batch(tmp_path)

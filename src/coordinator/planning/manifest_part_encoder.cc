@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/withdrawal.h"
 #include "model/manifest_encoding.h"
 #include "model/manifest_parts.h"
 
@@ -11,7 +12,7 @@ namespace {
 Result<proto::Manifest> make_part(const IndexedBatch& batch, uint32_t part_index) {
   proto::Manifest part;
   if (part_index == kDescriptionPartIndex) {
-    part = *batch.manifest;
+    part = redact_manifest(*batch.manifest, batch.record);
     part.clear_sample_names();
     return part;
   }
