@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <set>
 
 #include "base/byte_io.h"
 #include "base/digest.h"
@@ -61,6 +62,23 @@ bool names_withdrawn_sample(const HeaderLine& line, const proto::Manifest& manif
   });
 }
 
+/// A sample's ploidy on chrX and chrY reveals its sex.
+void redact_ploidies(const proto::BatchRecord& record, proto::Manifest& manifest) {
+  const std::set<uint32_t> withdrawn(record.withdrawn_sample_indexes().begin(),
+                                     record.withdrawn_sample_indexes().end());
+  for (proto::PloidyZone& zone : *manifest.mutable_ploidy_zones()) {
+    for (const uint32_t index : withdrawn) {
+      if (zone.ploidies().size() > std::max(index, 1U)) (*zone.mutable_ploidies())[index] = 0;
+    }
+    auto& exceptions = *zone.mutable_exceptions();
+    const auto is_withdrawn = [&](const proto::PloidyException& exception) {
+      return withdrawn.contains(exception.sample_index());
+    };
+    exceptions.erase(std::remove_if(exceptions.begin(), exceptions.end(), is_withdrawn),
+                     exceptions.end());
+  }
+}
+
 uint64_t hash_sample_name(std::string_view name) {
   const Digest digest = compute_digest(view_as_bytes(name));
   return ByteReader(digest.bytes).read_fixed<uint64_t>();
@@ -103,6 +121,7 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
                      record.erased_info_keys().end());
   proto::Manifest redacted = manifest;
   redacted.clear_content_digest();
+  redact_ploidies(record, redacted);
   redacted.clear_info_keys();
   for (const proto::KeyDefinition& key : manifest.info_keys()) {
     if (!contains_name(hidden_keys, key.name())) *redacted.add_info_keys() = key;

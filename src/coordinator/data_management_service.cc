@@ -40,15 +40,6 @@ Status check_commit_sequence(const IndexedBatch& batch, const proto::WithdrawReq
                     request.max_commit_sequence());
 }
 
-Status check_name_reuse(const proto::WithdrawRequest& request, std::string_view kind,
-                        std::string_view name, const IndexedBatch& batch) {
-  if (request.allows_reused_names()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "{} \"{}\" was withdrawn before, and the name is in use again since the commit "
-                    "of batch \"{}\"; pass --allow-reused-names to withdraw that one too",
-                    kind, name, batch.record.batch_name());
-}
-
 /// A mistyped key would have the intended one erased.
 Status check_kept_keys(const proto::WithdrawRequest& request, const CatalogSnapshot& snapshot) {
   std::vector<std::string> names;
@@ -106,7 +97,12 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
     if (const std::optional<SampleLocation> location = index.find_sample(name)) {
       const IndexedBatch& batch = *location->batch;
       FIDELIS_TRY(check_commit_sequence(batch, request));
-      if (former_batch != nullptr) FIDELIS_TRY(check_name_reuse(request, "sample", name, batch));
+      if (former_batch != nullptr && !request.allows_reused_names()) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "sample \"{}\" was withdrawn from batch \"{}\", and batch \"{}\" has the "
+                          "name again; pass --allow-reused-names to withdraw that one too",
+                          name, former_batch->record.batch_name(), batch.record.batch_name());
+      }
       samples[batch.record.attempt_id()].insert(location->sample_index);
     } else if (former_batch != nullptr) {
       samples.try_emplace(former_batch->record.attempt_id());
@@ -212,9 +208,6 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_batch(
   response.add_batch_names(request.batch_name());
   const IndexedBatch& batch = *FIDELIS_TRY(stored.select_batches(response.batch_names())).front();
   FIDELIS_TRY(check_commit_sequence(batch, request));
-  if (has_withdrawn_batch(snapshot, request.batch_name())) {
-    FIDELIS_TRY(check_name_reuse(request, "batch", request.batch_name(), batch));
-  }
   response.set_sample_count(batch.sample_indexes.size());
   if (request.is_dry_run()) return response;
   Transaction transaction;

@@ -58,6 +58,9 @@ def load_catalog(cluster, catalog):
 
 
 def assert_expected_output(cluster, fixture_directory):
+    # The stored withdrawal hides these keys, which the upgrade must not have erased.
+    if keys := cluster.get_status()["erasure"]["undecided_info_keys"]:
+        cluster.run_command("withdraw", "--yes", "--keep-info", ",".join(keys))
     for command, lines in read_json(fixture_directory / "expected.json.gz").items():
         assert split_records(cluster.run_command(*command.split()).stdout) == lines, command
 

@@ -153,7 +153,6 @@ def test_sample_stays_withdrawn_when_its_batch_is_replaced(store, tmp_path):
     store.run_command("withdraw", "--yes", "--batch", "week")
     assert 'sample "D" was withdrawn' in get_refusal(store, "ingest", "--batch", "week", path)
     store.ingest_batch("week", write_small_vcf(tmp_path / "right.vcf", ["E"]))
-    assert "--allow-reused-names" in get_refusal(store, "withdraw", "--yes", "--batch", "week")
     assert list_samples(store, "week") == ["E"]
 
 
