@@ -7,6 +7,7 @@ from fidelis.errors import (
     FidelisError,
     InvalidArgumentError,
     NotFoundError,
+    OutOfMemoryError,
     PermissionDeniedError,
     UnavailableError,
 )
@@ -23,6 +24,7 @@ __all__ = [
     "IngestResult",
     "InvalidArgumentError",
     "NotFoundError",
+    "OutOfMemoryError",
     "PermissionDeniedError",
     "UnavailableError",
     "Withdrawal",

@@ -29,6 +29,10 @@ class UnavailableError(FidelisError):
     """Too few servers answer. The same call may succeed later."""
 
 
+class OutOfMemoryError(FidelisError, MemoryError):
+    """The result does not fit in memory, or an allocation failed. The client remains usable."""
+
+
 # By ErrorCode in src/base/result.h, whose values never change.
 _ERROR_CLASSES: dict[int, type[FidelisError]] = {
     1: InvalidArgumentError,
@@ -40,6 +44,7 @@ _ERROR_CLASSES: dict[int, type[FidelisError]] = {
     7: CorruptionError,
     10: UnavailableError,
     11: UnavailableError,
+    16: OutOfMemoryError,
 }
 
 

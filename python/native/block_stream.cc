@@ -1,11 +1,14 @@
 #include "block_stream.h"
 
+#include "base/allocation_failure.h"
+
 namespace fidelis::python {
 
 BlockStream::BlockStream(std::shared_ptr<const View> view)
     : view_(std::move(view)), thread_([this] {
-        Status status =
-            scan_arrays(*view_, [&](ArraySet arrays) { return add_block(std::move(arrays)); });
+        Status status = catch_allocation_failure([this] {
+          return scan_arrays(*view_, [&](ArraySet arrays) { return add_block(std::move(arrays)); });
+        });
         const std::lock_guard lock(mutex_);
         status_ = std::move(status);
         condition_.notify_all();

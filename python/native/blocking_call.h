@@ -5,6 +5,7 @@
 #include <future>
 #include <optional>
 
+#include "base/allocation_failure.h"
 #include "base/result.h"
 #include "base/thread_pool.h"
 #include "base/time.h"
@@ -21,7 +22,7 @@ void wait_interruptibly(const std::function<bool(Duration timeout)>& wait_for);
 
 template <typename T>
 T take_value(Result<T> result) {
-  if (!result) raise_error(result.get_error());
+  if (!result) raise_error(explain_allocation_error(result.get_error()));
   return result.take_value();
 }
 
@@ -38,7 +39,7 @@ auto call_blocking(Function function, const std::function<void()>& cancel = {}) 
       [pending = std::optional(std::move(function))]() mutable {
         const Function owned = std::move(*pending);
         pending.reset();
-        return owned();
+        return catch_allocation_failure(owned);
       });
   auto future = task->get_future();
   get_call_pool().submit_task([task] { (*task)(); });

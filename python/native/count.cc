@@ -6,6 +6,7 @@
 #include "blocking_call.h"
 #include "connection.h"
 #include "conversion.h"
+#include "query/arrays/result_size_check.h"
 #include "query/selection/selection.h"
 
 namespace fidelis::python {
@@ -35,6 +36,17 @@ class CountTable {
     add_integer("END", allele.end);
     for (const std::string_view name : count.carriers) carriers_.append_value(view_as_bytes(name));
     ++row_count_;
+  }
+
+  /// Returns about what the table takes as Python objects.
+  uint64_t estimate_converted_bytes() const {
+    constexpr uint64_t kStringObjectBytes = 64;
+    const auto estimate_column = [](const ByteColumn& values) {
+      return values.bytes.size() + kStringObjectBytes * values.offsets.size();
+    };
+    uint64_t size_bytes = estimate_column(carriers_);
+    for (const Column& column : columns_) size_bytes += estimate_column(column.values);
+    return size_bytes;
   }
 
   /// CARRIERS, the last array, is the concatenation of all alleles' carriers.
@@ -91,14 +103,19 @@ struct CountResult {
 Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
                                    CountOptions options, const std::atomic<bool>& is_cancelled) {
   CountTable table;
+  ResultSizeCheck size_check;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
     if (is_cancelled) return make_error(ErrorCode::kCancelled, "the count was interrupted");
-    for (const AlleleCount& count : counts) table.add_allele(count);
+    for (const AlleleCount& count : counts) {
+      table.add_allele(count);
+      FIDELIS_TRY(size_check.check_size(table.estimate_converted_bytes()));
+    }
     return {};
   };
-  const CountStats stats = FIDELIS_TRY(count_alleles(
-      *connection.session, *connection.scan_client,
-      FIDELIS_TRY(resolve_selection(*connection.session, selection)), options, add_alleles));
+  const CountStats stats =
+      FIDELIS_TRY(count_alleles(*connection.session, *connection.scan_client,
+                                FIDELIS_TRY(resolve_selection(*connection.session, selection)),
+                                options, add_alleles, size_check.make_progress_callback()));
   return CountResult{table.take_arrays(), stats.has_withdrawn_samples};
 }
 

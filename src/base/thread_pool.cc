@@ -4,6 +4,10 @@
 
 #include <algorithm>
 #include <memory>
+#include <tuple>
+
+#include "base/allocation_failure.h"
+#include "base/process_limits.h"
 
 namespace fidelis {
 namespace {
@@ -26,7 +30,7 @@ struct ParallelLoop {
       const size_t index = next_index++;
       ++running_count;
       lock.unlock();
-      Status index_status = (*function)(index);
+      Status index_status = catch_allocation_failure([&] { return (*function)(index); });
       lock.lock();
       if (status.is_ok()) status = std::move(index_status);
       --running_count;
@@ -38,9 +42,11 @@ struct ParallelLoop {
 }  // namespace
 
 unsigned get_cpu_count() {
+  static const uint64_t cgroup_limit = get_cgroup_limits().read_cpu_limit();
   cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return std::thread::hardware_concurrency();
-  return CPU_COUNT(&cpus);
+  const bool has_affinity = sched_getaffinity(0, sizeof(cpus), &cpus) == 0;
+  return std::min<uint64_t>(has_affinity ? CPU_COUNT(&cpus) : std::thread::hardware_concurrency(),
+                            cgroup_limit);
 }
 
 ThreadPool::ThreadPool(unsigned max_thread_count)
@@ -65,12 +71,16 @@ ThreadPool::~ThreadPool() {
 void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   const TimePoint now = Clock::now();
   // Allocated and freed outside the lock, for which a scan's control thread would wait.
-  decltype(tasks_) new_tasks;
+  TaskQueue new_tasks;
   auto node = new_tasks.extract(new_tasks.emplace(now + deferral, std::move(task)));
   std::unique_lock lock(mutex_);
+  const std::function<void()>* const queued_task = &node.mapped();
   tasks_.insert(tasks_.end(), std::move(node));
   // Waking a thread takes as long as preparing a task, so the workers wake each other.
-  if (waking_thread_count_ == 0) return wake_workers(lock, 1);
+  if (waking_thread_count_ == 0) {
+    if (!wake_workers(lock, 1)) reject_task(lock, now + deferral, queued_task);
+    return;
+  }
   // glibc can lose a notification (its bug 25847), which would stop the pool for good.
   if (notification_count_ > 0 && now > wake_time_ + kWakeTimeout) {
     wake_time_ = now;
@@ -78,11 +88,31 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   }
 }
 
-void ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) {
+void ThreadPool::reject_task(std::unique_lock<std::mutex>& lock, TimePoint time,
+                             const std::function<void()>* task) {
+  const auto [first, end] = tasks_.equal_range(time);
+  const auto entry =
+      std::find_if(first, end, [&](const auto& pair) { return &pair.second == task; });
+  if (entry == end) return;
+  const auto rejected = tasks_.extract(entry);
+  // The submitters of these tasks relied on the worker that did not start.
+  while (thread_count_ == 0 && !tasks_.empty()) run_task(lock, tasks_.extract(tasks_.begin()));
+  lock.unlock();
+  throw std::bad_alloc();
+}
+
+void ThreadPool::run_task(std::unique_lock<std::mutex>& lock, TaskQueue::node_type task) {
+  lock.unlock();
+  task.mapped()();
+  task = {};
+  lock.lock();
+}
+
+bool ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) {
   count = std::min(count, tasks_.size() - std::min(tasks_.size(), waking_thread_count_));
   const size_t notify_count = std::min(count, idle_thread_count_);
   const size_t start_count = std::min(count - notify_count, max_thread_count_ - thread_count_);
-  if (notify_count + start_count == 0) return;
+  if (notify_count + start_count == 0) return true;
   idle_thread_count_ -= notify_count;
   notification_count_ += notify_count;
   thread_count_ += start_count;
@@ -92,20 +122,30 @@ void ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) 
   ++unlocked_call_count_;
   lock.unlock();
   for (size_t index = 0; index < notify_count; ++index) condition_.notify_one();
-  std::vector<std::thread> threads;
-  while (threads.size() < start_count) threads.emplace_back([this] { run_worker(); });
+  std::list<std::thread> threads;
+  const Status status = catch_allocation_failure([&] {
+    while (threads.size() < start_count) threads.emplace_back([this] { run_worker(); });
+    return Status();
+  });
   lock.lock();
-  std::ranges::move(threads, std::back_inserter(threads_));
+  thread_count_ -= start_count - threads.size();
+  waking_thread_count_ -= start_count - threads.size();
+  threads_.splice(threads_.end(), threads);
   if (--unlocked_call_count_ == 0 && is_stopping_) condition_.notify_all();
+  return status.is_ok();
 }
 
 Status ThreadPool::run_parallel(size_t count, const std::function<Status(size_t)>& function) {
   const auto loop = std::make_shared<ParallelLoop>();
   loop->count = count;
   loop->function = &function;
-  for (size_t index = 1; index < std::min<size_t>(count, max_thread_count_); ++index) {
-    submit_task([loop] { loop->run_indexes(); });
-  }
+  // The calling thread can run every index by itself.
+  std::ignore = catch_allocation_failure([&] {
+    for (size_t index = 1; index < std::min<size_t>(count, max_thread_count_); ++index) {
+      submit_task([loop] { loop->run_indexes(); });
+    }
+    return Status();
+  });
   loop->run_indexes();
   std::unique_lock lock(loop->mutex);
   loop->condition.wait(lock, [&] { return loop->running_count == 0; });
@@ -119,10 +159,7 @@ void ThreadPool::run_worker() {
     while (!tasks_.empty()) {
       auto node = tasks_.extract(tasks_.begin());
       wake_workers(lock, 2);
-      lock.unlock();
-      node.mapped()();
-      node = {};
-      lock.lock();
+      run_task(lock, std::move(node));
     }
     ++idle_thread_count_;
     condition_.wait(lock, [this] { return notification_count_ > 0 || is_stopping_; });

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <functional>
+#include <list>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -12,7 +13,7 @@
 
 namespace fidelis {
 
-/// Returns the number of CPUs that this process may run on.
+/// Returns the number of CPUs that this process may run on, at most the CPU quota of its cgroup.
 unsigned get_cpu_count();
 
 /// Runs tasks in submission order. Threads start on demand, so an unused pool costs nothing.
@@ -23,25 +24,33 @@ class ThreadPool {
   ~ThreadPool();
 
   /// Queues `task` as if it were submitted `deferral` later. No thread stays idle because of it.
+  /// Throws std::bad_alloc, and queues nothing, when it cannot start the thread that `task` needs.
   void submit_task(std::function<void()> task, Duration deferral = {});
 
   /// Calls `function` for each index below `count` on the pool and on the calling thread, so
   /// calls may nest. Starts no further index after an error, and returns the first one.
+  /// A failed allocation in `function` is such an error.
   Status run_parallel(size_t count, const std::function<Status(size_t index)>& function);
 
   unsigned get_max_thread_count() const { return max_thread_count_; }
 
  private:
+  using TaskQueue = std::multimap<TimePoint, std::function<void()>>;
+
   /// Wakes or starts up to `count` workers, one per task that no waking worker will take. It
-  /// releases `lock` for the system calls.
-  void wake_workers(std::unique_lock<std::mutex>& lock, size_t count);
+  /// releases `lock` for the system calls. Returns false if a thread could not start.
+  bool wake_workers(std::unique_lock<std::mutex>& lock, size_t count);
+  /// Removes `task`, which was queued for `time`, and throws, unless a worker has taken it.
+  void reject_task(std::unique_lock<std::mutex>& lock, TimePoint time,
+                   const std::function<void()>* task);
+  static void run_task(std::unique_lock<std::mutex>& lock, TaskQueue::node_type task);
   void run_worker();
 
   const unsigned max_thread_count_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::multimap<TimePoint, std::function<void()>> tasks_;
-  std::vector<std::thread> threads_;
+  TaskQueue tasks_;
+  std::list<std::thread> threads_;
   /// Includes the threads that are not in `threads_` yet.
   size_t thread_count_ = 0;
   size_t idle_thread_count_ = 0;

@@ -1,10 +1,14 @@
 #include <cstdlib>
+#include <new>
 
+#include "base/allocation_failure.h"
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/standard_streams.h"
 
 int main(int argument_count, char** arguments) {
+  // Without a handler, mimalloc aborts.
+  std::set_new_handler([] { throw std::bad_alloc(); });
   fidelis::reserve_standard_descriptors();
   fidelis::raise_descriptor_limit();
   CLI::App application("A distributed store for a genotype matrix", "fidelis");
@@ -14,8 +18,10 @@ int main(int argument_count, char** arguments) {
   fidelis::add_registered_commands(command_line);
   CLI11_PARSE(application, argument_count, arguments);
 
-  const fidelis::Status status = command_line.run_selected_command();
+  const fidelis::Status status =
+      fidelis::catch_allocation_failure([&] { return command_line.run_selected_command(); });
   if (status) return EXIT_SUCCESS;
-  fidelis::print_diagnostic("fidelis: {}\n", status.get_error().message);
+  fidelis::print_diagnostic("fidelis: {}\n",
+                            fidelis::explain_allocation_error(status.get_error()).message);
   return EXIT_FAILURE;
 }

@@ -1,19 +1,36 @@
 #include "executor/event_loop.h"
 
+#include <new>
+
 namespace fidelis {
 
 void EventLoop::post_event(std::function<void()> event) {
-  {
+  try {
     const std::lock_guard lock(mutex_);
     if (is_closed_) return;
     events_.push_back(std::move(event));
+  } catch (const std::bad_alloc&) {
+    record_failed_allocation();
   }
   condition_.notify_one();
 }
 
+void EventLoop::wake_thread() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_woken_ = true;
+  }
+  condition_.notify_one();
+}
+
+void EventLoop::record_failed_allocation() {
+  has_failed_allocation_ = true;
+  wake_thread();
+}
+
 void EventLoop::wait_for_event(std::optional<TimePoint> deadline) {
   std::unique_lock lock(mutex_);
-  const auto has_event = [this] { return !events_.empty(); };
+  const auto has_event = [this] { return is_woken_ || !events_.empty(); };
   if (deadline) {
     condition_.wait_until(lock, *deadline, has_event);
   } else {
@@ -26,7 +43,9 @@ void EventLoop::run_events() {
   {
     const std::lock_guard lock(mutex_);
     events.swap(events_);
+    is_woken_ = false;
   }
+  if (has_failed_allocation_) throw std::bad_alloc();
   for (const auto& event : events) event();
 }
 
@@ -36,7 +55,11 @@ void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task)
   thread_pool.submit_task(
       [loop = shared_from_this(), task = std::move(task)] {
         const TimePoint start_time = Clock::now();
-        task();
+        try {
+          task();
+        } catch (const std::bad_alloc&) {
+          loop->record_failed_allocation();
+        }
         loop->task_ticks_ += (Clock::now() - start_time).count();
       },
       std::min(kMaxDeferral, Duration(task_ticks_)));

@@ -21,13 +21,12 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// Thread-safe.
   void post_event(std::function<void()> event);
 
-  /// Makes the current or the next wait_for_event() return. Thread-safe.
-  void wake_thread() {
-    post_event([] {});
-  }
+  /// Makes the current or the next wait_for_event() return. Thread-safe; allocates nothing.
+  void wake_thread();
 
   /// Returns when an event is queued, or at `deadline` if there is one.
   void wait_for_event(std::optional<TimePoint> deadline);
+  /// Throws std::bad_alloc once a task or post_event() has failed to allocate memory.
   void run_events();
 
   /// Drops the queued events and all later ones.
@@ -50,10 +49,14 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   }
 
  private:
+  void record_failed_allocation();
+
   std::mutex mutex_;
   std::condition_variable condition_;
   std::vector<std::function<void()>> events_;
   bool is_closed_ = false;
+  bool is_woken_ = false;
+  std::atomic<bool> has_failed_allocation_ = false;
   std::atomic<Duration::rep> task_ticks_ = 0;
 };
 

@@ -1,11 +1,10 @@
 #include "ingest/ingest_options.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <cstdlib>
 
 #include "base/files.h"
+#include "base/process_limits.h"
 #include "base/thread_pool.h"
 #include "codec/tile_encoder.h"
 #include "ingest/geometry.h"
@@ -27,15 +26,6 @@ constexpr unsigned kDefaultWriteWindow = 2;
 constexpr unsigned kMaxWriteWindow = 64;
 constexpr unsigned kMaxThreadCount = 1024;
 
-/// Returns the physical memory, or the limit of the process's container if that is less.
-uint64_t get_available_memory() {
-  const auto physical_bytes =
-      static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  const Result<std::string> text = read_file("/sys/fs/cgroup/memory.max");
-  const uint64_t limit_bytes = text ? std::strtoull(text->c_str(), nullptr, 10) : 0;
-  return limit_bytes == 0 ? physical_bytes : std::min(physical_bytes, limit_bytes);
-}
-
 Status check_range(std::string_view name, uint64_t value, uint64_t min_value, uint64_t max_value) {
   if (value >= min_value && value <= max_value) return {};
   return make_error(ErrorCode::kInvalidArgument, "{}={} is not in the range {} to {}", name, value,
@@ -49,7 +39,7 @@ Result<IngestOptions> complete_options(IngestOptions options) {
   if (options.write_window == 0) options.write_window = kDefaultWriteWindow;
   if (options.memory_limit_bytes == 0) {
     options.memory_limit_bytes =
-        std::clamp(get_available_memory() / 2, kMinMemoryLimitBytes, kMaxDefaultMemoryLimitBytes);
+        std::clamp(get_memory_limit() / 2, kMinMemoryLimitBytes, kMaxDefaultMemoryLimitBytes);
   }
   if (options.spill_directory.empty()) {
     // /tmp is often held in memory.

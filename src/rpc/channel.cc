@@ -5,6 +5,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "base/allocation_failure.h"
 #include "base/byte_io.h"
 #include "rpc/wire_version.h"
 
@@ -100,11 +101,13 @@ void Channel::schedule_transfer() {
 void Channel::transfer_bytes() {
   if (!listener_) return;
   Status read_status = is_established_ ? Status() : advance_handshake();
-  if (read_status && is_established_) read_status = read_frames();
+  if (read_status && is_established_) {
+    read_status = catch_allocation_failure([this] { return read_frames(); });
+  }
   if (!listener_) return;
   if (!read_status) plaintext_queue_.clear();
   // Also after an error, so that the peer receives the alert that explains it.
-  const Status write_status = write_frames();
+  const Status write_status = catch_allocation_failure([this] { return write_frames(); });
   if (!read_status) {
     close_channel(read_status.get_error());
   } else if (!write_status) {

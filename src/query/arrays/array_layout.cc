@@ -1,7 +1,9 @@
 #include "query/arrays/array_layout.h"
 
 #include <charconv>
+#include <functional>
 #include <map>
+#include <numeric>
 
 #include "base/byte_io.h"
 #include "formats/vcf/output_record.h"
@@ -66,15 +68,8 @@ ByteColumn make_byte_column(const std::vector<std::string>& values) {
   return column;
 }
 
-}  // namespace
-
-size_t get_element_size(ElementType type) {
-  constexpr uint8_t kSizes[] = {1, 1, 2, 4, 8, 4, 1};
-  return kSizes[static_cast<uint8_t>(type)];
-}
-
-ArraySet allocate_arrays(const ArraySchema& schema, const ArrayExtents& extents,
-                         size_t part_count) {
+/// Returns the arrays without their data.
+ArraySet describe_arrays(const ArraySchema& schema, const ArrayExtents& extents) {
   std::map<std::string, size_t> sizes = {{"variants", extents.row_count},
                                          {"samples", schema.plan.header.sample_names.size()},
                                          {"filters", schema.filter_names.size()},
@@ -96,15 +91,42 @@ ArraySet allocate_arrays(const ArraySchema& schema, const ArrayExtents& extents,
     arrays.push_back({"call_genotype_phased", ElementType::kBool, {"variants", "samples"}});
   }
   for (Array& array : arrays) {
-    size_t size_bytes = get_element_size(array.type);
-    for (const std::string& dimension : array.dimensions) {
-      size_bytes *= array.shape.emplace_back(sizes.at(dimension));
-    }
+    for (const std::string& dimension : array.dimensions)
+      array.shape.push_back(sizes.at(dimension));
+  }
+  return arrays;
+}
+
+size_t count_elements(const Array& array) {
+  return std::reduce(array.shape.begin(), array.shape.end(), size_t{1}, std::multiplies());
+}
+
+}  // namespace
+
+size_t get_element_size(ElementType type) {
+  constexpr uint8_t kSizes[] = {1, 1, 2, 4, 8, 4, 1};
+  return kSizes[static_cast<uint8_t>(type)];
+}
+
+uint64_t estimate_array_bytes(const ArraySchema& schema, const ArrayExtents& extents) {
+  uint64_t size_bytes = 0;
+  for (const Array& array : describe_arrays(schema, extents)) {
+    if (array.is_constant) continue;
+    const size_t pointer_bytes = array.type == ElementType::kString ? sizeof(void*) : 0;
+    size_bytes += count_elements(array) * (get_element_size(array.type) + pointer_bytes);
+  }
+  return size_bytes;
+}
+
+ArraySet allocate_arrays(const ArraySchema& schema, const ArrayExtents& extents,
+                         size_t part_count) {
+  ArraySet arrays = describe_arrays(schema, extents);
+  for (Array& array : arrays) {
     if (array.is_constant) {
       store_missing_element(array);
       continue;
     }
-    array.data = Buffer::allocate(size_bytes);
+    array.data = Buffer::allocate(count_elements(array) * get_element_size(array.type));
     if (array.type == ElementType::kString) array.strings.resize(part_count);
   }
   return arrays;

@@ -21,6 +21,9 @@ enum SiteArrayIndex : uint8_t {
 
 size_t get_element_size(ElementType type);
 
+/// Returns the memory of allocate_arrays(), with a pointer for each element of a string array.
+uint64_t estimate_array_bytes(const ArraySchema& schema, const ArrayExtents& extents);
+
 /// Returns the arrays that have a row per variant, uninitialized, with `part_count` empty parts in
 /// each string array.
 ArraySet allocate_arrays(const ArraySchema& schema, const ArrayExtents& extents, size_t part_count);

@@ -1,7 +1,9 @@
 #include "query/arrays/array_scan.h"
 
+#include "base/allocation_failure.h"
 #include "query/arrays/array_layout.h"
 #include "query/arrays/array_writer.h"
+#include "query/arrays/result_size_check.h"
 
 namespace fidelis {
 
@@ -10,6 +12,7 @@ Result<ArraySet> read_arrays(const View& view, ThreadPool& pool) {
   std::vector<MeasuredBlock> blocks;
   std::vector<size_t> first_row_indexes;
   ArrayExtents extents{.shapes = std::vector<FieldShape>(schema.keys.size())};
+  ResultSizeCheck size_check;
   FIDELIS_TRY(view.scan->run_scan<MeasuredBlock>(
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
       [&](MeasuredBlock measured) {
@@ -17,9 +20,11 @@ Result<ArraySet> read_arrays(const View& view, ThreadPool& pool) {
         first_row_indexes.push_back(extents.row_count);
         extents.add_extents(measured.extents);
         blocks.push_back(std::move(measured));
-        return Status();
-      }));
-  ArraySet arrays = allocate_arrays(schema, extents, blocks.size());
+        return size_check.check_size(estimate_array_bytes(schema, extents));
+      },
+      size_check.make_progress_callback()));
+  ArraySet arrays = FIDELIS_TRY(catch_allocation_failure(
+      [&]() -> Result<ArraySet> { return allocate_arrays(schema, extents, blocks.size()); }));
   FIDELIS_TRY(pool.run_parallel(blocks.size(), [&](size_t index) {
     const MeasuredBlock measured = std::move(blocks[index]);
     return write_block_arrays(schema, measured, first_row_indexes[index], index, arrays);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/allocation_failure.h"
 #include "query/count/allele_merger.h"
 #include "query/count/node_counter.h"
 
@@ -68,8 +69,10 @@ class CountPipeline {
     open_row_count_ = 0;
     const auto group = std::make_shared<Group>(std::exchange(open_blocks_, {}));
     groups_.emplace_back(group, group->promise.get_future());
-    pool_.submit_task(
-        [this, group] { group->promise.set_value(counter_.count_blocks(group->blocks)); });
+    pool_.submit_task([this, group] {
+      group->promise.set_value(
+          catch_allocation_failure([&] { return counter_.count_blocks(group->blocks); }));
+    });
   }
 
   Status finish_group() {

@@ -4,6 +4,7 @@
 #include <future>
 #include <numeric>
 
+#include "base/allocation_failure.h"
 #include "query/scan/pipeline/batch_stream.h"
 #include "query/scan/pipeline/block_builder.h"
 
@@ -48,16 +49,27 @@ void ScanExecution::stop_scan(const Error& error) {
   loop_->wake_thread();
 }
 
+template <typename Function>
+void ScanExecution::run_stage(const Function& function) {
+  const Status status = catch_allocation_failure([&] {
+    function();
+    return Status();
+  });
+  if (!status) stop_scan(status.get_error());
+}
+
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
   const auto control_promise = std::make_shared<std::promise<void>>();
   const std::future<void> control_end = control_promise->get_future();
   resources_.control_pool.submit_task([&, control_promise] {
-    run_control_thread(process);
+    run_stage([&] { run_control_thread(process); });
+    loop_->close_queue();
+    results_.close_queue();
     control_promise->set_value();
   });
-  consume_results(progress);
+  run_stage([&] { consume_results(progress); });
   Status status = results_.get_status();
   // After a worker's error the control thread may be waiting for a read.
   loop_->wake_thread();
@@ -99,8 +111,6 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
       fetch.run_events(/*waits_for_event=*/!has_block);
     }
   }
-  loop_->close_queue();
-  results_.close_queue();
 }
 
 void ScanExecution::advance_batch(FetchContext& fetch, const ScanBatch& batch,
@@ -131,14 +141,19 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   // A formatter also writes the missing cells of the batches that lack a row.
   size_bytes = std::max(size_bytes, max_merged_bytes);
   window_.add_block(size_bytes, std::reduce(segment_sizes_.begin(), segment_sizes_.end()));
-  loop_->submit_task(*resources_.options.thread_pool,
-                     [this, &process, size_bytes, sequence_number = results_.begin_block(),
-                      slices = std::move(slices)]() mutable {
-                       auto result = run_block(sequence_number, std::move(slices), process);
-                       if (result) result->size_bytes = size_bytes;
-                       if (window_.finish_processing()) loop_->wake_thread();
-                       results_.finish_block(sequence_number, std::move(result));
-                     });
+  const uint64_t sequence_number = results_.begin_block();
+  auto task = [this, &process, size_bytes, sequence_number, slices = std::move(slices)]() mutable {
+    auto result = catch_allocation_failure(
+        [&] { return run_block(sequence_number, std::move(slices), process); });
+    if (result) result->size_bytes = size_bytes;
+    if (window_.finish_processing()) loop_->wake_thread();
+    results_.finish_block(sequence_number, std::move(result));
+  };
+  const Status status = catch_allocation_failure([&] {
+    loop_->submit_task(*resources_.options.thread_pool, std::move(task));
+    return Status();
+  });
+  if (!status) results_.finish_block(sequence_number, status.get_error());
 }
 
 Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlices slices,

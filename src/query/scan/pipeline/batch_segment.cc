@@ -76,15 +76,15 @@ Status BatchSegment::wait_for_stages() {
 
 void BatchSegment::help_decode() {
   const auto finish_step = [](SharedJobs& jobs, const auto& run_job) {
-    const Status status = jobs.finish_jobs([&](size_t job_index) {
+    return jobs.finish_jobs([&](size_t job_index) {
       run_job(job_index);
       return Status();
     });
-    FIDELIS_CHECK(status.is_ok());
   };
-  finish_step(allocation_job_, [this](size_t) { allocate_cells(); });
-  finish_step(page_jobs_, [this](size_t page_index) { populate_page(page_index); });
-  jobs_.run_unclaimed_jobs([this](size_t job_index) { return run_job(job_list_[job_index]); });
+  Status status = finish_step(allocation_job_, [this](size_t) { allocate_cells(); });
+  if (status) status = finish_step(page_jobs_, [this](size_t index) { populate_page(index); });
+  jobs_.run_unclaimed_jobs(
+      [&](size_t job_index) { return status ? run_job(job_list_[job_index]) : status; });
 }
 
 /// Threads that fault on one huge page together each clear a page, and all but one discard it.
@@ -93,7 +93,10 @@ void BatchSegment::populate_page(size_t page_index) {
   cells_.storage.data()[std::min(page_index * kHugePageBytes, cells_.storage.size() - 1)] = 0;
 }
 
-Status BatchSegment::wait_for_cells() { return describe_error(jobs_.wait_for_jobs()); }
+Status BatchSegment::wait_for_cells() {
+  FIDELIS_TRY(allocation_job_.wait_for_jobs());
+  return describe_error(jobs_.wait_for_jobs());
+}
 
 Status BatchSegment::describe_error(const Status& status) const {
   if (status) return {};

@@ -1,16 +1,18 @@
 #include "query/scan/pipeline/result_queue.h"
 
+#include "base/allocation_failure.h"
+
 namespace fidelis {
 
 void ResultQueue::finish_block(uint64_t sequence_number, Result<BlockResult> result) {
   const std::shared_ptr<std::condition_variable> condition = condition_;
   std::unique_lock lock(mutex_);
   ++finished_count_;
-  if (result) {
-    results_.emplace(sequence_number, result.take_value());
-  } else {
-    record_error(result.get_error());
-  }
+  const Status status = catch_allocation_failure([&]() -> Status {
+    results_.emplace(sequence_number, FIDELIS_TRY(result));
+    return {};
+  });
+  if (!status) record_error(status.get_error());
   const bool must_notify = !status_ || has_next_result() || finished_count_ == begun_count_;
   lock.unlock();
   if (must_notify) condition->notify_all();

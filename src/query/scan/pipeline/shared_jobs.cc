@@ -1,5 +1,6 @@
 #include "query/scan/pipeline/shared_jobs.h"
 
+#include "base/allocation_failure.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -20,7 +21,8 @@ void pause_processor() {
 
 void SharedJobs::run_unclaimed_jobs(const std::function<Status(size_t)>& run_job) {
   for (size_t job_index = next_index_++; job_index < job_count_; job_index = next_index_++) {
-    Status status = has_failed_ ? Status() : run_job(job_index);
+    Status status =
+        has_failed_ ? Status() : catch_allocation_failure([&] { return run_job(job_index); });
     if (!status && !has_failed_.exchange(true)) status_ = std::move(status);
     if (++finished_count_ < job_count_) continue;
     const std::lock_guard lock(mutex_);
