@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "formats/tables/region_table.h"
 #include "matrix/local_alleles.h"
-#include "query/selection/regions.h"
 
 namespace fidelis {
 namespace {
