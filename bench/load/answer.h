@@ -6,7 +6,7 @@
 #include "base/thread_pool.h"
 #include "bench/load/query.h"
 #include "executor/scan_snapshot.h"
-#include "query/scan/row_block.h"
+#include "matrix/row_block.h"
 
 namespace fidelis::bench {
 

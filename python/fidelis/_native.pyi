@@ -1,8 +1,11 @@
 """The extension module, whose source is in python/native/."""
 
+import enum
+
 from fidelis.results import NamedArray
 
 WITHDRAWAL_WARNING: str
+UNDECLARED_BATCH_WARNING: str
 
 class Connection: ...
 
@@ -17,13 +20,22 @@ class Selection:
     batch_names: list[str] | None
     freeze_name: str | None
 
+class MatrixOptions:
+    def __init__(self, unlisted: str | None, filter_names: list[str] | None) -> None: ...
+
+class RowForm(enum.Enum):
+    STORED = 0
+    MERGED = 1
+    SPLIT = 2
+
 class ViewOptions:
     def __init__(
         self,
         field_names: list[str] | None,
         includes_info: bool,
         is_non_reference_only: bool,
-        merges_alleles: bool,
+        row_form: RowForm,
+        matrix: MatrixOptions,
     ) -> None: ...
 
 class Query:
@@ -43,6 +55,7 @@ class Cursor:
     def read_all_rows(self) -> list[NamedArray]: ...
     def start_stream(self) -> BlockStream: ...
     def write_file(self, path: str, output_type: str, /) -> None: ...
+    def has_undeclared_cells(self) -> bool: ...
     def format_stats(self) -> str: ...
 
 def open_connection(config_path: str, thread_count: int, /) -> Connection: ...
@@ -54,6 +67,8 @@ def ingest_batch(
     paths: list[str],
     position_fields: list[str] | None,
     allows_reused_names: bool,
+    unlisted: str | None,
+    callable_path: str | None,
     /,
 ) -> tuple[int, int, bool]: ...
 def list_samples(
@@ -79,5 +94,7 @@ def count_alleles(
     selection: Selection,
     lists_carriers: bool,
     is_non_reference_only: bool,
+    matrix: MatrixOptions,
+    memory_limit_bytes: int | None,
     /,
 ) -> tuple[list[NamedArray], bool]: ...

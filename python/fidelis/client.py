@@ -11,12 +11,15 @@ import numpy as np
 from fidelis import _native
 from fidelis.errors import FidelisError, InvalidArgumentError
 from fidelis.query import (
+    CountOptions,
     FilePath,
     Names,
     QueryOptions,
-    SelectionOptions,
+    Unlisted,
     check_option_names,
     convert_names,
+    convert_path,
+    make_matrix_options,
     make_query,
     make_selection,
 )
@@ -95,20 +98,27 @@ class Client:
         *,
         carriers: bool = False,
         non_reference: bool = False,
-        **options: Unpack[SelectionOptions],
+        **options: Unpack[CountOptions],
     ) -> Arrays:
         """Returns the columns of `fidelis count`, which the nodes compute, with a row per allele.
 
-        AF is NaN where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
+        AF is masked where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
         """
-        check_option_names(options, SelectionOptions.__optional_keys__)
+        check_option_names(options, CountOptions.__optional_keys__)
         selection = make_selection(regions, samples, options)
         (*columns, (_, _, carrier_names)), has_withdrawn_samples = _native.count_alleles(
-            self._get_connection(), selection, carriers, non_reference
+            self._get_connection(),
+            selection,
+            carriers,
+            non_reference,
+            make_matrix_options(options),
+            options.get("memory_limit_bytes"),
         )
         if has_withdrawn_samples:
             warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=2)
         table = Arrays(columns)
+        # Polars reads a masked value as null, but sorts a plain NaN above every number.
+        table["AF"] = np.ma.masked_array(table["AF"], np.isnan(table["AF"]), fill_value=np.nan)
         if carriers:
             ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])
             table["CARRIERS"] = np.fromiter(np.split(carrier_names, ends), object, len(ends))
@@ -130,14 +140,26 @@ class Client:
         *,
         position_fields: Names | None = None,
         allow_reused_names: bool = False,
+        unlisted: Unlisted | None = None,
+        callable: FilePath | None = None,
     ) -> IngestResult:
-        """Stores VCF or BCF files as one batch. The return is the acknowledgment."""
+        """Stores VCF or BCF files as one batch. The return is the acknowledgment.
+
+        `unlisted` declares what the samples are at a site that the files lack, and the BED file
+        `callable` limits "reference".
+        """
         files = [paths] if isinstance(paths, str | os.PathLike) else paths
         file_names = [os.fspath(path) for path in files]
         fields = convert_names(position_fields)
         return IngestResult(
             *_native.ingest_batch(
-                self._get_connection(), batch, file_names, fields, allow_reused_names
+                self._get_connection(),
+                batch,
+                file_names,
+                fields,
+                allow_reused_names,
+                unlisted,
+                convert_path(callable),
             )
         )
 
@@ -200,6 +222,8 @@ def _finish_scan(cursor: _native.Cursor) -> dict[str, Any]:
     stats: dict[str, Any] = json.loads(cursor.format_stats())
     if stats["has_withdrawn_samples"]:
         warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=3)
+    if cursor.has_undeclared_cells():
+        warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=3)
     return stats
 
 

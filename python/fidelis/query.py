@@ -10,6 +10,7 @@ from fidelis.errors import InvalidArgumentError
 # A comma-separated string, or one name per element.
 Names = str | Iterable[str]
 FilePath = str | os.PathLike[str]
+Unlisted = Literal["missing", "reference"]
 
 
 class SelectionOptions(TypedDict, total=False):
@@ -24,12 +25,18 @@ class SelectionOptions(TypedDict, total=False):
     freeze: str | None
 
 
-class QueryOptions(SelectionOptions, total=False):
+class CountOptions(SelectionOptions, total=False):
+    unlisted: Unlisted | None
+    apply_filters: Names | None
+    memory_limit_bytes: int | None
+
+
+class QueryOptions(CountOptions, total=False):
     info: bool
     non_reference: bool
     merge_alleles: bool
+    split_alleles: bool
     layout: Literal["auto", "position", "sample"]
-    memory_limit_bytes: int | None
 
 
 def convert_names(names: Names | None) -> list[str] | None:
@@ -69,6 +76,20 @@ def make_selection(
     return selection
 
 
+def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
+    return _native.MatrixOptions(
+        unlisted=options.get("unlisted"), filter_names=convert_names(options.get("apply_filters"))
+    )
+
+
+def choose_row_form(options: QueryOptions) -> _native.RowForm:
+    if options.get("merge_alleles") and options.get("split_alleles"):
+        raise InvalidArgumentError("merge_alleles and split_alleles exclude each other")
+    if options.get("split_alleles"):
+        return _native.RowForm.SPLIT
+    return _native.RowForm.MERGED if options.get("merge_alleles") else _native.RowForm.STORED
+
+
 def make_query(
     regions: Names | None, samples: Names | None, fields: Names | None, options: QueryOptions
 ) -> _native.Query:
@@ -77,7 +98,8 @@ def make_query(
         field_names=convert_names(fields),
         includes_info=options.get("info", True),
         is_non_reference_only=options.get("non_reference", False),
-        merges_alleles=options.get("merge_alleles", False),
+        row_form=choose_row_form(options),
+        matrix=make_matrix_options(options),
     )
     return _native.Query(
         selection=make_selection(regions, samples, options),

@@ -1,5 +1,7 @@
 #include "query/count/count.h"
 
+#include <nanobind/stl/optional.h>
+
 #include <atomic>
 #include <cmath>
 
@@ -34,6 +36,8 @@ class CountTable {
     add_integer("N_MISSING", count.missing_count);
     add_integer("N_UNLISTED", count.unlisted_count);
     add_integer("END", allele.end);
+    add_integer("N_DERIVED", count.absent_samples.derived_count);
+    add_integer("N_ASSUMED", count.absent_samples.assumed_count);
     for (const std::string_view name : count.carriers) carriers_.append_value(view_as_bytes(name));
     ++row_count_;
   }
@@ -97,11 +101,15 @@ class CountTable {
 
 struct CountResult {
   ArraySet arrays;
-  bool has_withdrawn_samples = false;
+  CountStats stats;
 };
 
 Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
-                                   CountOptions options, const std::atomic<bool>& is_cancelled) {
+                                   const CountOptions& options,
+                                   std::optional<size_t> memory_limit_bytes,
+                                   const std::atomic<bool>& is_cancelled) {
+  ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
+  request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
   CountTable table;
   ResultSizeCheck size_check;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
@@ -113,24 +121,33 @@ Result<CountResult> collect_counts(const Connection& connection, const Selection
     return {};
   };
   const CountStats stats =
-      FIDELIS_TRY(count_alleles(*connection.session, *connection.scan_client,
-                                FIDELIS_TRY(resolve_selection(*connection.session, selection)),
+      FIDELIS_TRY(count_alleles(*connection.session, *connection.scan_client, std::move(request),
                                 options, add_alleles, size_check.make_progress_callback()));
-  return CountResult{table.take_arrays(), stats.has_withdrawn_samples};
+  return CountResult{table.take_arrays(), stats};
 }
 
 nanobind::tuple run_count(const Connection& connection, const Selection& selection,
-                          bool lists_carriers, bool is_non_reference_only) {
-  const CountOptions options{lists_carriers, is_non_reference_only};
+                          bool lists_carriers, bool is_non_reference_only,
+                          const MatrixOptions& matrix, std::optional<size_t> memory_limit_bytes) {
+  const CountOptions options{lists_carriers, is_non_reference_only, matrix};
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
-  const CountResult result =
-      call_blocking([=] { return collect_counts(connection, selection, options, *is_cancelled); },
-                    [=] { *is_cancelled = true; });
-  return nanobind::make_tuple(convert_arrays(result.arrays), result.has_withdrawn_samples);
+  const CountResult result = call_blocking(
+      [=] {
+        return collect_counts(connection, selection, options, memory_limit_bytes, *is_cancelled);
+      },
+      [=] { *is_cancelled = true; });
+  if (result.stats.has_undeclared_cells &&
+      PyErr_WarnEx(PyExc_UserWarning, kUndeclaredBatchWarning, /*stack_level=*/2) != 0) {
+    throw nanobind::python_error();
+  }
+  return nanobind::make_tuple(convert_arrays(result.arrays), result.stats.has_withdrawn_samples);
 }
 
 }  // namespace
 
-void bind_count(nanobind::module_& module) { module.def("count_alleles", run_count); }
+void bind_count(nanobind::module_& module) {
+  using nanobind::arg;
+  module.def("count_alleles", run_count, arg(), arg(), arg(), arg(), arg(), arg().none());
+}
 
 }  // namespace fidelis::python

@@ -19,12 +19,15 @@ using Names = std::vector<std::string>;
 
 nb::tuple run_ingest(const Connection& connection, const std::string& batch_name,
                      const Names& paths, const std::optional<Names>& position_fields,
-                     bool allows_reused_names) {
+                     bool allows_reused_names, const std::optional<std::string>& unlisted,
+                     const std::optional<std::string>& callable_path) {
   const auto ingester = std::make_shared<Ingester>(
       connection.session, IngestOptions{.batch_name = batch_name,
                                         .paths = paths,
                                         .position_fields = position_fields,
                                         .allows_reused_names = allows_reused_names,
+                                        .unlisted = take_value(parse_unlisted(unlisted)),
+                                        .callable_path = callable_path,
                                         .thread_count = connection.pool->get_max_thread_count()});
   const IngestStats stats =
       call_blocking([=] { return ingester->ingest_batch(); }, [=] { ingester->cancel_ingest(); });
@@ -83,7 +86,7 @@ size_t run_gene_import(const Connection& connection, const std::string& path) {
 
 void bind_management(nb::module_& module) {
   module.def("ingest_batch", run_ingest, nb::arg(), nb::arg(), nb::arg(), nb::arg().none(),
-             nb::arg());
+             nb::arg(), nb::arg().none(), nb::arg().none());
   module.def("list_samples", fetch_samples);
   module.def("list_batches", fetch_batches);
   module.def("create_freeze", request_freeze);

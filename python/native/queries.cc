@@ -75,10 +75,22 @@ void bind_parameters(nb::module_& module) {
       .def_rw("ignores_unknown_samples", &Selection::ignores_unknown_samples)
       .def_rw("batch_names", &Selection::batch_names)
       .def_rw("freeze_name", &Selection::freeze_name);
+  nb::class_<MatrixOptions>(module, "MatrixOptions")
+      .def(
+          "__init__",
+          [](MatrixOptions* options, const std::optional<std::string>& unlisted,
+             const std::optional<std::vector<std::string>>& filter_names) {
+            new (options) MatrixOptions{take_value(parse_unlisted(unlisted)), filter_names};
+          },
+          nb::arg("unlisted").none(), nb::arg("filter_names").none());
+  nb::enum_<RowForm>(module, "RowForm")
+      .value("STORED", RowForm::kStored)
+      .value("MERGED", RowForm::kMerged)
+      .value("SPLIT", RowForm::kSplit);
   nb::class_<ViewOptions>(module, "ViewOptions")
-      .def(nb::init<std::optional<std::vector<std::string>>, bool, bool, bool>(),
+      .def(nb::init<std::optional<std::vector<std::string>>, bool, bool, RowForm, MatrixOptions>(),
            nb::arg("field_names"), nb::arg("includes_info"), nb::arg("is_non_reference_only"),
-           nb::arg("merges_alleles"));
+           nb::arg("row_form"), nb::arg("matrix"));
   nb::class_<Query>(module, "Query")
       .def(nb::init<Selection, ViewOptions, std::string, std::optional<size_t>>(),
            nb::arg("selection"), nb::arg("options"), nb::arg("layout"),
@@ -101,9 +113,14 @@ void bind_queries(nb::module_& module) {
              return bind_to_process(std::make_shared<BlockStream>(cursor.view));
            })
       .def("write_file", write_file)
+      .def("has_undeclared_cells",
+           [](const Cursor& cursor) {
+             return cursor.view->plan.matrix->has_undeclared_cells.load();
+           })
       .def("format_stats",
            [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });
   module.attr("WITHDRAWAL_WARNING") = kWithdrawalWarning;
+  module.attr("UNDECLARED_BATCH_WARNING") = kUndeclaredBatchWarning;
   module.def("open_cursor", open_cursor);
   module.def("split_name_list", split_name_list);
 }

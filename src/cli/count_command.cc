@@ -18,6 +18,7 @@ struct CountArguments {
   bool omits_header = false;
   std::string output_path = "-";
   std::string stats_path;
+  size_t memory_limit_bytes = ScanRequest().memory_limit_bytes;
 };
 
 Status run_count(const CommandLine& command_line, const CountArguments& arguments) {
@@ -26,6 +27,7 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
+  request.memory_limit_bytes = arguments.memory_limit_bytes;
   ScanClient client(session, {.site_cache_bytes = 0});
   const bool lists_carriers = arguments.options.lists_carriers;
   std::string text = arguments.omits_header ? "" : format_count_header(lists_carriers);
@@ -41,6 +43,9 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
                     writes_to_terminal ? ProgressCallback() : make_progress_bar("count", "sites")));
   FIDELIS_TRY(output.finish_output());
   if (stats.has_withdrawn_samples) print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
+  if (stats.has_undeclared_cells) {
+    print_diagnostic("fidelis: warning: {}\n", kUndeclaredBatchWarning);
+  }
   return stats_file.write_json(format_count_stats_json(stats));
 }
 
@@ -50,6 +55,8 @@ void add_count_command(CommandLine& command_line) {
       command_line.add_command("count", "Count alleles and genotypes on the nodes, as TSV",
                                [&, arguments] { return run_count(command_line, *arguments); });
   add_selection_options(command, arguments->selection);
+  add_matrix_options(command, arguments->options.matrix);
+  add_memory_limit_option(command, arguments->memory_limit_bytes);
   command.option_defaults()->group("Output");
   command.add_flag("--carriers", arguments->options.lists_carriers,
                    "Add a column with the samples that carry the allele");

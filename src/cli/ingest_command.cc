@@ -10,6 +10,7 @@
 #include "cli/literal_arguments.h"
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
+#include "cli/selection_options.h"
 #include "cli/standard_streams.h"
 #include "ingest/ingester.h"
 
@@ -23,7 +24,6 @@ constexpr uint64_t kMinRetainingLimitBytes = uint64_t{8} << 30;
 struct IngestArguments {
   IngestOptions options;
   std::vector<std::string> position_fields;
-  std::optional<std::string> unlisted;
   std::string stats_path;
 };
 
@@ -93,7 +93,6 @@ Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
 }
 
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
-  arguments.options.unlisted = FIDELIS_TRY(parse_unlisted(arguments.unlisted));
   const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
   if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
@@ -145,12 +144,9 @@ void add_ingest_command(CommandLine& command_line) {
                   "Keep the position-major copy of these FORMAT keys only, such as GT,DP")
       ->delimiter(',')
       ->allow_extra_args(false);
-  command
-      .add_option_function<std::string>(
-          "--unlisted", [arguments](const std::string& text) { arguments->unlisted = text; },
-          "What the samples are at a site that the files lack; reference suits files that list "
-          "every site with a carrier")
-      ->type_name("missing|reference");
+  add_unlisted_option(command, arguments->options.unlisted,
+                      "What the samples are at a site that the files lack; reference suits files "
+                      "that list every site with a carrier");
   command
       .add_option_function<std::string>(
           "--callable",

@@ -43,4 +43,38 @@ void add_selection_options(CLI::App& command, Selection& selection) {
              [&](const auto& text) { selection.freeze_name = text; });
 }
 
+CLI::Option* add_unlisted_option(CLI::App& command, std::optional<Unlisted>& unlisted,
+                                 const std::string& description) {
+  return command
+      .add_option_function<std::string>(
+          "--unlisted", [&](const std::string& text) { unlisted = *parse_unlisted(text); },
+          description)
+      ->type_name("missing|reference")
+      ->check([](const std::string& text) {
+        const auto parsed = parse_unlisted(text);
+        return parsed ? "" : parsed.get_error().message;
+      });
+}
+
+void add_matrix_options(CLI::App& command, MatrixOptions& options) {
+  add_unlisted_option(command, options.unlisted,
+                      "What a sample is where its batch has no record; default: as ingested")
+      ->group("Selection");
+  command
+      .add_option_function<std::string>(
+          "-f,--apply-filters",
+          [&](const std::string& text) { options.filter_names = split_name_list(text); },
+          "Use only the records whose FILTER has one of these names, such as PASS,.")
+      ->type_name("LIST")
+      ->group("Selection");
+}
+
+void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {
+  command
+      .add_option("--memory-limit", memory_limit_bytes,
+                  fmt::format("Bound on the buffered data, such as 512M; default: {}G",
+                              memory_limit_bytes >> 30))
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+}
+
 }  // namespace fidelis

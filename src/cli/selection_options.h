@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "matrix/matrix_options.h"
 #include "query/selection/selection.h"
 
 namespace fidelis {
@@ -9,5 +10,15 @@ namespace fidelis {
 /// Adds -r, -R, --gene, -s, -S, --batch and --freeze to `command`. Parsing fills `selection`, which
 /// must outlive it; pass that to resolve_selection().
 void add_selection_options(CLI::App& command, Selection& selection);
+
+/// Adds --unlisted, which sets `unlisted`.
+CLI::Option* add_unlisted_option(CLI::App& command, std::optional<Unlisted>& unlisted,
+                                 const std::string& description);
+
+/// Adds --unlisted and -f for a query. `options` must outlive the parsing.
+void add_matrix_options(CLI::App& command, MatrixOptions& options);
+
+/// Adds --memory-limit for a query.
+void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes);
 
 }  // namespace fidelis

@@ -33,6 +33,7 @@ Status complete_arguments(ViewArguments& arguments) {
     return make_error(ErrorCode::kInvalidArgument, "the field list is empty; -G omits all fields");
   }
   if (arguments.drops_genotypes) arguments.view.field_names.emplace();
+  arguments.view.reads_records = arguments.output.includes_records;
   if (arguments.thread_count == 0) arguments.thread_count = get_cpu_count();
   arguments.output.format =
       FIDELIS_TRY(choose_output_format(arguments.output_type, arguments.output.path));
@@ -88,6 +89,9 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
   FIDELIS_TRY(status);
   FIDELIS_TRY(stats_status);
+  if (view.plan.matrix->has_undeclared_cells) {
+    print_diagnostic("fidelis: warning: {}\n", kUndeclaredBatchWarning);
+  }
   // The report of a corrupt read may still be queued on its connection.
   if (stats.corrupt_read_count == 0) exit_without_teardown();
   return {};
@@ -105,8 +109,14 @@ void add_content_options(CLI::App& command, ViewArguments& arguments) {
       "--no-info", [&] { view.includes_info = false; }, "Omit INFO, except END, SVLEN and SVTYPE");
   command.add_flag("--non-reference", view.is_non_reference_only,
                    "Keep the rows in which a selected sample carries an ALT allele");
-  command.add_flag("--merge-alleles", view.merges_alleles,
-                   "Join rows whose ALT lists differ between batches, as bcftools merge does");
+  CLI::Option* const merge_alleles = command.add_flag_callback(
+      "--merge-alleles", [&] { view.row_form = RowForm::kMerged; },
+      "Join rows whose ALT lists differ between batches, as bcftools merge does");
+  command
+      .add_flag_callback(
+          "--split-alleles", [&] { view.row_form = RowForm::kSplit; },
+          "Write one row per normalized ALT allele, as `fidelis count` does")
+      ->excludes(merge_alleles);
 }
 
 void add_output_options(CLI::App& command, ViewArguments& arguments) {
@@ -134,17 +144,14 @@ void add_view_command(CommandLine& command_line) {
                                [&, arguments] { return run_view(command_line, *arguments); });
   command.set_help_flag("--help", "Print this help message and exit");
   add_selection_options(command, arguments->selection);
+  add_matrix_options(command, arguments->view.matrix);
   add_content_options(command, *arguments);
   add_output_options(command, *arguments);
   command.option_defaults()->group("Execution");
   command.add_option("--layout", arguments->layout, "auto, position or sample: the chunks to read");
   command.add_option("--threads", arguments->thread_count, "Worker threads; default: one per CPU")
       ->check(CLI::Range(0, 4096));
-  command
-      .add_option("--memory-limit", arguments->memory_limit_bytes,
-                  fmt::format("Bound on the buffered data, such as 512M; default: {}G",
-                              ScanRequest().memory_limit_bytes >> 30))
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
+  add_memory_limit_option(command, arguments->memory_limit_bytes);
 }
 
 const CommandRegistration kRegistration(add_view_command);

@@ -13,7 +13,8 @@ constexpr size_t kMaxCallableRangeCount = 1'000'000;
 
 Status read_callable_ranges(const std::string& path, proto::Manifest& declaration) {
   RegionSet::RangesByContig ranges_by_contig;
-  const std::vector<proto::Interval> intervals = FIDELIS_TRY(read_regions_file(path));
+  const std::vector<proto::Interval> intervals =
+      FIDELIS_TRY(read_regions_file(path, /*is_bed=*/true));
   for (const proto::Interval& interval : intervals) {
     ranges_by_contig[interval.contig()].push_back(
         {static_cast<int64_t>(interval.start()), static_cast<int64_t>(interval.end())});

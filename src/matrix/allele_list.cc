@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/allele.h"
+
 namespace fidelis {
 namespace {
 
@@ -9,33 +11,24 @@ bool is_same_base(unsigned char left, unsigned char right) {
   return std::toupper(left) == std::toupper(right);
 }
 
-bool is_sequence(std::string_view allele) {
-  return allele.find_first_of("<*[].") == std::string_view::npos;
-}
-
-uint8_t classify_allele(std::string_view reference, std::string_view allele) {
-  if (allele == "<*>" || allele == "<NON_REF>" || allele == "<X>" || allele == ".") return 0;
-  if (!is_sequence(allele)) return allele.starts_with('<') ? kOtherVariant : kBreakendOrOverlap;
-  while (!reference.empty() && !allele.empty() && is_same_base(reference.front(), allele.front())) {
-    reference.remove_prefix(1);
-    allele.remove_prefix(1);
-  }
-  while (!reference.empty() && !allele.empty() && is_same_base(reference.back(), allele.back())) {
-    reference.remove_suffix(1);
-    allele.remove_suffix(1);
-  }
-  if (reference.size() != allele.size()) {
-    return reference.empty() || allele.empty() ? kIndel : kOtherVariant;
-  }
-  if (allele.empty()) return 0;
-  return allele.size() == 1 ? kSnp : kMnp;
+uint8_t classify_allele(std::string_view reference, std::string_view alternate) {
+  const NormalizedAllele allele = normalize_allele(0, std::ssize(reference), reference, alternate);
+  if (allele.kind == AlleleKind::kUnspecified || allele.reference == allele.alternate) return 0;
+  if (allele.kind == AlleleKind::kSymbolic) return kOtherVariant;
+  if (allele.kind != AlleleKind::kSequence) return kBreakendOrOverlap;
+  const std::string& left = allele.reference;
+  const std::string& right = allele.alternate;
+  if (left.size() == right.size()) return left.size() == 1 ? kSnp : kMnp;
+  const bool has_padding_base = std::min(left.size(), right.size()) == 1 &&
+                                (left.front() == right.front() || left.back() == right.back());
+  return has_padding_base ? kIndel : kOtherVariant;
 }
 
 void extend_alleles(AlleleList& alleles, std::string_view longer_reference) {
   if (longer_reference.size() <= alleles[0].size()) return;
   const std::string_view suffix = longer_reference.substr(alleles[0].size());
   for (std::string& allele : alleles) {
-    if (is_sequence(allele)) allele += suffix;
+    if (get_allele_kind(allele) == AlleleKind::kSequence) allele += suffix;
   }
 }
 
@@ -69,15 +62,6 @@ std::vector<uint32_t> merge_allele_lists(AlleleList added, AlleleList& merged) {
     indexes.push_back(index);
   }
   return indexes;
-}
-
-void trim_common_suffix(AlleleList& alleles) {
-  const auto ends_like_reference = [&](const std::string& allele) {
-    return allele.size() > 1 && allele.back() == alleles[0].back();
-  };
-  while (alleles.size() > 1 && std::ranges::all_of(alleles, ends_like_reference)) {
-    for (std::string& allele : alleles) allele.pop_back();
-  }
 }
 
 }  // namespace fidelis

@@ -27,7 +27,4 @@ uint8_t classify_alleles(const AlleleList& alleles);
 /// nothing, when neither REF is a prefix of the other.
 std::vector<uint32_t> merge_allele_lists(AlleleList added, AlleleList& merged);
 
-/// Removes the bases that end every allele, leaving at least one in each.
-void trim_common_suffix(AlleleList& alleles);
-
 }  // namespace fidelis

@@ -13,15 +13,6 @@ std::string_view read_allele(ByteReader& reader) {
   return view_as_text(read_typed_value(reader).value_or(TypedValue{}).data);
 }
 
-bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
-  ByteReader reader(sites.alleles.get_value(site_index));
-  read_allele(reader);
-  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
-    if (get_allele_kind(read_allele(reader)) != AlleleKind::kUnspecified) return true;
-  }
-  return false;
-}
-
 /// Whether the SVLEN of the symbolic `allele` counts reference bases.
 bool spans_reference(std::string_view allele) {
   return allele.starts_with("<DEL") || allele.starts_with("<DUP") || allele.starts_with("<INV") ||
@@ -62,8 +53,8 @@ void qualify_symbolic_allele(const Record& record, size_t alternate_index,
   const bool has_reference_span = spans_reference(allele.alternate);
   if (const std::optional<int64_t> length = find_sv_length(record, alternate_index)) {
     // The record's end is that of its longest allele.
-    if (has_reference_span && record.sites.allele_counts[record.site_index] > 2) {
-      allele.end = std::min(allele.end, allele.position + 1 + *length);
+    if (record.sites.allele_counts[record.site_index] > 2) {
+      allele.end = std::min(allele.end, allele.position + 1 + (has_reference_span ? *length : 0));
     }
     // A length that the span implies is the same as none.
     if (*length != allele.end - allele.position - 1) allele.qualifier = std::to_string(*length);
@@ -75,20 +66,31 @@ void qualify_symbolic_allele(const Record& record, size_t alternate_index,
 
 }  // namespace
 
+bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  read_allele(reader);
+  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
+    if (get_allele_kind(read_allele(reader)) != AlleleKind::kUnspecified) return true;
+  }
+  return false;
+}
+
 int64_t Record::get_reference_end() const {
   ByteReader reader(sites.alleles.get_value(site_index));
   return std::min(get_end(),
                   get_position() + std::max<int64_t>(1, std::ssize(read_allele(reader))));
 }
 
+bool Record::has_block_length() const {
+  const std::optional<FieldId> field_id = schema.fields.block_length;
+  return field_id &&
+         std::ranges::count(sites.get_format(site_index), *field_id, &RecordField::field_id) > 0;
+}
+
 bool Record::is_reference_block() const {
   // Without an ALT allele, a structural pair is END.
-  const bool has_length =
-      sites.structural_info.pair_counts[site_index] > 0 ||
-      (schema.fields.block_length &&
-       std::ranges::count(sites.get_format(site_index), *schema.fields.block_length,
-                          &RecordField::field_id) > 0);
-  return has_length && !has_specified_allele(sites, site_index);
+  return (sites.structural_info.pair_counts[site_index] > 0 || has_block_length()) &&
+         !has_specified_allele(sites, site_index);
 }
 
 void Record::normalize_alleles(std::vector<NormalizedAllele>& alleles) const {

@@ -10,6 +10,9 @@
 
 namespace fidelis {
 
+/// Whether the site has an ALT allele other than those of AlleleKind::kUnspecified.
+bool has_specified_allele(const SiteBlock& sites, uint32_t site_index);
+
 /// A batch's record, with its alleles and structural INFO. Where the schema has partner keys,
 /// comparing it with another batch's record needs all of INFO.
 struct Record {
@@ -22,6 +25,8 @@ struct Record {
   /// The end of the bases of REF, which END and SVLEN do not extend.
   int64_t get_reference_end() const;
 
+  /// Whether it has FORMAT/LEN.
+  bool has_block_length() const;
   /// Whether it has END or FORMAT/LEN, and only unspecified ALT alleles.
   bool is_reference_block() const;
 

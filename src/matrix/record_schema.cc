@@ -43,9 +43,9 @@ std::optional<int32_t> find_dictionary_index(const proto::Manifest& manifest, st
 
 RecordSchema make_record_schema(const proto::Manifest& manifest) {
   RecordSchema schema{.fields = {.genotype = find_field_id(manifest, kGenotypeFieldName),
-                                 .local_genotype = find_field_id(manifest, "LGT"),
                                  .block_length = find_field_id(manifest, "LEN")}};
-  if (schema.fields.local_genotype) {
+  if (!schema.fields.genotype) {
+    schema.fields.local_genotype = find_field_id(manifest, "LGT");
     schema.fields.local_alleles = find_field_id(manifest, "LA");
     schema.fields.local_alternates = find_field_id(manifest, "LAA");
   }

@@ -13,11 +13,14 @@ class Manifest;
 }
 
 inline constexpr std::string_view kGenotypeFieldName = "GT";
+/// The least DP of a reference block.
+inline constexpr std::string_view kMinDepthFieldName = "MIN_DP";
 
 /// The FORMAT fields of a batch that decide its samples' calls; absent where it defines none.
 struct CallFields {
   std::optional<FieldId> genotype;
-  /// LGT, whose indexes refer to LA, which starts with REF, or to LAA, which does not.
+  /// For a batch without GT: LGT, whose indexes refer to LA, which starts with REF, or to LAA,
+  /// which does not.
   std::optional<FieldId> local_genotype;
   std::optional<FieldId> local_alleles;
   std::optional<FieldId> local_alternates;

@@ -3,32 +3,46 @@
 #include <algorithm>
 #include <bit>
 
+#include "matrix/local_alleles.h"
+
 namespace fidelis {
 namespace {
 
-/// BCF stores allele a as (a + 1) << 1, with the phase in the lowest bit. Missing calls and both
-/// sentinels give a negative result.
-int32_t decode_allele(int32_t code) { return (code >> 1) - 1; }
-
-class SiteCounter {
+/// Finds the carriers of a site, and their zygosity.
+class SampleClassifier {
  public:
-  SiteCounter(GenotypeCounts& counts, uint32_t site_index, uint32_t first_sample_index)
+  SampleClassifier(GenotypeCounts& counts, uint32_t site_index, uint32_t first_sample_index)
       : counts_(counts),
         first_allele_(counts.allele_offsets[site_index]),
         alternate_count_(
             static_cast<int32_t>(counts.allele_offsets[site_index + 1] - first_allele_)),
         first_sample_index_(first_sample_index) {}
 
+  /// Returns the number of called samples.
+  uint32_t add_samples(const FieldCells& genotypes, uint32_t sample_count) {
+    const auto [type, ploidy] = genotypes.shape;
+    if (type == ValueType::kInt8 && ploidy == 2) {
+      add_diploid_int8_cells(genotypes.data, sample_count);
+    } else if (type == ValueType::kInt8) {
+      add_cells<int8_t>(genotypes.data, ploidy, sample_count);
+    } else if (type == ValueType::kInt16) {
+      add_cells<int16_t>(genotypes.data, ploidy, sample_count);
+    } else {
+      add_cells<int32_t>(genotypes.data, ploidy, sample_count);
+    }
+    return called_sample_count_;
+  }
+
+ private:
   template <typename Code>
-  SiteTally add_cells(const uint8_t* codes, uint32_t ploidy, uint32_t sample_count) {
+  void add_cells(const uint8_t* codes, uint32_t ploidy, uint32_t sample_count) {
     for (uint32_t sample = 0; sample < sample_count; ++sample) {
       add_cell<Code>(codes + (size_t{sample} * ploidy * sizeof(Code)), ploidy, sample);
     }
-    return tally_;
   }
 
   /// Nearly all calls are 0/0, so this tests 4 of them at once and visits only the others.
-  SiteTally add_diploid_int8_cells(const uint8_t* codes, uint32_t sample_count) {
+  void add_diploid_int8_cells(const uint8_t* codes, uint32_t sample_count) {
     constexpr uint64_t kWithoutPhases = 0xfefefefefefefefe;
     constexpr uint64_t kAllReference = 0x0202020202020202;
     uint32_t visited_count = 0;
@@ -42,26 +56,23 @@ class SiteCounter {
         add_cell<int8_t>(codes + (2 * size_t{sample + lane}), 2, sample + lane);
       }
     }
-    tally_.called_sample_count += sample - visited_count;
-    tally_.called_allele_count += 2 * (sample - visited_count);
+    called_sample_count_ += sample - visited_count;
     for (; sample < sample_count; ++sample)
       add_cell<int8_t>(codes + (2 * size_t{sample}), 2, sample);
-    return tally_;
   }
 
- private:
   template <typename Code>
   [[gnu::always_inline]] void add_cell(const uint8_t* codes, uint32_t ploidy, uint32_t sample) {
     const auto get_allele = [&](uint32_t index) {
-      return decode_allele(load_unaligned<Code>(codes + (index * sizeof(Code))));
+      const int32_t allele = decode_allele(load_unaligned<Code>(codes + (index * sizeof(Code))));
+      return allele <= alternate_count_ ? allele : -1;
     };
     uint32_t called_count = 0;
     for (uint32_t index = 0; index < ploidy; ++index) called_count += get_allele(index) >= 0;
-    tally_.called_allele_count += called_count;
-    tally_.called_sample_count += called_count != 0;
+    called_sample_count_ += called_count != 0;
     for (uint32_t index = 0; index < ploidy; ++index) {
       const int32_t allele = get_allele(index);
-      if (allele <= 0 || allele > alternate_count_) continue;
+      if (allele <= 0) continue;
       uint32_t copy_count = 0;
       bool is_first_copy = true;
       for (uint32_t other = 0; other < ploidy; ++other) {
@@ -75,8 +86,7 @@ class SiteCounter {
   void add_carrier(size_t allele_offset, uint32_t copy_count, uint32_t called_count,
                    uint32_t sample) {
     counts_.alleles[allele_offset].add_tally(
-        {.copy_count = copy_count,
-         .heterozygous_count = copy_count < called_count,
+        {.heterozygous_count = copy_count < called_count,
          .homozygous_count = copy_count == called_count && called_count > 1,
          .hemizygous_count = called_count == 1});
     if (!counts_.carriers.empty()) {
@@ -88,7 +98,7 @@ class SiteCounter {
   const uint32_t first_allele_;
   const int32_t alternate_count_;
   const uint32_t first_sample_index_;
-  SiteTally tally_;
+  uint32_t called_sample_count_ = 0;
 };
 
 }  // namespace
@@ -105,22 +115,20 @@ GenotypeCounts::GenotypeCounts(std::span<const uint16_t> allele_counts, bool lis
 }
 
 void GenotypeCounts::add_genotypes(uint32_t site_index, const CellBlock& cells,
-                                   uint32_t cell_site_index, uint32_t first_sample_index) {
-  if (cells.columns.empty()) return;
-  const auto [type, ploidy] = cells.columns[0].shapes[cell_site_index];
-  const uint8_t* codes = cells.columns[0].rows[cell_site_index];
-  SiteCounter counter(*this, site_index, first_sample_index);
-  SiteTally tally;
-  if (type == ValueType::kInt8) {
-    tally = ploidy == 2 ? counter.add_diploid_int8_cells(codes, cells.sample_count)
-                        : counter.add_cells<int8_t>(codes, ploidy, cells.sample_count);
-  } else if (type == ValueType::kInt16) {
-    tally = counter.add_cells<int16_t>(codes, ploidy, cells.sample_count);
-  } else if (type == ValueType::kInt32) {
-    tally = counter.add_cells<int32_t>(codes, ploidy, cells.sample_count);
+                                   uint32_t cell_site_index, const CallFields& fields,
+                                   uint32_t first_sample_index) {
+  ScratchArena arena;
+  const FieldCells genotypes = read_genotypes(cells, cell_site_index, fields, arena);
+  if (!genotypes.has_integers()) return;
+  const uint32_t first_allele = allele_offsets[site_index];
+  std::vector<uint32_t> copy_counts(1 + allele_offsets[site_index + 1] - first_allele);
+  add_calls(genotypes.get_cells(cells.sample_count), copy_counts);
+  for (size_t index = 0; index < copy_counts.size(); ++index) {
+    sites[site_index].called_allele_count += copy_counts[index];
+    if (index > 0) alleles[first_allele + index - 1].copy_count += copy_counts[index];
   }
-  sites[site_index].called_sample_count += tally.called_sample_count;
-  sites[site_index].called_allele_count += tally.called_allele_count;
+  sites[site_index].called_sample_count += SampleClassifier(*this, site_index, first_sample_index)
+                                               .add_samples(genotypes, cells.sample_count);
 }
 
 }  // namespace fidelis

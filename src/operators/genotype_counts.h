@@ -3,20 +3,10 @@
 #include <span>
 #include <vector>
 
-#include "codec/typed_value.h"
+#include "matrix/allele_counts.h"
+#include "matrix/record_schema.h"
 
 namespace fidelis {
-
-inline constexpr std::string_view kGenotypeFieldName = "GT";
-
-struct SiteTally {
-  /// Samples with at least one called allele.
-  uint32_t called_sample_count = 0;
-  /// AN.
-  uint32_t called_allele_count = 0;
-
-  bool operator==(const SiteTally&) const = default;
-};
 
 /// A carrier is hemizygous with one called allele, homozygous with several that are all this one,
 /// and otherwise heterozygous.
@@ -44,11 +34,10 @@ struct GenotypeCounts {
   /// `allele_counts` has one element per site, and counts REF too.
   GenotypeCounts(std::span<const uint16_t> allele_counts, bool lists_carriers);
 
-  /// Adds site `cell_site_index` of `cells`, whose only column is GT, to site `site_index`. Its
-  /// samples are numbered from `first_sample_index`. A call of an allele that the site lacks counts
-  /// for AN only.
+  /// Adds the genotypes of site `cell_site_index` of `cells` to site `site_index`. Its samples are
+  /// numbered from `first_sample_index`.
   void add_genotypes(uint32_t site_index, const CellBlock& cells, uint32_t cell_site_index,
-                     uint32_t first_sample_index);
+                     const CallFields& fields, uint32_t first_sample_index);
 
   bool operator==(const GenotypeCounts&) const = default;
 

@@ -7,6 +7,16 @@ uint32_t count_diploid_copies(const AlleleTally& tally) {
   return tally.count_carriers() + tally.homozygous_count;
 }
 
+int32_t count_extra_alleles(const SiteTally& site) {
+  return static_cast<int32_t>(site.called_allele_count - (2 * site.called_sample_count));
+}
+
+SiteTally decode_tally(CountedRectangle rectangle, uint32_t missing_count,
+                       int32_t extra_allele_count) {
+  const uint32_t called_count = rectangle.sample_count - missing_count;
+  return {called_count, (2 * called_count) + extra_allele_count};
+}
+
 Error make_mismatch_error(CountedRectangle rectangle) {
   return make_error(ErrorCode::kCorruption,
                     "a node's counts do not fit the request: site_count={} sample_count={}",
@@ -19,8 +29,7 @@ void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
                         proto::TileCounts& encoded) {
   for (const SiteTally& site : counts.sites) {
     encoded.add_missing_sample_counts(sample_count - site.called_sample_count);
-    encoded.add_extra_allele_counts(
-        static_cast<int32_t>(site.called_allele_count - (2 * site.called_sample_count)));
+    encoded.add_extra_allele_counts(count_extra_alleles(site));
   }
   for (const AlleleTally& allele : counts.alleles) {
     encoded.add_heterozygous_counts(allele.heterozygous_count);
@@ -33,6 +42,29 @@ void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
     for (const uint32_t carrier : carriers)
       encoded.add_carrier_gaps(carrier - std::exchange(previous, carrier));
   }
+}
+
+void append_derived_counts(std::span<const SiteTally> tallies, uint32_t sample_count,
+                           proto::TileCounts& encoded) {
+  for (const SiteTally& tally : tallies) {
+    encoded.add_derived_missing_sample_counts(sample_count - tally.called_sample_count);
+    encoded.add_derived_extra_allele_counts(count_extra_alleles(tally));
+  }
+}
+
+Result<std::vector<SiteTally>> read_derived_counts(const proto::TileCounts& encoded,
+                                                   CountedRectangle rectangle,
+                                                   size_t derivation_count) {
+  std::vector<SiteTally> tallies(derivation_count);
+  if (encoded.derived_missing_sample_counts_size() != std::ssize(tallies) ||
+      encoded.derived_extra_allele_counts_size() != std::ssize(tallies)) {
+    return make_mismatch_error(rectangle);
+  }
+  for (int index = 0; index < std::ssize(tallies); ++index) {
+    tallies[index] = decode_tally(rectangle, encoded.derived_missing_sample_counts(index),
+                                  encoded.derived_extra_allele_counts(index));
+  }
+  return tallies;
 }
 
 Status add_tile_counts(const proto::TileCounts& encoded, CountedRectangle rectangle,
@@ -50,10 +82,8 @@ Status add_tile_counts(const proto::TileCounts& encoded, CountedRectangle rectan
     return make_mismatch_error(rectangle);
   }
   for (int index = 0; index < site_count; ++index) {
-    SiteTally& site = counts.sites[rectangle.first_site_index + index];
-    const uint32_t called_count = rectangle.sample_count - encoded.missing_sample_counts(index);
-    site.called_sample_count += called_count;
-    site.called_allele_count += (2 * called_count) + encoded.extra_allele_counts(index);
+    counts.sites[rectangle.first_site_index + index].add_tally(decode_tally(
+        rectangle, encoded.missing_sample_counts(index), encoded.extra_allele_counts(index)));
   }
   int gap_index = 0;
   for (int index = 0; index < allele_count; ++index) {

@@ -43,7 +43,8 @@ def run_limited(store, expression, free_mebibytes):
 
 
 @pytest.mark.parametrize(
-    ("expression", "free_mebibytes"), [("client.read()", 1000), ("client.count(carriers=True)", 400)]
+    ("expression", "free_mebibytes"),
+    [("client.read()", 1000), ("client.count(carriers=True)", 400)],
 )
 def test_result_beyond_the_available_memory_is_refused(store, expression, free_mebibytes):
     output = run_limited(store, expression, free_mebibytes)

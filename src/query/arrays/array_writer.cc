@@ -1,5 +1,6 @@
 #include "query/arrays/array_writer.h"
 
+#include "formats/vcf/typed_output.h"
 #include "query/arrays/array_layout.h"
 #include "query/arrays/key_writer.h"
 #include "query/view/record_builder.h"

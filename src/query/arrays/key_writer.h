@@ -1,8 +1,8 @@
 #pragma once
 
+#include "matrix/matrix_row.h"
 #include "query/arrays/array.h"
 #include "query/arrays/array_schema.h"
-#include "query/view/merged_row.h"
 
 namespace fidelis {
 

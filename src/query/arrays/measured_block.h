@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "base/result.h"
+#include "matrix/row_block.h"
 #include "query/arrays/array_schema.h"
-#include "query/scan/row_block.h"
 
 namespace fidelis {
 
@@ -38,7 +38,8 @@ struct MeasuredBlock {
 /// Whether the output rows are one batch's rows, with its cells as they are stored. They are then
 /// converted by column: with one sample, an OutputRecord per row costs several times the decoding.
 inline bool returns_stored_rows(const ViewPlan& plan) {
-  return plan.keeps_stored_cells() && !plan.options.is_non_reference_only;
+  return plan.keeps_stored_cells() && !plan.options.is_non_reference_only &&
+         !plan.options.matrix.filter_names;
 }
 
 /// Errors: those of visit_block_records().

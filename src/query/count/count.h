@@ -12,6 +12,7 @@ struct CountOptions {
   bool lists_carriers = false;
   /// Omits the alleles that no selected sample carries.
   bool is_non_reference_only = false;
+  MatrixOptions matrix;
 };
 
 /// Receives consecutive alleles, possibly none, on the calling thread. Its error ends the count.
@@ -20,9 +21,9 @@ using AlleleConsumer = std::function<Status(std::span<const AlleleCount>)>;
 /// Counts every ALT allele in the regions and samples of `request`, on the nodes; the request's
 /// fields, columns and order are ignored. Alleles arrive in position order, and `consume` is called
 /// at least once on success. `client` must use `session`. `progress` counts sites.
-/// Errors: those of ScanClient::open_scan() and Scan::run_scan().
+/// Errors: those of open_matrix_scan() and Scan::run_scan().
 Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanRequest request,
-                                 CountOptions options, const AlleleConsumer& consume,
+                                 const CountOptions& options, const AlleleConsumer& consume,
                                  const ProgressCallback& progress = {});
 
 }  // namespace fidelis

@@ -23,7 +23,7 @@ void append_carrier(std::string_view name, std::string& text) {
 std::string format_count_header(bool lists_carriers) {
   return fmt::format(
       "#CHROM\tPOS\tREF\tALT\tAC\tAN\tAF\tN_HET\tN_HOM\tN_HEMI\tN_NONCARRIER\tN_MISSING\t"
-      "N_UNLISTED\tEND{}\n",
+      "N_UNLISTED\tEND{}\tN_DERIVED\tN_ASSUMED\n",
       lists_carriers ? "\tCARRIERS" : "");
 }
 
@@ -48,16 +48,22 @@ void append_count_row(const AlleleCount& count, bool lists_carriers, std::string
     text += std::exchange(separator, ',');
     append_carrier(carrier, text);
   }
-  text += lists_carriers && count.carriers.empty() ? "\t.\n" : "\n";
+  if (lists_carriers && count.carriers.empty()) text += "\t.";
+  row.clear();
+  fmt::format_to(output, FMT_COMPILE("\t{}\t{}\n"), count.absent_samples.derived_count,
+                 count.absent_samples.assumed_count);
+  text.append(row.data(), row.size());
 }
 
 std::string format_count_stats_json(const CountStats& stats) {
   const nlohmann::ordered_json object = {
       {"allele_count", stats.allele_count},
-      {"total_bytes", stats.site_bytes + stats.count_bytes + stats.fallback_bytes},
+      {"total_bytes",
+       stats.site_bytes + stats.count_bytes + stats.fallback_bytes + stats.boundary_bytes},
       {"site_bytes", stats.site_bytes},
       {"count_bytes", stats.count_bytes},
       {"fallback_bytes", stats.fallback_bytes},
+      {"boundary_bytes", stats.boundary_bytes},
       {"tile_request_count", stats.tile_request_count},
       {"fallback_tile_count", stats.fallback_tile_count},
       {"has_withdrawn_samples", stats.has_withdrawn_samples}};

@@ -4,6 +4,8 @@
 
 #include "base/compression.h"
 #include "model/stripe_record.h"
+#include "operators/count_request.h"
+#include "operators/derivation_counter.h"
 
 namespace fidelis {
 namespace {
@@ -15,40 +17,6 @@ constexpr Duration kSilenceCheckInterval = 100ms;
 constexpr size_t kMaxDecompressedBytes = size_t{1} << 30;
 /// The sample-major chunk is cheaper when at most 1 in this many of the tile's samples is selected.
 constexpr uint32_t kSampleMajorSelectivity = 16;
-
-/// Splits the batch's sites in `blocks` into segments, and appends their allele counts.
-std::vector<SiteSegment> list_segments(const ScanSnapshot& snapshot,
-                                       std::span<const RowBlock> blocks, size_t batch_index,
-                                       std::vector<uint16_t>& allele_counts) {
-  std::vector<SiteSegment> segments;
-  for (const RowBlock& block : blocks) {
-    const BatchRows& rows = block.batches[batch_index];
-    uint32_t block_site = 0;
-    for (const SiteRun& run : rows.site_runs) {
-      PositionRange* range = nullptr;
-      for (uint32_t site = run.first_site_index; site < run.first_site_index + run.site_count;
-           ++site, ++block_site) {
-        if (segments.empty() || segments.back().site_group_index != run.site_group_index ||
-            segments.back().site_indexes.back() >= site ||
-            segments.back().site_indexes.size() == kMaxCountedSiteCount) {
-          segments.push_back({.site_group_index = run.site_group_index,
-                              .first_output_index = static_cast<uint32_t>(allele_counts.size())});
-          range = nullptr;
-        }
-        const int64_t position = rows.sites->positions[block_site];
-        if (range == nullptr) {
-          range =
-              &segments.back().regions[snapshot.contigs[block.contig_index].name()].emplace_back(
-                  PositionRange{.start = position});
-        }
-        range->end = position + 1;
-        segments.back().site_indexes.push_back(site);
-        allele_counts.push_back(rows.sites->allele_counts[block_site]);
-      }
-    }
-  }
-  return segments;
-}
 
 proto::CountTileRequest make_site_request(std::span<const uint32_t> site_indexes) {
   proto::CountTileRequest request;
@@ -65,7 +33,7 @@ proto::CountTileRequest make_site_request(std::span<const uint32_t> site_indexes
 
 struct NodeCounter::TileCall {
   size_t batch_index = 0;
-  const SiteSegment* segment = nullptr;
+  const CountTask* task = nullptr;
   const proto::LocatedSlot* slot = nullptr;
   CountedRectangle rectangle;
   proto::CountTileRequest request;
@@ -88,31 +56,38 @@ NodeCounter::NodeCounter(RpcClient& rpc_client, ScanClient& scan_client, const S
   }
   for (const ScanBatch& batch : snapshot.batches) {
     BatchTiles& tiles = batches_.emplace_back();
-    const auto& keys = batch.manifest->format_keys();
-    const auto key = std::ranges::find(keys, kGenotypeFieldName, &proto::KeyDefinition::name);
-    if (key != keys.end()) tiles.genotype_field_id = key - keys.begin();
+    tiles.fields = make_record_schema(*batch.manifest).fields;
+    tiles.field_ids = tiles.fields.list_field_ids();
+    tiles.is_position_major = std::ranges::all_of(tiles.field_ids, [&](FieldId field_id) {
+      return batch.manifest->format_keys(field_id).is_position_major();
+    });
     for (const proto::LocatedSlot& located : batch.slots) {
       const proto::Slot& slot = located.slot();
-      if (slot.kind() == proto::SLOT_KIND_SITE)
-        tiles.site_slots[slot.site_group_index()] = &located;
       if (slot.kind() != proto::SLOT_KIND_TILE) continue;
       tiles.slots[{slot.site_group_index(), slot.sample_group_index()}] = &located;
     }
   }
 }
 
-Result<std::vector<GenotypeCounts>> NodeCounter::count_blocks(std::span<const RowBlock> blocks) {
-  std::vector<GenotypeCounts> counts;
-  std::vector<std::vector<SiteSegment>> segments(batches_.size());
+Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
+  std::vector<BatchCounts> counts;
+  std::vector<CountTasks> tasks(queries.size());
   std::vector<TileCall> calls;
-  for (size_t batch_index = 0; batch_index < batches_.size(); ++batch_index) {
-    std::vector<uint16_t> allele_counts;
-    segments[batch_index] = list_segments(snapshot_, blocks, batch_index, allele_counts);
-    counts.emplace_back(allele_counts, lists_carriers_);
-    if (!batches_[batch_index].genotype_field_id) continue;
-    for (const SiteSegment& segment : segments[batch_index]) {
-      FIDELIS_TRY(add_tile_calls(batch_index, segment, calls));
+  for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
+    const BatchQuery& query = queries[batch_index];
+    std::vector<uint16_t> allele_counts(query.sites.size());
+    std::ranges::transform(query.sites, allele_counts.begin(), &CountedSite::allele_count);
+    counts.push_back({GenotypeCounts(allele_counts, lists_carriers_),
+                      std::vector<SiteTally>(query.derivations.size())});
+    if (!batches_[batch_index].fields.has_genotypes()) continue;
+    tasks[batch_index] = divide_query(query, snapshot_.contigs);
+    for (const CountTask& task : tasks[batch_index].tile_tasks) {
+      FIDELIS_TRY(add_tile_calls(batch_index, task, calls));
     }
+  }
+  for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
+    FIDELIS_TRY(
+        count_spanning_task(batch_index, tasks[batch_index].spanning_task, counts[batch_index]));
   }
   for (TileCall& call : calls) FIDELIS_TRY(finish_call(call, counts[call.batch_index]));
   return counts;
@@ -123,13 +98,15 @@ CountStats NodeCounter::get_stats() const {
   return stats_;
 }
 
-Status NodeCounter::add_tile_calls(size_t batch_index, const SiteSegment& segment,
+Status NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
                                    std::vector<TileCall>& calls) {
   const ScanBatch& batch = snapshot_.batches[batch_index];
   const BatchTiles& tiles = batches_[batch_index];
   const auto& group_starts = batch.manifest->sample_group_starts();
+  const SiteSegment& segment = task.segments[0];
   proto::CountTileRequest request = make_site_request(segment.site_indexes);
-  request.set_genotype_field_id(*tiles.genotype_field_id);
+  encode_call_fields(tiles.fields, request);
+  const auto reference_calls = encode_derivations(task.derivations, request);
   request.set_lists_carriers(lists_carriers_);
   for (auto first = batch.sample_indexes.begin(); first != batch.sample_indexes.end();) {
     const auto group_end = std::ranges::upper_bound(group_starts, *first);
@@ -147,16 +124,15 @@ Status NodeCounter::add_tile_calls(size_t batch_index, const SiteSegment& segmen
     const bool prefers_primary = sample_count * kSampleMajorSelectivity <= *group_end - group_start;
     TileCall& call = calls.emplace_back(TileCall{
         .batch_index = batch_index,
-        .segment = &segment,
+        .task = &task,
         .slot = slot->second,
         .rectangle = {segment.first_output_index,
                       static_cast<uint32_t>(segment.site_indexes.size()),
                       static_cast<uint32_t>(first - batch.sample_indexes.begin()), sample_count},
         .request = request,
         .remaining_chunks = {prefers_primary, !prefers_primary}});
-    if (!batch.manifest->format_keys(*tiles.genotype_field_id).is_position_major()) {
-      call.remaining_chunks = {false};
-    }
+    if (!tiles.is_position_major) call.remaining_chunks = {false};
+    encode_ploidies(reference_calls, call.rectangle.first_sample_index, sample_count, call.request);
     if (sample_count != *group_end - group_start) {
       for (; first != end; ++first) call.request.add_sample_indexes(*first - group_start);
     }
@@ -198,7 +174,7 @@ Result<proto::CountTileResponse> NodeCounter::wait_for_response(TileCall& call) 
   return make_error(ErrorCode::kUnavailable, "node is silent: node_id={}", call.node_id);
 }
 
-Status NodeCounter::finish_call(TileCall& call, GenotypeCounts& counts) {
+Status NodeCounter::finish_call(TileCall& call, BatchCounts& counts) {
   for (; call.reply.valid(); start_next_attempt(call)) {
     const Result<proto::CountTileResponse> response = wait_for_response(call);
     std::unique_lock lock(mutex_);
@@ -212,24 +188,30 @@ Status NodeCounter::finish_call(TileCall& call, GenotypeCounts& counts) {
         decompress_zstd(view_as_bytes(response->compressed_counts()), kMaxDecompressedBytes));
     proto::TileCounts encoded;
     if (!encoded.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()))) continue;
-    return add_tile_counts(encoded, call.rectangle, counts);
+    FIDELIS_TRY(add_tile_counts(encoded, call.rectangle, counts.sites));
+    call.task->add_tallies(
+        FIDELIS_TRY(read_derived_counts(encoded, call.rectangle, call.task->derivations.size())),
+        counts);
+    return {};
   }
-  return count_by_scan(call, counts);
+  return count_by_scan(
+      {call.batch_index, call.rectangle.first_sample_index, call.rectangle.sample_count},
+      *call.task, /*is_tile_task=*/true, counts);
 }
 
-Result<std::unique_ptr<Scan>> NodeCounter::open_tile_scan(const TileCall& call) {
+Result<std::unique_ptr<Scan>> NodeCounter::open_segment_scan(const SampleRange& samples,
+                                                             const SiteSegment& segment) {
   // A new plan would omit withdrawn samples, and so shift the indexes of the carriers.
-  const ScanBatch& batch = snapshot_.batches[call.batch_index];
-  const BatchTiles& tiles = batches_[call.batch_index];
-  const uint32_t site_group_index = call.segment->site_group_index;
-  const auto samples = std::span(batch.sample_indexes)
-                           .subspan(call.rectangle.first_sample_index, call.rectangle.sample_count);
+  const ScanBatch& batch = snapshot_.batches[samples.batch_index];
+  const auto first_sample = batch.sample_indexes.begin() + samples.first_sample_index;
   ScanBatch tile_batch{.manifest = batch.manifest,
-                       .sample_indexes = {samples.begin(), samples.end()},
-                       .field_ids = {*tiles.genotype_field_id},
-                       .slots = {*tiles.site_slots.at(site_group_index), *call.slot},
-                       .only_site_group_index = site_group_index};
-  ScanRequest request = make_segment_request(*call.segment);
+                       .sample_indexes = {first_sample, first_sample + samples.sample_count},
+                       .field_ids = batches_[samples.batch_index].field_ids,
+                       .only_site_group_index = segment.site_group_index};
+  std::ranges::copy_if(batch.slots, std::back_inserter(tile_batch.slots), [&](const auto& located) {
+    return located.slot().site_group_index() == segment.site_group_index;
+  });
+  ScanRequest request = make_segment_request(segment);
   // A pinned scan only tests whether its request has a name.
   if (request_.names_samples()) request.sample_names = {request_.sample_names.front()};
   return scan_client_.open_pinned_scan(std::move(request), {.revision = snapshot_.revision,
@@ -238,18 +220,50 @@ Result<std::unique_ptr<Scan>> NodeCounter::open_tile_scan(const TileCall& call) 
                                                             .nodes = snapshot_.nodes});
 }
 
-Status NodeCounter::count_by_scan(const TileCall& call, GenotypeCounts& counts) {
-  const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_tile_scan(call));
-  const Status status =
-      add_scanned_genotypes(*scan, *call.segment, call.rectangle.first_sample_index, counts);
-  // The tile's samples count as missing at the sites that the scan did not reach.
-  const bool skips_tile =
-      scan->get_stats().has_withdrawn_batch && request_.tolerates_batch_withdrawal(batches_.size());
-  if (!skips_tile) FIDELIS_TRY(status);
-  const std::lock_guard lock(mutex_);
-  ++stats_.fallback_tile_count;
-  stats_.fallback_bytes += scan->get_stats().bytes_read.get_total();
-  stats_.has_withdrawn_samples |= skips_tile || scan->get_stats().has_withdrawn_samples;
+Status NodeCounter::count_by_scan(const SampleRange& samples, const CountTask& task,
+                                  bool is_tile_task, BatchCounts& counts) {
+  const CallFields& fields = batches_[samples.batch_index].fields;
+  DerivationCounter derivation_counter(task.derivations, fields);
+  for (const SiteSegment& segment : task.segments) {
+    const auto add_site = [&](uint32_t index, const CellBlock& cells, uint32_t cell_site_index) {
+      derivation_counter.add_site(
+          make_site_key(segment.site_group_index, segment.site_indexes[index]), cells,
+          cell_site_index);
+      if (!is_tile_task) return;
+      counts.sites.add_genotypes(segment.first_output_index + index, cells, cell_site_index, fields,
+                                 samples.first_sample_index);
+    };
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(open_segment_scan(samples, segment));
+    const Status status = visit_segment_sites(*scan, segment, add_site);
+    // The samples count as missing at the sites that the scan did not reach.
+    const bool skips_sites = scan->get_stats().has_withdrawn_batch &&
+                             request_.tolerates_batch_withdrawal(batches_.size());
+    if (!skips_sites) FIDELIS_TRY(status);
+    const std::lock_guard lock(mutex_);
+    if (is_tile_task) ++stats_.fallback_tile_count;
+    (is_tile_task ? stats_.fallback_bytes : stats_.boundary_bytes) +=
+        scan->get_stats().bytes_read.get_total();
+    stats_.has_withdrawn_samples |= skips_sites || scan->get_stats().has_withdrawn_samples;
+  }
+  std::vector<SiteTally> tallies(task.derivations.size());
+  derivation_counter.add_tallies(samples.first_sample_index, samples.sample_count, tallies);
+  task.add_tallies(tallies, counts);
+  return {};
+}
+
+Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
+                                        BatchCounts& counts) {
+  uint64_t site_count = 0;
+  for (const SiteSegment& segment : task.segments) site_count += segment.site_indexes.size();
+  if (site_count == 0) return {};
+  const auto step =
+      static_cast<uint32_t>(std::max<uint64_t>(1, kMaxEvidenceCellCount / site_count));
+  const auto sample_count =
+      static_cast<uint32_t>(snapshot_.batches[batch_index].sample_indexes.size());
+  for (uint32_t first = 0; first < sample_count; first += step) {
+    FIDELIS_TRY(count_by_scan({batch_index, first, std::min(step, sample_count - first)}, task,
+                              /*is_tile_task=*/false, counts));
+  }
   return {};
 }
 

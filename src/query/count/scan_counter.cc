@@ -6,8 +6,8 @@ namespace fidelis {
 namespace {
 
 /// Returns how many sites of `rows` are in `segment`.
-size_t add_batch_rows(const BatchRows& rows, const SiteSegment& segment,
-                      uint32_t first_sample_index, GenotypeCounts& counts) {
+size_t visit_batch_rows(const BatchRows& rows, const SiteSegment& segment,
+                        const SegmentSiteVisitor& visit_site) {
   const std::vector<uint32_t>& site_indexes = segment.site_indexes;
   size_t counted_site_count = 0;
   uint32_t first_cell_site = 0;
@@ -16,8 +16,8 @@ size_t add_batch_rows(const BatchRows& rows, const SiteSegment& segment,
          run.site_group_index == segment.site_group_index && site != site_indexes.end() &&
          *site < run.first_site_index + run.site_count;
          ++site, ++counted_site_count) {
-      counts.add_genotypes(segment.first_output_index + (site - site_indexes.begin()), rows.cells,
-                           first_cell_site + *site - run.first_site_index, first_sample_index);
+      visit_site(site - site_indexes.begin(), rows.cells,
+                 first_cell_site + *site - run.first_site_index);
     }
     first_cell_site += run.site_count;
   }
@@ -34,11 +34,11 @@ ScanRequest make_segment_request(const SiteSegment& segment) {
           .memory_limit_bytes = size_t{128} << 20};
 }
 
-Status add_scanned_genotypes(Scan& scan, const SiteSegment& segment, uint32_t first_sample_index,
-                             GenotypeCounts& counts) {
+Status visit_segment_sites(Scan& scan, const SiteSegment& segment,
+                           const SegmentSiteVisitor& visit_site) {
   size_t counted_site_count = 0;
   FIDELIS_TRY(scan.consume_blocks([&](const RowBlock& block) -> Status {
-    counted_site_count += add_batch_rows(block.batches[0], segment, first_sample_index, counts);
+    counted_site_count += visit_batch_rows(block.batches[0], segment, visit_site);
     return {};
   }));
   if (counted_site_count != segment.site_indexes.size()) {
@@ -63,7 +63,11 @@ Status count_segment_by_scan(ScanClient& client, const ScanCountRequest& request
     return make_error(ErrorCode::kFailedPrecondition, "batch \"{}\" has been withdrawn",
                       request.batch_name);
   }
-  return add_scanned_genotypes(*scan, segment, 0, counts);
+  const CallFields fields = make_record_schema(*batches[0].manifest).fields;
+  return visit_segment_sites(
+      *scan, segment, [&](uint32_t index, const CellBlock& cells, uint32_t cell_site_index) {
+        counts.add_genotypes(segment.first_output_index + index, cells, cell_site_index, fields, 0);
+      });
 }
 
 }  // namespace fidelis

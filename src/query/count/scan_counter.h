@@ -24,10 +24,14 @@ struct ScanCountRequest {
 /// Returns the request for a scan of the GT of `segment`, in all batches and samples.
 ScanRequest make_segment_request(const SiteSegment& segment);
 
-/// Runs `scan`, which has one batch and comes from make_segment_request(), and adds its genotypes
-/// to `counts`. As carriers, its samples are numbered from `first_sample_index`.
-Status add_scanned_genotypes(Scan& scan, const SiteSegment& segment, uint32_t first_sample_index,
-                             GenotypeCounts& counts);
+/// Receives an index into SiteSegment::site_indexes, and that site as one of a CellBlock.
+using SegmentSiteVisitor = std::function<void(uint32_t segment_site_index, const CellBlock& cells,
+                                              uint32_t cell_site_index)>;
+
+/// Runs `scan`, which has one batch and comes from make_segment_request(), and visits each site of
+/// `segment` on the calling thread, in any order.
+Status visit_segment_sites(Scan& scan, const SiteSegment& segment,
+                           const SegmentSiteVisitor& visit_site);
 
 /// Adds GT of `segment` to `counts`, for the samples that are not withdrawn, with all of a scan's
 /// tolerance of failures. The batch must define GT.

@@ -12,6 +12,12 @@ const ScanSnapshot& Scan::get_snapshot() const { return execution_->get_snapshot
 
 const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
 
+void Scan::include_context() { execution_->include_context(); }
+
+void Scan::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
+  execution_->add_preceding_reads(stats, start_time);
+}
+
 void Scan::cancel_scan() {
   execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
 }

@@ -5,9 +5,10 @@
 
 #include "base/progress.h"
 #include "base/result.h"
+#include "base/time.h"
 #include "executor/scan_snapshot.h"
 #include "executor/scan_stats.h"
-#include "query/scan/row_block.h"
+#include "matrix/row_block.h"
 
 namespace fidelis {
 
@@ -24,6 +25,12 @@ class Scan {
   ~Scan();
 
   const ScanSnapshot& get_snapshot() const;
+
+  /// Makes each block include its context (see RowBlock). Call it before run_scan().
+  void include_context();
+  /// Counts the reads of `stats`, which prepared this scan from `start_time` on, as its own. Call
+  /// it before run_scan().
+  void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
 
   /// Calls `process` for each block on a worker thread, concurrently, straight after decoding; it
   /// may move from the block. Calls `consume` with each result on the calling thread, in row order

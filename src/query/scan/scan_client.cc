@@ -126,8 +126,6 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
 
 Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
                                           ScanSnapshot snapshot, TimePoint start_time) {
-  request.site_columns |= kSiteCore;
-  if (snapshot.batches.size() > 1) request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
   return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
       resources, std::move(request), std::move(snapshot), start_time)));
 }

@@ -1,5 +1,6 @@
 #include "query/scan/scan_execution.h"
 
+#include <algorithm>
 #include <deque>
 #include <future>
 #include <numeric>
@@ -9,13 +10,46 @@
 #include "query/scan/pipeline/block_builder.h"
 
 namespace fidelis {
+namespace {
+
+/// Counts the rows, sites and cells of `block` that are not context.
+BlockResult measure_block(const RowBlock& block, bool has_context) {
+  BlockResult result{.row_count = block.row_count};
+  for (const BatchRows& batch : block.batches) {
+    const std::vector<int64_t>& positions = batch.sites->positions;
+    const uint64_t site_count = std::ranges::lower_bound(positions, block.end_position) -
+                                std::ranges::lower_bound(positions, block.start_position);
+    result.site_count += site_count;
+    result.cell_count += site_count * batch.cells.sample_count;
+  }
+  for (uint32_t row_index = 0; has_context && row_index < block.row_count; ++row_index) {
+    const BatchRows& batch = *std::ranges::find_if(block.batches, [&](const BatchRows& rows) {
+      return rows.site_indexes[row_index] != kNoSite;
+    });
+    if (!block.owns_position(batch.sites->positions[batch.site_indexes[row_index]]))
+      --result.row_count;
+  }
+  return result;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResources& resources,
                                                                        ScanRequest request,
                                                                        ScanSnapshot snapshot,
                                                                        TimePoint start_time) {
+  std::vector<RecordSchema> schemas;
+  request.site_columns |= kSiteCore;
+  for (const ScanBatch& batch : snapshot.batches) {
+    const RecordSchema& schema = schemas.emplace_back(make_record_schema(*batch.manifest));
+    if (snapshot.batches.size() == 1) continue;
+    // The columns of the row key.
+    request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+    if (!schema.partner_key_indexes.empty()) request.site_columns |= kSiteInfo;
+  }
   std::unique_ptr<ScanExecution> scan(
       new ScanExecution(resources, std::move(request), std::move(snapshot), start_time));
+  scan->schemas_ = std::move(schemas);
   ContigIndexes contig_indexes;
   for (uint32_t i = 0; i < scan->snapshot_.contigs.size(); ++i) {
     contig_indexes.emplace(scan->snapshot_.contigs[i].name(), i);
@@ -43,6 +77,14 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
       start_time_(start_time),
       results_(request_.is_ordered),
       segment_sizes_(snapshot_.batches.size()) {}
+
+void ScanExecution::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
+  start_time_ = start_time;
+  stats_ = stats;
+  stats_.row_count = stats_.cell_count = stats_.useful_bytes = 0;
+  stats_.first_block_seconds = 0;
+  stats_.plan_seconds = get_elapsed_seconds(start_time);
+}
 
 void ScanExecution::stop_scan(const Error& error) {
   results_.fail_scan(error);
@@ -102,13 +144,16 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
     } else {
-      auto slices = window_.can_add_block()
-                        ? cut_block(queues, window_.get_target_block_size(thread_count))
-                        : std::nullopt;
+      auto slices =
+          window_.can_add_block()
+              ? cut_block(queues, window_.get_target_block_size(thread_count), includes_context_)
+              : std::nullopt;
       const bool has_block = slices.has_value();
       if (has_block) submit_block(std::move(*slices), process);
       // Also between blocks, because each response makes room for another request.
-      fetch.run_events(/*waits_for_event=*/!has_block);
+      // A stream may already have the rows that the cut has just asked for.
+      const bool has_new_demand = std::ranges::count_if(queues, &RowQueue::take_new_demand) > 0;
+      fetch.run_events(/*waits_for_event=*/!has_block && !has_new_demand);
     }
   }
 }
@@ -130,6 +175,7 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   for (size_t i = 0; i < slices.batches.size(); ++i) {
     uint64_t merged_bytes = 0;
     for (const RowSlice& slice : slices.batches[i]) {
+      if (slice.is_context) continue;
       size_bytes += slice.sites.get_size_bytes(limits_.batches[i].row_model);
       merged_bytes += slice.sites.get_size_bytes(limits_.row_model);
       if (slice.first_segment_site == 0) {
@@ -162,14 +208,10 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
   const TimePoint decode_start = Clock::now();
   ThreadPool& thread_pool = *resources_.options.thread_pool;
   RowBlock block = FIDELIS_TRY(
-      build_row_block(snapshot_, std::exchange(slices, {}), thread_pool,
+      build_row_block(snapshot_, schemas_, std::exchange(slices, {}), thread_pool,
                       thread_pool.get_max_thread_count() / window_.get_running_count()));
   block.sequence_number = sequence_number;
-  BlockResult result{.row_count = block.row_count};
-  for (const BatchRows& batch : block.batches) {
-    result.site_count += batch.cells.site_count;
-    result.cell_count += uint64_t{batch.cells.site_count} * batch.cells.sample_count;
-  }
+  BlockResult result = measure_block(block, includes_context_);
   const TimePoint process_start = Clock::now();
   result.decode_seconds = convert_to_seconds(process_start - decode_start);
   result.consume = FIDELIS_TRY(process(block));

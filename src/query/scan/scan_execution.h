@@ -6,6 +6,7 @@
 
 #include "executor/event_loop.h"
 #include "executor/scan_resources.h"
+#include "matrix/record_schema.h"
 #include "query/scan/pipeline/block_window.h"
 #include "query/scan/pipeline/result_queue.h"
 #include "query/scan/pipeline/row_queue.h"
@@ -29,6 +30,8 @@ class ScanExecution {
 
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
   const ScanStats& get_stats() const { return stats_; }
+  void include_context() { includes_context_ = true; }
+  void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
   Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);
   /// Thread-safe.
   void stop_scan(const Error& error);
@@ -50,11 +53,14 @@ class ScanExecution {
   ScanResources& resources_;
   const ScanRequest request_;
   const ScanSnapshot snapshot_;
-  const TimePoint start_time_;
+  TimePoint start_time_;
+  /// By batch.
+  std::vector<RecordSchema> schemas_;
   std::vector<BatchPlan> plans_;
   ScanLimits limits_;
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
   ResultQueue results_;
+  bool includes_context_ = false;
   bool has_run_ = false;
   std::atomic<uint64_t> estimated_site_count_ = 0;
   /// The control thread writes the figures of the reads, and the calling thread the others.

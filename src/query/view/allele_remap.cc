@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "base/text.h"
 #include "formats/vcf/output_record.h"
+#include "matrix/genotype_code.h"
 #include "query/view/cell_conversion.h"
 
 namespace fidelis {
 namespace {
 
-/// Moves value i of a vector to index targets[i] of one with `value_count` values.
+/// Moves value i of a vector to index targets[i] of one with `value_count` values, or drops it.
 struct VectorMap {
   std::vector<uint32_t> targets;
   uint32_t value_count = 0;
@@ -19,6 +19,7 @@ struct VectorMap {
 
 uint32_t get_genotype_index(uint32_t first_allele, uint32_t second_allele) {
   const auto [low, high] = std::minmax(first_allele, second_allele);
+  if (high == kDroppedAllele) return kDroppedAllele;
   return (high * (high + 1) / 2) + low;
 }
 
@@ -30,7 +31,7 @@ std::vector<VectorMap> make_vector_maps(AlleleDependence dependence, AlleleMap m
   if (dependence == AlleleDependence::kPerAlternate) {
     other.value_count = std::max<uint32_t>(map.allele_count, 2) - 1;
     for (const uint32_t index : map.indexes.subspan(1)) {
-      other.targets.push_back(std::max<uint32_t>(index, 1) - 1);
+      other.targets.push_back(index == kDroppedAllele ? index : std::max<uint32_t>(index, 1) - 1);
     }
     return {other};
   }
@@ -47,8 +48,7 @@ Result<const VectorMap*> find_vector_map(const std::vector<VectorMap>& maps, siz
   for (const VectorMap& map : maps) {
     if (map.targets.size() == value_count) return &map;
   }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "cannot merge the alleles of a cell with value_count={}, expected {}",
+  return make_error(ErrorCode::kFailedPrecondition, "a cell has value_count={}, expected {}",
                     value_count, maps[0].targets.size());
 }
 
@@ -83,6 +83,7 @@ Result<FieldCells> remap_numbers(const FieldCells& cells, uint32_t sample_count,
     if (const size_t count = count_values(cell); count > 0) {
       const VectorMap& map = *FIDELIS_TRY(find_vector_map(maps, count));
       for (size_t index = 0; index < count; ++index) {
+        if (map.targets[index] == kDroppedAllele) continue;
         std::memcpy(values + (map.targets[index] * value_size), &cell.data[index * value_size],
                     value_size);
       }
@@ -94,34 +95,27 @@ Result<FieldCells> remap_numbers(const FieldCells& cells, uint32_t sample_count,
   return FieldCells{shape, output};
 }
 
-Result<std::string> remap_string(std::string_view text, const std::vector<VectorMap>& maps) {
-  text = text.substr(0, text.find('\0'));
-  if (text.empty() || text == ".") return ".";
-  const std::vector<std::string_view> values = split_text(text, ',');
+Result<ValueList> remap_list(const ValueList& values, const std::vector<VectorMap>& maps) {
+  if (values.empty()) return values;
   const VectorMap& map = *FIDELIS_TRY(find_vector_map(maps, values.size()));
-  std::vector<std::string_view> remapped(map.value_count, ".");
-  for (size_t index = 0; index < values.size(); ++index)
-    remapped[map.targets[index]] = values[index];
-  return fmt::to_string(fmt::join(remapped, ","));
+  ValueList remapped(map.value_count);
+  for (size_t index = 0; index < values.size(); ++index) {
+    if (map.targets[index] != kDroppedAllele) remapped[map.targets[index]] = values[index];
+  }
+  return remapped;
 }
 
 Result<FieldCells> remap_strings(const FieldCells& cells, uint32_t sample_count,
                                  const std::vector<VectorMap>& maps, ScratchArena& arena) {
-  // Each added value takes two characters.
-  const FieldShape shape{ValueType::kChar, cells.shape.value_count + (2 * maps[0].value_count)};
-  uint8_t* const output = arena.allocate_bytes(sample_count * shape.get_cell_size());
-  fill_vector_ends(shape.type, size_t{sample_count} * shape.value_count, output);
+  std::vector<ValueList> lists(sample_count);
   for (size_t sample = 0; sample < sample_count; ++sample) {
-    const std::string text =
-        FIDELIS_TRY(remap_string(view_as_text(cells.get_cell(sample).data), maps));
-    std::ranges::copy(text, output + (sample * shape.value_count));
+    lists[sample] = FIDELIS_TRY(remap_list(read_value_list(cells.get_cell(sample)), maps));
   }
-  return FieldCells{shape, output};
+  return write_value_lists(lists, ValueType::kChar, arena);
 }
 
-/// Rewrites GT codes, whose lowest bit is the phase and which count from 1, or plain indexes.
-FieldCells remap_allele_indexes(const FieldCells& cells, uint32_t sample_count, bool is_genotype,
-                                AlleleMap map, ScratchArena& arena) {
+FieldCells remap_genotypes(const FieldCells& cells, uint32_t sample_count, AlleleMap map,
+                           ScratchArena& arena) {
   constexpr uint32_t kMaxInt8AlleleCount = 63;
   const FieldShape shape{
       map.allele_count > kMaxInt8AlleleCount ? ValueType::kInt32 : cells.shape.type,
@@ -132,10 +126,13 @@ FieldCells remap_allele_indexes(const FieldCells& cells, uint32_t sample_count, 
   const TypedValue values{shape, {output, sample_count * shape.get_cell_size()}};
   for (size_t index = 0; index < size_t{sample_count} * shape.value_count; ++index) {
     const int32_t value = values.get_integer(index);
-    const auto allele = static_cast<uint32_t>(is_genotype ? (value >> 1) - 1 : value);
-    if (allele >= map.indexes.size() || allele == map.indexes[allele]) continue;
-    const uint32_t remapped =
-        is_genotype ? (2 * (map.indexes[allele] + 1)) | (value & 1) : map.indexes[allele];
+    const int32_t allele = decode_allele(value);
+    if (allele <= 0) continue;
+    // A call of an allele that the record lacks must not become one of the row's.
+    const int32_t new_allele = allele < std::ssize(map.indexes)
+                                   ? static_cast<int32_t>(map_called_allele(map.indexes[allele]))
+                                   : -1;
+    const int32_t remapped = encode_allele(new_allele, (value & 1) != 0);
     std::memcpy(output + (index * value_size), &remapped, value_size);
   }
   return {shape, output};
@@ -143,15 +140,20 @@ FieldCells remap_allele_indexes(const FieldCells& cells, uint32_t sample_count, 
 
 }  // namespace
 
+Result<ValueList> remap_value_list(const ValueList& values, AlleleDependence dependence,
+                                   AlleleMap map) {
+  return remap_list(values, make_vector_maps(dependence, map));
+}
+
 Result<FieldCells> remap_cells(const FieldCells& cells, uint32_t sample_count,
                                AlleleDependence dependence, AlleleMap map, ScratchArena& arena) {
-  const bool is_genotype = dependence == AlleleDependence::kGenotype;
-  if (is_genotype || dependence == AlleleDependence::kAlleleIndexes) {
-    if (!cells.get_cell(0).is_integer()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "cannot merge the alleles of a field that is not of Type=Integer");
-    }
-    return remap_allele_indexes(cells, sample_count, is_genotype, map, arena);
+  if (dependence == AlleleDependence::kFixedLength) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "its values depend on the alleles, but its Number is not A, R or G");
+  }
+  if (dependence == AlleleDependence::kGenotype) {
+    if (cells.has_integers()) return remap_genotypes(cells, sample_count, map, arena);
+    return make_error(ErrorCode::kFailedPrecondition, "it is not stored as integers");
   }
   const std::vector<VectorMap> maps = make_vector_maps(dependence, map);
   return cells.shape.type == ValueType::kChar ? remap_strings(cells, sample_count, maps, arena)

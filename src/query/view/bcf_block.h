@@ -2,7 +2,7 @@
 
 #include "base/result.h"
 #include "formats/vcf/output_buffer.h"
-#include "query/scan/row_block.h"
+#include "matrix/row_block.h"
 #include "query/view/view_plan.h"
 
 namespace fidelis {

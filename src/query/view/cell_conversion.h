@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "query/view/merged_row.h"
+#include "matrix/matrix_row.h"
 
 /// Copies of BCF cells between shapes and sample orders. No output overlaps its input.
 namespace fidelis {

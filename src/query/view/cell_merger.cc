@@ -4,10 +4,12 @@
 
 #include "query/view/allele_remap.h"
 #include "query/view/cell_conversion.h"
+#include "query/view/local_allele_remap.h"
 
 namespace fidelis {
 
-Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
+Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField> derived_fields,
+                               OutputRecord& record) {
   arena_.release_bytes();
   if (record.segment_sample_counts.size() != plan_.batches.size()) {
     record.segment_sample_counts.clear();
@@ -18,20 +20,23 @@ Status CellMerger::merge_cells(const MergedRow& row, OutputRecord& record) {
   record.segments.clear();
   source_fields_.clear();
   for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
+  for (const BatchField& field : derived_fields) {
+    if (field.cells.shape.value_count > 0) source_fields_.push_back(field);
+  }
   FIDELIS_TRY(choose_shapes(record));
   convert_segments(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
   return {};
 }
 
-Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource& source) {
+Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource& source) {
   const BatchMapping& batch = plan_.batches[source.batch_index];
   const FieldColumn* const columns = block_.batches[source.batch_index].cells.columns.data();
   for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
     const FieldMapping& mapping = batch.fields[field.field_id];
     if (mapping.column_index == kNoColumn) continue;
     // Filled in place: a copy of a struct that was just written member by member stalls.
-    SourceField& entry = source_fields_.emplace_back();
+    BatchField& entry = source_fields_.emplace_back();
     entry.batch_index = source.batch_index;
     entry.key_index = mapping.key_index;
     entry.cells.shape = field.shape;
@@ -39,19 +44,55 @@ Status CellMerger::collect_source_fields(const MergedRow& row, const SiteSource&
     entry.is_temporary = !source.allele_map.empty() && field.shape.get_cell_size() > 0 &&
                          mapping.dependence != AlleleDependence::kNone;
     if (!entry.is_temporary) continue;
-    const auto remapped = remap_cells(entry.cells, batch.sample_count, mapping.dependence,
-                                      {source.allele_map, row.allele_count}, arena_);
+    const auto remapped = remap_field(row, source, entry.cells, mapping.dependence);
     if (!remapped) {
-      return remapped.get_error().add_context("FORMAT/" +
-                                              plan_.header.key_names[mapping.key_index]);
+      return remapped.get_error().add_context(
+          fmt::format("cannot remap FORMAT/{}, which --fields can leave out",
+                      plan_.header.key_names[mapping.key_index]));
     }
     entry.cells = *remapped;
+  }
+  const CallFields& call_fields = plan_.matrix->batches[source.batch_index].schema.fields;
+  if (call_fields.local_genotype && plan_.genotype_key_index != kNoKey) {
+    const FieldCells genotypes = read_genotypes(block_.batches[source.batch_index].cells,
+                                                source.site_index, call_fields, arena_);
+    if (genotypes.has_integers()) {
+      source_fields_.push_back({source.batch_index, plan_.genotype_key_index, genotypes, true});
+    }
   }
   return {};
 }
 
+Result<FieldCells> CellMerger::remap_field(const MatrixRow& row, const SiteSource& source,
+                                           const FieldCells& cells, AlleleDependence dependence) {
+  const BatchMapping& batch = plan_.batches[source.batch_index];
+  const AlleleMap map{source.allele_map, row.allele_count};
+  if (!lists_local_alleles(dependence) && !refers_to_local_alleles(dependence)) {
+    return remap_cells(cells, batch.sample_count, dependence, map, arena_);
+  }
+  LocalAlleles local_alleles{cells, dependence == AlleleDependence::kLocalAlleles};
+  if (refers_to_local_alleles(dependence)) {
+    const RecordFormat& format = get_sites(block_, source).get_format(source.site_index);
+    const auto list = std::ranges::find_if(format, [&](const RecordField& field) {
+      return lists_local_alleles(batch.fields[field.field_id].dependence);
+    });
+    if (list == format.end()) {
+      return make_error(ErrorCode::kFailedPrecondition, "the record has neither LAA nor LA");
+    }
+    // The local alleles keep their order.
+    if (row.split_allele == nullptr) return cells;
+    local_alleles = {find_field_cells(block_.batches[source.batch_index].cells, source.site_index,
+                                      list->field_id),
+                     batch.fields[list->field_id].dependence == AlleleDependence::kLocalAlleles};
+    if (!local_alleles.is_present()) {
+      return make_error(ErrorCode::kFailedPrecondition, "the field LAA or LA is not selected");
+    }
+  }
+  return remap_local_cells(cells, batch.sample_count, dependence, local_alleles, map, arena_);
+}
+
 Status CellMerger::choose_shapes(OutputRecord& record) const {
-  for (const SourceField& source : source_fields_) {
+  for (const BatchField& source : source_fields_) {
     auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
     if (field == record.fields.end()) {
       const bool is_genotype = source.key_index == plan_.header.genotype_key_index;
@@ -80,7 +121,7 @@ Status CellMerger::choose_shapes(OutputRecord& record) const {
 void CellMerger::convert_segments(OutputRecord& record) {
   const size_t batch_count = plan_.batches.size();
   record.segments.resize(record.fields.size() * batch_count);
-  for (const SourceField& source : source_fields_) {
+  for (const BatchField& source : source_fields_) {
     if (source.cells.shape.get_cell_size() == 0) continue;
     const auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
     CellSegment& segment =

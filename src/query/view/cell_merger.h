@@ -5,8 +5,9 @@
 
 #include "base/result.h"
 #include "formats/vcf/output_record.h"
+#include "matrix/matrix_row.h"
 #include "matrix/scratch_arena.h"
-#include "query/view/merged_row.h"
+#include "query/view/derived_cells.h"
 #include "query/view/view_plan.h"
 
 namespace fidelis {
@@ -21,22 +22,18 @@ class CellMerger {
   /// Sets the fields and segments of `record`, which are valid until the next call.
   /// Errors: kFailedPrecondition when batches store a field with incompatible types, or when a
   /// vector cannot be remapped to the row's alleles.
-  Status merge_cells(const MergedRow& row, OutputRecord& record);
+  Status merge_cells(const MatrixRow& row, std::span<const BatchField> derived_fields,
+                     OutputRecord& record);
 
  private:
-  /// One field of one batch's record.
-  struct SourceField {
-    uint32_t batch_index;
-    int32_t key_index;
-    FieldCells cells;
-    bool is_temporary;
-  };
   struct MissingRow {
     OutputField field;
     const uint8_t* cells = nullptr;
   };
 
-  Status collect_source_fields(const MergedRow& row, const SiteSource& source);
+  Status collect_source_fields(const MatrixRow& row, const SiteSource& source);
+  Result<FieldCells> remap_field(const MatrixRow& row, const SiteSource& source,
+                                 const FieldCells& cells, AlleleDependence dependence);
   Status choose_shapes(OutputRecord& record) const;
   void convert_segments(OutputRecord& record);
   CellSegment get_missing_cells(const OutputField& field, uint32_t sample_count);
@@ -44,7 +41,7 @@ class CellMerger {
   const ViewPlan& plan_;
   const RowBlock& block_;
   ScratchArena arena_;
-  std::vector<SourceField> source_fields_;
+  std::vector<BatchField> source_fields_;
   /// A direct-mapped cache of ViewPlan::missing_cells, which takes a lock.
   std::array<MissingRow, 64> missing_rows_;
 };

@@ -38,10 +38,10 @@ inline size_t get_max_pair_size(size_t value_count) {
   output = write_type_descriptor(
       output, {ValueType::kFloat, static_cast<uint32_t>(alternate_counts.size())});
 #pragma clang loop vectorize(disable) unroll(disable)
-  for (const double count : alternate_counts) {
-    store_unaligned(output, total == 0
-                                ? kMissingFloatBits
-                                : std::bit_cast<uint32_t>(static_cast<float>(count / total)));
+  for (const uint32_t count : alternate_counts) {
+    const std::optional<double> frequency = compute_allele_frequency(count, total);
+    store_unaligned(output, frequency ? std::bit_cast<uint32_t>(static_cast<float>(*frequency))
+                                      : kMissingFloatBits);
     output += sizeof(float);
   }
   return 1;

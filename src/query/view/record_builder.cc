@@ -2,9 +2,10 @@
 
 #include <algorithm>
 
-#include "query/view/allele_counts.h"
-#include "query/view/allele_merge.h"
+#include "matrix/allele_counts.h"
+#include "matrix/matrix_rows.h"
 #include "query/view/cell_merger.h"
+#include "query/view/info_merger.h"
 #include "query/view/site_merger.h"
 #include "query/view/stored_rows.h"
 
@@ -40,7 +41,7 @@ Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
   });
 }
 
-/// Builds the records of several batches.
+/// Builds the records of SiteMode::kMerged.
 class RecordBuilder {
  public:
   RecordBuilder(const ViewPlan& plan, const RowBlock& block,
@@ -49,63 +50,33 @@ class RecordBuilder {
         block_(block),
         visit_record_(visit_record),
         site_merger_(plan, block),
-        cell_merger_(plan, block) {}
+        info_merger_(plan, block),
+        derived_cells_(plan, block),
+        cell_merger_(plan, block),
+        reads_cells_(plan.options.reads_cells()) {}
 
-  Status visit_rows() {
-    MergedRow row;
-    for (uint32_t row_index = 0; row_index < block_.row_count; ++row_index) {
-      load_row(row_index, row);
-      FIDELIS_TRY(visit_row(row));
-    }
-    return {};
-  }
-
-  Status visit_rows_with_merged_alleles() {
-    std::vector<MergedRow> position_rows;
-    for (uint32_t row_index = 0; row_index < block_.row_count; ++row_index) {
-      MergedRow row;
-      load_row(row_index, row);
-      if (!position_rows.empty() && get_position(row) != get_position(position_rows[0])) {
-        FIDELIS_TRY(visit_position(position_rows));
-        position_rows.clear();
-      }
-      position_rows.push_back(std::move(row));
-    }
-    return visit_position(position_rows);
-  }
-
- private:
-  [[gnu::flatten]] void load_row(uint32_t row_index, MergedRow& row) const {
-    row.sources.clear();
-    for (uint32_t batch_index = 0; batch_index < block_.batches.size(); ++batch_index) {
-      const uint32_t site_index = block_.batches[batch_index].site_indexes[row_index];
-      if (site_index != kNoSite) row.sources.emplace_back(batch_index, site_index);
-    }
-    const SiteBlock& sites = get_sites(block_, row.sources[0]);
-    row.allele_count = sites.allele_counts[row.sources[0].site_index];
-    row.reference_length = sites.reference_lengths[row.sources[0].site_index];
-  }
-
-  int64_t get_position(const MergedRow& row) const {
-    return get_sites(block_, row.sources[0]).positions[row.sources[0].site_index];
-  }
-
-  Status visit_position(const std::vector<MergedRow>& rows) {
-    // Most positions have one row, with no suffix to trim.
-    if (rows.size() == 1 && rows[0].reference_length == 1) return visit_row(rows[0]);
-    for (const MergedRow& row : merge_position_alleles(block_, rows)) FIDELIS_TRY(visit_row(row));
-    return {};
-  }
-
-  Status visit_row(const MergedRow& row) {
+  Status visit_row(const MatrixRow& row) {
     if (plan_.counts_alleles || plan_.options.is_non_reference_only) {
-      count_row_alleles(plan_, block_, row, allele_counts_);
-      if (plan_.options.is_non_reference_only && !has_alternate_call(allele_counts_)) return {};
+      arena_.release_bytes();
+      const bool has_all_genotypes =
+          count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_);
+      if (plan_.options.is_non_reference_only &&
+          !may_have_carrier(row.allele_count, allele_counts_, has_all_genotypes)) {
+        return {};
+      }
     }
-    site_merger_.merge_site(row, allele_counts_, record_.site);
-    if (const Status status = cell_merger_.merge_cells(row, record_); !status) {
+    if (reads_cells_) derived_cells_.derive_cells(row);
+    const AbsentSamples& absent_samples = derived_cells_.get_samples();
+    if (plan_.counts_alleles && absent_samples.called_allele_count > 0) {
+      allele_counts_.resize(row.allele_count);
+      allele_counts_[0] += absent_samples.called_allele_count;
+    }
+    site_merger_.merge_site(row, record_.site);
+    info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
+    if (const Status status = cell_merger_.merge_cells(row, derived_cells_.get_fields(), record_);
+        !status) {
       return status.get_error().add_context(fmt::format(
-          "{}:{}", plan_.header.contig_names[record_.site.contig_index], get_position(row) + 1));
+          "{}:{}", plan_.header.contig_names[record_.site.contig_index], row.position + 1));
     }
     return visit_record_(record_);
   }
@@ -114,7 +85,11 @@ class RecordBuilder {
   const RowBlock& block_;
   const std::function<Status(const OutputRecord&)>& visit_record_;
   SiteMerger site_merger_;
+  InfoMerger info_merger_;
+  DerivedCells derived_cells_;
   CellMerger cell_merger_;
+  const bool reads_cells_;
+  ScratchArena arena_;
   std::vector<uint32_t> allele_counts_;
   OutputRecord record_;
 };
@@ -124,10 +99,10 @@ class RecordBuilder {
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
                            const std::function<Status(const OutputRecord&)>& visit_record) {
   FIDELIS_TRY(plan.check_contig_index(block.contig_index));
-  if (plan.batches.size() == 1) return visit_stored_records(plan, block, visit_record);
+  if (plan.site_mode != SiteMode::kMerged) return visit_stored_records(plan, block, visit_record);
   RecordBuilder builder(plan, block, visit_record);
-  return plan.options.merges_alleles ? builder.visit_rows_with_merged_alleles()
-                                     : builder.visit_rows();
+  return visit_matrix_rows(*plan.matrix, block,
+                           [&](const MatrixRow& row) { return builder.visit_row(row); });
 }
 
 }  // namespace fidelis

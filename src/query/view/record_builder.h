@@ -4,7 +4,7 @@
 
 #include "base/result.h"
 #include "formats/vcf/output_record.h"
-#include "query/scan/row_block.h"
+#include "matrix/row_block.h"
 #include "query/view/view_plan.h"
 
 namespace fidelis {

@@ -18,20 +18,12 @@ uint8_t* reserve_bytes(Bytes& buffer, size_t size_bytes) {
 
 }  // namespace
 
-SiteMerger::SiteMerger(const ViewPlan& plan, const RowBlock& block)
-    : plan_(plan),
-      block_(block),
-      copies_pairs_(std::ranges::any_of(plan.info_actions, [](InfoAction action) {
-        return action != InfoAction::kDrop && action < InfoAction::kAlleleCounts;
-      })) {}
-
-void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> allele_counts,
-                            OutputSite& site) {
+void SiteMerger::merge_site(const MatrixRow& row, OutputSite& site) {
   const SiteSource& source = row.sources[0];
   const SiteBlock& sites = get_sites(block_, source);
   const uint32_t index = source.site_index;
   site = {.contig_index = plan_.contig_indexes[block_.contig_index],
-          .position = sites.positions[index],
+          .position = row.position,
           .reference_length = row.reference_length,
           .quality_bits = sites.quality_bits[index],
           .allele_count = row.allele_count,
@@ -40,10 +32,9 @@ void SiteMerger::merge_site(const MergedRow& row, std::span<const uint32_t> alle
   merge_ids(row, site);
   merge_qualities(row, site);
   merge_filters(row, site);
-  merge_info(row, allele_counts, site);
 }
 
-void SiteMerger::merge_ids(const MergedRow& row, OutputSite& site) {
+void SiteMerger::merge_ids(const MatrixRow& row, OutputSite& site) {
   const auto get_id = [&](const SiteSource& source) {
     return get_sites(block_, source).ids.get_value(source.site_index);
   };
@@ -65,7 +56,7 @@ void SiteMerger::merge_ids(const MergedRow& row, OutputSite& site) {
   site.id = id_;
 }
 
-void SiteMerger::merge_qualities(const MergedRow& row, OutputSite& site) const {
+void SiteMerger::merge_qualities(const MatrixRow& row, OutputSite& site) const {
   for (const SiteSource& source : row.sources) {
     const uint32_t bits = get_sites(block_, source).quality_bits[source.site_index];
     if (site.quality_bits == kMissingFloatBits ||
@@ -75,7 +66,7 @@ void SiteMerger::merge_qualities(const MergedRow& row, OutputSite& site) const {
   }
 }
 
-void SiteMerger::merge_filters(const MergedRow& row, OutputSite& site) {
+void SiteMerger::merge_filters(const MatrixRow& row, OutputSite& site) {
   filter_indexes_.clear();
   for (const SiteSource& source : row.sources) {
     const TypedValue filters =
@@ -91,58 +82,6 @@ void SiteMerger::merge_filters(const MergedRow& row, OutputSite& site) {
   if (filter_indexes_.size() > 1) std::erase(filter_indexes_, kPassKeyIndex);
   uint8_t* const start = reserve_bytes(filters_, get_max_pair_size(filter_indexes_.size()));
   site.filters = {start, write_typed_indexes(start, filter_indexes_)};
-}
-
-void SiteMerger::collect_candidates(const SiteSource& source, bool is_first_source) {
-  visit_info_pairs(
-      plan_.options.get_info_column(get_sites(block_, source)).pairs.get_value(source.site_index),
-      [&](const InfoPair& pair) {
-        const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair.key_index);
-        const InfoAction action = plan_.get_info_action(key_index);
-        const bool is_candidate =
-            action == InfoAction::kCopy || action == InfoAction::kCopyIfAgreed ||
-            (action == InfoAction::kCopyIfSameAlleles && source.allele_map.empty());
-        if (!is_candidate) return;
-        const auto found = std::ranges::find(candidates_, key_index, &Candidate::key_index);
-        if (found != candidates_.end()) {
-          found->source_count +=
-              !is_first_source && std::ranges::equal(found->value.data, pair.value.data);
-        } else if (is_first_source || action == InfoAction::kCopy) {
-          candidates_.push_back({key_index, pair.value, 1});
-        }
-      });
-}
-
-void SiteMerger::merge_info(const MergedRow& row, std::span<const uint32_t> allele_counts,
-                            OutputSite& site) {
-  candidates_.clear();
-  uint32_t unlisted_count = plan_.sample_count;
-  for (const SiteSource& source : row.sources) {
-    if (copies_pairs_) collect_candidates(source, &source == row.sources.data());
-    unlisted_count -= plan_.batches[source.batch_index].sample_count;
-  }
-  size_t max_size_bytes = 3 * get_max_pair_size(row.allele_count);
-  for (const Candidate& candidate : candidates_)
-    max_size_bytes += kMaxKeyPrefixBytes + candidate.value.data.size();
-  uint8_t* const start = reserve_bytes(info_, max_size_bytes);
-  uint8_t* end = start;
-  site.info_pair_count = 0;
-  for (const Candidate& candidate : candidates_) {
-    const bool is_agreed = candidate.source_count >= row.sources.size();
-    if (!is_agreed && plan_.get_info_action(candidate.key_index) != InfoAction::kCopy) continue;
-    end = write_type_descriptor(write_typed_index(end, candidate.key_index), candidate.value.shape);
-    end = copy_bytes(candidate.value.data, end);
-    ++site.info_pair_count;
-  }
-  if (plan_.counts_alleles) {
-    site.info_pair_count += write_computed_pair(end, plan_.allele_counts_key_index,
-                                                InfoAction::kAlleleCounts, allele_counts);
-    site.info_pair_count += write_computed_pair(end, plan_.allele_number_key_index,
-                                                InfoAction::kAlleleNumber, allele_counts);
-    end = write_typed_index(write_typed_index(end, plan_.unlisted_count_key_index), unlisted_count);
-    ++site.info_pair_count;
-  }
-  site.info = {start, end};
 }
 
 }  // namespace fidelis

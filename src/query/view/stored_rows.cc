@@ -4,11 +4,14 @@ namespace fidelis {
 
 StoredRows::StoredRows(const ViewPlan& plan, const RowBlock& block)
     : sites_(*block.batches[0].sites),
+      cells_(block.batches[0].cells),
+      rules_(plan.matrix->batches[0]),
       addresses_(get_addresses(sites_, plan.options.get_info_column(sites_))),
       contig_index_(plan.contig_indexes[block.contig_index]),
       sample_count_(plan.sample_count),
       is_non_reference_only_(plan.options.is_non_reference_only),
-      recomputes_info_(plan.site_mode == SiteMode::kSubset) {
+      recomputes_info_(plan.site_mode == SiteMode::kSubset),
+      counts_alleles_(plan.counts_alleles || is_non_reference_only_) {
   const BatchMapping& batch = plan.batches[0];
   const std::vector<FieldColumn>& columns = block.batches[0].cells.columns;
   for (const RecordFormat& format : sites_.formats) {
@@ -20,10 +23,16 @@ StoredRows::StoredRows(const ViewPlan& plan, const RowBlock& block)
           {{mapping.key_index, field.shape}, columns[mapping.column_index].rows.data()});
     }
   }
-  if (batch.genotype_column_index != kNoColumn && (plan.counts_alleles || is_non_reference_only_)) {
-    counted_genotypes_ = &columns[batch.genotype_column_index];
-    allele_counts_.resize(kUsualAlleleCount + std::ranges::max(sites_.allele_counts));
+  if (!counts_alleles_) return;
+  for (const FieldColumn& column : columns) {
+    if (column.field_id == rules_.schema.fields.genotype) genotypes_ = &column;
   }
+  allele_counts_.resize(kUsualAlleleCount + std::ranges::max(sites_.allele_counts));
+}
+
+FieldCells StoredRows::convert_local_genotypes(uint32_t site_index) {
+  arena_.release_bytes();
+  return read_genotypes(cells_, site_index, rules_.schema.fields, arena_);
 }
 
 StoredRows::ColumnAddresses StoredRows::get_addresses(const SiteBlock& sites,

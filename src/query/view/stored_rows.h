@@ -3,7 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "query/view/allele_counts.h"
+#include "matrix/allele_counts.h"
 #include "query/view/computed_info.h"
 
 namespace fidelis {
@@ -40,9 +40,12 @@ class StoredRows {
     // Copies, which the visitor's byte stores cannot alias.
     const ColumnAddresses columns = addresses_;
     for (uint32_t index = 0, site_count = sites_.get_site_count(); index < site_count; ++index) {
+      if (!rules_.passes_filters(sites_, index)) continue;
       const uint32_t allele_count = columns.allele_counts[index];
       const std::span<const uint32_t> allele_counts = count_alleles(index, allele_count);
-      if (is_non_reference_only_ && !has_alternate_call(allele_counts)) continue;
+      if (is_non_reference_only_ &&
+          !may_have_carrier(allele_count, allele_counts, !allele_counts.empty()))
+        continue;
       const StoredRow row{.site_index = index,
                           .format_index = columns.format_indexes[index],
                           .site = {.contig_index = contig_index_,
@@ -90,11 +93,14 @@ class StoredRows {
 
   static ColumnAddresses get_addresses(const SiteBlock& sites, const InfoColumn& info);
 
+  FieldCells convert_local_genotypes(uint32_t site_index);
+
   [[gnu::always_inline]] std::span<const uint32_t> count_alleles(size_t site_index,
                                                                  size_t allele_count) {
-    if (counted_genotypes_ == nullptr) return {};
-    const FieldCells cells{counted_genotypes_->shapes[site_index],
-                           counted_genotypes_->rows[site_index]};
+    if (!counts_alleles_) return {};
+    const FieldCells cells = genotypes_ != nullptr ? FieldCells{genotypes_->shapes[site_index],
+                                                                genotypes_->rows[site_index]}
+                                                   : convert_local_genotypes(site_index);
     const TypedValue codes = cells.get_cells(sample_count_);
     if (!codes.is_integer()) return {};
     const std::span counts(allele_counts_.data(), allele_count);
@@ -105,15 +111,19 @@ class StoredRows {
   }
 
   const SiteBlock& sites_;
+  const CellBlock& cells_;
+  const BatchRules& rules_;
   const ColumnAddresses addresses_;
   const int32_t contig_index_;
   const size_t sample_count_;
   const bool is_non_reference_only_;
   const bool recomputes_info_;
+  const bool counts_alleles_;
   /// By SiteBlock::formats.
   std::vector<std::vector<StoredField>> formats_;
-  /// Null when no count is needed.
-  const FieldColumn* counted_genotypes_ = nullptr;
+  /// Null when GT is not read.
+  const FieldColumn* genotypes_ = nullptr;
+  ScratchArena arena_;
   std::vector<uint32_t> allele_counts_;
 };
 

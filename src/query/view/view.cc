@@ -5,6 +5,7 @@
 #include "formats/output_file.h"
 #include "formats/vcf/bgzf_compressor.h"
 #include "formats/vcf/vcf_formatter.h"
+#include "query/scan/matrix_scan.h"
 #include "query/view/bcf_block.h"
 #include "query/view/record_builder.h"
 
@@ -58,8 +59,11 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   options.configure_request(request);
   const std::vector<std::string> sample_order =
       request.excludes_samples ? std::vector<std::string>() : request.sample_names;
-  std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(std::move(request)));
-  ViewPlan plan = make_view_plan(scan->get_snapshot(), options, sample_order);
+  MatrixUse use = options.reads_cells() ? MatrixUse::kCalls : MatrixUse::kSites;
+  if (!options.reads_records) use = MatrixUse::kHeader;
+  auto [scan, matrix] = FIDELIS_TRY(
+      open_matrix_scan(client, std::move(request), options.matrix, options.row_form, use));
+  ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
   return View{std::move(scan), std::move(plan)};
 }
 

@@ -16,7 +16,7 @@ struct View {
 };
 
 /// `request` has the selection and the layout; its `sample_names` give the output order.
-/// Errors: those of ScanClient::open_scan().
+/// Errors: those of open_matrix_scan().
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options);
 
 struct OutputOptions {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "executor/scan_request.h"
+#include "matrix/matrix_options.h"
 
 namespace fidelis {
 
@@ -14,12 +15,16 @@ struct ViewOptions {
   std::optional<std::vector<std::string>> field_names;
   /// False still keeps END, SVLEN and SVTYPE.
   bool includes_info = true;
-  /// Keeps only the rows in which a selected sample carries an ALT allele.
+  /// Drops the rows whose genotypes show that no selected sample carries an ALT allele.
   bool is_non_reference_only = false;
-  /// Joins the rows of different batches whose ALT lists differ, as `bcftools merge` does.
-  bool merges_alleles = false;
+  RowForm row_form = RowForm::kStored;
+  MatrixOptions matrix;
+  /// False promises that the scan will not run, as for only the header.
+  bool reads_records = true;
 
   bool includes_field(std::string_view name) const;
+  bool reads_genotypes() const { return is_non_reference_only || includes_field("GT"); }
+  bool reads_cells() const { return reads_genotypes() || !field_names->empty(); }
   const InfoColumn& get_info_column(const SiteBlock& sites) const {
     return includes_info ? sites.info : sites.structural_info;
   }

@@ -8,31 +8,29 @@
 namespace fidelis {
 namespace {
 
-AlleleDependence get_allele_dependence(std::string_view name, std::string_view number) {
-  if (name == "GT") return AlleleDependence::kGenotype;
-  if (name == "LAA") return AlleleDependence::kAlleleIndexes;
-  if (number == "A") return AlleleDependence::kPerAlternate;
-  if (number == "R") return AlleleDependence::kPerAllele;
-  return number == "G" ? AlleleDependence::kPerGenotype : AlleleDependence::kNone;
-}
-
-BatchMapping map_batch(const ScanBatch& batch, const ViewOptions& options, HeaderMerger& merger) {
-  BatchMapping mapping{.key_indexes = merger.add_header(batch.manifest->header_text()),
-                       .fields = std::vector<FieldMapping>(batch.manifest->format_keys_size()),
+BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
+                       const ViewOptions& options, HeaderMerger& merger) {
+  const proto::Manifest& manifest = *batch.manifest;
+  BatchMapping mapping{.key_indexes = merger.add_header(manifest.header_text()),
+                       .depth_field_id = find_field_id(manifest, "DP"),
+                       .min_depth_field_id = find_field_id(manifest, kMinDepthFieldName),
+                       .quality_field_id = find_field_id(manifest, "GQ"),
                        .sample_count = static_cast<uint32_t>(batch.sample_indexes.size())};
+  for (const proto::KeyDefinition& key : manifest.format_keys()) {
+    mapping.fields.push_back({kNoColumn, merger.find_key_index(key.name()),
+                              get_format_dependence(key, manifest, snapshot)});
+  }
   for (uint32_t column_index = 0; column_index < batch.field_ids.size(); ++column_index) {
     const FieldId field_id = batch.field_ids[column_index];
-    const proto::KeyDefinition& key = batch.manifest->format_keys(field_id);
-    if (key.name() == "GT") mapping.genotype_column_index = column_index;
-    if (!options.includes_field(key.name())) continue;
-    mapping.fields[field_id] = {column_index, merger.find_key_index(key.name()),
-                                get_allele_dependence(key.name(), key.number())};
+    if (options.includes_field(manifest.format_keys(field_id).name())) {
+      mapping.fields[field_id].column_index = column_index;
+    }
   }
   return mapping;
 }
 
 SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& options) {
-  if (snapshot.batches.size() > 1) return SiteMode::kMerged;
+  if (snapshot.batches.size() > 1 || options.row_form == RowForm::kSplit) return SiteMode::kMerged;
   if (snapshot.batches.empty() || !options.includes_info) return SiteMode::kUnchanged;
   const ScanBatch& batch = snapshot.batches[0];
   const bool is_whole = batch.selects_all_samples() && !batch.has_unerased_samples;
@@ -43,28 +41,19 @@ SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& optio
   return is_whole || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
 }
 
-InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan,
-                              const ScanSnapshot& snapshot) {
+InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan) {
   const std::string_view name = line.find_attribute("ID");
   if (name == "END" || name == "SVLEN" || name == "SVTYPE") return InfoAction::kCopy;
   if (!plan.options.includes_info) return InfoAction::kDrop;
   if (plan.site_mode == SiteMode::kUnchanged) return InfoAction::kCopy;
   if (name == "AC") return InfoAction::kAlleleCounts;
   if (name == "AN") return InfoAction::kAlleleNumber;
-  if (plan.site_mode == SiteMode::kSubset) {
-    // The stored AF would reveal the genotype of a withdrawn sample by subtraction.
-    const bool is_stale = name == "AF" && snapshot.batches[0].has_unerased_samples;
-    return is_stale ? InfoAction::kAlleleFrequencies : InfoAction::kCopy;
-  }
-  const std::string_view type = line.find_attribute("Type");
-  if (type == "Integer" || type == "Float" || name == "AF") return InfoAction::kDrop;
-  const bool is_per_allele =
-      get_allele_dependence({}, line.find_attribute("Number")) != AlleleDependence::kNone;
-  return is_per_allele ? InfoAction::kCopyIfSameAlleles : InfoAction::kCopyIfAgreed;
+  if (name == "AF") return InfoAction::kAlleleFrequencies;
+  return plan.site_mode == SiteMode::kSubset ? InfoAction::kCopy : InfoAction::kCopyIfAgreed;
 }
 
 /// Gives each recomputed key a definition of the type that is written for it.
-void define_computed_keys(ViewPlan& plan, const ScanSnapshot& snapshot, HeaderMerger& merger) {
+void define_computed_keys(ViewPlan& plan, HeaderMerger& merger) {
   const bool is_merged = plan.site_mode == SiteMode::kMerged;
   const auto define_key = [&](std::string_view name, std::string_view number, std::string_view type,
                               std::string_view description) {
@@ -76,16 +65,39 @@ void define_computed_keys(ViewPlan& plan, const ScanSnapshot& snapshot, HeaderMe
       define_key("AC", "A", "Integer", "Count of each ALT allele in the selected samples");
   plan.allele_number_key_index =
       define_key("AN", "1", "Integer", "Number of called alleles in the selected samples");
-  if (is_merged) {
-    plan.unlisted_count_key_index = define_key(
-        "N_UNLISTED", "1", "Integer", "Number of selected samples whose batch lacks this record");
-  } else if (snapshot.batches[0].has_unerased_samples) {
-    define_key("AF", "A", "Float", "Frequency of each ALT allele in the selected samples");
+  plan.allele_frequencies_key_index =
+      define_key("AF", "A", "Float", "Frequency of each ALT allele in the selected samples");
+  if (!is_merged) return;
+  plan.unlisted_count_key_index = define_key(
+      "N_UNLISTED", "1", "Integer",
+      "Number of selected samples that are missing because their batch lacks this record");
+}
+
+/// Finds the keys that rows across batches treat specially.
+void map_merged_keys(ViewPlan& plan, const ScanSnapshot& snapshot, const HeaderMerger& merger) {
+  const auto find_returned_field = [&](const std::string& name) {
+    const bool is_returned =
+        plan.options.includes_field(name) && merger.find_line("FORMAT", name) != nullptr;
+    return is_returned ? merger.find_key_index(name) : kNoKey;
+  };
+  plan.genotype_key_index = find_returned_field("GT");
+  plan.depth_key_index = find_returned_field("DP");
+  plan.quality_key_index = find_returned_field("GQ");
+  plan.end_key_index = merger.find_key_index("END");
+  plan.info_dependences.resize(plan.header.key_names.size());
+  for (const ScanBatch& batch : snapshot.batches) {
+    for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
+      const AlleleDependence dependence = get_info_dependence(key);
+      if (dependence == AlleleDependence::kNone) continue;
+      if (const int32_t index = merger.find_key_index(key.name()); index != kNoKey) {
+        plan.info_dependences[index] = dependence;
+      }
+    }
   }
 }
 
 /// Chooses the INFO actions, and removes the definitions of keys that no record will have.
-void select_header_keys(ViewPlan& plan, const ScanSnapshot& snapshot) {
+void select_header_keys(ViewPlan& plan) {
   plan.info_actions.resize(plan.header.key_names.size(), InfoAction::kDrop);
   std::erase_if(plan.header.lines, [&](const HeaderLine& line) {
     if (line.get_kind() == "FORMAT") return !plan.options.includes_field(line.find_attribute("ID"));
@@ -93,7 +105,7 @@ void select_header_keys(ViewPlan& plan, const ScanSnapshot& snapshot) {
         line.dictionary_index == plan.unlisted_count_key_index) {
       return false;
     }
-    InfoAction action = choose_info_action(line, plan, snapshot);
+    InfoAction action = choose_info_action(line, plan);
     if (action >= InfoAction::kAlleleCounts && !plan.counts_alleles) action = InfoAction::kDrop;
     plan.info_actions[line.dictionary_index] = action;
     return action == InfoAction::kDrop;
@@ -145,24 +157,35 @@ Status ViewPlan::check_contig_index(uint32_t snapshot_index) const {
                     snapshot_index);
 }
 
-ViewPlan make_view_plan(const ScanSnapshot& snapshot, const ViewOptions& options,
-                        const std::vector<std::string>& sample_names) {
-  ViewPlan plan{.options = options, .site_mode = choose_site_mode(snapshot, options)};
+ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const MatrixPlan> matrix,
+                        const ViewOptions& options, const std::vector<std::string>& sample_names) {
+  ViewPlan plan{.options = options,
+                .matrix = std::move(matrix),
+                .site_mode = choose_site_mode(snapshot, options)};
   HeaderMerger merger;
-  bool reads_genotypes = false;
   uint32_t max_sample_count = 0;
   for (const ScanBatch& batch : snapshot.batches) {
-    plan.batches.push_back(map_batch(batch, options, merger));
+    plan.batches.push_back(map_batch(snapshot, batch, options, merger));
     plan.sample_count += plan.batches.back().sample_count;
     max_sample_count = std::max(max_sample_count, plan.batches.back().sample_count);
-    reads_genotypes |= plan.batches.back().genotype_column_index != kNoColumn;
   }
   plan.missing_cells = std::make_shared<MissingCells>(max_sample_count);
+  const bool reads_genotypes =
+      options.reads_genotypes() &&
+      std::ranges::any_of(plan.matrix->batches, [](const BatchRules& batch) {
+        return batch.schema.fields.has_genotypes();
+      });
+  if (reads_genotypes && plan.site_mode == SiteMode::kMerged &&
+      merger.find_line("FORMAT", "GT") == nullptr) {
+    // All batches have LGT instead, from which these rows get their GT.
+    merger.add_header("##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\",IDX=1>\n");
+  }
   plan.counts_alleles =
       reads_genotypes && options.includes_info && plan.site_mode != SiteMode::kUnchanged;
-  if (plan.counts_alleles) define_computed_keys(plan, snapshot, merger);
+  if (plan.counts_alleles) define_computed_keys(plan, merger);
   build_header(plan, snapshot, merger);
-  select_header_keys(plan, snapshot);
+  select_header_keys(plan);
+  if (plan.site_mode == SiteMode::kMerged) map_merged_keys(plan, snapshot, merger);
   if (!options.field_names || !options.field_names->empty()) {
     order_samples(plan, snapshot, sample_names);
   }

@@ -6,6 +6,8 @@
 #include "base/result.h"
 #include "executor/scan_snapshot.h"
 #include "formats/vcf/output_header.h"
+#include "matrix/matrix_plan.h"
+#include "query/view/allele_dependence.h"
 #include "query/view/missing_cells.h"
 #include "query/view/view_options.h"
 
@@ -16,7 +18,7 @@ enum class SiteMode : uint8_t {
   kUnchanged,
   /// Some samples of one batch: the allele counts are recomputed.
   kSubset,
-  /// Several batches.
+  /// Several batches, or split rows.
   kMerged,
 };
 
@@ -25,30 +27,20 @@ enum class InfoAction : uint8_t {
   kCopy,
   /// Kept when all contributing batches have the same value.
   kCopyIfAgreed,
-  /// As kCopyIfAgreed, and only while the alleles keep their indexes.
-  kCopyIfSameAlleles,
   /// Recomputed from GT, or dropped where GT is not available.
   kAlleleCounts,
   kAlleleNumber,
   kAlleleFrequencies,
 };
 
+inline bool copies_stored_value(InfoAction action) {
+  return action == InfoAction::kCopy || action == InfoAction::kCopyIfAgreed;
+}
+
 /// `actions` is by output key index.
 inline InfoAction find_info_action(std::span<const InfoAction> actions, int32_t key_index) {
   return static_cast<size_t>(key_index) < actions.size() ? actions[key_index] : InfoAction::kDrop;
 }
-
-/// How the values of a FORMAT field depend on the allele list.
-enum class AlleleDependence : uint8_t {
-  kNone,
-  kGenotype,
-  /// LAA: the values are allele indexes.
-  kAlleleIndexes,
-  /// Number=A, R and G.
-  kPerAlternate,
-  kPerAllele,
-  kPerGenotype,
-};
 
 inline constexpr uint32_t kNoColumn = std::numeric_limits<uint32_t>::max();
 
@@ -64,8 +56,10 @@ struct BatchMapping {
   std::vector<int32_t> key_indexes;
   /// By FieldId.
   std::vector<FieldMapping> fields;
-  /// GT may be read without being returned.
-  uint32_t genotype_column_index = kNoColumn;
+  /// DP, MIN_DP and GQ, which reference blocks give to derived cells.
+  std::optional<FieldId> depth_field_id;
+  std::optional<FieldId> min_depth_field_id;
+  std::optional<FieldId> quality_field_id;
   uint32_t sample_count = 0;
 
   int32_t map_key_index(int32_t batch_index) const {
@@ -77,6 +71,7 @@ struct BatchMapping {
 /// How the blocks of one scan become records. Immutable once made.
 struct ViewPlan {
   ViewOptions options;
+  std::shared_ptr<const MatrixPlan> matrix;
   OutputHeader header;
   SiteMode site_mode = SiteMode::kUnchanged;
   /// By ScanSnapshot::batches.
@@ -93,17 +88,26 @@ struct ViewPlan {
 
   /// By output key index.
   std::vector<InfoAction> info_actions;
+  std::vector<AlleleDependence> info_dependences;
+  int32_t end_key_index = kNoKey;
   /// Whether INFO has values that are computed from GT.
   bool counts_alleles = false;
   /// Set when the mode is kMerged and `counts_alleles` holds.
   int32_t allele_counts_key_index = kNoKey;
   int32_t allele_number_key_index = kNoKey;
+  int32_t allele_frequencies_key_index = kNoKey;
   int32_t unlisted_count_key_index = kNoKey;
+  /// GT, DP and GQ, where they are returned.
+  int32_t genotype_key_index = kNoKey;
+  int32_t depth_key_index = kNoKey;
+  int32_t quality_key_index = kNoKey;
 
   /// Errors: kCorruption when no batch header defines the contig.
   Status check_contig_index(uint32_t snapshot_index) const;
   /// Whether the output has one batch's cells in their stored order.
-  bool keeps_stored_cells() const { return batches.size() == 1 && sample_order.empty(); }
+  bool keeps_stored_cells() const {
+    return batches.size() == 1 && site_mode != SiteMode::kMerged && sample_order.empty();
+  }
   InfoAction get_info_action(int32_t key_index) const {
     return find_info_action(info_actions, key_index);
   }
@@ -111,7 +115,7 @@ struct ViewPlan {
 
 /// `snapshot` is that of a request that `options` configured. `sample_names` is the output order,
 /// or empty for the order of batch and input.
-ViewPlan make_view_plan(const ScanSnapshot& snapshot, const ViewOptions& options,
-                        const std::vector<std::string>& sample_names);
+ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const MatrixPlan> matrix,
+                        const ViewOptions& options, const std::vector<std::string>& sample_names);
 
 }  // namespace fidelis

@@ -5,7 +5,6 @@
 #include <random>
 
 #include "operators/tile_counts.h"
-#include "query/count/allele_merger.h"
 
 namespace fidelis {
 namespace {
@@ -33,7 +32,7 @@ CellBlock make_cells(ValueType type, uint32_t ploidy, const std::vector<int>& al
 
 GenotypeCounts count_cells(const CellBlock& cells, uint16_t allele_count) {
   GenotypeCounts counts({&allele_count, 1}, true);
-  counts.add_genotypes(0, cells, 0, 0);
+  counts.add_genotypes(0, cells, 0, {.genotype = 0}, 0);
   return counts;
 }
 
@@ -50,7 +49,7 @@ TEST(GenotypeCounts, ClassifiesEveryPloidy) {
                                     2,    1,        2,        kEnd, kEnd, kMissing, 1,
                                     kEnd, kMissing, kMissing, kEnd, 9,    0,        kEnd};
   const GenotypeCounts counts = count_cells(make_cells<int8_t>(ValueType::kInt8, 3, alleles), 3);
-  EXPECT_EQ(counts.sites[0], (SiteTally{.called_sample_count = 6, .called_allele_count = 12}));
+  EXPECT_EQ(counts.sites[0], (SiteTally{.called_sample_count = 6, .called_allele_count = 11}));
   EXPECT_THAT(counts.alleles, ElementsAre(AlleleTally{6, 1, 1, 1}, AlleleTally{2, 1, 0, 1}));
   EXPECT_THAT(counts.carriers, ElementsAre(ElementsAre(1, 2, 4), ElementsAre(2, 3)));
 }
@@ -81,18 +80,6 @@ TEST(TileCounts, RoundTripsAndRefusesAnotherShape) {
     encoded.add_homozygous_counts(0);
     ASSERT_TRUE(add_tile_counts(encoded, rectangle, actual).has_code(ErrorCode::kCorruption));
   }
-}
-
-TEST(NormalizeAllele, TrimsTheSuffixThenThePrefix) {
-  EXPECT_EQ(normalize_allele(10, 13, "CAT", "cgt", ""), (NormalizedAllele{11, 12, "A", "G"}));
-  EXPECT_EQ(normalize_allele(10, 14, "CAAA", "CAA", ""), (NormalizedAllele{10, 12, "CA", "C"}));
-  EXPECT_EQ(normalize_allele(10, 12, "CA", "CAAA", ""), (NormalizedAllele{10, 11, "C", "CAA"}));
-}
-
-TEST(NormalizeAllele, KeepsSymbolicAllelesWithTheirEnd) {
-  EXPECT_EQ(normalize_allele(10, 500, "CA", "<DEL>", "x"),
-            (NormalizedAllele{10, 500, "CA", "<DEL>", "x"}));
-  EXPECT_EQ(normalize_allele(10, 12, "CA", "*", ""), (NormalizedAllele{10, 12, "CA", "*"}));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "query/scan/pipeline/row_merge.h"
+#include "matrix/row_merge.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -18,7 +18,7 @@ RowBlock merge_batches(const Batches& batches) {
   RowBlock block;
   for (const std::vector<TestSite>& sites : batches)
     block.batches.push_back({make_site_block(sites)});
-  merge_rows(block);
+  merge_rows(block, std::vector<RecordSchema>(batches.size()));
   return block;
 }
 
@@ -31,10 +31,18 @@ TEST(RowMerge, SiteThatABatchLacksIsMarked) {
 }
 
 TEST(RowMerge, EachPartOfTheKeySeparatesRows) {
-  for (const TestSite& other :
-       {TestSite{5, "A,C,T"}, TestSite{5, "A,C", 9}, TestSite{5, "A,C", 1, "7"}}) {
+  for (const TestSite& other : {TestSite{5, "A,C,T"}, TestSite{5, "A,C", 9}}) {
     EXPECT_EQ(merge_batches({{{5}}, {other}}).row_count, 2);
   }
+  EXPECT_EQ(merge_batches({{{5, "A,<INS>", 1, 70}}, {{5, "A,<INS>", 1, 71}}}).row_count, 2);
+}
+
+TEST(RowMerge, LetterCaseAndRedundantLengthsDoNotSeparateRows) {
+  EXPECT_EQ(merge_batches({{{5, "ac,a", 2, -1}}, {{5, "AC,A", 2}}}).row_count, 1);
+  EXPECT_EQ(
+      merge_batches({{{5, "A,<DEL>", 91, -90}}, {{5, "a,<DEL>", 91, 90}}, {{5, "A,<DEL>", 91}}})
+          .row_count,
+      1);
 }
 
 TEST(RowMerge, DuplicatesPairInInputOrder) {

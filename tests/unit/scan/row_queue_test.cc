@@ -14,9 +14,7 @@ using Positions = std::vector<int64_t>;
 /// A site of make_site_block() is then 100 bytes.
 constexpr RowSizeModel kModel{.sample_count = 50};
 
-void push_segment(RowQueue& queue, const Positions& positions, uint32_t contig_index = 0) {
-  std::vector<TestSite> sites;
-  for (const int64_t position : positions) sites.push_back({position});
+void push_sites(RowQueue& queue, const std::vector<TestSite>& sites, uint32_t contig_index = 0) {
   const SiteRange range{0, static_cast<uint32_t>(sites.size())};
   const FieldId field_id = 0;
   SelectedSites page = select_sites(make_site_block(sites), 0, {&range, 1}, {&field_id, 1});
@@ -24,10 +22,18 @@ void push_segment(RowQueue& queue, const Positions& positions, uint32_t contig_i
   queue.push_rows({{std::make_shared<SelectedSites>(std::move(page)), range}});
 }
 
+void push_segment(RowQueue& queue, const Positions& positions, uint32_t contig_index = 0) {
+  std::vector<TestSite> sites;
+  for (const int64_t position : positions) sites.push_back({position});
+  push_sites(queue, sites, contig_index);
+}
+
 /// Returns the positions that each batch contributes to the next block; none without a block.
-std::vector<Positions> cut_positions(const std::vector<RowQueue*>& queues, uint64_t target_bytes) {
+std::vector<Positions> cut_positions(const std::vector<RowQueue*>& queues, uint64_t target_bytes,
+                                     bool includes_context = false) {
   std::vector<Positions> positions;
-  const BlockSlices block = cut_block(queues, target_bytes).value_or(BlockSlices());
+  const BlockSlices block =
+      cut_block(queues, target_bytes, includes_context).value_or(BlockSlices());
   for (const std::vector<RowSlice>& batch : block.batches) {
     positions.emplace_back();
     for (const RowSlice& slice : batch) {
@@ -70,6 +76,26 @@ TEST(RowQueue, RowsWaitForABatchThatMayPrecedeThem) {
   second.raise_frontier({0, 25});
   EXPECT_THAT(cut_positions({&first, &second}, 1000),
               ElementsAre(Positions{10, 20}, Positions{10}));
+}
+
+TEST(RowQueue, ContextHasTheRowsInsideADeletionAndTheRecordsThatReachTheBlock) {
+  RowQueue first(kModel);
+  RowQueue second(kModel);
+  const auto cut_with_context = [&] { return cut_positions({&first, &second}, 1, true); };
+  push_sites(first, {{10, "ACGT,A", 4}, {30}});
+  first.raise_frontier(kEndPosition);
+  push_sites(second, {{5, "A,<*>", 7}, {12}});
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{}, Positions{5}));
+  EXPECT_THAT(cut_with_context(), ElementsAre());
+  EXPECT_TRUE(second.take_new_demand());
+  EXPECT_TRUE(second.lacks_demanded_rows());
+  push_sites(second, {{13, "T,<*>", 50}, {14}});
+  second.raise_frontier(kEndPosition);
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{10}, Positions{5, 12, 13}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{10}, Positions{12, 13}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{10}, Positions{13}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{}, Positions{13, 14}));
+  EXPECT_THAT(cut_with_context(), ElementsAre(Positions{30}, Positions{13}));
 }
 
 TEST(RowQueue, BlockHasOneContig) {

@@ -5,6 +5,7 @@
 #include "matrix/allele_list.h"
 #include "query/view/allele_remap.h"
 #include "query/view/header_merger.h"
+#include "query/view/local_allele_remap.h"
 
 namespace fidelis {
 namespace {
@@ -54,8 +55,12 @@ TEST_F(AlleleRemap, GenotypeWidensPast63Alleles) {
   EXPECT_EQ(cells->get_cell(0).get_integer(1), 129);
 }
 
-TEST_F(AlleleRemap, LocalAllelesFollowTheirAllele) {
-  const auto cells = remap_cell(ValueType::kInt8, "\x01", AlleleDependence::kAlleleIndexes);
+TEST(LocalAlleleRemap, LocalAllelesFollowTheirAllele) {
+  const uint32_t indexes[] = {0, 2};
+  const FieldCells local_alternates{{ValueType::kInt8, 1}, view_as_bytes("\x01").data()};
+  ScratchArena arena;
+  const auto cells = remap_local_cells(local_alternates, 1, AlleleDependence::kLocalAlternates,
+                                       {local_alternates}, {indexes, 3}, arena);
   EXPECT_EQ(cells->get_cell(0).get_integer(0), 2);
 }
 

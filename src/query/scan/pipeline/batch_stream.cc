@@ -82,8 +82,8 @@ bool BatchStream::produce_segments() {
     } else {
       pages_.start_decodes(is_first_open ? groups_.front().get_unit_site_count() : 0);
       rows_.raise_frontier(find_frontier());
-      const bool needs_rows =
-          rows_.get_size_bytes() < target_queue_bytes_ || !rows_.has_complete_position();
+      const bool needs_rows = rows_.get_size_bytes() < target_queue_bytes_ ||
+                              !rows_.has_complete_position() || rows_.lacks_demanded_rows();
       if (!is_first_open || !needs_rows ||
           !groups_.front().produce_segment(rows_, buffered_bytes_)) {
         return has_advanced;

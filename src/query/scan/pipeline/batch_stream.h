@@ -18,7 +18,7 @@ class BatchStream {
   void advance_stream();
 
   /// Ends the stream after the rows that are already queued. Do not advance it afterwards.
-  void truncate_stream() { rows_.raise_frontier(kEndPosition); }
+  void truncate_stream() { rows_.truncate_rows(); }
 
   RowQueue& get_rows() { return rows_; }
   /// Exact for the groups that are open.

@@ -1,7 +1,7 @@
 #include "query/scan/pipeline/block_builder.h"
 
+#include "matrix/row_merge.h"
 #include "query/scan/pipeline/batch_segment.h"
-#include "query/scan/pipeline/row_merge.h"
 
 namespace fidelis {
 namespace {
@@ -38,10 +38,11 @@ void append_range(std::vector<T>& output, const std::vector<T>& input, SiteRange
   output.insert(output.end(), input.begin() + range.first, input.begin() + range.get_end());
 }
 
-void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice> slices) {
+void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice> slices,
+               bool has_context) {
   CellBlock& cells = rows.cells;
   const uint32_t site_count = rows.sites->get_site_count();
-  if (!slices.empty() && slices.front().segment == slices.back().segment &&
+  if (!has_context && !slices.empty() && slices.front().segment == slices.back().segment &&
       slices.front().segment->get_site_count() == site_count) {
     // No other block has rows of this segment.
     cells = std::move(slices.front().segment->get_cells());
@@ -96,16 +97,24 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
 
 }  // namespace
 
-Result<RowBlock> build_row_block(const ScanSnapshot& snapshot, const BlockSlices& slices,
+Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
+                                 std::span<const RecordSchema> schemas, const BlockSlices& slices,
                                  ThreadPool& thread_pool, size_t max_thread_count) {
   RowBlock block{.contig_index = slices.contig_index};
+  if (slices.own_positions) {
+    block.start_position = slices.own_positions->start;
+    block.end_position = slices.own_positions->end;
+  }
   block.batches.resize(slices.batches.size());
+  for (const size_t index : slices.truncated_batch_indexes)
+    block.batches[index].is_withdrawn = true;
   for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
-  merge_rows(block);
+  merge_rows(block, schemas);
   // Last, so that the cells are still in the cache when the block is processed.
   FIDELIS_TRY(decode_segments(slices, thread_pool, max_thread_count));
   for (size_t i = 0; i < block.batches.size(); ++i) {
-    add_cells(block.batches[i], snapshot.batches[i], slices.batches[i]);
+    add_cells(block.batches[i], snapshot.batches[i], slices.batches[i],
+              slices.own_positions.has_value());
   }
   return block;
 }

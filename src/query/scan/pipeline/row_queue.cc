@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "matrix/record.h"
+
 namespace fidelis {
 namespace {
 
@@ -10,6 +12,35 @@ uint32_t count_sites_before(const SiteSlice& slice, RowPosition end) {
   if (slice.get_position(slice.range.count - 1) < end) return slice.range.count;
   const auto first = slice.page->sites->positions.begin() + slice.range.first;
   return std::lower_bound(first, first + slice.range.count, end.position) - first;
+}
+
+/// Returns `site_count` sites of `slice`, from its site `offset` on, as context.
+RowSlice make_context_slice(const RowSlice& slice, uint32_t offset, uint32_t site_count) {
+  return {{slice.sites.page, {slice.sites.range.first + offset, site_count}},
+          slice.segment,
+          slice.first_segment_site + offset,
+          true};
+}
+
+/// Returns nothing until every queue has the rows of the block's context.
+std::optional<BlockSlices> take_block_with_context(std::span<RowQueue* const> queues,
+                                                   RowPosition start, RowPosition end) {
+  RowPosition context_end = start;
+  for (RowQueue* queue : queues) {
+    context_end.position = std::max(context_end.position, queue->find_context_end(start, end));
+  }
+  bool has_context = true;
+  for (RowQueue* queue : queues) has_context &= queue->demand_rows(context_end);
+  if (!has_context) return std::nullopt;
+  BlockSlices block{start.contig_index};
+  RowPosition next{start.contig_index, std::numeric_limits<int64_t>::max()};
+  for (RowQueue* queue : queues) {
+    if (queue->is_truncated()) block.truncated_batch_indexes.push_back(block.batches.size());
+    block.batches.push_back(queue->take_rows_with_context(end, context_end));
+    next = std::min(next, queue->get_next_position());
+  }
+  block.own_positions = {start.position, next.position};
+  return block;
 }
 
 }  // namespace
@@ -73,8 +104,55 @@ std::vector<RowSlice> RowQueue::take_rows(RowPosition end) {
   return rows;
 }
 
-std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues,
-                                     uint64_t target_size_bytes) {
+bool RowQueue::demand_rows(RowPosition end) {
+  if (frontier_ >= end) return true;
+  has_new_demand_ |= end > demanded_end_;
+  demanded_end_ = std::max(demanded_end_, end);
+  return false;
+}
+
+int64_t RowQueue::find_context_end(RowPosition start, RowPosition end) {
+  std::erase_if(open_rows_, [&](const RowSlice& row) {
+    const SelectedSites& page = *row.sites.page;
+    return RowPosition{page.contig_index, page.sites->get_end(row.sites.range.first)} <= start;
+  });
+  int64_t context_end = start.position;
+  const auto add_sites = [&](const SiteSlice& slice) {
+    const uint32_t site_count = count_sites_before(slice, end);
+    for (uint32_t offset = 0; offset < site_count; ++offset) {
+      context_end =
+          std::max(context_end, get_context_end(*slice.page->sites, slice.range.first + offset));
+    }
+    return site_count == slice.range.count;
+  };
+  for (const RowSlice& row : open_rows_) add_sites(row.sites);
+  for (const RowSlice& slice : slices_) {
+    if (!add_sites(slice.sites)) break;
+  }
+  return context_end;
+}
+
+std::vector<RowSlice> RowQueue::take_rows_with_context(RowPosition end, RowPosition context_end) {
+  std::vector<RowSlice> rows = open_rows_;
+  for (RowSlice& slice : take_rows(end)) {
+    const auto& [page, range] = slice.sites;
+    for (uint32_t offset = 0; offset < range.count; ++offset) {
+      if (page->sites->get_end(range.first + offset) > end.position) {
+        open_rows_.push_back(make_context_slice(slice, offset, 1));
+      }
+    }
+    rows.push_back(std::move(slice));
+  }
+  for (const RowSlice& slice : slices_) {
+    const uint32_t site_count = count_sites_before(slice.sites, context_end);
+    if (site_count == 0) break;
+    rows.push_back(make_context_slice(slice, 0, site_count));
+  }
+  return rows;
+}
+
+std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues, uint64_t target_size_bytes,
+                                     bool includes_context) {
   RowPosition start = kEndPosition;
   RowPosition end = kEndPosition;
   for (const RowQueue* queue : queues) {
@@ -83,6 +161,7 @@ std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues,
   }
   if (start >= end) return std::nullopt;
   end = std::min(end, {start.contig_index, std::numeric_limits<int64_t>::max()});
+  if (includes_context) return take_block_with_context(queues, start, end);
   BlockSlices block{start.contig_index};
   for (RowQueue* queue : queues) block.batches.push_back(queue->take_rows(end));
   return block;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "query/scan/pipeline/selected_sites.h"
@@ -17,6 +18,8 @@ struct RowSlice {
   SiteSlice sites;
   std::shared_ptr<BatchSegment> segment;
   uint32_t first_segment_site = 0;
+  /// Whether the sites belong to another block.
+  bool is_context = false;
 };
 
 /// The rows of one batch whose compressed bytes have arrived, in output order.
@@ -28,6 +31,13 @@ class RowQueue {
   void push_rows(RowSlice slice);
   /// Promises that rows pushed from now on are not before `position`.
   void raise_frontier(RowPosition position) { frontier_ = std::max(frontier_, position); }
+
+  /// Ends the queue before the batch's last row.
+  void truncate_rows() {
+    frontier_ = kEndPosition;
+    is_truncated_ = true;
+  }
+  bool is_truncated() const { return is_truncated_; }
 
   uint64_t get_size_bytes() const { return size_bytes_; }
   /// kEndPosition when the queue is empty.
@@ -44,6 +54,21 @@ class RowQueue {
   /// Removes and returns the rows before `end`.
   std::vector<RowSlice> take_rows(RowPosition end);
 
+  /// The following methods serve blocks with context.
+
+  /// Returns whether all the rows before `end` are in the queue; if not, it demands them.
+  bool demand_rows(RowPosition end);
+  bool lacks_demanded_rows() const { return frontier_ < demanded_end_; }
+  /// Returns whether the demand has grown since the last call.
+  bool take_new_demand() { return std::exchange(has_new_demand_, false); }
+  /// No row that is yet to be taken is before the result.
+  RowPosition get_next_position() const { return std::min(get_first_position(), frontier_); }
+  /// Returns the largest get_context_end() of the rows of a block from `start` to `end`.
+  int64_t find_context_end(RowPosition start, RowPosition end);
+  /// As take_rows(), between the earlier rows that reach the latest `start`, and copies of the
+  /// later rows before `context_end`.
+  std::vector<RowSlice> take_rows_with_context(RowPosition end, RowPosition context_end);
+
  private:
   /// Returns the position of the first row past `size_bytes`, or the frontier.
   RowPosition find_size_limit(uint64_t size_bytes) const;
@@ -54,6 +79,11 @@ class RowQueue {
   std::deque<RowSlice> slices_;
   uint64_t size_bytes_ = 0;
   RowPosition frontier_;
+  bool is_truncated_ = false;
+  /// Single sites that have been taken, and may reach into the next block.
+  std::vector<RowSlice> open_rows_;
+  RowPosition demanded_end_;
+  bool has_new_demand_ = false;
 };
 
 /// The rows of a RowBlock before they are merged and decoded.
@@ -61,10 +91,14 @@ struct BlockSlices {
   uint32_t contig_index = 0;
   /// One list per queue.
   std::vector<std::vector<RowSlice>> batches;
+  /// Set for a block with context.
+  std::optional<PositionRange> own_positions;
+  std::vector<size_t> truncated_batch_indexes;
 };
 
 /// Takes the next block from `queues`: whole positions of one contig. Returns nothing when the
 /// queues are finished, or when one of them lacks rows that could precede or join the others'.
-std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues, uint64_t target_size_bytes);
+std::optional<BlockSlices> cut_block(std::span<RowQueue* const> queues, uint64_t target_size_bytes,
+                                     bool includes_context = false);
 
 }  // namespace fidelis

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "query/scan/row_block.h"
+#include "matrix/row_block.h"
 
 namespace fidelis {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "query/scan/row_block.h"
+#include "matrix/row_block.h"
 
 namespace fidelis {
 

@@ -1,4 +1,4 @@
-#include "query/view/allele_counts.h"
+#include "matrix/allele_counts.h"
 
 #include <algorithm>
 
@@ -53,31 +53,8 @@ void internal::add_many_calls(const TypedValue& codes, std::span<uint32_t> count
     }
   }
   for (; index < code_count; ++index) {
-    const auto allele_index = static_cast<uint32_t>((codes.get_integer(index) >> 1) - 1);
+    const auto allele_index = static_cast<uint32_t>(decode_allele(codes.get_integer(index)));
     if (allele_index < counts.size()) ++counts[allele_index];
-  }
-}
-
-void count_row_alleles(const ViewPlan& plan, const RowBlock& block, const MergedRow& row,
-                       std::vector<uint32_t>& counts) {
-  counts.clear();
-  for (const SiteSource& source : row.sources) {
-    const BatchMapping& batch = plan.batches[source.batch_index];
-    if (batch.genotype_column_index == kNoColumn) continue;
-    const TypedValue codes =
-        get_field_cells(block, source, batch.genotype_column_index).get_cells(batch.sample_count);
-    if (!codes.is_integer()) continue;
-    while (counts.size() < row.allele_count) counts.push_back(0);
-    if (source.allele_map.empty()) {
-      const uint32_t allele_count = get_sites(block, source).allele_counts[source.site_index];
-      add_calls(codes, std::span(counts).first(std::min(allele_count, row.allele_count)));
-      continue;
-    }
-    std::vector<uint32_t> source_counts(source.allele_map.size());
-    add_calls(codes, source_counts);
-    for (size_t index = 0; index < source_counts.size(); ++index) {
-      counts[source.allele_map[index]] += source_counts[index];
-    }
   }
 }
 

@@ -38,12 +38,17 @@ struct BatchRows {
   std::vector<SiteRun> site_runs;
   /// Keeps the rows of `cells` alive.
   std::vector<Buffer> cell_storage;
+  /// The batch was withdrawn during the scan, so `sites` may be incomplete.
+  bool is_withdrawn = false;
 };
 
-/// Consecutive rows of the merged matrix, on one contig. The rows of one position are never split
-/// between blocks. Records of different batches are one row when position, reference length,
-/// alleles and SVLEN agree; duplicates pair up in input order. Rows at one position are in the
-/// order of batch and input. A block owns its data, and may outlive the scan.
+/// Consecutive stored rows of the matrix, on one contig. The rows of one position are never split
+/// between blocks. Records of different batches are one row when they have the same position and
+/// Record::make_row_key(); duplicates pair up in input order. Rows at one position are in the order
+/// of batch and input. A block owns its data, and may outlive the scan.
+///
+/// After Scan::include_context(), a block also has rows of its neighbors, as **context**: the
+/// earlier ones that reach into its positions, and the later ones before get_context_end() of any.
 struct RowBlock {
   /// Counts the scan's blocks from 0, in row order.
   uint64_t sequence_number = 0;
@@ -53,6 +58,13 @@ struct RowBlock {
   uint32_t row_count = 0;
   /// One per element of ScanSnapshot::batches.
   std::vector<BatchRows> batches;
+  /// The rows outside this half-open range of positions are context.
+  int64_t start_position = std::numeric_limits<int64_t>::min();
+  int64_t end_position = std::numeric_limits<int64_t>::max();
+
+  bool owns_position(int64_t position) const {
+    return start_position <= position && position < end_position;
+  }
 };
 
 }  // namespace fidelis

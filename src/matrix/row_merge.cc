@@ -1,38 +1,28 @@
-#include "query/scan/pipeline/row_merge.h"
+#include "matrix/row_merge.h"
 
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <string_view>
+#include <string>
 #include <utility>
+
+#include "matrix/record.h"
 
 namespace fidelis {
 namespace {
 
 constexpr int64_t kNoPosition = std::numeric_limits<int64_t>::max();
 
-/// What distinguishes rows at one position.
-struct RowKey {
-  uint32_t reference_length;
-  std::string_view alleles;
-  std::string_view sv_lengths;
-
-  auto operator<=>(const RowKey&) const = default;
-};
-
 struct BatchCursor {
   BatchRows* batch;
   const SiteBlock* sites;
+  const RecordSchema* schema;
   /// The row of each site before the cursor.
   std::vector<uint32_t> row_indexes;
   /// Of the next site.
   int64_t position;
 
-  RowKey get_key() const {
-    const size_t site = row_indexes.size();
-    return {sites->reference_lengths[site], view_as_text(sites->alleles.get_value(site)),
-            view_as_text(sites->sv_lengths.get_value(site))};
-  }
+  Record get_record() const { return {*sites, static_cast<uint32_t>(row_indexes.size()), *schema}; }
   int64_t get_position(size_t site) const {
     return site < sites->positions.size() ? sites->positions[site] : kNoPosition;
   }
@@ -48,9 +38,10 @@ bool is_single_row(std::span<BatchCursor* const> cursors) {
     return cursor->get_position(cursor->row_indexes.size() + 1) != cursor->position;
   };
   if (!std::ranges::all_of(cursors, has_one_site)) return false;
-  const RowKey key = cursors.front()->get_key();
-  return std::ranges::all_of(cursors.subspan(1),
-                             [&](const BatchCursor* cursor) { return cursor->get_key() == key; });
+  const Record first = cursors.front()->get_record();
+  return std::ranges::all_of(cursors.subspan(1), [&](const BatchCursor* cursor) {
+    return cursor->get_record().has_same_row_key(first);
+  });
 }
 
 /// Pairs the n-th record of a key in each batch with the n-th row of that key.
@@ -60,11 +51,11 @@ void merge_position(std::span<BatchCursor* const> cursors, uint32_t& row_count) 
     const BatchCursor* last_cursor = nullptr;
     size_t paired_count = 0;
   };
-  std::map<RowKey, KeyRows> rows_by_key;
+  std::map<std::string, KeyRows> rows_by_key;
   const int64_t position = cursors.front()->position;
   for (BatchCursor* cursor : cursors) {
     while (cursor->position == position) {
-      KeyRows& rows = rows_by_key[cursor->get_key()];
+      KeyRows& rows = rows_by_key[cursor->get_record().make_row_key()];
       if (std::exchange(rows.last_cursor, cursor) != cursor) rows.paired_count = 0;
       if (rows.paired_count == rows.row_indexes.size()) rows.row_indexes.push_back(row_count++);
       cursor->assign_row(rows.row_indexes[rows.paired_count++]);
@@ -95,11 +86,15 @@ uint32_t assign_rows(std::span<BatchCursor> cursors) {
 
 }  // namespace
 
-void merge_rows(RowBlock& block) {
+void merge_rows(RowBlock& block, std::span<const RecordSchema> schemas) {
   std::vector<BatchCursor> cursors;
   for (BatchRows& batch : block.batches) {
     if (batch.sites->get_site_count() == 0) continue;
-    cursors.push_back({&batch, batch.sites.get(), {}, batch.sites->positions.front()});
+    cursors.push_back({&batch,
+                       batch.sites.get(),
+                       &schemas[&batch - block.batches.data()],
+                       {},
+                       batch.sites->positions.front()});
     cursors.back().row_indexes.reserve(batch.sites->get_site_count());
   }
   const bool is_one_batch = cursors.size() == 1;

@@ -2,15 +2,16 @@
 
 #include <vector>
 
-#include "query/view/merged_row.h"
+#include "matrix/matrix_plan.h"
+#include "matrix/matrix_row.h"
 
 namespace fidelis {
 
 /// Regroups the records of `rows`, which are all the rows of one position, as `bcftools merge`
 /// does by default: SNPs join SNPs, indels join indels, any records join over a shared allele, and
 /// each result has at most one record per batch. Unlike there, records whose END or SVLEN differ
-/// stay apart.
-std::vector<MergedRow> merge_position_alleles(const RowBlock& block,
-                                              const std::vector<MergedRow>& rows);
+/// stay apart, and a reference block joins only blocks.
+std::vector<MatrixRow> merge_position_alleles(const MatrixPlan& plan, const RowBlock& block,
+                                              const std::vector<MatrixRow>& rows);
 
 }  // namespace fidelis

@@ -1,4 +1,4 @@
-#include "query/view/allele_merge.h"
+#include "matrix/allele_merge.h"
 
 #include <algorithm>
 #include <map>
@@ -13,11 +13,12 @@ struct PendingSite {
   AlleleList alleles;
   uint8_t classes = 0;
   uint32_t reference_length = 0;
-  ByteSpan sv_lengths;
+  /// The qualifiers of its symbolic alleles, or a marker for a reference block.
+  std::string qualifiers;
 
-  /// Whether END or SVLEN says more about the record than its alleles do.
+  /// Whether INFO says more about the record than its alleles do.
   bool has_explicit_extent() const {
-    return !sv_lengths.empty() || reference_length != alleles[0].size();
+    return !qualifiers.empty() || reference_length != alleles[0].size();
   }
 };
 
@@ -32,11 +33,14 @@ struct Candidates {
   uint8_t joining_classes = kSnp | kIndel;
 };
 
-PendingSite read_site(const RowBlock& block, const SiteSource& source) {
-  const SiteBlock& sites = get_sites(block, source);
+PendingSite read_site(const Record& record, const SiteSource& source) {
+  const SiteBlock& sites = record.sites;
   PendingSite site{.source = source,
                    .reference_length = sites.reference_lengths[source.site_index],
-                   .sv_lengths = sites.sv_lengths.get_value(source.site_index)};
+                   .qualifiers = record.is_reference_block() ? "block" : ""};
+  std::vector<NormalizedAllele> normalized_alleles;
+  record.normalize_alleles(normalized_alleles);
+  for (const NormalizedAllele& allele : normalized_alleles) site.qualifiers += allele.qualifier;
   ByteReader reader(sites.alleles.get_value(source.site_index));
   while (const std::optional<TypedValue> allele = read_typed_value(reader)) {
     site.alleles.emplace_back(view_as_text(allele->data));
@@ -81,8 +85,7 @@ uint32_t find_leading_allele(const Candidates& candidates, std::vector<uint32_t>
 
 bool has_same_extent(const PendingSite& left, const PendingSite& right) {
   return (!left.has_explicit_extent() && !right.has_explicit_extent()) ||
-         (left.reference_length == right.reference_length &&
-          std::ranges::equal(left.sv_lengths, right.sv_lengths));
+         (left.reference_length == right.reference_length && left.qualifiers == right.qualifiers);
 }
 
 /// Chooses per batch its first record with the leading allele, or else of a class that may join.
@@ -105,7 +108,7 @@ std::map<uint32_t, const PendingSite*> choose_sites(const Candidates& candidates
   return chosen;
 }
 
-MergedRow build_row(const Candidates& candidates,
+MatrixRow build_row(const Candidates& candidates,
                     const std::map<uint32_t, const PendingSite*>& chosen) {
   std::map<uint32_t, uint32_t> output_indexes;
   for (const auto& [batch_index, site] : chosen) {
@@ -117,8 +120,8 @@ MergedRow build_row(const Candidates& candidates,
     alleles.push_back(candidates.alleles[index]);
   }
   const PendingSite& first = *chosen.begin()->second;
-  trim_common_suffix(alleles);
-  MergedRow row{.allele_count = static_cast<uint32_t>(alleles.size()),
+  trim_alleles(alleles, /*max_prefix_size=*/0);
+  MatrixRow row{.allele_count = static_cast<uint32_t>(alleles.size()),
                 .reference_length = first.has_explicit_extent()
                                         ? first.reference_length
                                         : static_cast<uint32_t>(alleles[0].size())};
@@ -134,21 +137,25 @@ MergedRow build_row(const Candidates& candidates,
 
 }  // namespace
 
-std::vector<MergedRow> merge_position_alleles(const RowBlock& block,
-                                              const std::vector<MergedRow>& rows) {
+std::vector<MatrixRow> merge_position_alleles(const MatrixPlan& plan, const RowBlock& block,
+                                              const std::vector<MatrixRow>& rows) {
   std::vector<PendingSite> pending;
-  for (const MergedRow& row : rows) {
-    for (const SiteSource& source : row.sources) pending.push_back(read_site(block, source));
+  for (const MatrixRow& row : rows) {
+    for (const SiteSource& source : row.sources) {
+      pending.push_back(
+          read_site(plan.get_record(block, source.batch_index, source.site_index), source));
+    }
   }
   std::ranges::sort(pending, {}, [](const PendingSite& site) {
     return std::pair(site.source.batch_index, site.source.site_index);
   });
-  std::vector<MergedRow> merged_rows;
+  std::vector<MatrixRow> merged_rows;
   std::vector<uint32_t> allele_counts;
   while (!pending.empty()) {
     const Candidates candidates = find_candidates(pending);
     const auto chosen = choose_sites(candidates, find_leading_allele(candidates, allele_counts));
-    const MergedRow& row = merged_rows.emplace_back(build_row(candidates, chosen));
+    MatrixRow& row = merged_rows.emplace_back(build_row(candidates, chosen));
+    row.position = rows[0].position;
     std::erase_if(pending, [&](const PendingSite& site) {
       return std::ranges::any_of(row.sources, [&](const SiteSource& source) {
         return source.batch_index == site.source.batch_index &&

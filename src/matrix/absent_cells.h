@@ -1,0 +1,117 @@
+#pragma once
+
+#include <vector>
+
+#include "matrix/matrix_plan.h"
+
+namespace fidelis {
+
+/// What the cells of a batch are in a row that it does not list.
+enum class Absence : uint8_t {
+  /// Missing, because the batch's calls at this position are in another row.
+  kOtherRow,
+  /// Missing, because the batch's record is filtered out, or its reference blocks leave a gap.
+  kNotCalled,
+  /// Missing, because the batch has nothing there, and the declaration says no more.
+  kUnlisted,
+  /// As kUnlisted, but without a declaration: the samples may be reference.
+  kUndeclared,
+  /// Missing, because the samples are reference, but the ploidy of none of them is known.
+  kUnknownPloidy,
+  kDerived,
+  kAssumed,
+};
+
+inline bool has_derivation(Absence absence) {
+  return absence == Absence::kDerived || absence == Absence::kAssumed;
+}
+
+/// The selected samples of the batches that do not list a row.
+struct AbsentSamples {
+  /// Those with a derived or assumed call, and their share of AN.
+  uint32_t derived_count = 0;
+  uint32_t assumed_count = 0;
+  uint32_t called_allele_count = 0;
+  /// The others.
+  uint32_t missing_count = 0;
+  uint32_t unlisted_count = 0;
+  /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
+  bool defines_frequency = true;
+
+  /// `calls` is the result of the Derivation, if `absence` has one.
+  void add_batch(Absence absence, uint32_t sample_count, SiteTally calls = {});
+};
+
+/// Decides the absent cells of the rows of one block; docs/matrix.md has the rules. Not
+/// thread-safe.
+class AbsenceResolver {
+ public:
+  /// Both arguments must outlive the resolver.
+  AbsenceResolver(const MatrixPlan& plan, const RowBlock& block);
+
+  /// Starts a row, which is not before the previous one. `split_allele` is as in MatrixRow.
+  /// `sources` holds the batch_index and site_index of the row's records.
+  template <typename Sources>
+  void start_row(const Sources& sources, const NormalizedAllele* split_allele) {
+    clear_row(split_allele);
+    for (const auto& source : sources) {
+      add_source(plan_.get_record(block_, source.batch_index, source.site_index), split_allele);
+    }
+  }
+
+  /// The batch is not among the row's sources.
+  Absence resolve_batch(uint32_t batch_index);
+  /// Valid after a result of kDerived or kAssumed, until the next call.
+  const Derivation& get_derivation() const { return derivation_; }
+
+  /// Whether a record of the batch other than its source `site_index` lists one of the row's
+  /// alleles, so that the row lacks some of that allele's carriers.
+  bool lists_allele_elsewhere(uint32_t batch_index, uint32_t site_index);
+
+ private:
+  struct BatchCursor {
+    /// The sites before `next_site_index` that reach the row's position.
+    std::vector<uint32_t> open_site_indexes;
+    uint32_t next_site_index = 0;
+    const ReferenceAssumption::Contig* contig = nullptr;
+    ReferenceAssumption::CallRange reference;
+  };
+  /// A record of the batch that overlaps the row.
+  struct Overlap {
+    Evidence evidence;
+    bool is_block = false;
+    bool passes_filters = false;
+    bool lists_allele = false;
+    bool shares_position = false;
+  };
+
+  void clear_row(const NormalizedAllele* split_allele);
+  void add_source(const Record& record, const NormalizedAllele* split_allele);
+  void add_allele(const NormalizedAllele& allele);
+
+  void find_overlaps(uint32_t batch_index);
+  Overlap describe_overlap(uint32_t batch_index, uint32_t site_index);
+  void compare_alleles(const Record& record, Overlap& overlap);
+  std::optional<Absence> resolve_by_other_records();
+  Absence resolve_by_blocks();
+  Absence resolve_unlisted(uint32_t batch_index);
+  Absence report_undeclared() const;
+
+  const MatrixPlan& plan_;
+  const RowBlock& block_;
+  std::vector<BatchCursor> cursors_;
+
+  /// The row: its bases, the end of those in REF, its ALT alleles and the POS of its records.
+  PositionRange span_;
+  int64_t reference_end_ = 0;
+  std::vector<NormalizedAllele> alleles_;
+  std::vector<int64_t> record_positions_;
+  bool is_structural_ = false;
+  bool is_block_ = false;
+
+  std::vector<NormalizedAllele> record_alleles_;
+  std::vector<Overlap> overlaps_;
+  Derivation derivation_;
+};
+
+}  // namespace fidelis

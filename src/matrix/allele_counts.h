@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <optional>
+#include <span>
+
+#include "codec/typed_value.h"
+#include "matrix/genotype_code.h"
+
+/// The definition of AC, AN and AF.
+namespace fidelis {
+
+struct SiteTally {
+  /// Samples with at least one called allele.
+  uint32_t called_sample_count = 0;
+  /// AN.
+  uint32_t called_allele_count = 0;
+
+  void add_tally(const SiteTally& other) {
+    called_sample_count += other.called_sample_count;
+    called_allele_count += other.called_allele_count;
+  }
+  bool operator==(const SiteTally&) const = default;
+};
+
+namespace internal {
+void add_many_calls(const TypedValue& codes, std::span<uint32_t> counts);
+}
+
+/// Adds the calls of each allele in the integer GT `codes` to `counts`, which has an element per
+/// allele of their record. AN is their sum, so a call of an allele that the record lacks is
+/// missing.
+inline void add_calls(const TypedValue& codes, std::span<uint32_t> counts) {
+  if (codes.shape.type != ValueType::kInt8 || codes.data.size() > 16) {
+    return internal::add_many_calls(codes, counts);
+  }
+#pragma clang loop unroll(disable)
+  for (const uint8_t code : codes.data) {
+    const auto allele_index = static_cast<uint32_t>(decode_allele(static_cast<int8_t>(code)));
+    if (allele_index < counts.size()) ++counts[allele_index];
+  }
+}
+
+/// Returns AF, or nothing when AN is 0.
+inline std::optional<double> compute_allele_frequency(uint32_t copy_count,
+                                                      uint32_t called_allele_count) {
+  if (called_allele_count == 0) return std::nullopt;
+  return static_cast<double>(copy_count) / called_allele_count;
+}
+
+/// Whether a sample may carry an ALT allele of a row, whose genotypes give `counts`. A record
+/// without genotypes, such as one with only dosages, rules out no carrier.
+inline bool may_have_carrier(uint32_t allele_count, std::span<const uint32_t> counts,
+                             bool has_all_genotypes) {
+  return allele_count > 1 &&
+         (!has_all_genotypes || std::ranges::any_of(counts.subspan(1), std::identity()));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,131 @@
+#include "matrix/derivation.h"
+
+#include <algorithm>
+
+#include "matrix/genotype_code.h"
+
+namespace fidelis {
+namespace {
+
+/// One stored GT cell.
+struct StoredCall {
+  DerivedCall counts;
+  uint64_t allele_bits = 0;
+
+  bool is_complete() const { return counts.ploidy > 0 && counts.called_count == counts.ploidy; }
+};
+
+StoredCall read_call(const FieldCells& genotypes, size_t sample_index) {
+  StoredCall call;
+  if (!genotypes.has_integers()) return call;
+  const TypedValue cell = genotypes.get_cell(sample_index);
+  for (uint32_t index = 0; index < std::min<uint32_t>(cell.shape.value_count, UINT8_MAX); ++index) {
+    const int32_t code = cell.get_integer(index);
+    if (code == kEndOfVectorInt32) break;
+    ++call.counts.ploidy;
+    if (decode_allele(code) < 0) continue;
+    ++call.counts.called_count;
+    call.allele_bits |= get_allele_bit(decode_allele(code));
+  }
+  return call;
+}
+
+int64_t get_sample_end(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
+  if (!evidence.uses_length || !cells.lengths.has_integers()) return evidence.end;
+  const int32_t length = cells.lengths.get_cell(sample_index).get_integer(0);
+  return length > 0 ? evidence.start + length : evidence.end;
+}
+
+DerivedCall derive_from_records(std::span<const EvidenceCells> cells, size_t sample_index) {
+  DerivedCall result;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const DerivedCall call = read_call(cells[index].genotypes, sample_index).counts;
+    if (index == 0 || call.called_count < result.called_count) result = call;
+  }
+  return result;
+}
+
+DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                               size_t sample_index) {
+  int64_t covered_end = 0;
+  uint8_t ploidy = UINT8_MAX;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const Evidence& evidence = derivation.evidence[index];
+    const StoredCall call = read_call(cells[index].genotypes, sample_index);
+    if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {};
+    const int64_t end = get_sample_end(evidence, cells[index], sample_index);
+    if (!call.is_complete() || evidence.start > covered_end || end <= 0) continue;
+    covered_end = std::max(covered_end, end);
+    ploidy = std::min(ploidy, call.counts.ploidy);
+  }
+  if (covered_end == 0 || covered_end < derivation.length) return {};
+  return {ploidy, ploidy};
+}
+
+bool contradicts_reference(const Evidence& evidence, const StoredCall& call) {
+  return (call.allele_bits & evidence.overlapping_alleles) != 0 ||
+         (evidence.end > 0 && !call.is_complete());
+}
+
+}  // namespace
+
+SiteTally tally_calls(std::span<const DerivedCall> calls) {
+  SiteTally tally;
+  for (const DerivedCall call : calls) {
+    tally.add_tally({call.called_count > 0 ? 1U : 0U, call.called_count});
+  }
+  return tally;
+}
+
+FieldShape choose_genotype_shape(std::span<const DerivedCall> calls) {
+  uint8_t ploidy = 0;
+  for (const DerivedCall call : calls) ploidy = std::max(ploidy, call.ploidy);
+  return {ValueType::kInt8, ploidy};
+}
+
+void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8_t* output) {
+  for (const DerivedCall call : calls) {
+    for (uint32_t index = 0; index < shape.value_count; ++index) {
+      const bool is_padding = call.ploidy > 0 && index >= call.ploidy;
+      *output++ = is_padding ? kEndOfVectorInt8 : encode_allele(index < call.called_count ? 0 : -1);
+    }
+  }
+}
+
+ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies) {
+  calls.reserve(ploidies.size());
+  for (const uint8_t ploidy : ploidies) calls.push_back({ploidy, ploidy});
+  tally = tally_calls(calls);
+  genotype_shape = choose_genotype_shape(calls);
+  genotypes = Buffer::allocate(calls.size() * genotype_shape.get_cell_size());
+  write_genotypes(calls, genotype_shape, genotypes.data());
+}
+
+void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                  uint32_t first_sample_index, std::span<DerivedCall> calls) {
+  for (size_t sample = 0; sample < calls.size(); ++sample) {
+    DerivedCall& call = calls[sample];
+    switch (derivation.rule) {
+      case DerivationRule::kOtherRecords:
+        call = derive_from_records(cells, sample);
+        break;
+      case DerivationRule::kReferenceBlocks:
+        call = derive_from_blocks(derivation, cells, sample);
+        break;
+      case DerivationRule::kAssumedReference:
+        call = derivation.reference_calls->calls[first_sample_index + sample];
+        for (size_t index = 0; index < cells.size(); ++index) {
+          const StoredCall stored = read_call(cells[index].genotypes, sample);
+          if (contradicts_reference(derivation.evidence[index], stored)) call.called_count = 0;
+        }
+        break;
+    }
+  }
+}
+
+bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
+  return get_sample_end(evidence, cells, sample_index) > 0 &&
+         read_call(cells.genotypes, sample_index).is_complete();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "matrix/allele_counts.h"
+#include "matrix/local_alleles.h"
+
+/// How the samples of a batch get calls in a row that the batch does not list. A derivation is
+/// planned from site columns alone, and evaluated wherever the cells are: in a client or on a node.
+namespace fidelis {
+
+/// A call without an ALT allele of its row.
+struct DerivedCall {
+  /// Zero where it is unknown.
+  uint8_t ploidy = 0;
+  /// The alleles that are REF; the others are missing.
+  uint8_t called_count = 0;
+
+  bool operator==(const DerivedCall&) const = default;
+};
+
+SiteTally tally_calls(std::span<const DerivedCall> calls);
+
+/// The result has no value when no ploidy is known.
+FieldShape choose_genotype_shape(std::span<const DerivedCall> calls);
+/// Writes unphased GT cells of that shape.
+void write_genotypes(std::span<const DerivedCall> calls, FieldShape shape, uint8_t* output);
+
+/// The reference calls of a batch's selected samples, each with its own ploidy. Immutable.
+struct ReferenceCalls {
+  explicit ReferenceCalls(std::span<const uint8_t> ploidies);
+
+  std::vector<DerivedCall> calls;
+  SiteTally tally;
+  FieldShape genotype_shape;
+  Buffer genotypes;
+};
+
+/// A record of the batch that overlaps the row.
+struct Evidence {
+  /// Identifies the record. AbsenceResolver sets it to the index in BatchRows::sites.
+  uint64_t site_key = 0;
+  /// The bases that a call of the record speaks for, relative to the row's position.
+  int64_t start = 0;
+  int64_t end = 0;
+  /// Whether FORMAT/LEN, counted from `start`, replaces `end` for the samples that have it.
+  bool uses_length = false;
+  /// The get_allele_bit() of each allele that overlaps the row.
+  uint64_t overlapping_alleles = 0;
+
+  auto operator<=>(const Evidence&) const = default;
+};
+
+/// Alleles from index 63 on share a bit, which errs towards missing calls.
+constexpr uint64_t get_allele_bit(size_t allele_index) {
+  return uint64_t{1} << std::min<size_t>(allele_index, 63);
+}
+
+enum class DerivationRule : uint8_t {
+  /// A sample is a non-carrier as far as it is called in all of the evidence.
+  kOtherRecords,
+  /// A sample is reference if its calls cover the row, and have no overlapping allele.
+  kReferenceBlocks,
+  /// A sample is reference unless it has an overlapping allele or no-call.
+  kAssumedReference,
+};
+
+struct Derivation {
+  DerivationRule rule = DerivationRule::kOtherRecords;
+  /// For kReferenceBlocks, the number of bases to cover.
+  int64_t length = 0;
+  /// Ascending by position.
+  std::vector<Evidence> evidence;
+  /// For kAssumedReference.
+  std::shared_ptr<const ReferenceCalls> reference_calls;
+
+  auto operator<=>(const Derivation&) const = default;
+};
+
+/// The cells of one Evidence. A field that its record lacks has no integers.
+struct EvidenceCells {
+  FieldCells genotypes;
+  FieldCells lengths;
+};
+
+inline EvidenceCells read_evidence_cells(const CellBlock& cells, uint32_t site_index,
+                                         const CallFields& fields, ScratchArena& arena) {
+  return {read_genotypes(cells, site_index, fields, arena),
+          find_field_cells(cells, site_index, fields.block_length)};
+}
+
+/// Sets the call of each sample. `cells` has one element per element of the evidence. The samples
+/// are those of `reference_calls` from `first_sample_index` on.
+void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                  uint32_t first_sample_index, std::span<DerivedCall> calls);
+
+/// Whether `evidence` contributes to the sample's call under kReferenceBlocks.
+bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index);
+
+}  // namespace fidelis

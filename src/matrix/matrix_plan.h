@@ -1,0 +1,97 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "matrix/matrix_options.h"
+#include "matrix/record.h"
+#include "matrix/reference_assumption.h"
+#include "matrix/row_block.h"
+
+namespace fidelis {
+
+/// How the records of one batch enter the matrix of one query.
+class BatchRules {
+ public:
+  /// `sample_indexes` are the selected samples, ascending.
+  BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
+             const std::vector<uint32_t>& sample_indexes, const MatrixOptions& options);
+
+  /// With MatrixOptions::filter_names, `sites` needs its FILTER column.
+  bool passes_filters(const SiteBlock& sites, uint32_t site_index) const {
+    return !filter_indexes_ || has_listed_filter(sites, site_index);
+  }
+  /// As passes_filters(), but a block without a FILTER passes too: gVCF writers leave it empty.
+  bool block_passes_filters(const SiteBlock& sites, uint32_t site_index) const;
+  /// False when the header defines none of the filter names.
+  bool may_pass_filters() const { return !filter_indexes_ || !filter_indexes_->empty(); }
+
+  RecordSchema schema;
+  uint32_t sample_count = 0;
+  /// The query's value, or else the batch's; absent when neither has one.
+  std::optional<Unlisted> unlisted;
+  /// Set when `unlisted` is kReference.
+  std::shared_ptr<const ReferenceAssumption> assumption;
+  /// These two differ only for a manifest without a profile.
+  bool has_reference_blocks = false;
+  bool may_have_reference_blocks = false;
+
+ private:
+  bool has_listed_filter(const SiteBlock& sites, uint32_t site_index) const;
+
+  /// Dictionary indexes, and -1 for ".".
+  std::optional<std::vector<int32_t>> filter_indexes_;
+};
+
+/// The matrix of one query. Thread-safe once made.
+struct MatrixPlan {
+  RowForm row_form = RowForm::kStored;
+  /// One per element of RowBlock::batches.
+  std::vector<BatchRules> batches;
+  /// Indexed by RowBlock::contig_index.
+  std::span<const proto::Contig> contigs;
+  /// Set when the blocks may have rows or alleles outside these requested regions.
+  std::optional<RegionSet> regions;
+  /// Whether the blocks have their context. Without it, every absent cell is unlisted.
+  bool has_context = false;
+  /// Set once a row has left AF undefined for lack of a declaration.
+  mutable std::atomic<bool> has_undeclared_cells = false;
+
+  Record get_record(const RowBlock& block, uint32_t batch_index, uint32_t site_index) const {
+    return {*block.batches[batch_index].sites, site_index, batches[batch_index].schema};
+  }
+  /// Calls `visit_record` with the batch index and the site index of each record of a stored row
+  /// that passes the filters.
+  template <typename Visitor>
+  void visit_records(const RowBlock& block, uint32_t row_index, const Visitor& visit_record) const {
+    for (uint32_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
+      const BatchRows& rows = block.batches[batch_index];
+      const uint32_t site_index = rows.site_indexes[row_index];
+      if (site_index != kNoSite && batches[batch_index].passes_filters(*rows.sites, site_index)) {
+        visit_record(batch_index, site_index);
+      }
+    }
+  }
+  /// Calls `visit_batch` with the index of each batch that is not among the ascending `sources`.
+  template <typename Sources, typename Visitor>
+  void visit_absent_batches(const Sources& sources, const Visitor& visit_batch) const {
+    auto source = sources.begin();
+    for (uint32_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
+      if (source != sources.end() && source->batch_index == batch_index) {
+        ++source;
+      } else {
+        visit_batch(batch_index);
+      }
+    }
+  }
+  /// Whether `range`, on the contig of `block`, overlaps the requested regions.
+  bool is_requested(const RowBlock& block, PositionRange range) const {
+    return !regions ||
+           !find_overlapping_ranges(regions->get_ranges(contigs[block.contig_index].name()), range)
+                .empty();
+  }
+};
+
+}  // namespace fidelis

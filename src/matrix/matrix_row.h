@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "matrix/field_cells.h"
+#include "matrix/row_block.h"
+
+namespace fidelis {
+
+struct NormalizedAllele;
+
+/// In an allele map, an ALT allele that a split row leaves out.
+inline constexpr uint32_t kDroppedAllele = std::numeric_limits<uint32_t>::max();
+
+/// A call of a dropped allele becomes REF, as in `bcftools norm -m-`.
+constexpr uint32_t map_called_allele(uint32_t mapped_index) {
+  return mapped_index == kDroppedAllele ? 0 : mapped_index;
+}
+
+/// A batch's record in a RowBlock.
+struct SiteSource {
+  uint32_t batch_index = 0;
+  uint32_t site_index = 0;
+  /// The row's index of each of the record's alleles. Empty when the two lists are the same.
+  std::vector<uint32_t> allele_map;
+};
+
+/// The records that form one row of any RowForm.
+struct MatrixRow {
+  /// At least one, ascending by batch.
+  std::vector<SiteSource> sources;
+  int64_t position = 0;
+  uint32_t allele_count = 0;
+  uint32_t reference_length = 0;
+  /// Typed strings; empty when they are those of the first source.
+  Bytes alleles;
+  /// The only ALT allele of a split row, and otherwise null.
+  const NormalizedAllele* split_allele = nullptr;
+};
+
+inline const SiteBlock& get_sites(const RowBlock& block, const SiteSource& source) {
+  return *block.batches[source.batch_index].sites;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "matrix/derivation.h"
+#include "matrix/ploidy_zones.h"
+#include "proto/manifest.pb.h"
+
+namespace fidelis {
+
+/// Whether the manifest tells if the batch has reference blocks, and its samples' ploidies.
+inline bool has_batch_profile(const proto::Manifest& manifest) {
+  return manifest.format_version() >= 2;
+}
+
+/// Where, and with which ploidies, the unlisted cells of one batch are reference. Thread-safe.
+class ReferenceAssumption {
+ public:
+  /// A contig on which the batch has records.
+  struct Contig {
+    PloidyZones zones;
+    /// Absent for no limit; as proto::ContigRanges::bounds.
+    std::optional<std::span<const int64_t>> callable_bounds;
+    /// By the start of the zone.
+    std::map<int64_t, const proto::PloidyZone*> recorded_zones;
+
+    bool is_callable(PositionRange range) const;
+  };
+  struct CallRange {
+    /// Where the calls hold.
+    PositionRange range{0, 0};
+    /// Null where the ploidy of no sample of the batch is known.
+    std::shared_ptr<const ReferenceCalls> calls;
+  };
+
+  ReferenceAssumption(std::shared_ptr<const proto::Manifest> manifest,
+                      std::vector<uint32_t> sample_indexes);
+
+  /// Returns null when the batch has no record on the contig.
+  const Contig* find_contig(std::string_view name) const;
+  CallRange find_calls(const Contig& contig, int64_t position) const;
+  /// Whether `calls` lives as long as this object, so that output may refer to its cells.
+  bool owns_calls(const ReferenceCalls& calls) const { return &calls == diploid_calls_.get(); }
+
+ private:
+  CallRange select_calls(const proto::PloidyZone& zone, PositionRange range,
+                         int64_t position) const;
+
+  const std::shared_ptr<const proto::Manifest> manifest_;
+  const std::vector<uint32_t> sample_indexes_;
+  const std::shared_ptr<const ReferenceCalls> diploid_calls_;
+  std::map<std::string_view, Contig> contigs_;
+
+  /// The workers of a scan are at nearby positions, so they share the latest result.
+  mutable std::mutex mutex_;
+  mutable const proto::PloidyZone* latest_zone_ = nullptr;
+  mutable CallRange latest_calls_;
+};
+
+}  // namespace fidelis

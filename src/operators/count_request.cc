@@ -1,0 +1,109 @@
+#include "operators/count_request.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+namespace fidelis {
+namespace {
+
+constexpr std::array kCallFieldMembers = {&CallFields::genotype, &CallFields::local_genotype,
+                                          &CallFields::local_alleles, &CallFields::local_alternates,
+                                          &CallFields::block_length};
+/// Far beyond any contig, and far from an overflow.
+constexpr int64_t kMaxOffset = int64_t{1} << 48;
+
+}  // namespace
+
+void encode_call_fields(const CallFields& fields, proto::CountTileRequest& request) {
+  for (const auto member : kCallFieldMembers) {
+    request.add_call_field_ids(fields.*member ? *(fields.*member) : -1);
+  }
+}
+
+CallFields decode_call_fields(const proto::CountTileRequest& request) {
+  CallFields fields;
+  for (int index = 0;
+       index < std::min<int>(request.call_field_ids_size(), kCallFieldMembers.size()); ++index) {
+    const int32_t field_id = request.call_field_ids(index);
+    if (field_id >= 0) fields.*kCallFieldMembers[index] = static_cast<FieldId>(field_id);
+  }
+  return fields;
+}
+
+std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation> derivations,
+                                                      proto::CountTileRequest& request) {
+  std::vector<const ReferenceCalls*> reference_calls;
+  std::map<const ReferenceCalls*, uint32_t> ploidies_indexes;
+  proto::DerivationList list;
+  for (const Derivation& derivation : derivations) {
+    proto::Derivation& encoded = *list.add_derivations();
+    encoded.set_rule(static_cast<uint32_t>(derivation.rule));
+    encoded.set_length(derivation.length);
+    for (const Evidence& evidence : derivation.evidence) {
+      proto::Evidence& added = *encoded.add_evidence();
+      added.set_site_index(static_cast<uint32_t>(evidence.site_key));
+      added.set_start(evidence.start);
+      added.set_end(evidence.end);
+      added.set_uses_length(evidence.uses_length);
+      added.set_overlapping_alleles(static_cast<int64_t>(evidence.overlapping_alleles));
+    }
+    if (!derivation.reference_calls) continue;
+    const auto [entry, is_new] =
+        ploidies_indexes.try_emplace(derivation.reference_calls.get(), reference_calls.size());
+    encoded.set_ploidies_index(entry->second);
+    if (is_new) reference_calls.push_back(entry->first);
+  }
+  request.set_derivations(list.SerializeAsString());
+  return reference_calls;
+}
+
+void encode_ploidies(std::span<const ReferenceCalls* const> reference_calls,
+                     uint32_t first_sample_index, uint32_t sample_count,
+                     proto::CountTileRequest& request) {
+  for (const ReferenceCalls* calls : reference_calls) {
+    std::string& ploidies = *request.add_ploidies();
+    for (const DerivedCall call :
+         std::span(calls->calls).subspan(first_sample_index, sample_count)) {
+      ploidies.push_back(static_cast<char>(call.ploidy));
+    }
+  }
+}
+
+Result<std::vector<Derivation>> decode_derivations(const proto::CountTileRequest& request,
+                                                   size_t sample_count) {
+  std::vector<std::shared_ptr<const ReferenceCalls>> reference_calls;
+  for (const std::string& ploidies : request.ploidies()) {
+    if (ploidies.size() != sample_count) {
+      return make_error(ErrorCode::kInvalidArgument, "ploidies has size={}, but sample_count={}",
+                        ploidies.size(), sample_count);
+    }
+    reference_calls.push_back(std::make_shared<ReferenceCalls>(view_as_bytes(ploidies)));
+  }
+  constexpr auto kAssumedRule = static_cast<uint32_t>(DerivationRule::kAssumedReference);
+  proto::DerivationList list;
+  if (!list.ParseFromString(request.derivations())) {
+    return make_error(ErrorCode::kInvalidArgument, "derivations is not a DerivationList");
+  }
+  std::vector<Derivation> derivations;
+  for (const proto::Derivation& encoded : list.derivations()) {
+    const bool is_assumed = encoded.rule() == kAssumedRule;
+    if (encoded.rule() > kAssumedRule ||
+        (is_assumed && encoded.ploidies_index() >= reference_calls.size())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid derivation: rule={} ploidies_index={}", encoded.rule(),
+                        encoded.ploidies_index());
+    }
+    Derivation& derivation = derivations.emplace_back(Derivation{
+        .rule = static_cast<DerivationRule>(encoded.rule()), .length = encoded.length()});
+    if (is_assumed) derivation.reference_calls = reference_calls[encoded.ploidies_index()];
+    for (const proto::Evidence& evidence : encoded.evidence()) {
+      derivation.evidence.push_back({evidence.site_index(), std::min(evidence.start(), kMaxOffset),
+                                     evidence.end(), evidence.uses_length(),
+                                     static_cast<uint64_t>(evidence.overlapping_alleles())});
+    }
+  }
+  return derivations;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,42 @@
+#include "operators/derivation_counter.h"
+
+#include <algorithm>
+
+namespace fidelis {
+
+DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
+                                     const CallFields& fields)
+    : derivations_(derivations), fields_(fields) {
+  for (const Derivation& derivation : derivations) {
+    for (const Evidence& evidence : derivation.evidence)
+      cells_by_key_.try_emplace(evidence.site_key);
+  }
+}
+
+void DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index) {
+  const auto found = cells_by_key_.find(site_key);
+  if (found == cells_by_key_.end()) return;
+  found->second = read_evidence_cells(cells, site_index, fields_, arena_);
+  for (FieldCells* field : {&found->second.genotypes, &found->second.lengths}) {
+    const ByteSpan bytes = field->get_cells(cells.sample_count).data;
+    uint8_t* const copy = arena_.allocate_bytes(bytes.size());
+    std::ranges::copy(bytes, copy);
+    field->data = copy;
+  }
+}
+
+void DerivationCounter::add_tallies(uint32_t first_sample_index, uint32_t sample_count,
+                                    std::span<SiteTally> tallies) const {
+  std::vector<DerivedCall> calls(sample_count);
+  std::vector<EvidenceCells> cells;
+  for (size_t index = 0; index < derivations_.size(); ++index) {
+    cells.clear();
+    for (const Evidence& evidence : derivations_[index].evidence) {
+      cells.push_back(cells_by_key_.at(evidence.site_key));
+    }
+    derive_calls(derivations_[index], cells, first_sample_index, calls);
+    tallies[index].add_tally(tally_calls(calls));
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "matrix/derivation.h"
+
+namespace fidelis {
+
+/// Tallies the calls of derivations whose evidence arrives in several decoded blocks.
+class DerivationCounter {
+ public:
+  /// The derivations must outlive the counter.
+  DerivationCounter(std::span<const Derivation> derivations, const CallFields& fields);
+
+  /// The number of different records among the evidence.
+  size_t get_site_count() const { return cells_by_key_.size(); }
+
+  /// Copies site `site_index` of `cells` if `site_key` is that of an Evidence.
+  void add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
+
+  /// Adds to one tally per derivation. A record that was not added counts as not called. The first
+  /// argument is as for derive_calls().
+  void add_tallies(uint32_t first_sample_index, uint32_t sample_count,
+                   std::span<SiteTally> tallies) const;
+
+ private:
+  std::span<const Derivation> derivations_;
+  CallFields fields_;
+  std::unordered_map<uint64_t, EvidenceCells> cells_by_key_;
+  ScratchArena arena_;
+};
+
+}  // namespace fidelis

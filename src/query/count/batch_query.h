@@ -1,0 +1,63 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "matrix/derivation.h"
+#include "query/count/scan_counter.h"
+
+namespace fidelis {
+
+/// Identifies a record within its batch.
+constexpr uint64_t make_site_key(uint32_t site_group_index, uint32_t site_index) {
+  return (uint64_t{site_group_index} << 32) | site_index;
+}
+
+struct CountedSite {
+  uint64_t key = 0;
+  int64_t position = 0;
+  /// Index into ScanSnapshot::contigs.
+  uint32_t contig_index = 0;
+  uint16_t allele_count = 0;
+};
+
+/// What to count in the selected samples of one batch.
+struct BatchQuery {
+  /// Strictly ascending by key.
+  std::vector<CountedSite> sites;
+  /// Each has evidence, which is among `sites`.
+  std::vector<Derivation> derivations;
+
+  size_t find_site_index(uint64_t key) const {
+    return std::ranges::lower_bound(sites, key, {}, &CountedSite::key) - sites.begin();
+  }
+};
+
+/// Parallel to a BatchQuery. Carriers index ScanBatch::sample_indexes, in ascending order.
+struct BatchCounts {
+  GenotypeCounts sites;
+  std::vector<SiteTally> derivations;
+};
+
+/// A part of a BatchQuery.
+struct CountTask {
+  std::vector<SiteSegment> segments;
+  /// The derivations whose evidence is in the segments, and the query's index of each.
+  std::vector<Derivation> derivations;
+  std::vector<uint32_t> derivation_indexes;
+
+  /// Adds one tally per derivation to `counts`.
+  void add_tallies(std::span<const SiteTally> tallies, BatchCounts& counts) const;
+};
+
+struct CountTasks {
+  /// Each has one segment, so that the node of a tile can run it. Together they have all sites.
+  std::vector<CountTask> tile_tasks;
+  /// The derivations whose evidence is in several of those segments, with only that evidence.
+  CountTask spanning_task;
+};
+
+CountTasks divide_query(const BatchQuery& query, std::span<const proto::Contig> contigs);
+
+}  // namespace fidelis

@@ -1,0 +1,188 @@
+#include "query/scan/matrix_scan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "query/scan/region_context.h"
+
+namespace fidelis {
+namespace {
+
+/// Nearly every other record of a gVCF is a block.
+constexpr uint32_t kProbedSiteCount = 4096;
+
+/// Whether the first records of a batch whose manifest has no profile include a reference block.
+Result<bool> probe_reference_blocks(ScanClient& client, const ScanRequest& request,
+                                    const proto::Manifest& manifest, const RecordSchema& schema) {
+  if (manifest.site_groups().empty()) return false;
+  RegionSet::RangesByContig ranges;
+  for (const proto::SiteSpan& span : manifest.site_groups(0).spans()) {
+    ranges[manifest.contigs(static_cast<int>(span.contig_index())).name()].push_back(
+        {span.first_position(), span.last_position() + 1});
+  }
+  const std::unique_ptr<Scan> scan =
+      FIDELIS_TRY(client.open_scan({.regions = RegionSet(std::move(ranges)),
+                                    .batch_names = {manifest.batch_name()},
+                                    .freeze_name = request.freeze_name,
+                                    .field_names = std::vector<std::string>(),
+                                    .site_columns = kSiteAlleles | kSiteStructuralInfo,
+                                    .loads_sample_names = false}));
+  uint32_t site_count = 0;
+  bool has_block = false;
+  const Status status = scan->consume_blocks([&](const RowBlock& block) -> Status {
+    for (uint32_t index = 0; index < block.row_count; ++index) {
+      has_block = Record{*block.batches[0].sites, index, schema}.is_reference_block();
+      if (has_block || ++site_count == kProbedSiteCount) {
+        return make_error(ErrorCode::kCancelled, "the probe is complete");
+      }
+    }
+    return {};
+  });
+  if (!status.has_code(ErrorCode::kCancelled)) FIDELIS_TRY(status);
+  return has_block;
+}
+
+bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixUse use) {
+  if (use == MatrixUse::kHeader) return false;
+  if (plan.batches.size() < 2) return plan.row_form == RowForm::kSplit;
+  if (plan.row_form != RowForm::kStored) return true;
+  const auto resolves_absent_cells = [&](const BatchRules& batch) {
+    return options.filter_names || batch.unlisted || batch.may_have_reference_blocks;
+  };
+  return use == MatrixUse::kCalls && std::ranges::any_of(plan.batches, resolves_absent_cells);
+}
+
+Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(const ScanSnapshot& snapshot,
+                                                     const MatrixOptions& options, RowForm row_form,
+                                                     MatrixUse use) {
+  auto plan = std::make_shared<MatrixPlan>();
+  plan->row_form = row_form;
+  for (const ScanBatch& batch : snapshot.batches) {
+    plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
+  }
+  if (!plan->batches.empty() &&
+      std::ranges::none_of(plan->batches, &BatchRules::may_pass_filters)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no selected batch defines a FILTER of the list \"{}\"; names are "
+                      "case-sensitive, as in \"PASS,.\"",
+                      fmt::join(*options.filter_names, ","));
+  }
+  plan->has_context = needs_context(*plan, options, use);
+  return plan;
+}
+
+/// Returns the requested fields of `batch` and those that its calls depend on, ascending.
+std::vector<FieldId> list_needed_fields(const ScanBatch& batch, const BatchRules& rules,
+                                        const ScanRequest& request, bool derives_cells) {
+  const auto is_requested = [&](std::string_view name) {
+    return !request.field_names || std::ranges::count(*request.field_names, name) > 0;
+  };
+  std::vector<FieldId> field_ids = batch.field_ids;
+  const bool reads_blocks = derives_cells && rules.may_have_reference_blocks;
+  if ((reads_blocks && (is_requested("GT") || is_requested("GQ") || is_requested("DP"))) ||
+      (rules.schema.fields.local_genotype && is_requested("GT"))) {
+    std::ranges::copy(rules.schema.fields.list_field_ids(), std::back_inserter(field_ids));
+  }
+  if (const auto min_depth = find_field_id(*batch.manifest, kMinDepthFieldName);
+      min_depth && reads_blocks && is_requested("DP")) {
+    field_ids.push_back(*min_depth);
+  }
+  std::ranges::sort(field_ids);
+  field_ids.erase(std::ranges::unique(field_ids).begin(), field_ids.end());
+  return field_ids;
+}
+
+class MatrixScanOpener {
+ public:
+  MatrixScanOpener(ScanClient& client, ScanRequest request)
+      : client_(client), request_(std::move(request)) {}
+
+  Result<MatrixScan> open_scan(const MatrixOptions& options, RowForm row_form, MatrixUse use) {
+    scan_ = FIDELIS_TRY(client_.open_scan(request_));
+    for (bool is_covered = false; !is_covered;) {
+      plan_ = FIDELIS_TRY(make_matrix_plan(scan_->get_snapshot(), options, row_form, use));
+      is_covered = FIDELIS_TRY(cover_context());
+    }
+    FIDELIS_TRY(extend_scan());
+    if (use == MatrixUse::kCalls && derives_cells()) FIDELIS_TRY(probe_batches());
+    if (plan_->has_context) scan_->include_context();
+    scan_->add_preceding_reads(context_.stats, start_time_);
+    if (has_context_ranges() || row_form == RowForm::kSplit) plan_->regions = request_.regions;
+    plan_->contigs = scan_->get_snapshot().contigs;
+    return MatrixScan{std::move(scan_), std::move(plan_)};
+  }
+
+ private:
+  bool derives_cells() const { return plan_->has_context && plan_->batches.size() > 1; }
+  bool has_context_ranges() const { return !context_.ranges.get_contigs().empty(); }
+
+  ScanRequest make_extended_request() const {
+    ScanRequest request = request_;
+    if (has_context_ranges()) request.regions = unite_regions(*request.regions, context_.ranges);
+    return request;
+  }
+
+  /// Finds the context of the regions. Returns false when that needed a new snapshot, which may
+  /// have new batches with a context of their own.
+  Result<bool> cover_context() {
+    if (!derives_cells() || !request_.regions) return true;
+    context_ = FIDELIS_TRY(find_region_context(client_, request_, scan_->get_snapshot()));
+    if (!has_context_ranges() || covers_regions(scan_->get_snapshot(), context_.ranges))
+      return true;
+    scan_ = FIDELIS_TRY(client_.open_scan(make_extended_request()));
+    return false;
+  }
+
+  Status extend_scan() {
+    const std::vector<ScanBatch>& batches = scan_->get_snapshot().batches;
+    std::vector<std::vector<FieldId>> field_ids;
+    for (size_t index = 0; index < batches.size(); ++index) {
+      field_ids.push_back(
+          list_needed_fields(batches[index], plan_->batches[index], request_, derives_cells()));
+    }
+    if (!has_context_ranges() &&
+        std::ranges::equal(batches, field_ids, {}, &ScanBatch::field_ids)) {
+      return {};
+    }
+    ScanSnapshot snapshot = scan_->get_snapshot();
+    for (size_t index = 0; index < field_ids.size(); ++index) {
+      snapshot.batches[index].field_ids = std::move(field_ids[index]);
+    }
+    scan_ = FIDELIS_TRY(client_.open_pinned_scan(make_extended_request(), std::move(snapshot)));
+    return {};
+  }
+
+  /// The gaps between a batch's reference blocks must not become reference.
+  Status probe_batches() {
+    for (size_t index = 0; index < plan_->batches.size(); ++index) {
+      BatchRules& rules = plan_->batches[index];
+      if (!rules.assumption || rules.has_reference_blocks == rules.may_have_reference_blocks)
+        continue;
+      rules.has_reference_blocks = FIDELIS_TRY(probe_reference_blocks(
+          client_, request_, *scan_->get_snapshot().batches[index].manifest, rules.schema));
+    }
+    return {};
+  }
+
+  const TimePoint start_time_ = Clock::now();
+  ScanClient& client_;
+  const ScanRequest request_;
+  std::unique_ptr<Scan> scan_;
+  std::shared_ptr<MatrixPlan> plan_;
+  RegionContext context_;
+};
+
+}  // namespace
+
+Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
+                                    const MatrixOptions& options, RowForm row_form, MatrixUse use) {
+  if (options.filter_names && options.filter_names->empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the filter list is empty");
+  }
+  if (options.filter_names) request.site_columns |= kSiteFilters;
+  if (row_form == RowForm::kSplit) request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+  return MatrixScanOpener(client, std::move(request)).open_scan(options, row_form, use);
+}
+
+}  // namespace fidelis

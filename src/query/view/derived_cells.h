@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "matrix/absent_cells.h"
+#include "matrix/matrix_row.h"
+#include "matrix/scratch_arena.h"
+#include "query/view/view_plan.h"
+
+namespace fidelis {
+
+/// One field of one batch in a row.
+struct BatchField {
+  uint32_t batch_index;
+  int32_t key_index;
+  FieldCells cells;
+  /// As in CellSegment.
+  bool is_temporary;
+};
+
+/// Computes the cells of the batches that do not list a row. Not thread-safe.
+class DerivedCells {
+ public:
+  /// Both arguments must outlive this.
+  DerivedCells(const ViewPlan& plan, const RowBlock& block)
+      : plan_(plan), block_(block), resolver_(*plan.matrix, block) {}
+
+  /// `row` is not before the previous one. The results are valid until the next call.
+  void derive_cells(const MatrixRow& row);
+
+  /// A field that is not among these is missing.
+  const std::vector<BatchField>& get_fields() const { return fields_; }
+  const AbsentSamples& get_samples() const { return samples_; }
+
+ private:
+  SiteTally add_genotypes(uint32_t batch_index, const Derivation& derivation);
+  /// Adds the field `key_index` with each sample's least value among the records that cover it. A
+  /// record's value is that of the first of `field_ids` that it has.
+  void add_least_values(uint32_t batch_index, const Derivation& derivation, int32_t key_index,
+                        std::initializer_list<std::optional<FieldId>> field_ids);
+
+  const ViewPlan& plan_;
+  const RowBlock& block_;
+  AbsenceResolver resolver_;
+  ScratchArena arena_;
+  std::vector<BatchField> fields_;
+  AbsentSamples samples_;
+  std::vector<EvidenceCells> evidence_cells_;
+  std::vector<DerivedCall> calls_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,112 @@
+#include "query/view/info_merger.h"
+
+#include <algorithm>
+
+#include "query/view/allele_remap.h"
+#include "query/view/computed_info.h"
+
+namespace fidelis {
+
+InfoMerger::InfoMerger(const ViewPlan& plan, const RowBlock& block)
+    : plan_(plan),
+      block_(block),
+      copies_pairs_(std::ranges::any_of(plan.info_actions, copies_stored_value)),
+      candidate_indexes_(plan.info_actions.size()) {}
+
+std::optional<TypedValue> InfoMerger::remap_value(const MatrixRow& row, const SiteSource& source,
+                                                  int32_t key_index, const TypedValue& value) {
+  const AlleleDependence dependence = plan_.info_dependences[key_index];
+  if (source.allele_map.empty() || dependence == AlleleDependence::kNone || value.data.empty()) {
+    return value;
+  }
+  const Result<FieldCells> cells = remap_cells({value.shape, value.data.data()}, 1, dependence,
+                                               {source.allele_map, row.allele_count}, arena_);
+  if (!cells) return std::nullopt;
+  return cells->get_cell(0);
+}
+
+bool InfoMerger::combine_values(Candidate& candidate, const TypedValue& value) {
+  const bool has_same_shape = candidate.value.shape == value.shape;
+  if (has_same_shape && view_as_text(candidate.value.data) == view_as_text(value.data)) return true;
+  const bool is_per_allele = plan_.matrix->row_form == RowForm::kMerged &&
+                             plan_.info_dependences[candidate.key_index] != AlleleDependence::kNone;
+  if (has_same_shape && !is_per_allele) return false;
+  ValueList combined = read_value_list(candidate.value);
+  const ValueList added = read_value_list(value);
+  if (combined.size() != added.size() || !is_per_allele) return combined == added;
+  for (size_t index = 0; index < added.size(); ++index) {
+    if (combined[index].empty()) combined[index] = added[index];
+    if (!added[index].empty() && added[index] != combined[index]) return false;
+  }
+  candidate.value = write_value_lists({&combined, 1}, value.shape.type, arena_).get_cell(0);
+  return true;
+}
+
+void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoPair& pair) {
+  const SiteSource& source = row.sources[source_index];
+  const int32_t key_index = plan_.batches[source.batch_index].map_key_index(pair.key_index);
+  const InfoAction action = plan_.get_info_action(key_index);
+  if (!copies_stored_value(action)) return;
+  uint32_t& index = candidate_indexes_[key_index];
+  if (index < candidates_.size() && candidates_[index].key_index == key_index) {
+    Candidate& candidate = candidates_[index];
+    // An earlier source disagreed, or this record repeats the key.
+    if (action == InfoAction::kCopy || candidate.source_count != source_index) return;
+    const std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
+    if (value && combine_values(candidate, *value)) ++candidate.source_count;
+    return;
+  }
+  if (source_index > 0 && action != InfoAction::kCopy) return;
+  std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
+  if (!value && action != InfoAction::kCopy) return;
+  const int64_t end = row.position + row.reference_length;
+  if (key_index == plan_.end_key_index && row.split_allele != nullptr &&
+      end != get_sites(block_, source).get_end(source.site_index)) {
+    const ValueList list = {format_index(end, ValueType::kInt32)};
+    value = write_value_lists({&list, 1}, ValueType::kInt32, arena_).get_cell(0);
+  }
+  index = candidates_.size();
+  candidates_.push_back({key_index, value.value_or(pair.value),
+                         action == InfoAction::kCopy ? row.sources.size() : 1});
+}
+
+void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> allele_counts,
+                            const AbsentSamples& absent_samples, OutputSite& site) {
+  arena_.release_bytes();
+  candidates_.clear();
+  for (size_t index = 0; copies_pairs_ && index < row.sources.size(); ++index) {
+    const SiteSource& source = row.sources[index];
+    const InfoColumn& info = plan_.options.get_info_column(get_sites(block_, source));
+    visit_info_pairs(info.pairs.get_value(source.site_index),
+                     [&](const InfoPair& pair) { add_pair(row, index, pair); });
+  }
+  size_t max_size_bytes = 4 * get_max_pair_size(row.allele_count);
+  for (const Candidate& candidate : candidates_) {
+    max_size_bytes += kMaxKeyPrefixBytes + candidate.value.data.size();
+  }
+  uint8_t* const start = arena_.allocate_bytes(max_size_bytes);
+  uint8_t* end = start;
+  site.info_pair_count = 0;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.source_count < row.sources.size()) continue;
+    end = write_type_descriptor(write_typed_index(end, candidate.key_index), candidate.value.shape);
+    end = copy_bytes(candidate.value.data, end);
+    ++site.info_pair_count;
+  }
+  if (plan_.counts_alleles) {
+    const auto write_pair = [&](int32_t key_index, InfoAction action) {
+      site.info_pair_count += write_computed_pair(end, key_index, action, allele_counts);
+    };
+    write_pair(plan_.allele_counts_key_index, InfoAction::kAlleleCounts);
+    write_pair(plan_.allele_number_key_index, InfoAction::kAlleleNumber);
+    if (absent_samples.defines_frequency) {
+      write_pair(plan_.allele_frequencies_key_index, InfoAction::kAlleleFrequencies);
+    }
+    end = write_typed_index(write_typed_index(end, plan_.unlisted_count_key_index),
+                            absent_samples.unlisted_count);
+    ++site.info_pair_count;
+  }
+  site.info = {start, end};
+}
+
+}  // namespace fidelis
