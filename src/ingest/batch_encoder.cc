@@ -23,8 +23,10 @@ BatchEncoder::BatchEncoder(const GeometryParameters& geometry, const MemoryPlan&
                            TileConsumer consumer, SpillStore& store, SpillStore& cell_store)
     : sample_group_starts_(choose_sample_groups(geometry)),
       max_segment_memory_bytes_(memory.segment_bytes),
+      max_task_bytes_(2 * memory.segment_bytes / memory.thread_count),
       cell_store_(cell_store),
-      assembler_(fit_block_site_count(geometry, memory, sample_group_starts_)),
+      assembler_(fit_block_site_count(geometry, memory, sample_group_starts_),
+                 memory.segment_bytes),
       estimator_(sample_group_starts_),
       cutter_(geometry, sample_group_starts_.size() - 1),
       pipeline_(sample_group_starts_.size() - 1, memory, std::move(consumer), store) {}
@@ -47,9 +49,16 @@ Status BatchEncoder::add_block(AssembledBlock records) {
   }
   CellBlock cells = records.join_cells();
   FIDELIS_TRY(add_new_fields(cells));
-  const bool ends_group =
+  bool ends_group =
       cutter_.add_block(records.site_count, FIDELIS_TRY(estimator_.estimate_size(schema_, cells)),
                         records.get_input_size());
+  if (segment_ == nullptr) task_bytes_ = 0;
+  task_bytes_ += cells.sum_cell_sizes() * sample_group_starts_[1];
+  // Only the last segment of a tile may be short.
+  if (!ends_group && (records.is_short || task_bytes_ > max_task_bytes_)) {
+    cutter_.end_group();
+    ends_group = true;
+  }
   if (sites_ == nullptr) sites_ = std::make_shared<SiteGroupBuilder>(pipeline_.get_thread_pool());
   for (const RecordRun& run : records.runs) sites_->add_run(run);
 

@@ -32,6 +32,9 @@ class BatchEncoder {
 
   const std::vector<uint32_t> sample_group_starts_;
   const size_t max_segment_memory_bytes_;
+  /// Of the uncompressed cells that one thread encodes: one segment of one tile.
+  const size_t max_task_bytes_;
+  size_t task_bytes_ = 0;
   SpillStore& cell_store_;
   /// Has the fields that any record has had so far.
   TileSchema schema_;

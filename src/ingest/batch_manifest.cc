@@ -41,6 +41,8 @@ proto::Manifest describe_batch(const BatchReader& reader, const IngestOptions& o
   manifest.set_batch_name(options.batch_name);
   manifest.set_attempt_id(attempt_id);
   for (const std::string& name : reader.get_sample_names()) manifest.add_sample_names(name);
+  manifest.set_has_phase_prefixes(reader.has_phase_prefixes());
+  manifest.set_has_complete_spans(true);
   manifest.set_header_text(header.format_text());
   for (const HeaderContig& contig : header.get_contigs()) {
     proto::Contig& added = *manifest.add_contigs();

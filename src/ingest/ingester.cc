@@ -59,6 +59,7 @@ class Ingester::Execution {
   Status read_input() {
     const auto input_size = static_cast<double>(reader_->get_input_size().value_or(0));
     stats_.sample_count = reader_->get_sample_names().size();
+    reader_->limit_line_expansion(plan_memory(options_).segment_bytes);
     prefetcher_.emplace(*reader_, plan_memory(options_).read_size_bytes);
     for (bool is_at_end = false; !is_at_end;) {
       const PrefetchedRecords records = FIDELIS_TRY(prefetcher_->take_records());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "model/record_span.h"
+
 namespace fidelis {
 namespace {
 
@@ -48,6 +50,7 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
                       "sample_group_starts must ascend from 0 to sample_count={}",
                       manifest.sample_names_size());
   }
+  const bool has_unknown_ends = lacks_symbolic_spans(manifest);
   for (const proto::SiteGroup& group : manifest.site_groups()) {
     for (const proto::SiteSpan& span : group.spans()) {
       if (std::cmp_greater_equal(span.contig_index(), manifest.contigs_size())) {
@@ -55,7 +58,9 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
                           site_group_count_, span.contig_index());
       }
       spans_by_contig_[manifest.contigs(static_cast<int>(span.contig_index())).name()].push_back(
-          {{span.first_position(), std::max(span.max_end(), span.last_position() + 1)},
+          {{span.first_position(), has_unknown_ends
+                                       ? PositionRange().end
+                                       : std::max(span.max_end(), span.last_position() + 1)},
            site_group_count_});
     }
     ++site_group_count_;

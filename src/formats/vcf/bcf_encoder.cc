@@ -1,13 +1,41 @@
 #include "formats/vcf/bcf_encoder.h"
 
+#include "formats/vcf/genotype_phase.h"
+
 namespace fidelis {
 namespace {
 
-/// Serves rows of many samples, whose cells may stay where they are.
-void append_large_fields(const OutputRecord& record, OutputBuffer& output) {
+/// Appends the GT cells of all samples, with the phase of each first allele.
+void append_genotypes(const OutputHeader& header, const OutputRecord& record, FieldShape shape,
+                      const CellSegment* segment, OutputBuffer& output) {
+  const size_t cell_size = shape.get_cell_size();
+  const size_t size_bytes = header.sample_names.size() * cell_size;
+  const MutableByteSpan calls(output.reserve_bytes(size_bytes), size_bytes);
+  uint8_t* end = calls.data();
+  for (const uint32_t sample_count : record.segment_sample_counts) {
+    end = copy_bytes({(segment++)->data, sample_count * cell_size}, end);
+  }
+  if (header.has_phase_prefixes.empty()) clear_first_phase_bits(shape, calls);
+  for (size_t sample = 0; sample < header.has_phase_prefixes.size(); ++sample) {
+    if (!header.has_phase_prefixes[sample])
+      clear_first_phase_bits(shape, calls.subspan(sample * cell_size, cell_size));
+  }
+  toggle_implicit_phases(shape, calls);
+  output.commit_bytes(end);
+}
+
+/// Serves rows of many samples, whose cells may stay where they are, and rows whose GT changes.
+void append_large_fields(const OutputHeader& header, const OutputRecord& record,
+                         OutputBuffer& output) {
   const CellSegment* segment = record.segments.data();
   for (const OutputField& field : record.fields) {
     output.commit_bytes(write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), field));
+    if (field.key_index == header.genotype_key_index && TypedValue{field.shape}.is_integer() &&
+        header.has_absolute_phases()) {
+      append_genotypes(header, record, field.shape, segment, output);
+      segment += record.segment_sample_counts.size();
+      continue;
+    }
     for (const uint32_t sample_count : record.segment_sample_counts) {
       const ByteSpan cells(segment->data, sample_count * field.shape.get_cell_size());
       segment->is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
@@ -53,7 +81,8 @@ Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
                                (sizes.sample_count * field.shape.get_cell_size());
   }
   if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);
-  const bool is_small = sizes.fields_size_bytes < OutputBuffer::kMinReferenceBytes;
+  const bool is_small =
+      sizes.fields_size_bytes < OutputBuffer::kMinReferenceBytes && !header.has_absolute_phases();
   uint8_t* end = output.reserve_bytes(
       sizes.site_size_bytes + (is_small ? sizes.fields_size_bytes + kMaxKeyPrefixBytes : 0));
   write_bcf_fixed_words(end, site, sizes);
@@ -62,7 +91,7 @@ Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
   end = copy_bytes(site.filters, end);
   end = copy_bytes(site.info, end);
   output.commit_bytes(is_small ? write_small_fields(record, end) : end);
-  if (!is_small) append_large_fields(record, output);
+  if (!is_small) append_large_fields(header, record, output);
   return {};
 }
 

@@ -13,6 +13,9 @@ namespace fidelis {
 /// The two lengths and the six fixed words of a record's shared part.
 inline constexpr size_t kBcfFixedSizeBytes = 32;
 
+/// htslib reads no larger record, although the lengths have 32 bits.
+inline constexpr size_t kMaxBcfRecordBytes = std::numeric_limits<int32_t>::max();
+
 /// The sizes and counts of a record that an OutputSite does not hold.
 struct BcfRecordSizes {
   /// Of the fixed words, ID, the alleles, FILTER and INFO.
@@ -24,7 +27,7 @@ struct BcfRecordSizes {
 
 inline bool fits_bcf_limits(const OutputSite& site, const BcfRecordSizes& sizes) {
   return site.position < std::numeric_limits<int32_t>::max() && sizes.sample_count < 1 << 24 &&
-         sizes.site_size_bytes + sizes.fields_size_bytes <= std::numeric_limits<uint32_t>::max() &&
+         sizes.site_size_bytes + sizes.fields_size_bytes <= kMaxBcfRecordBytes &&
          sizes.field_count <= 0xff && site.allele_count <= 0xffff && site.info_pair_count <= 0xffff;
 }
 

@@ -3,6 +3,8 @@
 #include <charconv>
 
 #include "base/text.h"
+#include "formats/vcf/genotype_phase.h"
+#include "model/vcf_version.h"
 
 namespace fidelis {
 namespace {
@@ -73,6 +75,10 @@ std::vector<HeaderLine> parse_header_lines(std::string_view header_text) {
     if (text.starts_with("##")) lines.push_back(parse_header_line(text));
   }
   return lines;
+}
+
+bool OutputHeader::has_absolute_phases() const {
+  return !lines.empty() && has_vcf_version(lines[0].text, kPhasePrefixVersion);
 }
 
 void append_vcf_header(const OutputHeader& header, OutputBuffer& output) {

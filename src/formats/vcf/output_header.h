@@ -33,6 +33,11 @@ struct OutputHeader {
   std::vector<std::string> contig_names;
   std::vector<std::string> sample_names;
   int32_t genotype_key_index = kNoKey;
+  /// By sample, Manifest.has_phase_prefixes of its batch. Empty when no batch has any.
+  std::vector<bool> has_phase_prefixes;
+
+  /// Whether BCF of this version holds the phase of a call's first allele; see genotype_phase.h.
+  bool has_absolute_phases() const;
 };
 
 void append_vcf_header(const OutputHeader& header, OutputBuffer& output);

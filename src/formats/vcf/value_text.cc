@@ -35,6 +35,13 @@ std::vector<TextWord> make_integer_words() {
 uint8_t* write_characters(uint8_t* output, ByteSpan characters) {
   for (const uint8_t character : characters) {
     if (character == 0) break;
+    if (character == '\t' || character == '\n' || character == '\r') [[unlikely]] {
+      output = std::copy_n(character == '\t'   ? "%09"
+                           : character == '\n' ? "%0A"
+                                               : "%0D",
+                           3, output);
+      continue;
+    }
     *output++ = character == kMissingCharacter ? '.' : character;
   }
   return output;

@@ -5,14 +5,14 @@
 #include "codec/typed_value.h"
 #include "formats/vcf/number_text.h"
 
-/// VCF text of BCF vectors, byte for byte as htslib prints it. Each write_ function writes
-/// `separator` and the vector, and returns the end. It may overwrite get_max_text_size() bytes and
-/// kMaxNumberTextBytes more.
+/// VCF text of BCF vectors, byte for byte as htslib prints it, except that a tab or line end in a
+/// string is percent-encoded. Each write_ function writes `separator` and the vector, and returns
+/// the end. It may overwrite get_max_text_size() bytes and kMaxNumberTextBytes more.
 namespace fidelis {
 
 /// Includes the separator.
 inline size_t get_max_text_size(FieldShape shape) {
-  constexpr uint8_t kValueTextSizes[8] = {0, 5, 7, 12, 0, 14, 0, 1};
+  constexpr uint8_t kValueTextSizes[8] = {0, 5, 7, 12, 0, 14, 0, 3};
   return (size_t{kValueTextSizes[static_cast<uint8_t>(shape.type)]} * shape.value_count) + 2;
 }
 

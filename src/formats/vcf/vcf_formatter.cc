@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "formats/vcf/genotype_phase.h"
 #include "formats/vcf/typed_output.h"
 
 namespace fidelis {
@@ -116,19 +117,35 @@ void VcfFormatter::append_samples(const OutputRecord& record) {
   output_.append_text(format_text_);
   // The intermediate words of this many samples stay in the first-level cache.
   constexpr size_t kStepSampleCount = 256;
+  const bool has_prefixes = !header_.has_phase_prefixes.empty();
+  const size_t step_sample_count = has_prefixes ? 1 : kStepSampleCount;
+  size_t sample_index = 0;
   for (size_t segment = 0; segment < record.segment_sample_counts.size(); ++segment) {
     const size_t sample_count = record.segment_sample_counts[segment];
-    for (size_t first = 0; first < sample_count; first += kStepSampleCount) {
+    for (size_t first = 0; first < sample_count; first += step_sample_count) {
       for (size_t index = 0; index < cursors_.size(); ++index) {
         cursors_[index].cells = record.get_segment(index, segment).data +
                                 (first * cursors_[index].shape.get_cell_size());
       }
-      const size_t count = std::min(kStepSampleCount, sample_count - first);
+      const size_t count = std::min(step_sample_count, sample_count - first);
       uint8_t* const text =
-          output_.reserve_bytes((count * max_sample_text_size_) + kMaxNumberTextBytes);
-      output_.commit_bytes(sample_writer_.write_samples(text, cursors_, count));
+          output_.reserve_bytes((count * max_sample_text_size_) + kMaxNumberTextBytes + 1);
+      output_.commit_bytes(has_prefixes && header_.has_phase_prefixes[sample_index++]
+                               ? write_prefixed_sample(text)
+                               : sample_writer_.write_samples(text, cursors_, count));
     }
   }
+}
+
+uint8_t* VcfFormatter::write_prefixed_sample(uint8_t* text) {
+  const FieldCursor& field = cursors_[0];
+  const TypedValue call{field.shape, {field.cells, field.shape.get_cell_size()}};
+  if (!field.is_genotype || !has_first_phase_bit(call.shape, call.data))
+    return sample_writer_.write_samples(text, cursors_, 1);
+  uint8_t* const end = sample_writer_.write_samples(text + 1, cursors_, 1);
+  text[0] = '\t';
+  text[1] = get_implicit_phase(call) ? '/' : '|';
+  return end;
 }
 
 }  // namespace fidelis

@@ -28,6 +28,8 @@ class VcfFormatter {
 
   void update_format(std::span<const OutputField> fields);
   void append_samples(const OutputRecord& record);
+  /// Writes the one sample at `cursors_`, with the phase prefix of its call if it has one.
+  uint8_t* write_prefixed_sample(uint8_t* text);
 
   const OutputHeader& header_;
   OutputBuffer& output_;

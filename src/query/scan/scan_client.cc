@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/text.h"
 #include "executor/catalog_queries.h"
+#include "model/record_span.h"
 #include "model/sample_runs.h"
 #include "query/scan/scan_execution.h"
 
@@ -126,6 +128,15 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
 
 Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
                                           ScanSnapshot snapshot, TimePoint start_time) {
+  for (const ScanBatch& batch : snapshot.batches) {
+    if (lacks_symbolic_spans(*batch.manifest))
+      request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+    if (!request.regions || !lacks_block_spans(*batch.manifest)) continue;
+    log_warning(
+        "batch \"{}\" was stored without the spans of FORMAT/LEN, so a block without END is found "
+        "only at its POS; ingest the batch again",
+        batch.manifest->batch_name());
+  }
   return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
       resources, std::move(request), std::move(snapshot), start_time)));
 }

@@ -120,7 +120,7 @@ Status append_stored_rows(const ViewPlan& plan, const RowBlock& block, OutputBuf
 }  // namespace
 
 Status append_bcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output) {
-  if (plan.keeps_stored_cells()) {
+  if (plan.keeps_stored_cells() && !plan.header.has_absolute_phases()) {
     FIDELIS_TRY(plan.check_contig_index(block.contig_index));
     FIDELIS_TRY(append_stored_rows(plan, block, output));
   } else {

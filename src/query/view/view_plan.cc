@@ -136,6 +136,19 @@ void order_samples(ViewPlan& plan, const ScanSnapshot& snapshot,
   if (std::ranges::is_sorted(plan.sample_order)) plan.sample_order.clear();
 }
 
+void mark_phase_prefixes(ViewPlan& plan, const ScanSnapshot& snapshot) {
+  const auto has_prefixes = [](const ScanBatch& batch) {
+    return batch.manifest->has_phase_prefixes();
+  };
+  if (std::ranges::none_of(snapshot.batches, has_prefixes)) return;
+  std::vector<bool> flags;
+  for (const ScanBatch& batch : snapshot.batches)
+    flags.insert(flags.end(), batch.sample_indexes.size(), has_prefixes(batch));
+  plan.header.has_phase_prefixes = flags;
+  for (size_t index = 0; index < plan.sample_order.size(); ++index)
+    plan.header.has_phase_prefixes[index] = flags[plan.sample_order[index]];
+}
+
 void build_header(ViewPlan& plan, const ScanSnapshot& snapshot, const HeaderMerger& merger) {
   std::vector<std::string> contig_order;
   contig_order.reserve(snapshot.contigs.size());
@@ -188,6 +201,7 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const Matr
   if (plan.site_mode == SiteMode::kMerged) map_merged_keys(plan, snapshot, merger);
   if (!options.field_names || !options.field_names->empty()) {
     order_samples(plan, snapshot, sample_names);
+    mark_phase_prefixes(plan, snapshot);
   }
   return plan;
 }

@@ -43,6 +43,20 @@ inline std::string make_long_vcf() {
   return text;
 }
 
+inline std::string replace_all(std::string text, std::string_view from, std::string_view to) {
+  for (size_t offset = 0; (offset = text.find(from, offset)) != std::string::npos;
+       offset += to.size()) {
+    text.replace(offset, from.size(), to);
+  }
+  return text;
+}
+
+inline Bytes copy_row(const CellBlock& cells, size_t column_index, size_t site) {
+  const FieldColumn& column = cells.columns[column_index];
+  return {column.rows[site],
+          column.rows[site] + (column.shapes[site].get_cell_size() * cells.sample_count)};
+}
+
 struct ReadBatch {
   std::unique_ptr<BatchReader> reader;
   RecordBlocks blocks;

@@ -3,10 +3,13 @@
 #include <htslib/kstring.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <limits>
+#include <utility>
 
 #include "codec/cell_block.h"
 #include "formats/vcf/input/parsed_header.h"
+#include "formats/vcf/input/reserved_keys.h"
 
 namespace fidelis {
 namespace {
@@ -39,11 +42,22 @@ uint64_t get_contig_length(const bcf_hdr_t* header, const std::string& name) {
   return header->id[BCF_DT_CTG][find_index(header, BCF_HL_CTG, name)].val->info[0];
 }
 
-HeaderKey get_fallback_key(NameKind kind, const std::string& name) {
-  if (kind == NameKind::kFormat && name == "GT") return {name, "String", "1"};
-  // As a String, END would not set the record's length, and region scans would miss the record.
-  if (kind == NameKind::kInfo && name == "END") return {name, "Integer", "1"};
-  return {name, "String", "."};
+/// htslib sizes its dictionaries by the largest IDX attribute.
+Status check_dictionary_indexes(const std::string& meta_lines) {
+  const uint64_t max_index = meta_lines.size() + (1 << 20);
+  for (size_t offset = 0; (offset = meta_lines.find("IDX", offset)) != std::string::npos;) {
+    const size_t previous = meta_lines.find_last_not_of(' ', offset - 1);
+    offset += 3;
+    if (meta_lines[previous] != ',' && meta_lines[previous] != '<') continue;
+    const size_t start = meta_lines.find_first_not_of("= ", offset);
+    if (start == offset || start == std::string::npos) continue;
+    const int64_t index = std::strtoll(&meta_lines[start], nullptr, 10);
+    if (index < 0 || std::cmp_greater(index, max_index)) {
+      return make_error(ErrorCode::kInvalidArgument, "the header has IDX={}, outside 0 to {}",
+                        index, max_index);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -55,9 +69,11 @@ BatchHeader::BatchHeader() : header_(std::make_unique<ParsedHeader>()) {
 BatchHeader::~BatchHeader() = default;
 
 Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
+  FIDELIS_TRY(check_dictionary_indexes(meta_lines));
   const ParsedHeader source = FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines));
-  if (!has_merged_file_) {
-    bcf_hdr_set_version(header_->pointer.get(), bcf_hdr_get_version(source.pointer.get()));
+  const std::string version = bcf_hdr_get_version(source.pointer.get());
+  if (!has_merged_file_ || version > bcf_hdr_get_version(header_->pointer.get())) {
+    bcf_hdr_set_version(header_->pointer.get(), version.c_str());
   }
   for (bcf_hrec_t* record : std::span(source.pointer->hrec, source.pointer->nhrec)) {
     const bool is_free_text = record->type == BCF_HL_GEN;
@@ -140,19 +156,20 @@ bool BatchHeader::is_declared(NameKind kind, const std::string& name) const {
   return find_index(header_->pointer.get(), static_cast<int>(kind), name) >= 0;
 }
 
-Status BatchHeader::declare_name(NameKind kind, const std::string& name) {
+Status BatchHeader::declare_name(NameKind kind, const std::string& name, bool needs_string) {
   const std::string_view kind_name = kKindNames[static_cast<size_t>(kind)];
   std::string line = fmt::format("##{}=<ID={}", kind_name, name);
   if (kind == NameKind::kInfo || kind == NameKind::kFormat) {
     const auto found = default_keys_.find({kind, name});
-    const HeaderKey key =
-        found == default_keys_.end() ? get_fallback_key(kind, name) : found->second;
+    HeaderKey key{name, "String", "."};
+    if (!needs_string) key = find_reserved_key(kind, name).value_or(key);
+    if (found != default_keys_.end()) key = found->second;
     line += fmt::format(",Number={},Type={}", key.number, key.type);
   }
   if (kind == NameKind::kContig) FIDELIS_TRY(check_contig_alias(name, nullptr));
   line += kind == NameKind::kContig ? ">" : ",Description=\"Not declared in the input\">";
-  // A comma would start another attribute, such as IDX.
-  const bool is_appended = !name.empty() && name.find(',') == std::string::npos &&
+  // A comma would start another attribute, such as IDX. Quotes come from a spreadsheet.
+  const bool is_appended = !name.empty() && name.find_first_of(",\"") == std::string::npos &&
                            bcf_hdr_append(header_->pointer.get(), line.c_str()) == 0;
   FIDELIS_TRY(synchronize_lists());
   if (!is_appended || !is_declared(kind, name)) {
@@ -175,6 +192,13 @@ DictionaryMap BatchHeader::make_map(const ParsedHeader& source) const {
       map.indexes[line_type].push_back(
           entry.key == nullptr ? -1 : find_index(header, line_type, entry.key));
     }
+  }
+  map.format_keys = format_keys_;
+  for (const HeaderKey& key : info_keys_) {
+    const int index = find_index(header, BCF_HL_INFO, key.name);
+    if (index < 0) continue;
+    map.info_keys.resize(std::max<size_t>(map.info_keys.size(), index + 1));
+    map.info_keys[index] = key;
   }
   map.indexes[BCF_HL_FMT].assign(file_header->n[BCF_DT_ID], -1);
   for (size_t field_id = 0; field_id < format_keys_.size(); ++field_id) {

@@ -38,6 +38,9 @@ struct DictionaryMap {
   int32_t end_index = -1;
   int32_t sv_length_index = -1;
   int32_t sv_type_index = -1;
+  /// By the batch's index, and by FieldId.
+  std::vector<HeaderKey> info_keys;
+  std::vector<HeaderKey> format_keys;
 
   int32_t map_index(NameKind kind, int32_t file_index) const {
     const std::vector<int32_t>& mapped = indexes[static_cast<size_t>(kind)];
@@ -60,11 +63,12 @@ class BatchHeader {
   /// earlier file's.
   Result<DictionaryMap> merge_lines(const std::string& meta_lines);
 
-  /// Sets the definitions that declare_name() prefers to String.
+  /// Sets the definitions that declare_name() prefers to those of the specification.
   void set_default_keys(NameKind kind, std::span<const HeaderKey> keys);
   bool is_declared(NameKind kind, const std::string& name) const;
-  /// Errors: kInvalidArgument for a name that a header line cannot hold.
-  Status declare_name(NameKind kind, const std::string& name);
+  /// A key that is neither a default nor reserved is a String, as is a reserved one with
+  /// `needs_string`. Errors: kInvalidArgument for a name that a header line cannot hold.
+  Status declare_name(NameKind kind, const std::string& name, bool needs_string);
   /// The names that declare_name() added, such as "INFO/RUN".
   const std::vector<std::string>& get_added_names() const { return added_names_; }
 

@@ -1,38 +1,41 @@
 #include "formats/vcf/input/batch_reader.h"
 
 #include <algorithm>
+#include <set>
 #include <unordered_map>
+#include <utility>
 
 #include "base/byte_io.h"
 #include "base/task_future.h"
+#include "formats/vcf/genotype_phase.h"
+#include "model/vcf_version.h"
 
 namespace fidelis {
 namespace {
 
 /// The unit of parallel parsing.
 constexpr size_t kSliceSizeBytes = size_t{256} << 10;
+/// Ordinary VCF lines are parsed into up to twice their size.
+constexpr size_t kMaxExpansionRatio = 4;
 
 std::string get_input_name(const std::string& path) { return path == "-" ? "stdin" : path; }
 
-std::vector<std::span<const RawRecord>> split_into_slices(std::span<const RawRecord> records) {
-  std::vector<std::span<const RawRecord>> slices;
-  while (!records.empty()) {
-    size_t count = 0;
-    for (size_t size_bytes = 0; count < records.size() && size_bytes < kSliceSizeBytes; ++count) {
-      size_bytes += records[count].bytes.size();
-    }
-    slices.push_back(records.first(count));
-    records = records.subspan(count);
+/// Removes and returns the first records that take about `size_bytes` when decoded.
+std::span<RawRecord> take_records(std::span<RawRecord>& records, size_t size_bytes) {
+  size_t count = 0;
+  for (size_t taken_bytes = 0; count < records.size() && taken_bytes < size_bytes; ++count) {
+    taken_bytes += records[count].get_max_decoded_size();
   }
-  return slices;
+  return std::exchange(records, records.subspan(count)).first(count);
 }
 
-/// Concatenates the lists that `function` returns for the slices. The error is that of the first
-/// slice that fails, so that a message does not depend on thread timing.
+/// Concatenates the lists that `function` returns for slices of `records`. The error is that of the
+/// first slice that fails, so that a message does not depend on thread timing.
 template <typename T, typename Function>
-Result<std::vector<T>> map_slices(ThreadPool& thread_pool,
-                                  const std::vector<std::span<const RawRecord>>& slices,
+Result<std::vector<T>> map_slices(ThreadPool& thread_pool, std::span<RawRecord> records,
                                   Function function) {
+  std::vector<std::span<RawRecord>> slices;
+  while (!records.empty()) slices.push_back(take_records(records, kSliceSizeBytes));
   std::vector<Result<std::vector<T>>> results(slices.size(), std::vector<T>());
   FIDELIS_TRY(thread_pool.run_parallel(slices.size(), [&](size_t index) {
     results[index] = function(slices[index]);
@@ -102,12 +105,15 @@ Result<std::vector<uint32_t>> BatchReader::match_samples(const InputFile& file) 
 
 Status BatchReader::start_input(Input& input) {
   if (!input.file) input.file = FIDELIS_TRY(InputFile::open_file(input.path, thread_pool_));
-  source_ = RecordSource{.dictionary = std::move(input.bcf_dictionary),
-                         .sample_count = static_cast<uint32_t>(sample_names_.size()),
-                         .sample_columns = FIDELIS_TRY(match_samples(*input.file)),
-                         .number_unit = input.file->is_bcf() ? "record" : "line"};
+  source_ = RecordSource{
+      .dictionary = std::move(input.bcf_dictionary),
+      .sample_count = static_cast<uint32_t>(sample_names_.size()),
+      .sample_columns = FIDELIS_TRY(match_samples(*input.file)),
+      .number_unit = input.file->is_bcf() ? "record" : "line",
+      .has_absolute_phases = input.file->is_bcf() &&
+                             has_vcf_version(input.file->get_meta_lines(), kPhasePrefixVersion)};
   text_parser_.reset();
-  file_consumed_bytes_ = 0;
+  raw_ = {};
   order_checker_.start_file(get_input_name(input.path), source_->number_unit);
   return {};
 }
@@ -121,7 +127,20 @@ Result<RecordBlocks> BatchReader::read_blocks(size_t size_bytes) {
     input.file.reset();
     source_.reset();
   }
+  FIDELIS_TRY(check_phase_encodings());
   return RecordBlocks();
+}
+
+Status BatchReader::check_phase_encodings() const {
+  if (!has_phase_prefixes()) return {};
+  for (const Input& input : inputs_) {
+    if (!input.has_stored_phase_bits || input.defines_phase_bits) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: the batch has phase prefixes, but this BCF file does not encode phases "
+                      "as VCF 4.4 does; convert it to VCF",
+                      get_input_name(input.path));
+  }
+  return {};
 }
 
 Result<RawRecords> BatchReader::take_raw_records(InputFile& file, size_t size_bytes) {
@@ -134,33 +153,67 @@ Result<RawRecords> BatchReader::take_raw_records(InputFile& file, size_t size_by
   return raw;
 }
 
+Status BatchReader::fill_pending_records(Input& input, size_t size_bytes) {
+  const uint64_t previous_consumed_bytes = raw_.consumed_bytes;
+  raw_ = FIDELIS_TRY(take_raw_records(*input.file, size_bytes));
+  pending_records_ = raw_.records;
+  const uint64_t read_bytes = raw_.consumed_bytes - previous_consumed_bytes;
+  consumed_bytes_ += read_bytes;
+  record_input_size_bytes_ =
+      static_cast<double>(read_bytes) / std::max<size_t>(raw_.records.size(), 1);
+  input.has_records |= !raw_.records.empty();
+  if (!input.has_records && (input.path == "-" || !input.file->get_stream().get_file_size())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the stream has a header but no records, so its producer may have failed; "
+                      "ingest a file if that is intended");
+  }
+  return input.file->is_bcf() ? Status() : inspect_pending_lines();
+}
+
 Result<RecordBlocks> BatchReader::read_input(Input& input, size_t size_bytes) {
   if (!source_) FIDELIS_TRY(start_input(input));
-  const RawRecords raw = FIDELIS_TRY(take_raw_records(*input.file, size_bytes));
-  const uint64_t read_bytes = raw.consumed_bytes - file_consumed_bytes_;
-  file_consumed_bytes_ += read_bytes;
-  consumed_bytes_ += read_bytes;
-
+  if (pending_records_.empty()) FIDELIS_TRY(fill_pending_records(input, size_bytes));
+  const bool is_bcf = input.file->is_bcf();
+  const std::span<RawRecord> records =
+      take_records(pending_records_, kMaxExpansionRatio * size_bytes);
   RecordBlocks blocks;
-  for (RecordBlock& block : FIDELIS_TRY(decode_slices(raw, input.file->is_bcf()))) {
+  for (RecordBlock& block : FIDELIS_TRY(decode_slices(records, is_bcf))) {
+    input.has_stored_phase_bits |= block.has_stored_phase_bits;
+    input.defines_phase_bits |=
+        block.has_input_phase_bits && (!is_bcf || source_->has_absolute_phases);
     FIDELIS_TRY(order_checker_.check_block(block, header_.get_contigs()));
     input.record_digest.add_bytes(
         {block.record_digests.front().bytes.data(), block.record_digests.size() * sizeof(Digest)});
     block.file_index = static_cast<uint32_t>(input_index_);
-    block.input_size_bytes =
-        static_cast<double>(read_bytes) * block.cells.site_count / raw.records.size();
+    block.input_size_bytes = record_input_size_bytes_ * block.cells.site_count;
     blocks.push_back(std::make_shared<const RecordBlock>(std::move(block)));
   }
   return blocks;
 }
 
-Status BatchReader::complete_header(const std::vector<std::span<const RawRecord>>& slices) {
+Status BatchReader::inspect_pending_lines() {
   const auto undeclared_names = FIDELIS_TRY(map_slices<UndeclaredName>(
-      thread_pool_, slices, [&](auto lines) { return inspect_lines(lines, header_); }));
-  for (const auto& [kind, name, line_number] : undeclared_names) {
-    if (header_.is_declared(kind, name)) continue;
-    const Status status = header_.declare_name(kind, name);
-    if (!status) return status.get_error().add_context(fmt::format("line {}", line_number));
+      thread_pool_, pending_records_, [&](auto lines) { return inspect_lines(lines, header_); }));
+  for (const RawRecord& line : pending_records_) {
+    if (line.get_max_decoded_size() <= max_line_expansion_bytes_) continue;
+    return make_error(ErrorCode::kResourceExhausted,
+                      "line {}: {}, because each sample's values are padded to the longest: "
+                      "record_size_bytes={} max={}",
+                      line.number,
+                      line.get_max_decoded_size() > kMaxRecordSizeBytes
+                          ? "the record exceeds the limit"
+                          : "memory-limit is too low for this record",
+                      line.get_max_decoded_size(), max_line_expansion_bytes_);
+  }
+  std::set<std::pair<NameKind, std::string_view>> string_keys;
+  for (const UndeclaredName& name : undeclared_names) {
+    if (name.needs_string) string_keys.emplace(name.kind, name.name);
+  }
+  for (const UndeclaredName& name : undeclared_names) {
+    if (header_.is_declared(name.kind, name.name)) continue;
+    const Status status =
+        header_.declare_name(name.kind, name.name, string_keys.contains({name.kind, name.name}));
+    if (!status) return add_line_number(status.get_error(), name.line_number);
   }
   if (text_parser_ == nullptr || !undeclared_names.empty()) {
     text_parser_ = std::make_unique<TextParser>(header_.format_text(), sample_names_.size());
@@ -169,13 +222,12 @@ Status BatchReader::complete_header(const std::vector<std::span<const RawRecord>
   return {};
 }
 
-Result<std::vector<RecordBlock>> BatchReader::decode_slices(const RawRecords& raw, bool is_bcf) {
-  const std::vector<std::span<const RawRecord>> slices = split_into_slices(raw.records);
-  if (!is_bcf) FIDELIS_TRY(complete_header(slices));
+Result<std::vector<RecordBlock>> BatchReader::decode_slices(std::span<RawRecord> records,
+                                                            bool is_bcf) {
   return map_slices<RecordBlock>(
-      thread_pool_, slices, [&](auto records) -> Result<std::vector<RecordBlock>> {
-        if (is_bcf) return decode_records(records, raw.storage, *source_);
-        const RawRecords parsed = FIDELIS_TRY(text_parser_->parse_lines(records));
+      thread_pool_, records, [&](auto slice) -> Result<std::vector<RecordBlock>> {
+        if (is_bcf) return decode_records(slice, raw_.storage, *source_);
+        const RawRecords parsed = FIDELIS_TRY(text_parser_->parse_lines(slice));
         return decode_records(parsed.records, parsed.storage, *source_);
       });
 }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "formats/vcf/input/line_inspection.h"
 #include "formats/vcf/input/order_checker.h"
 #include "formats/vcf/input/record_decoder.h"
 #include "formats/vcf/input/text_parser.h"
@@ -25,9 +26,14 @@ class BatchReader {
   static Result<std::unique_ptr<BatchReader>> open_files(const std::vector<std::string>& paths,
                                                          ThreadPool& thread_pool);
 
-  /// Returns the records in about `size_bytes` of decompressed input; none only at its end. It
-  /// adds undeclared names to the header.
+  /// Returns the records in about `size_bytes` of decompressed input, or fewer if they expand; none
+  /// only at its end. It adds undeclared names to the header.
   Result<RecordBlocks> read_blocks(size_t size_bytes);
+
+  /// Makes read_blocks() refuse a VCF line that could expand beyond `size_bytes`, before it does.
+  void limit_line_expansion(size_t size_bytes) {
+    max_line_expansion_bytes_ = std::min(size_bytes, kMaxRecordSizeBytes);
+  }
 
   BatchHeader& get_header() { return header_; }
   const BatchHeader& get_header() const { return header_; }
@@ -38,6 +44,9 @@ class BatchReader {
 
   /// The remaining methods describe the whole batch once read_blocks() has reached the end.
   uint64_t get_consumed_bytes() const { return consumed_bytes_; }
+  bool has_phase_prefixes() const {
+    return std::ranges::any_of(inputs_, &Input::has_phase_prefixes);
+  }
   std::vector<uint32_t> get_contig_order() const;
   /// Covers the samples, the declared names and types, and the records. It does not depend on the
   /// other header lines, the compression, or the order of files with equal headers.
@@ -50,6 +59,12 @@ class BatchReader {
     std::optional<InputFile> file;
     DictionaryMap bcf_dictionary;
     DigestBuilder record_digest;
+    bool has_records = false;
+    bool has_stored_phase_bits = false;
+    /// Whether those bits have a meaning. htslib before 1.23 sets none, whatever the version.
+    bool defines_phase_bits = false;
+
+    bool has_phase_prefixes() const { return has_stored_phase_bits && defines_phase_bits; }
   };
 
   explicit BatchReader(ThreadPool& thread_pool) : thread_pool_(thread_pool) {}
@@ -58,8 +73,10 @@ class BatchReader {
   Status start_input(Input& input);
   Result<RawRecords> take_raw_records(InputFile& file, size_t size_bytes);
   Result<RecordBlocks> read_input(Input& input, size_t size_bytes);
-  Status complete_header(const std::vector<std::span<const RawRecord>>& slices);
-  Result<std::vector<RecordBlock>> decode_slices(const RawRecords& raw, bool is_bcf);
+  Status fill_pending_records(Input& input, size_t size_bytes);
+  Status inspect_pending_lines();
+  Status check_phase_encodings() const;
+  Result<std::vector<RecordBlock>> decode_slices(std::span<RawRecord> records, bool is_bcf);
 
   ThreadPool& thread_pool_;
   BatchHeader header_;
@@ -68,12 +85,16 @@ class BatchReader {
   std::optional<uint64_t> input_size_ = 0;
   uint64_t consumed_bytes_ = 0;
   OrderChecker order_checker_;
+  size_t max_line_expansion_bytes_ = kMaxRecordSizeBytes;
 
   // The state of the file that is being read.
   size_t input_index_ = 0;
   std::optional<RecordSource> source_;
   std::unique_ptr<TextParser> text_parser_;
-  uint64_t file_consumed_bytes_ = 0;
+  RawRecords raw_;
+  /// The part of `raw_` that is not decoded yet.
+  std::span<RawRecord> pending_records_;
+  double record_input_size_bytes_ = 0;
   /// Finding the ends of short records is serial, so it overlaps the parsing of the previous ones.
   std::future<Result<RawRecords>> next_raw_;
   ThreadPool split_thread_{1};

@@ -1,6 +1,7 @@
 #include "formats/vcf/input/block_assembler.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace fidelis {
@@ -61,7 +62,12 @@ std::vector<AssembledBlock> BlockAssembler::add_records(const RecordBlocks& reco
       partial_block_.runs.push_back({source, first_site, site_count});
       partial_block_.site_count += site_count;
       first_site += site_count;
-      if (partial_block_.site_count == block_site_count_) {
+      if (partial_block_.site_count < block_site_count_ &&
+          partial_block_.get_memory_size() > max_block_bytes_) {
+        partial_block_.is_short = true;
+        block_site_count_ = std::bit_floor(std::max(partial_block_.site_count / 4, 1U));
+      }
+      if (partial_block_.site_count >= block_site_count_) {
         blocks.push_back(std::exchange(partial_block_, {}));
       }
     }

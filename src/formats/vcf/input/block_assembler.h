@@ -19,6 +19,8 @@ struct AssembledBlock {
   /// Own the rows of join_cells().
   std::vector<RecordRun> runs;
   uint32_t site_count = 0;
+  /// The block reached its memory limit before its number of sites, so it must end its site group.
+  bool is_short = false;
 
   /// Returns the cells of all runs, without copying any.
   CellBlock join_cells() const;
@@ -28,17 +30,20 @@ struct AssembledBlock {
   double get_input_size() const;
 };
 
-/// Regroups records into blocks with a fixed number of sites.
+/// Regroups records into blocks with a fixed number of sites. A block above `max_block_bytes` ends
+/// early, and later blocks have fewer sites, a power of two.
 class BlockAssembler {
  public:
-  explicit BlockAssembler(uint32_t block_site_count) : block_site_count_(block_site_count) {}
+  explicit BlockAssembler(uint32_t block_site_count, size_t max_block_bytes = SIZE_MAX)
+      : block_site_count_(block_site_count), max_block_bytes_(max_block_bytes) {}
 
   /// Returns the blocks that `records` complete. An empty list ends the input, and returns the
   /// last, shorter block if there is one.
   std::vector<AssembledBlock> add_records(const RecordBlocks& records);
 
  private:
-  const uint32_t block_site_count_;
+  uint32_t block_site_count_;
+  const size_t max_block_bytes_;
   AssembledBlock partial_block_;
 };
 

@@ -40,6 +40,20 @@ Error make_format_error(std::string_view start) {
                     kVcfMagic, is_utf16 ? "; it is UTF-16 text, so convert it to UTF-8" : "");
 }
 
+bool ends_with_complete_value(std::span<const std::string_view> columns, bool has_end_marker) {
+  constexpr size_t kAlternatesIndex = 4;
+  const std::vector<std::string_view> keys = split_text(columns[kColumnNames.size() - 1], ':');
+  const std::vector<std::string_view> values = split_text(columns.back(), ':');
+  if (values.size() != keys.size()) return false;
+  const std::string_view value = values.back();
+  if (keys.back() != "GT")
+    return value == "." || (has_end_marker && !value.empty() && !value.ends_with(','));
+  const auto is_longer = [&](std::string_view cell) { return cell.size() > columns.back().size(); };
+  return value.size() >= 3 && value.size() % 2 == 1 &&
+         std::ranges::count(columns[kAlternatesIndex], ',') < 9 &&
+         std::ranges::none_of(columns.subspan(kColumnNames.size()), is_longer);
+}
+
 }  // namespace
 
 Result<InputFile> InputFile::open_file(const std::string& path, ThreadPool& thread_pool) {
@@ -200,15 +214,15 @@ Status InputFile::split_lines(std::vector<RawRecord>& records) {
   return {};
 }
 
-// Text has no end marker. A last line without a terminator is usually complete in a file that an
-// editor saved, so it is refused only when it lacks values.
+// Text has no end marker, and editors often omit the last newline. Such a line is accepted only if
+// its last value cannot be the start of a longer one, as "0" is of "0/1" and "3" of "35". In a
+// complete compressed stream, only GT and the number of values are checked.
 Status InputFile::check_unterminated_line(std::string_view line) const {
   const std::vector<std::string_view> columns = split_text(line, '\t');
-  const auto count_colons = [](std::string_view column) { return std::ranges::count(column, ':'); };
   if (columns.size() < kColumnNames.size() + sample_names_.size() ||
-      count_colons(columns.back()) < count_colons(columns[kColumnNames.size() - 1]) ||
-      std::string_view(",:/|").find(line.back()) != std::string_view::npos) {
-    return make_truncation_error(fmt::format("line {}, which has no newline", last_number_));
+      !ends_with_complete_value(columns, stream_->has_end_marker())) {
+    return make_truncation_error(fmt::format(
+        "line {}, which has no newline; add one if the line is complete", last_number_));
   }
   log_warning("line {} has no newline; check that the input is not truncated", last_number_);
   return {};

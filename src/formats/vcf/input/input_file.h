@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "formats/vcf/input/input_stream.h"
+#include "formats/vcf/input/text_values.h"
 
 namespace fidelis {
 
@@ -19,6 +21,12 @@ struct RawRecord {
   ByteSpan bytes;
   /// One-based: the line number in a VCF file, the record number in a BCF file.
   uint64_t number = 0;
+  /// For a VCF line, set by inspect_lines().
+  SampleColumnSummary sample_columns;
+
+  size_t get_max_decoded_size() const {
+    return std::max(bytes.size(), sample_columns.max_decoded_size_bytes);
+  }
 };
 
 struct RawRecords {

@@ -24,6 +24,7 @@ class PlainStream : public InputStream {
   }
   uint64_t get_consumed_bytes() const override { return input_.get_consumed_bytes(); }
   std::optional<uint64_t> get_file_size() const override { return input_.get_file_size(); }
+  bool has_end_marker() const override { return false; }
 
  protected:
   virtual Result<size_t> read_into(MutableByteSpan destination) {
@@ -42,6 +43,7 @@ class GzipStream final : public PlainStream {
   GzipStream(const GzipStream&) = delete;
   GzipStream& operator=(const GzipStream&) = delete;
   ~GzipStream() override { inflateEnd(&inflater_); }
+  bool has_end_marker() const override { return true; }
 
  private:
   Result<size_t> read_into(MutableByteSpan destination) override {

@@ -27,6 +27,8 @@ class InputStream {
 
   /// Bytes of the file, before decompression, that read_after() has returned.
   virtual uint64_t get_consumed_bytes() const = 0;
+  /// Whether the input has an end marker, by which read_after() detects truncation.
+  virtual bool has_end_marker() const { return true; }
   /// Set for a regular file.
   virtual std::optional<uint64_t> get_file_size() const = 0;
 };

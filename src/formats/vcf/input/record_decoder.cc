@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "codec/typed_value.h"
+#include "formats/vcf/genotype_phase.h"
+#include "formats/vcf/input/record_checks.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 namespace {
@@ -60,6 +63,7 @@ class BlockBuilder {
     for (FieldColumn& column : cells.columns) resize_column(column, cells.site_count);
     if (!source_.sample_columns.empty()) reorder_samples();
     for (uint32_t site = 0; site < cells.site_count; ++site) append_digest(site);
+    if (has_integer_sv_length_) extend_symbolic_spans(block_.sites);
     return std::move(block_);
   }
 
@@ -80,10 +84,16 @@ class BlockBuilder {
     sites.positions.push_back(header.position);
     sites.allele_counts.push_back(header.allele_count);
     sites.quality_bits.push_back(header.quality_bits);
-    append_typed_string(sites.ids.bytes, FIDELIS_TRY(read_string(reader, "ID")));
+    const ByteSpan identifier = FIDELIS_TRY(read_string(reader, "ID"));
+    FIDELIS_TRY(check_identifier(view_as_text(identifier)));
+    append_typed_string(sites.ids.bytes, identifier);
     sites.ids.finish_value();
+    allows_block_length_ = header.allele_count == 1;
     for (size_t index = 0; index < header.allele_count; ++index) {
       const ByteSpan allele = FIDELIS_TRY(read_string(reader, "allele"));
+      const std::string_view text = view_as_text(allele);
+      FIDELIS_TRY(check_allele(text, index));
+      allows_block_length_ = allows_block_length_ || text == "<*>" || text == "<NON_REF>";
       append_typed_string(sites.alleles.bytes, allele);
       if (index > 0) continue;
       // Old writers store an invalid length when END is before POS.
@@ -129,7 +139,9 @@ class BlockBuilder {
       const std::optional<InfoPair> pair = read_info_pair(reader);
       const int32_t key = pair ? dictionary.map_index(NameKind::kInfo, pair->key_index) : -1;
       if (key < 0) return make_record_error("INFO key");
+      FIDELIS_TRY(check_key_values(NameKind::kInfo, dictionary.info_keys[key], pair->value));
       append_pair(sites.info, key, pair->value);
+      has_integer_sv_length_ |= key == dictionary.sv_length_index && pair->value.is_integer();
       if (key == dictionary.sv_length_index) append_sv_length(sites.sv_lengths.bytes, pair->value);
       if (key == dictionary.sv_length_index || key == dictionary.end_index ||
           key == dictionary.sv_type_index) {
@@ -171,9 +183,38 @@ class BlockBuilder {
       resize_column(column, site + 1);
       column.shapes[site] = *shape;
       column.rows[site] = const_cast<uint8_t*>(row.data());
+      FIDELIS_TRY(inspect_field(source_.dictionary.format_keys[field_id], *shape,
+                                {column.rows[site], row.size()}));
       format_.push_back({column.field_id, *shape});
     }
     block_.sites.format_indexes.push_back(block_.sites.add_format(format_));
+    return {};
+  }
+
+  Status inspect_field(const HeaderKey& key, FieldShape shape, MutableByteSpan row) {
+    if (key.name == "GT") return convert_genotypes(key, shape, row);
+    const TypedValue values{shape, row};
+    if (key.name == "LEN" && allows_block_length_ && values.is_integer()) {
+      uint32_t& span = block_.sites.reference_lengths.back();
+      for (size_t index = 0; index < size_t{shape.value_count} * source_.sample_count; ++index) {
+        span = std::max<int64_t>(span, values.get_integer(index));
+      }
+    }
+    return check_key_values(NameKind::kFormat, key, values);
+  }
+
+  Status convert_genotypes(const HeaderKey& key, FieldShape shape, MutableByteSpan calls) {
+    if (key.type != "String" && key.type != "Character") {
+      return make_error(ErrorCode::kInvalidArgument, "FORMAT/GT has Type={}, not String", key.type);
+    }
+    FIDELIS_TRY(check_genotypes(shape, calls, block_.sites.allele_counts.back()));
+    bool has_phase_bits = has_first_phase_bit(shape, calls);
+    block_.has_input_phase_bits |= has_phase_bits;
+    if (source_.has_absolute_phases) {
+      toggle_implicit_phases(shape, calls);
+      has_phase_bits = has_first_phase_bit(shape, calls);
+    }
+    block_.has_stored_phase_bits |= has_phase_bits;
     return {};
   }
 
@@ -220,6 +261,9 @@ class BlockBuilder {
 
   const RecordSource& source_;
   RecordBlock block_;
+  bool has_integer_sv_length_ = false;
+  /// Whether the current record has the alleles of a reference block.
+  bool allows_block_length_ = false;
   // Reused between records.
   RecordFormat format_;
   std::vector<int32_t> filter_indexes_;

@@ -41,6 +41,9 @@ struct RecordBlock {
   size_t record_size_bytes = 0;
   /// The block's share of the input files, before decompression.
   double input_size_bytes = 0;
+  /// Whether bit 0 of a call's first allele is set in the input, and in `cells`.
+  bool has_input_phase_bits = false;
+  bool has_stored_phase_bits = false;
 };
 
 struct RecordSource {
@@ -50,13 +53,15 @@ struct RecordSource {
   std::vector<uint32_t> sample_columns;
   /// What RawRecord::number counts: "line" or "record".
   std::string_view number_unit;
+  /// Whether the file is BCF of a version with phase prefixes; see genotype_phase.h.
+  bool has_absolute_phases = false;
 };
 
 /// Returns the column of `field_id`; a new one is empty and keeps the columns in ascending order.
 FieldColumn& find_or_add_column(CellBlock& cells, FieldId field_id);
 
 /// Validates BCF records and converts them, one block per run of a contig. Cells are not copied
-/// unless samples are reordered. `storage` owns the records.
+/// unless samples are reordered. `storage` owns the records, whose GT may be rewritten.
 /// Errors: kInvalidArgument, with the record's number.
 Result<std::vector<RecordBlock>> decode_records(std::span<const RawRecord> records,
                                                 const Buffer& storage, const RecordSource& source);

@@ -4,80 +4,56 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
-#include <cstdlib>
-#include <set>
 
 #include "base/byte_io.h"
-#include "base/text.h"
+#include "base/log.h"
+#include "formats/vcf/genotype_phase.h"
+#include "formats/vcf/input/line_inspection.h"
 #include "formats/vcf/input/parsed_header.h"
 #include "formats/vcf/input/record_decoder.h"
+#include "model/vcf_version.h"
 
 namespace fidelis {
 namespace {
 
-enum Column : uint8_t { kChrom, kPos, kId, kRef, kAlt, kQual, kFilter, kInfo, kFormat, kSamples };
-/// The last element holds all sample columns.
-using Columns = std::array<std::string_view, kSamples + 1>;
+using enum VcfColumns::Index;
 
-Result<Columns> split_columns(std::string_view line) {
-  if (line.starts_with('#')) {
-    return make_error(ErrorCode::kInvalidArgument, "header line \"{:.60}\" after the #CHROM line",
-                      line);
-  }
-  if (line.find('\0') != std::string_view::npos) {
-    return make_error(ErrorCode::kInvalidArgument, "the line contains a NUL byte");
-  }
-  Columns columns;
-  for (size_t index = 0; index < kSamples; ++index) {
-    const size_t end = line.find('\t');
-    if (end == std::string_view::npos) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "found {} tab-separated columns, expected 9 and one per sample", index + 1);
+/// A context whose buffers have grown beyond both sizes is not reused.
+constexpr size_t kMaxIdleBufferBytes = size_t{4} << 20;
+constexpr size_t kMaxIdleBytesPerSample = 256;
+
+struct PhasePrefix {
+  size_t sample_index = 0;
+  bool is_phased = false;
+};
+
+/// Copies `line` to `text` without its phase prefixes, which htslib before 1.23 cannot parse.
+std::vector<PhasePrefix> remove_phase_prefixes(std::string_view line, const VcfColumns& columns,
+                                               std::string& text) {
+  std::vector<PhasePrefix> prefixes;
+  text.assign(line.begin(), columns.texts[kFormat].end());
+  size_t sample_index = 0;
+  for (std::string_view cell : split_text(columns.texts[kSamples], '\t')) {
+    if (cell.starts_with('|') || cell.starts_with('/')) {
+      prefixes.push_back({sample_index, cell[0] == '|'});
+      cell.remove_prefix(1);
     }
-    columns[index] = line.substr(0, end);
-    line.remove_prefix(end + 1);
+    text.append("\t").append(cell);
+    ++sample_index;
   }
-  columns[kSamples] = line;
-  return columns;
+  return prefixes;
 }
 
-Status check_site_values(const Columns& columns) {
-  const std::string_view text = columns[kPos];
-  uint32_t position = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), position);
-  if (error != std::errc() || end != text.end() || position > kMaxPosition) {
-    return make_error(ErrorCode::kInvalidArgument, "POS \"{:.60}\" is not an integer from 0 to {}",
-                      text, kMaxPosition);
+/// GT is the first field of `record`.
+void store_phase_prefixes(std::span<const PhasePrefix> prefixes, bcf1_t& record) {
+  if (prefixes.empty()) return;
+  FIDELIS_CHECK(bcf_unpack(&record, BCF_UN_FMT) == 0 && record.n_fmt > 0);
+  const bcf_fmt_t& field = record.d.fmt[0];
+  const FieldShape shape{static_cast<ValueType>(field.type), static_cast<uint32_t>(field.n)};
+  for (const auto& [sample_index, is_phased] : prefixes) {
+    uint8_t* const call = field.p + (sample_index * field.size);
+    if (is_phased != get_implicit_phase({shape, {call, shape.get_cell_size()}})) *call |= 1;
   }
-  if (columns[kRef].empty()) return make_error(ErrorCode::kInvalidArgument, "REF is empty");
-  if (columns[kQual] == ".") return {};
-  // The tab after the column stops strtod.
-  char* quality_end = nullptr;
-  std::strtod(columns[kQual].begin(), &quality_end);
-  if (!columns[kQual].empty() && quality_end == columns[kQual].end()) return {};
-  return make_error(ErrorCode::kInvalidArgument, "QUAL \"{:.60}\" is not a number", columns[kQual]);
-}
-
-/// Calls `function` with each name that htslib will look up.
-template <typename Function>
-void visit_names(const Columns& columns, Function function) {
-  function(NameKind::kContig, columns[kChrom]);
-  const auto visit_list = [&](NameKind kind, std::string_view list, char separator) {
-    if (list == ".") return;
-    if (list.ends_with(';')) list.remove_suffix(1);
-    for (std::string_view name : split_text(list, separator)) {
-      if (kind == NameKind::kInfo) name = name.substr(0, name.find('='));
-      if (kind != NameKind::kInfo || !name.empty()) function(kind, name);
-    }
-  };
-  visit_list(NameKind::kFilter, columns[kFilter], ';');
-  visit_list(NameKind::kInfo, columns[kInfo], ';');
-  visit_list(NameKind::kFormat, columns[kFormat], ':');
-}
-
-Error add_line_number(const Error& error, const RawRecord& line) {
-  return error.add_context(fmt::format("line {}", line.number));
 }
 
 void append_record(Bytes& output, const bcf1_t& record) {
@@ -97,48 +73,97 @@ void append_record(Bytes& output, const bcf1_t& record) {
 
 }  // namespace
 
-Result<std::vector<UndeclaredName>> inspect_lines(std::span<const RawRecord> lines,
-                                                  const BatchHeader& header) {
-  std::vector<UndeclaredName> undeclared_names;
-  std::set<std::pair<NameKind, std::string_view>> seen_names;
-  for (const RawRecord& line : lines) {
-    const Result<Columns> columns = split_columns(view_as_text(line.bytes));
-    if (!columns) return add_line_number(columns.get_error(), line);
-    const Status status = check_site_values(*columns);
-    if (!status) return add_line_number(status.get_error(), line);
-    visit_names(*columns, [&](NameKind kind, std::string_view name) {
-      if (seen_names.insert({kind, name}).second && !header.is_declared(kind, std::string(name))) {
-        undeclared_names.push_back({kind, std::string(name), line.number});
-      }
-    });
-  }
-  return undeclared_names;
-}
-
 struct TextParser::Context {
   ParsedHeader header;
   std::unique_ptr<bcf1_t, void (*)(bcf1_t*)> record{bcf_init(), bcf_destroy};
   kstring_t text = KS_INITIALIZE;
   Bytes output;
+  bool allows_phase_prefixes = false;
+  std::set<std::string> underflow_keys;
 
   ~Context() { ks_free(&text); }
 
-  Status parse_line(std::string_view line, size_t sample_count) {
+  /// Returns a BCF_HT_ constant. `line_type` is BCF_HL_INFO or BCF_HL_FMT.
+  uint32_t get_key_type(int line_type, std::string_view name) const {
+    const bcf_hdr_t* const pointer = header.pointer.get();
+    const int index = bcf_hdr_id2int(pointer, BCF_DT_ID, std::string(name).c_str());
+    return bcf_hdr_idinfo_exists(pointer, line_type, index)
+               ? bcf_hdr_id2type(pointer, line_type, index)
+               : BCF_HT_STR;
+  }
+
+  Status check_values(std::string_view column, std::string_view name, uint32_t type,
+                      std::string_view values) {
+    if (type != BCF_HT_INT && type != BCF_HT_REAL) return {};
+    const NumberStatus status = check_numbers(values, type == BCF_HT_REAL);
+    if (status == NumberStatus::kUnderflow)
+      underflow_keys.insert(fmt::format("{}/{}", column, name));
+    if (status != NumberStatus::kInvalid) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{}/{} \"{:.60}\" is not a 32-bit {}; correct it, or declare the key with another Type",
+        column, name, values, type == BCF_HT_REAL ? "Float" : "Integer");
+  }
+
+  Status check_info_values(const VcfColumns& columns) {
+    Status status;
+    columns.visit_info([&](std::string_view name, std::string_view values) {
+      if (status) status = check_values("INFO", name, get_key_type(BCF_HL_INFO, name), values);
+    });
+    return status;
+  }
+
+  Status check_sample_values(const VcfColumns& columns) {
+    const std::vector<std::string_view> names = split_text(columns.texts[kFormat], ':');
+    std::vector<uint32_t> types;
+    types.reserve(names.size());
+    for (const std::string_view name : names) types.push_back(get_key_type(BCF_HL_FMT, name));
+    for (std::string_view cell : split_text(columns.texts[kSamples], '\t')) {
+      for (size_t index = 0; index < names.size() && !cell.empty(); ++index) {
+        const std::string_view values = cell.substr(0, cell.find(':'));
+        FIDELIS_TRY(check_values("FORMAT", names[index], types[index], values));
+        cell.remove_prefix(std::min(values.size() + 1, cell.size()));
+      }
+    }
+    return {};
+  }
+
+  Status parse_line(const RawRecord& raw, size_t sample_count) {
+    std::string_view line = view_as_text(raw.bytes);
     // htslib ignores surplus columns.
-    const size_t found_count = std::ranges::count(line, '\t') + 1 - kSamples;
+    const size_t found_count = raw.sample_columns.sample_count;
     if (found_count != sample_count) {
       return make_error(ErrorCode::kInvalidArgument,
                         "found {} sample columns, but the header names {} samples", found_count,
                         sample_count);
     }
+    const VcfColumns columns = FIDELIS_TRY(VcfColumns::split_line(line));
+    FIDELIS_TRY(check_info_values(columns));
+    std::vector<PhasePrefix> prefixes;
+    std::string edited_line;
+    if (raw.sample_columns.has_unusual_values) {
+      FIDELIS_TRY(check_sample_values(columns));
+      if (split_text(columns.texts[kFormat], ':')[0] == "GT") {
+        prefixes = remove_phase_prefixes(line, columns, edited_line);
+        line = edited_line;
+      }
+    }
+    if (!prefixes.empty() && !allows_phase_prefixes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the GT of sample {} begins with a phase indicator, which needs "
+                        "##fileformat=VCFv4.4 or later",
+                        prefixes[0].sample_index + 1);
+    }
     FIDELIS_CHECK(kputsn(line.data(), line.size(), ks_clear(&text)) >= 0);
     if (vcf_parse(&text, header.pointer.get(), record.get()) != 0 || record->errcode != 0) {
-      const std::vector<std::string_view> columns = split_text(line, '\t');
+      const std::string context =
+          fmt::format("the record at {}:{}", columns.texts[kChrom], columns.texts[kPos]);
+      if (const Status status = check_sample_values(columns); !status)
+        return status.get_error().add_context(context);
       return make_error(ErrorCode::kInvalidArgument,
-                        "the record at {}:{} has a value that does not match its declared Type, or "
-                        "more values than FORMAT has keys",
-                        columns[kChrom], columns[kPos]);
+                        "{} has an invalid GT, or more values than FORMAT has keys", context);
     }
+    store_phase_prefixes(prefixes, *record);
     append_record(output, *record);
     return {};
   }
@@ -157,6 +182,7 @@ Result<std::unique_ptr<TextParser::Context>> TextParser::acquire_context() {
   }
   auto context = std::make_unique<Context>();
   context->header = FIDELIS_TRY(ParsedHeader::parse_lines(header_text_));
+  context->allows_phase_prefixes = has_vcf_version(header_text_, kPhasePrefixVersion);
   bcf_hdr_t* header = context->header.pointer.get();
   for (size_t index = 0; index < sample_count_; ++index) {
     FIDELIS_CHECK(bcf_hdr_add_sample(header, std::to_string(index + 1).c_str()) == 0);
@@ -170,8 +196,8 @@ Result<RawRecords> TextParser::parse_lines(std::span<const RawRecord> lines) {
   context->output.clear();
   std::vector<size_t> offsets = {0};
   for (const RawRecord& line : lines) {
-    const Status status = context->parse_line(view_as_text(line.bytes), sample_count_);
-    if (!status) return add_line_number(status.get_error(), line);
+    const Status status = context->parse_line(line, sample_count_);
+    if (!status) return add_line_number(status.get_error(), line.number);
     offsets.push_back(context->output.size());
   }
   RawRecords result{.storage = Buffer::copy_from(context->output)};
@@ -181,7 +207,13 @@ Result<RawRecords> TextParser::parse_lines(std::span<const RawRecord> lines) {
         {{start + offsets[index], start + offsets[index + 1]}, lines[index].number});
   }
   const std::lock_guard lock(mutex_);
-  idle_contexts_.push_back(std::move(context));
+  for (const std::string& key : context->underflow_keys) {
+    if (underflow_keys_.insert(key).second)
+      log_warning("{} has values below 1e-45, which a 32-bit Float rounds to 0", key);
+  }
+  if (context->output.size() <=
+      std::max(kMaxIdleBufferBytes, kMaxIdleBytesPerSample * sample_count_))
+    idle_contexts_.push_back(std::move(context));
   return result;
 }
 

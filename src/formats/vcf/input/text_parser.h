@@ -2,25 +2,14 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
-#include "formats/vcf/input/batch_header.h"
 #include "formats/vcf/input/input_file.h"
 
 namespace fidelis {
-
-struct UndeclaredName {
-  NameKind kind = NameKind::kContig;
-  std::string name;
-  uint64_t line_number = 0;
-};
-
-/// Checks the site columns of VCF lines, which htslib parses leniently, and returns the names that
-/// `header` lacks, in order of first use. Errors: kInvalidArgument, with the line number.
-Result<std::vector<UndeclaredName>> inspect_lines(std::span<const RawRecord> lines,
-                                                  const BatchHeader& header);
 
 /// Converts VCF lines to BCF records with htslib. Thread-safe.
 class TextParser {
@@ -29,7 +18,7 @@ class TextParser {
   TextParser(std::string header_text, size_t sample_count);
   ~TextParser();
 
-  /// Errors: kInvalidArgument, with the line number.
+  /// `lines` have passed inspect_lines(). Errors: kInvalidArgument, with the line number.
   Result<RawRecords> parse_lines(std::span<const RawRecord> lines);
 
  private:
@@ -41,6 +30,8 @@ class TextParser {
   const size_t sample_count_;
   std::mutex mutex_;
   std::vector<std::unique_ptr<Context>> idle_contexts_;
+  /// The keys about which a warning has been printed.
+  std::set<std::string> underflow_keys_;
 };
 
 }  // namespace fidelis

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "model/record_span.h"
+
 namespace fidelis {
 namespace {
 
@@ -61,7 +63,7 @@ Status add_span(BatchPlan& plan, uint32_t site_group_index, const proto::SiteSpa
   const std::string& contig = contigs[static_cast<int>(span.contig_index())].name();
   const auto overlapping =
       find_overlapping_ranges(regions ? regions->get_ranges(contig) : kWholeContig,
-                              {span.first_position(), span.max_end()});
+                              {span.first_position(), plan.bound_end(span.max_end())});
   if (overlapping.empty()) return {};
 
   const auto contig_index = contig_indexes.find(contig);
@@ -105,6 +107,7 @@ Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig
   const proto::Manifest& manifest = *batch.manifest;
   BatchPlan plan;
   plan.batch = &batch;
+  plan.has_unknown_ends = lacks_symbolic_spans(manifest);
   if (!batch.field_ids.empty()) plan.tiles = FIDELIS_TRY(plan_tiles(batch));
   for (const FieldId field_id : batch.field_ids) {
     (manifest.format_keys(field_id).is_position_major() ? plan.position_major_field_ids

@@ -48,7 +48,14 @@ struct GroupPlan {
 
 /// It points into the batch and the regions that it was made from, and cannot be copied.
 struct BatchPlan {
+  /// Converts the stored `max_end` of a span or page to a bound of its records' ends.
+  int64_t bound_end(int64_t max_end) const {
+    return has_unknown_ends ? PositionRange().end : max_end;
+  }
+
   const ScanBatch* batch = nullptr;
+  /// As lacks_symbolic_spans().
+  bool has_unknown_ends = false;
   /// Empty when no field is read.
   std::vector<TileSamples> tiles;
   /// ScanBatch::field_ids, split by whether the position-major chunks hold them.

@@ -9,8 +9,9 @@ namespace {
 /// again. More would hold too much memory until the scan reaches them.
 constexpr size_t kMaxKeptPageCount = 4;
 
-std::span<const PositionRange> find_regions(const SelectedSpan& span, const SitePage& page) {
-  return find_overlapping_ranges(span.regions, {page.first_position, page.max_end});
+std::span<const PositionRange> find_regions(const BatchPlan& plan, const SelectedSpan& span,
+                                            const SitePage& page) {
+  return find_overlapping_ranges(span.regions, {page.first_position, plan.bound_end(page.max_end)});
 }
 
 }  // namespace
@@ -57,7 +58,7 @@ void SiteLocator::list_pages(const SelectedSpan& span) {
   for (auto page = std::ranges::lower_bound(all_pages, first_site, {}, &SitePage::first_site_index);
        page != all_pages.end() && site_count < span.span->site_count(); ++page) {
     site_count += page->site_count;
-    const std::span<const PositionRange> regions = find_regions(span, *page);
+    const std::span<const PositionRange> regions = find_regions(context_.plan, span, *page);
     if (regions.empty()) continue;
     pages_.push_back({&span, static_cast<uint32_t>(page - all_pages.begin()), *page});
     if (regions.front().start <= page->first_position &&
@@ -76,13 +77,14 @@ void SiteLocator::load_edge_pages() {
   for (SitePageLoad& load : pages_) {
     if (load.ranges.empty()) edge_pages_.push_back(&load);
   }
+  if (context_.plan.has_unknown_ends) edge_columns_ |= kSiteAlleles | kSiteStructuralInfo;
   if (edge_pages_.size() <= kMaxKeptPageCount) edge_columns_ = context_.request.site_columns;
   start_page_loads(context_.fetch, sources_, get_index_data(), edge_columns_, edge_pages_);
 }
 
 void SiteLocator::start_filter(SitePageLoad& load) {
   const SitePageTask task(load, edge_columns_);
-  const std::span<const PositionRange> regions = find_regions(*load.span, load.page);
+  const std::span<const PositionRange> regions = find_regions(context_.plan, *load.span, load.page);
   auto filter = [task,
                  regions = std::vector(regions.begin(), regions.end())]() -> Result<FilteredPage> {
     auto sites = FIDELIS_TRY(task.decode_page());

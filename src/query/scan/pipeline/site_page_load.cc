@@ -1,6 +1,7 @@
 #include "query/scan/pipeline/site_page_load.h"
 
 #include "model/info_keys.h"
+#include "model/record_span.h"
 
 namespace fidelis {
 
@@ -14,9 +15,11 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
                       const SlotData& index_data, SiteColumnMask columns,
                       std::span<SitePageLoad* const> pages, double output_fraction) {
   const auto& hidden_keys = sources->state->batch->manifest->hidden_info_key_indexes();
+  const bool extends_spans = lacks_symbolic_spans(*sources->state->batch->manifest);
   std::vector<uint32_t> page_indexes;
   for (SitePageLoad* load : pages) {
     if (load->sites) continue;
+    load->extends_spans = extends_spans;
     load->hidden_key_indexes.assign(hidden_keys.begin(), hidden_keys.end());
     load->sites =
         context.resources.site_pages
@@ -44,6 +47,7 @@ SitePageTask::SitePageTask(const SitePageLoad& load, SiteColumnMask page_columns
     : page_index(load.page_index),
       site_count(load.page.site_count),
       columns(page_columns),
+      extends_spans(load.extends_spans),
       hidden_key_indexes(load.hidden_key_indexes),
       sites(load.sites),
       data(load.sites ? nullptr : load.read->get_data()) {}
@@ -56,6 +60,7 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page() const {
     return make_error(ErrorCode::kCorruption, "page_index={} has site_count={}, expected {}",
                       page_index, decoded.get_site_count(), site_count);
   }
+  if (extends_spans) extend_symbolic_spans(decoded);
   remove_info_keys(hidden_key_indexes, decoded.info);
   return std::make_shared<const SiteBlock>(std::move(decoded));
 }

@@ -18,6 +18,8 @@ struct SitePageLoad {
   std::vector<SiteRange> ranges;
   /// As Manifest.hidden_info_key_indexes; set by start_page_loads().
   std::vector<int32_t> hidden_key_indexes;
+  /// As lacks_symbolic_spans(); set by start_page_loads().
+  bool extends_spans = false;
   /// Set when the page is decoded already; otherwise `read` fetches it.
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<SlotRead> read;
@@ -45,6 +47,7 @@ struct SitePageTask {
   uint32_t page_index;
   uint32_t site_count;
   SiteColumnMask columns;
+  bool extends_spans;
   std::vector<int32_t> hidden_key_indexes;
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<const SlotData> data;
