@@ -63,7 +63,7 @@ class SampleParser final : public TableParser {
     return {};
   }
 
-  SampleTable take_table() { return std::move(table_); }
+  SampleList take_table() { return std::move(table_); }
 
  private:
   static Result<std::string> get_required_cell(const TableRow& row, size_t index,
@@ -89,12 +89,12 @@ class SampleParser final : public TableParser {
   const bool is_csv_;
   /// Whether spaces separate the header's columns, as PLINK and R write them.
   bool has_space_separator_ = false;
-  SampleTable table_;
+  SampleList table_;
 };
 
 }  // namespace
 
-Result<SampleTable> read_sample_table(const std::filesystem::path& path, SampleColumns columns) {
+Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns) {
   SampleParser parser(path, columns);
   FIDELIS_TRY(read_table(path, parser));
   return parser.take_table();

@@ -10,7 +10,7 @@ namespace fidelis {
 
 enum class SampleColumns : uint8_t { kName, kNameAndGroup };
 
-struct SampleTable {
+struct SampleList {
   /// In the order of the rows, with any repetitions.
   std::vector<std::string> names;
   /// Parallel to `names` with SampleColumns::kNameAndGroup, and otherwise empty.
@@ -22,6 +22,6 @@ struct SampleTable {
 
 /// Reads one sample per line, or a table with a column of samples (docs/tables.md).
 /// load_sample_table() also checks `ignored_names`, so commands call that.
-Result<SampleTable> read_sample_table(const std::filesystem::path& path, SampleColumns columns);
+Result<SampleList> read_sample_table(const std::filesystem::path& path, SampleColumns columns);
 
 }  // namespace fidelis

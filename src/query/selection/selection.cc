@@ -104,9 +104,9 @@ std::vector<std::string> split_name_list(std::string_view text) {
   return names;
 }
 
-Result<SampleTable> load_sample_table(Session& session, const std::filesystem::path& path,
-                                      SampleColumns columns) {
-  SampleTable table = FIDELIS_TRY(read_sample_table(path, columns));
+Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
+                                     SampleColumns columns) {
+  SampleList table = FIDELIS_TRY(read_sample_table(path, columns));
   if (table.names.empty()) return make_empty_list_error("sample");
   if (table.ignored_names.empty()) return table;
   const std::vector<size_t> unknown_indexes =

@@ -37,8 +37,8 @@ std::vector<std::string> split_name_list(std::string_view text);
 
 /// Reads a list or table of samples. It is refused if it is empty, or if text that was taken for a
 /// header, a title or another column names a sample of the store.
-Result<SampleTable> load_sample_table(Session& session, const std::filesystem::path& path,
-                                      SampleColumns columns = SampleColumns::kName);
+Result<SampleList> load_sample_table(Session& session, const std::filesystem::path& path,
+                                     SampleColumns columns = SampleColumns::kName);
 
 /// Converts "position" or "sample" to that layout, and "auto" to none.
 Result<std::optional<Layout>> parse_layout(std::string_view text);

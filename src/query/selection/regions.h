@@ -1,3 +1,0 @@
-#pragma once
-
-#include "formats/tables/region_table.h"
