@@ -1,5 +1,5 @@
 # One header of each library that is compiled into the program.
-set(compiled_headers CLI/CLI.hpp boost/version.hpp google/protobuf/message.h intel-ipsec-mb.h
+set(compiled_headers CLI/CLI.hpp boost/version.hpp google/protobuf/message.h
     nlohmann/json.hpp spdlog/spdlog.h toml++/toml.h)
 list(TRANSFORM compiled_headers PREPEND /usr/include/)
 

@@ -41,6 +41,21 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: FidelisCertificateExpired
+        expr: fidelis_certificate_expiry_timestamp_seconds > 0 < time() or max(fidelis_cluster_expired_certificates and on (instance) fidelis_cluster_status_available == 1) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The certificate of a host has expired {{ $labels.instance }}"}
+      - alert: FidelisCertificateReloadFailing
+        expr: increase(fidelis_certificate_reload_failures_total[10m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot load its certificate files"}
+      - alert: FidelisRootKeyOnHost
+        expr: fidelis_root_key_present == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} still has the key of a root"}
       - alert: FidelisCatalogUnavailable
         expr: max(fidelis_cluster_status_available) == 0
         for: 2m

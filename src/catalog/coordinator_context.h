@@ -47,8 +47,11 @@ struct CoordinatorContext {
   RevisionQuorum& quorum;
   NodeRegistry& registry;
   EventLog& event_log;
-  /// Records a scan plan or an administrative request in the audit log. Thread-safe.
-  std::function<void(const PeerIdentity&, const google::protobuf::Message& request)> audit_request;
+  /// Records a request in the audit log. After an error it must not be served. Thread-safe.
+  std::function<Status(const PeerIdentity&, const google::protobuf::Message& request)>
+      audit_request;
+  /// AccessService::confirm_access().
+  std::function<Status(const PeerIdentity&)> confirm_access;
 };
 
 }  // namespace fidelis

@@ -106,8 +106,22 @@ void add_configure_command(CommandLine& command_line) {
   add_override_options(command, arguments->overrides);
 }
 
-Status renew_certificates(const std::string& path) {
-  return FIDELIS_TRY(DeploymentDirectory::open_directory(path, false)).write_files(true);
+Status change_credentials(const std::string& path, CredentialChange change) {
+  return FIDELIS_TRY(DeploymentDirectory::open_directory(path, false)).write_files(change);
+}
+
+void add_rotate_command(CommandLine& command_line) {
+  const auto path = std::make_shared<std::string>();
+  const auto finishes = std::make_shared<bool>(false);
+  CLI::App& command = command_line.add_command(
+      "cluster rotate-root", "Replace the root key, and renew the certificates that it signed",
+      [=] {
+        return change_credentials(*path, *finishes ? CredentialChange::kRemoveFormerRoots
+                                                   : CredentialChange::kRotateRoot);
+      });
+  command.add_option("DIR", *path, "Made by `cluster up` or `cluster configure`")->required();
+  command.add_flag("--finish", *finishes,
+                   "Stop trusting the former roots, once all users have run `user renew`");
 }
 
 void add_cluster_commands(CommandLine& command_line) {
@@ -119,9 +133,10 @@ void add_cluster_commands(CommandLine& command_line) {
       .add_option("DIR", *path, "As given to `cluster up`")
       ->required();
   add_configure_command(command_line);
+  add_rotate_command(command_line);
   command_line
       .add_command("cluster renew", "Renew the servers' and the administrator's certificates",
-                   [=] { return renew_certificates(*path); })
+                   [=] { return change_credentials(*path, CredentialChange::kRenew); })
       .add_option("DIR", *path, "Made by `cluster up` or `cluster configure`")
       ->required();
 }

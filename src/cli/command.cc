@@ -8,7 +8,6 @@
 
 #include "base/text.h"
 #include "cli/standard_streams.h"
-#include "rpc/crypto_library.h"
 
 namespace fidelis {
 namespace {
@@ -86,7 +85,6 @@ CLI::App& CommandLine::add_command(const std::string& path, const std::string& d
 }
 
 Result<std::shared_ptr<Session>> CommandLine::open_session(unsigned worker_thread_count) const {
-  skip_openssl_defaults();
   return Session::create_session(FIDELIS_TRY(SessionConfig::load_file(config_path_)),
                                  choose_io_thread_count(worker_thread_count));
 }

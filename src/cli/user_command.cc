@@ -1,10 +1,14 @@
 #include <fmt/chrono.h>
+#include <google/protobuf/util/time_util.h>
 
+#include <algorithm>
+#include <array>
 #include <iostream>
 
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/deployment/config_generator.h"
+#include "cli/deployment/credential_generator.h"
 #include "cli/standard_streams.h"
 #include "proto/stripe.pb.h"
 #include "proto/user.pb.h"
@@ -18,8 +22,27 @@ struct UserArguments {
   std::string role;
   std::string output_directory;
   uint32_t validity_days = 365;
+  std::string end_date = "never";
   std::string serial_number;
+  std::string machine;
+  std::string certificate_file;
+  bool includes_setup_keys = false;
 };
+
+/// Returns 0 for "never". Access lasts through the UTC day of a date without a time.
+Result<int64_t> parse_end_date(const std::string& text) {
+  if (text == "never") return 0;
+  const bool has_time = text.find('T') != std::string::npos;
+  google::protobuf::Timestamp time;
+  if (!google::protobuf::util::TimeUtil::FromString(has_time ? text : text + "T23:59:59Z", &time) ||
+      time.seconds() <= 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--end-date=\"{}\" must be a date such as 2030-12-31, a time such as "
+                      "2030-12-31T17:00:00Z, or never",
+                      text);
+  }
+  return time.seconds() + (has_time ? 0 : 1);
+}
 
 Status add_user(Session& session, const UserArguments& arguments) {
   const std::filesystem::path directory = arguments.output_directory;
@@ -30,13 +53,13 @@ Status add_user(Session& session, const UserArguments& arguments) {
                       config_file.string());
   }
   SessionConfig config = session.get_config();
-  const std::string authority_certificate = FIDELIS_TRY(read_file(config.tls.ca_file));
   config.tls = make_tls_files(directory, "user");
   const bool had_key = exists(config.tls.key_file, error);
   proto::AddUserRequest request;
   request.set_name(arguments.name);
   request.set_role(arguments.role);
   request.set_validity_days(arguments.validity_days);
+  request.set_end_unix_seconds(FIDELIS_TRY(parse_end_date(arguments.end_date)));
   request.set_public_key(FIDELIS_TRY(load_or_create_key(config.tls.key_file)));
   const auto response = session.call_coordinator<proto::IssueCertificateResponse>(request);
   if (!response) {
@@ -44,7 +67,7 @@ Status add_user(Session& session, const UserArguments& arguments) {
     if (!had_key && !response.get_error().is_retryable()) remove(config.tls.key_file, error);
     return response.get_error();
   }
-  FIDELIS_TRY(write_file_atomically(config.tls.ca_file, authority_certificate, 0644));
+  FIDELIS_TRY(write_file_atomically(config.tls.ca_file, response->root_certificate(), 0644));
   FIDELIS_TRY(write_file_atomically(config.tls.certificate_file, response->certificate(), 0644));
   FIDELIS_TRY(write_file_atomically(config_file, format_client_config(config), 0644));
   print_diagnostic("wrote {}; give the whole directory to {}\n", config_file.string(),
@@ -55,33 +78,66 @@ Status add_user(Session& session, const UserArguments& arguments) {
 Status renew_user(Session& session, const UserArguments&) {
   const auto response = FIDELIS_TRY(
       session.call_coordinator<proto::IssueCertificateResponse>(proto::RenewUserRequest()));
-  return write_file_atomically(session.get_config().tls.certificate_file, response.certificate(),
-                               0644);
+  const TlsFiles& files = session.get_config().tls;
+  const CertificateSummary summary = FIDELIS_TRY(parse_certificate(response.certificate()));
+  FIDELIS_TRY(write_file_atomically(files.certificate_file, response.certificate(), 0644));
+  if (FIDELIS_TRY(read_file(files.ca_file)) != response.root_certificate()) {
+    FIDELIS_TRY(write_file_atomically(files.ca_file, response.root_certificate(), 0644));
+  }
+  print_diagnostic("the certificate expires at {}\n",
+                   format_unix_time(summary.expiry_unix_seconds));
+  return {};
 }
 
-Status revoke_user(Session& session, const UserArguments& arguments) {
-  if (arguments.name.empty() == arguments.serial_number.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "give either NAME or --serial-number");
-  }
-  proto::RevokeUserRequest request;
+Status update_user(Session& session, const UserArguments& arguments) {
+  proto::UpdateUserRequest request;
   request.set_name(arguments.name);
-  request.set_serial_number(arguments.serial_number);
+  request.set_end_unix_seconds(FIDELIS_TRY(parse_end_date(arguments.end_date)));
   FIDELIS_TRY(session.call_coordinator<proto::Empty>(request));
   return {};
 }
 
-Status list_users(Session& session, const UserArguments&) {
-  const auto response =
-      FIDELIS_TRY(session.call_coordinator<proto::ListUsersResponse>(proto::ListUsersRequest()));
-  std::cout << "#NAME\tROLE\tSTATE\tEXPIRES\tSERIAL_NUMBER\n";
-  for (const proto::UserRecord& user : response.users()) {
-    if (user.certificates().empty()) continue;
-    const proto::UserCertificate& certificate = *user.certificates().rbegin();
-    const std::time_t expiry = certificate.expiry_unix_seconds();
-    const char* const valid_state = expiry < std::time(nullptr) ? "expired" : "active";
-    std::cout << fmt::format("{}\t{}\t{}\t{:%F}\t{}\n", user.name(), user.role(),
-                             certificate.is_revoked() ? "revoked" : valid_state,
-                             fmt::gmtime(expiry), certificate.serial_number());
+Status revoke_user(Session& session, const UserArguments& arguments) {
+  const std::array targets = {arguments.name, arguments.serial_number, arguments.machine,
+                              arguments.certificate_file};
+  if (std::ranges::count(targets, "") != std::ssize(targets) - 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "give one of NAME, --serial-number, --certificate and --machine");
+  }
+  proto::RevokeUserRequest request;
+  if (!arguments.name.empty()) request.set_name(arguments.name);
+  if (!arguments.serial_number.empty()) request.set_serial_number(arguments.serial_number);
+  if (!arguments.machine.empty()) request.set_machine(arguments.machine);
+  if (!arguments.certificate_file.empty()) {
+    // The file may also hold a private key, which must not be sent.
+    for (const auto& certificate : FIDELIS_TRY(read_certificates(arguments.certificate_file))) {
+      *request.mutable_certificate() += format_certificate(*certificate);
+    }
+  }
+  FIDELIS_TRY(session.call_coordinator<proto::Empty>(request));
+  return {};
+}
+
+std::string_view get_state_name(const proto::ListedKey& key) {
+  const std::time_t now = std::time(nullptr);
+  if (key.is_revoked()) return "revoked";
+  if (key.end_unix_seconds() != 0 && key.end_unix_seconds() <= now) return "ended";
+  return key.expiry_unix_seconds() <= now ? "expired" : "active";
+}
+
+Status list_users(Session& session, const UserArguments& arguments) {
+  proto::ListUsersRequest request;
+  request.set_includes_setup_keys(arguments.includes_setup_keys);
+  const auto response = FIDELIS_TRY(session.call_coordinator<proto::ListUsersResponse>(request));
+  std::cout << "#NAME\tROLE\tSTATE\tEXPIRES\tSERIAL_NUMBER\tACCESS_ENDS\tROOT\n";
+  for (const proto::ListUsersResponse::Entry& entry : response.entries()) {
+    const proto::ListedKey& key = entry.key();
+    if (key.serial_numbers().empty()) continue;
+    std::cout << fmt::format(
+        "{}\t{}\t{}\t{:%F}\t{}\t{}\t{}\n", key.name(), key.role(), get_state_name(key),
+        fmt::gmtime(key.expiry_unix_seconds()), *key.serial_numbers().rbegin(),
+        key.end_unix_seconds() == 0 ? "never" : format_unix_time(key.end_unix_seconds()),
+        entry.has_former_root() ? "former" : "current");
   }
   return {};
 }
@@ -103,12 +159,23 @@ void add_user_commands(CommandLine& command_line) {
       ->required();
   add.add_option("--valid-days", arguments->validity_days, "Of this certificate and its renewals")
       ->capture_default_str();
+  const char* const end_date_help =
+      "The last day of access in UTC (2030-12-31), an RFC 3339 time, or never";
+  add.add_option("--end-date", arguments->end_date, end_date_help)->capture_default_str();
+  CLI::App& update = add_command("user update", "Change when a user's access ends", update_user);
+  update.add_option("NAME", arguments->name, "As `user list` shows it")->required();
+  update.add_option("--end-date", arguments->end_date, end_date_help)->required();
   CLI::App& revoke = add_command(
-      "user revoke", "Refuse a user's certificates and end their connections", revoke_user);
+      "user revoke", "Refuse all certificates of a key and end their connections", revoke_user);
   revoke.add_option("NAME", arguments->name, "As `user list` shows it");
-  revoke.add_option("--serial-number", arguments->serial_number,
-                    "Revoke one certificate, which may be a server's or the first administrator's");
-  add_command("user list", "List the users as TSV", list_users);
+  revoke.add_option(
+      "--serial-number", arguments->serial_number,
+      "The key of this certificate, which may be a host's or the first administrator's");
+  revoke.add_option("--certificate", arguments->certificate_file, "The key of this PEM file");
+  revoke.add_option("--machine", arguments->machine, "All keys of this host");
+  add_command("user list", "List the users as TSV", list_users)
+      .add_flag("--all", arguments->includes_setup_keys,
+                "Also list the keys of the hosts and the first administrator");
   add_command("user renew", "Renew the certificate that the configuration names", renew_user);
 }
 

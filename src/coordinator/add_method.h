@@ -12,9 +12,15 @@ void add_method(const CoordinatorContext& context, Access access, Audit audit, S
                 Result<Response> (Service::*method)(const Request&)) {
   context.server.add_method<Request>(
       access, context.pool,
-      [&context, audit, &service, method](const Request& request, ServerCall& call) {
-        if (audit == Audit::kRecorded) context.audit_request(call.get_peer(), request);
-        return (service.*method)(request);
+      [&context, audit, &service, method](const Request& request,
+                                          ServerCall& call) -> Result<Response> {
+        if (audit == Audit::kRecorded) FIDELIS_TRY(context.audit_request(call.get_peer(), request));
+        Response response = FIDELIS_TRY((service.*method)(request));
+        // The snapshot that the method has read may hold the caller's revocation.
+        if (get_method_info<Request>().kind == MethodKind::kRead) {
+          FIDELIS_TRY(context.confirm_access(call.get_peer()));
+        }
+        return response;
       });
 }
 

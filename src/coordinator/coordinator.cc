@@ -37,7 +37,7 @@ void add_recovery_method(const CoordinatorContext& context, EtcdClient& etcd,
   context.server.add_method<proto::RecoverCatalogRequest>(
       Access::kAdminOrServer, context.pool,
       [&](const auto& request, ServerCall& call) -> Result<proto::RecoverCatalogResponse> {
-        context.audit_request(call.get_peer(), request);
+        FIDELIS_TRY(context.audit_request(call.get_peer(), request));
         if (!supervisor.needs_reset()) return recover_catalog(context, etcd, request);
         FIDELIS_TRY(supervisor.reset_etcd_cluster());
         return make_error(ErrorCode::kUnavailable, "an empty etcd cluster is starting");
@@ -71,14 +71,26 @@ Status run_coordinator(const std::filesystem::path& config_path,
   EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
   RequestLog request_log(catalog, [&] { return event_log.replicate_events(); });
   request_log.attach_to_server(*server, *pool);
-  AuditLog audit_log(config.data_directory / "audit");
-  const CoordinatorContext context{
-      config,   *session,  *server,
-      *pool,    catalog,   quorum,
-      registry, event_log, std::bind_front(&AuditLog::record_request, &audit_log)};
+  AuditLog audit_log(operations_config.audit);
+  server->set_refusal_observer(std::bind_front(&AuditLog::record_refusal, &audit_log));
+  AccessService* access_pointer = nullptr;
+  const auto confirm_access = [&](const PeerIdentity& peer) {
+    return access_pointer->confirm_access(peer);
+  };
+  const auto audit_request = [&](const PeerIdentity& peer,
+                                 const google::protobuf::Message& request) -> Status {
+    FIDELIS_TRY(audit_log.record_request(peer, request));
+    const bool needs_catalog =
+        request.GetDescriptor() != proto::RecoverCatalogRequest::descriptor();
+    return needs_catalog ? confirm_access(peer) : Status();
+  };
+  const CoordinatorContext context{config, *session, *server,   *pool,         catalog,
+                                   quorum, registry, event_log, audit_request, confirm_access};
 
-  const auto operations =
-      FIDELIS_TRY(OperationsService::start_service(context, operations_config, *supervisor));
+  AccessService access(context, operations_config.etcd);
+  access_pointer = &access;
+  const auto operations = FIDELIS_TRY(
+      OperationsService::start_service(context, operations_config, *supervisor, access));
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
   MaintenanceService maintenance(context, *supervisor, maintenance_config);
@@ -87,7 +99,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes);
   GeneService genes(context, indexes);
-  HeartbeatService heartbeats(context, *supervisor, *operations);
+  HeartbeatService heartbeats(context, *supervisor, access);
   add_recovery_method(context, etcd, *supervisor);
 
   server->start_serving();

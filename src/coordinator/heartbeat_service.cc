@@ -1,5 +1,9 @@
 #include "coordinator/heartbeat_service.h"
 
+#include <ctime>
+
+#include "rpc/expired_servers.h"
+
 namespace fidelis {
 namespace {
 
@@ -8,14 +12,22 @@ constexpr size_t kMinRelayedNodeCount = 32;
 constexpr Duration kRelayInterval = 250ms;
 constexpr Duration kRelayTimeout = 3s;
 
+/// A node's open connections can outlive the certificate that it presents to new clients.
+Status check_node_certificate(const proto::HeartbeatRequest& heartbeat) {
+  const int64_t expiry = heartbeat.certificate_expiry_unix_seconds();
+  if (expiry == 0 || std::time(nullptr) < expiry) return {};
+  report_expired_server(heartbeat.machine());
+  return make_error(ErrorCode::kFailedPrecondition, "the certificate of machine={} has expired",
+                    heartbeat.machine());
+}
+
 }  // namespace
 
 HeartbeatService::HeartbeatService(const CoordinatorContext& context,
-                                   const EtcdSupervisor& supervisor,
-                                   const OperationsService& operations)
+                                   const EtcdSupervisor& supervisor, const AccessService& access)
     : context_(context),
       supervisor_(supervisor),
-      operations_(operations),
+      access_(access),
       calls_(context.session.get_rpc_client()),
       relay_task_(kRelayInterval, [this] { relay_heartbeats(); }) {
   context.server.add_async_method<proto::HeartbeatRequest>(
@@ -34,15 +46,14 @@ HeartbeatService::HeartbeatService(const CoordinatorContext& context,
 
 Result<proto::HeartbeatResponse> HeartbeatService::answer_heartbeat(
     proto::HeartbeatRequest request) {
+  FIDELIS_TRY(check_node_certificate(request));
   FIDELIS_TRY(context_.registry.record_heartbeat(request));
   proto::HeartbeatResponse response;
   response.set_revision(context_.catalog.get_snapshot()->get_revision());
   for (std::string& address : supervisor_.get_coordinator_addresses()) {
     response.add_coordinator_addresses(std::move(address));
   }
-  for (std::string& serial_number : operations_.list_revoked_serial_numbers()) {
-    response.add_revoked_serial_numbers(std::move(serial_number));
-  }
+  response.set_access_list_digest(access_.get_confirmed_digest());
   const std::lock_guard lock(mutex_);
   response.set_is_relaying(is_relaying_);
   if (request.needs_relay()) *batch_.add_heartbeats() = std::move(request);

@@ -4,7 +4,8 @@
 #include <mutex>
 
 #include "catalog/coordinator_context.h"
-#include "coordinator/operations/operations_service.h"
+#include "coordinator/operations/access_service.h"
+#include "etcd/etcd_supervisor.h"
 #include "maintenance/call_group.h"
 
 namespace fidelis {
@@ -15,7 +16,7 @@ namespace fidelis {
 class HeartbeatService {
  public:
   HeartbeatService(const CoordinatorContext& context, const EtcdSupervisor& supervisor,
-                   const OperationsService& operations);
+                   const AccessService& access);
 
  private:
   Result<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request);
@@ -23,7 +24,7 @@ class HeartbeatService {
 
   const CoordinatorContext& context_;
   const EtcdSupervisor& supervisor_;
-  const OperationsService& operations_;
+  const AccessService& access_;
   std::mutex mutex_;
   proto::RelayHeartbeatsRequest batch_;
   /// When each other voter last accepted a batch, by address.

@@ -11,6 +11,7 @@
 
 #include "base/files.h"
 #include "base/thread_pool.h"
+#include "etcd/revocation_file.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
@@ -49,6 +50,8 @@ std::vector<std::string> build_arguments(const EtcdConfig& config, uint64_t epoc
       fmt::format("--election-timeout={}", election_milliseconds),
       fmt::format("--heartbeat-interval={}", election_milliseconds / 10),
       fmt::format("--quota-backend-bytes={}", config.quota_bytes),
+      "--client-crl-file=" + get_revocation_file_path(config).string(),
+      "--peer-crl-file=" + get_revocation_file_path(config).string(),
       "--pre-vote",
       // The check refuses to add a learner while any member is down, which is when one is needed.
       "--strict-reconfig-check=false",
@@ -96,6 +99,7 @@ Result<std::unique_ptr<EtcdProcess>> EtcdProcess::start_process(
     const EtcdConfig& config, uint64_t epoch,
     const std::vector<proto::Candidate>& initial_members) {
   if (access(config.program.c_str(), X_OK) != 0) return make_errno_error("run", config.program);
+  FIDELIS_TRY(update_revocation_file(config));
   std::vector<std::string> arguments = build_arguments(config, epoch, initial_members);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](auto& text) { return text.data(); });

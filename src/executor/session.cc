@@ -85,8 +85,13 @@ Result<Reply<Buffer>> Session::call_raw(CoordinatorRequest request) {
         call_coordinator<proto::GetRevisionResponse>(proto::GetRevisionRequest(), request.timeout));
     request.request_id = {generate_random_id(), base.revision()};
   }
+  const std::string first_address = get_call_order().addresses.front();
+  revocation_poller_.poll_server(*rpc_client_, first_address);
   CoordinatorReply reply = call_any_coordinator(
       *rpc_client_, retry_budget_, [this] { return get_call_order(); }, request);
+  if (!reply.address.empty() && reply.address != first_address) {
+    revocation_poller_.poll_server(*rpc_client_, reply.address);
+  }
   const std::lock_guard lock(mutex_);
   if (!reply.address.empty()) preferred_address_ = reply.address;
   return std::move(reply.result);

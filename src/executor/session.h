@@ -8,6 +8,7 @@
 
 #include "base/config_file.h"
 #include "executor/coordinator_call.h"
+#include "rpc/revocation_poller.h"
 #include "rpc/rpc_client.h"
 
 namespace fidelis {
@@ -66,6 +67,7 @@ class Session {
   std::vector<std::string> coordinator_addresses_;
   std::string preferred_address_;
   RetryBudget retry_budget_;
+  RevocationPoller revocation_poller_;
   std::unique_ptr<RpcClient> rpc_client_;
 };
 

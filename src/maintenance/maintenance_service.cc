@@ -97,7 +97,7 @@ void MaintenanceService::add_leader_method(Access access,
   context_.server.add_method<Request>(
       access, pool_, [this, access, method](Request request, ServerCall& call) -> Result<Response> {
         if (access != Access::kAnyRole && call.get_peer().role != Role::kServer) {
-          context_.audit_request(call.get_peer(), request);
+          FIDELIS_TRY(context_.audit_request(call.get_peer(), request));
         }
         if (const std::shared_ptr<Leader> leader = get_leader()) return (*leader.*method)(request);
         const std::string address =

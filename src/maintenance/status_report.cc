@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/withdrawal.h"
+#include "rpc/expired_servers.h"
 
 namespace fidelis {
 namespace {
@@ -44,6 +45,7 @@ void describe_machines(const proto::MaintenanceSettings& settings,
   for (auto& [name, machine] : machines) {
     machine.set_name(name);
     machine.set_is_live(std::ranges::all_of(machine.nodes(), &proto::NodeStatus::is_live));
+    machine.set_has_expired_certificate(has_expired_certificate(name));
     machine.set_is_drained(is_machine_drained(settings, name));
     *status.add_machines() = std::move(machine);
   }

@@ -11,11 +11,11 @@ constexpr Duration kStartupInterval = 250ms;
 
 }  // namespace
 
-HeartbeatSender::HeartbeatSender(Session& session, RevocationList& revocations,
+HeartbeatSender::HeartbeatSender(Session& session, AccessControl& access,
                                  std::vector<std::string> standby_addresses, Duration interval,
                                  std::function<proto::HeartbeatRequest()> make_request)
     : session_(session),
-      revocations_(revocations),
+      access_(access),
       standby_addresses_(std::move(standby_addresses)),
       interval_(interval),
       make_request_(std::move(make_request)),
@@ -34,11 +34,6 @@ void HeartbeatSender::trigger_heartbeat() {
   const std::lock_guard lock(state_->mutex);
   state_->is_triggered = true;
   state_->condition.notify_all();
-}
-
-void HeartbeatSender::wait_for_first_response(Duration timeout) {
-  std::unique_lock lock(state_->mutex);
-  state_->condition.wait_for(lock, timeout, [&] { return state_->has_applied_response; });
 }
 
 void HeartbeatSender::run_loop() {
@@ -111,12 +106,7 @@ void HeartbeatSender::send_heartbeat(const std::string& address,
 }
 
 void HeartbeatSender::apply_response(const proto::HeartbeatResponse& response) {
-  const auto& serial_numbers = response.revoked_serial_numbers();
-  revocations_.add_serial_numbers({serial_numbers.begin(), serial_numbers.end()});
-  {
-    const std::lock_guard lock(state_->mutex);
-    if (!std::exchange(state_->has_applied_response, true)) state_->condition.notify_all();
-  }
+  if (!response.access_list_digest().empty()) access_.compare_digest(response.access_list_digest());
 
   // A partitioned coordinator answers with an old list of voters. A catalog that was recovered
   // starts at a low revision, which is accepted once no other has answered for a while.

@@ -7,26 +7,24 @@
 #include "base/random.h"
 #include "executor/session.h"
 #include "proto/coordinator.pb.h"
-#include "rpc/revocation_list.h"
+#include "rpc/access_control.h"
 
 namespace fidelis {
 
 /// Sends heartbeats to the coordinators in parallel, so that a dead one delays no other, and
-/// applies the revocations and coordinator addresses in their answers. The coordinators that relay
-/// heartbeats to each other take turns in receiving them. Thread-safe.
+/// applies the access list digests and coordinator addresses in their answers. The coordinators
+/// that relay heartbeats to each other take turns in receiving them. Thread-safe.
 class HeartbeatSender {
  public:
   /// `standby_addresses` are tried as well while no voter answers. The first heartbeat is sent at
-  /// once. `session` and `revocations` must outlive the sender.
-  HeartbeatSender(Session& session, RevocationList& revocations,
+  /// once. `session` and `access` must outlive the sender.
+  HeartbeatSender(Session& session, AccessControl& access,
                   std::vector<std::string> standby_addresses, Duration interval,
                   std::function<proto::HeartbeatRequest()> make_request);
   ~HeartbeatSender();
 
   /// Sends the next heartbeat without waiting for the interval.
   void trigger_heartbeat();
-  /// Returns once an answer has been applied, or after `timeout`.
-  void wait_for_first_response(Duration timeout);
 
  private:
   /// Shared with the callbacks of calls, which may outlive the sender.
@@ -36,7 +34,6 @@ class HeartbeatSender {
     std::set<std::string> pending_addresses;
     std::set<std::string> relaying_addresses;
     std::vector<proto::HeartbeatResponse> responses;
-    bool has_applied_response = false;
     bool is_triggered = false;
     bool is_stopping = false;
   };
@@ -49,7 +46,7 @@ class HeartbeatSender {
   void apply_response(const proto::HeartbeatResponse& response);
 
   Session& session_;
-  RevocationList& revocations_;
+  AccessControl& access_;
   const std::vector<std::string> standby_addresses_;
   const Duration interval_;
   const std::function<proto::HeartbeatRequest()> make_request_;

@@ -6,12 +6,14 @@
 #include "node/erasure_service.h"
 #include "node/inventory_service.h"
 #include "node/read_service.h"
+#include "rpc/certificate.h"
 
 namespace fidelis {
 namespace {
 
-/// Coordinators that restart without a quorum read the nodes' records before they serve.
-constexpr Duration kFirstResponseTimeout = 1s;
+/// A node that is cut off from the coordinators serves a revoked user for at most this long.
+constexpr Duration kAccessLeaseDuration = 60s;
+constexpr Duration kAccessListTimeout = 2s;
 constexpr unsigned kControlThreadCount = 8;
 /// A scrub takes one for hours.
 constexpr unsigned kVerifyThreadCount = 3;
@@ -59,11 +61,18 @@ Status StorageNode::start_components() {
   session_ = FIDELIS_TRY(Session::create_session(config_.session));
   server_ = FIDELIS_TRY(RpcServer::create_server(
       {config_.listen_address, tls, static_cast<unsigned>(config_.io_thread_count)}));
-  revocations_ = FIDELIS_TRY(RevocationList::attach_to_server(
-      *server_, config_.data_directory / "revoked_serial_numbers"));
+  const auto fetch_list = [this](const proto::GetAccessListRequest& request) {
+    return session_->call_coordinator<proto::GetAccessListResponse>(request, kAccessListTimeout);
+  };
+  access_ = std::make_unique<AccessControl>(
+      *server_, AccessControlOptions{.cluster_id = config_.cluster_id,
+                                     .data_directory = config_.data_directory,
+                                     .tls = tls,
+                                     .fetch_list = fetch_list,
+                                     .lease_duration = kAccessLeaseDuration});
   metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
   heartbeat_sender_ = std::make_unique<HeartbeatSender>(
-      *session_, *revocations_, config_.session.standby_addresses, config_.heartbeat_interval,
+      *session_, *access_, config_.session.standby_addresses, config_.heartbeat_interval,
       [this] { return make_heartbeat(); });
   scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
                                               [this] { heartbeat_sender_->trigger_heartbeat(); });
@@ -81,8 +90,6 @@ Status StorageNode::start_components() {
   add_erasure_methods(context, session_);
   add_inventory_methods(context);
 
-  // A user may have been revoked while this node was down.
-  heartbeat_sender_->wait_for_first_response(kFirstResponseTimeout);
   server_->start_serving();
   log_info("node started: node_id={} address={} chunk_count={}", config_.node_id,
            config_.advertise_address, store_->get_summary().chunk_count);
@@ -93,6 +100,19 @@ StorageNode::~StorageNode() {
   if (server_) server_->stop_serving();
   // The callbacks of reads use the scrubber, which is destroyed before the store.
   if (store_) store_->get_reader().wait_for_pending_reads();
+}
+
+int64_t StorageNode::read_certificate_expiry() {
+  const std::filesystem::path& path = config_.session.tls.certificate_file;
+  std::error_code ignored;
+  const auto file_time = last_write_time(path, ignored);
+  if (std::exchange(certificate_file_time_, file_time) != file_time) {
+    // While the file is invalid, the previous certificate stays in use.
+    if (const auto certificate = read_certificate(path)) {
+      certificate_expiry_unix_seconds_ = certificate->expiry_unix_seconds;
+    }
+  }
+  return certificate_expiry_unix_seconds_;
 }
 
 proto::HeartbeatRequest StorageNode::make_heartbeat() {
@@ -112,6 +132,7 @@ proto::HeartbeatRequest StorageNode::make_heartbeat() {
   heartbeat.set_scan_request_count(static_cast<uint64_t>(scans.read_request_count.get_value()));
   heartbeat.set_scan_request_seconds(get_scan_request_seconds());
   heartbeat.set_corrupt_chunk_count(static_cast<uint64_t>(get_corrupt_chunk_counter().get_value()));
+  heartbeat.set_certificate_expiry_unix_seconds(read_certificate_expiry());
   heartbeat.set_is_writable(store_->is_writable());
   *heartbeat.mutable_degraded_chunks() = degraded_reads_.take_report();
   publish_gauges(heartbeat, summary);

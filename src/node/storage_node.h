@@ -13,7 +13,8 @@ namespace fidelis {
 /// The destructor stops it.
 class StorageNode {
  public:
-  /// Returns once the inventory is loaded and the node serves.
+  /// Returns once the inventory is loaded and the node serves other servers. It serves users once a
+  /// coordinator has confirmed its access list.
   static Result<std::unique_ptr<StorageNode>> start_node(NodeConfig config);
   ~StorageNode();
 
@@ -23,6 +24,7 @@ class StorageNode {
   StorageNode(NodeConfig config, DataDirectory directory);
   Status start_components();
   proto::HeartbeatRequest make_heartbeat();
+  int64_t read_certificate_expiry();
 
   /// Each member may use those above it.
   const NodeConfig config_;
@@ -30,10 +32,13 @@ class StorageNode {
   const uint64_t incarnation_id_;
   RecordStore records_;
   DegradedReadLog degraded_reads_;
+  /// Only the heartbeat thread uses these.
+  std::filesystem::file_time_type certificate_file_time_;
+  int64_t certificate_expiry_unix_seconds_ = 0;
   std::unique_ptr<ChunkStore> store_;
   std::shared_ptr<Session> session_;
   std::unique_ptr<RpcServer> server_;
-  std::unique_ptr<RevocationList> revocations_;
+  std::unique_ptr<AccessControl> access_;
   std::unique_ptr<HttpServer> metrics_endpoint_;
   std::unique_ptr<HeartbeatSender> heartbeat_sender_;
   std::unique_ptr<ChunkScrubber> scrubber_;

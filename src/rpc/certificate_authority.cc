@@ -1,64 +1,24 @@
 #include "rpc/certificate_authority.h"
 
 #include <arpa/inet.h>
-#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
 #include "base/files.h"
 #include "base/random.h"
-#include "rpc/tls_context.h"
 
 namespace fidelis {
 namespace {
 
-using Key = std::shared_ptr<EVP_PKEY>;
-using Certificate = std::shared_ptr<X509>;
-
 constexpr std::chrono::seconds kBackdating = std::chrono::days(7);
 constexpr std::chrono::seconds kAuthorityValidity = std::chrono::years(30);
 
-Error make_openssl_error(std::string_view operation) {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
-  ERR_clear_error();
-  return make_error(ErrorCode::kInvalidArgument, "cannot {}: {}", operation,
-                    reason != nullptr ? reason : "unknown OpenSSL error");
-}
+constexpr std::string_view kEndMarker = "-----END CERTIFICATE-----\n";
 
-template <typename Write>
-std::string format_pem(Write write) {
-  const std::shared_ptr<BIO> memory(BIO_new(BIO_s_mem()), BIO_free);
-  FIDELIS_CHECK(write(memory.get()) == 1);
-  char* data = nullptr;
-  const auto size_bytes = static_cast<size_t>(BIO_get_mem_data(memory.get(), &data));
-  return {data, size_bytes};
-}
-
-template <typename T>
-Result<std::shared_ptr<T>> parse_pem(std::string_view text,
-                                     T* (*read)(BIO*, T**, pem_password_cb*, void*),
-                                     void (*release)(T*)) {
-  const std::shared_ptr<BIO> memory(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())),
-                                    BIO_free);
-  std::shared_ptr<T> object(read(memory.get(), nullptr, nullptr, nullptr), release);
-  if (!object) return make_openssl_error("parse PEM text");
-  return object;
-}
-
-std::string format_key(const Key& key) {
+std::string format_key(const KeyPointer& key) {
   return format_pem([&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-}
-
-std::string format_x509(const Certificate& certificate) {
-  return format_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); });
-}
-
-Result<Key> read_key(const std::filesystem::path& path) {
-  auto key = parse_pem(FIDELIS_TRY(read_file(path)), PEM_read_bio_PrivateKey, EVP_PKEY_free);
-  if (!key) return key.get_error().add_context(path.string());
-  return key;
 }
 
 Status write_pem(const std::filesystem::path& path, std::string_view text, int mode) {
@@ -66,10 +26,10 @@ Status write_pem(const std::filesystem::path& path, std::string_view text, int m
   return write_file_atomically(path, text, mode);
 }
 
-Result<Key> open_key(const std::filesystem::path& path) {
-  auto existing_key = read_key(path);
+Result<KeyPointer> open_key(const std::filesystem::path& path) {
+  auto existing_key = read_private_key(path);
   if (!existing_key.has_code(ErrorCode::kNotFound)) return existing_key;
-  Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  KeyPointer key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
   if (!key) return make_openssl_error("generate a P-256 key");
   FIDELIS_TRY(write_pem(path, format_key(key), 0600));
   return key;
@@ -93,9 +53,9 @@ struct CertificateFields {
 };
 
 /// A null `issuer` gives a self-signed certificate.
-Result<Certificate> build_certificate(const CertificateFields& fields, EVP_PKEY* subject_key,
-                                      X509* issuer, EVP_PKEY* issuer_key) {
-  Certificate certificate(X509_new(), X509_free);
+Result<CertificatePointer> build_certificate(const CertificateFields& fields, EVP_PKEY* subject_key,
+                                             X509* issuer, EVP_PKEY* issuer_key) {
+  CertificatePointer certificate(X509_new(), X509_free);
   X509* x509 = certificate.get();
   if (issuer == nullptr) issuer = x509;
   X509_set_version(x509, X509_VERSION_3);
@@ -124,43 +84,89 @@ Result<Certificate> build_certificate(const CertificateFields& fields, EVP_PKEY*
   return certificate;
 }
 
+/// `path_length` is the number of intermediate authorities that may follow.
+CertificateFields make_authority_fields(const std::string& name, int path_length) {
+  return {.subject_entries = {{NID_commonName, name}},
+          .extensions = {{NID_basic_constraints,
+                          fmt::format("critical,CA:TRUE,pathlen:{}", path_length)},
+                         {NID_key_usage, "critical,keyCertSign,cRLSign"},
+                         {NID_subject_key_identifier, "hash"},
+                         {NID_authority_key_identifier, "keyid:always"}},
+          .validity = kAuthorityValidity};
+}
+
+/// A rotation takes effect by replacing ca.crt, and then renames its key.
+Status finish_key_replacement(const std::filesystem::path& directory) {
+  const auto key = read_private_key(directory / "next.key");
+  if (!key) return {};
+  const auto certificates = FIDELIS_TRY(read_certificates(directory / "ca.crt"));
+  if (has_private_key(*certificates.front(), **key) &&
+      rename((directory / "next.key").c_str(), (directory / "ca.key").c_str()) != 0) {
+    return make_errno_error("replace", directory / "ca.key");
+  }
+  return sync_directory(directory);
+}
+
 }  // namespace
+
+CertificateAuthority::CertificateAuthority(const std::vector<CertificatePointer>& certificates,
+                                           KeyPointer key)
+    : key_(std::move(key)) {
+  for (const CertificatePointer& certificate : certificates) {
+    if (!certificate_ && has_private_key(*certificate, *key_)) certificate_ = certificate;
+    (X509_self_signed(certificate.get(), 0) == 1 ? roots_ : chain_) +=
+        format_certificate(*certificate);
+  }
+}
 
 Result<CertificateAuthority> CertificateAuthority::open_directory(
     const std::filesystem::path& directory) {
-  const auto certificate_file = directory / "ca.crt";
-  const auto key_file = directory / "ca.key";
-  if (!read_file(certificate_file).has_code(ErrorCode::kNotFound)) {
-    return load_files(certificate_file, key_file);
+  if (read_file(directory / "ca.crt").has_code(ErrorCode::kNotFound)) {
+    const KeyPointer key = FIDELIS_TRY(open_key(directory / "ca.key"));
+    const auto fields =
+        make_authority_fields(fmt::format("Fidelis CA {:x}", generate_random_id()), 1);
+    const auto root = FIDELIS_TRY(build_certificate(fields, key.get(), nullptr, key.get()));
+    FIDELIS_TRY(write_pem(directory / "ca.crt", format_certificate(*root), 0644));
   }
-  const Key key = FIDELIS_TRY(open_key(key_file));
-  const CertificateFields fields{
-      .subject_entries = {{NID_commonName, fmt::format("Fidelis CA {:x}", generate_random_id())}},
-      .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-                     {NID_key_usage, "critical,keyCertSign,cRLSign"},
-                     {NID_subject_key_identifier, "hash"}},
-      .validity = kAuthorityValidity};
-  const auto certificate = FIDELIS_TRY(build_certificate(fields, key.get(), nullptr, key.get()));
-  FIDELIS_TRY(write_pem(certificate_file, format_x509(certificate), 0644));
-  return CertificateAuthority(certificate, key);
+  FIDELIS_TRY(finish_key_replacement(directory));
+  return load_files(directory / "ca.crt", directory / "ca.key");
 }
 
 Result<CertificateAuthority> CertificateAuthority::load_files(
     const std::filesystem::path& certificate_file, const std::filesystem::path& key_file) {
-  const auto certificate =
-      parse_pem(FIDELIS_TRY(read_file(certificate_file)), PEM_read_bio_X509, X509_free);
-  if (!certificate) return certificate.get_error().add_context(certificate_file.string());
-  const Key key = FIDELIS_TRY(read_key(key_file));
-  if (X509_check_private_key(certificate->get(), key.get()) != 1) {
-    return make_openssl_error(
-        fmt::format("use {} as the key of {}", key_file.string(), certificate_file.string()));
-  }
-  return CertificateAuthority(*certificate, key);
+  const auto certificates = FIDELIS_TRY(read_certificates(certificate_file));
+  CertificateAuthority authority(certificates, FIDELIS_TRY(read_private_key(key_file)));
+  if (authority.certificate_) return authority;
+  return make_error(ErrorCode::kInvalidArgument, "{} is not the key of {}", key_file.string(),
+                    certificate_file.string());
+}
+
+Status CertificateAuthority::rotate_root(const std::filesystem::path& directory) {
+  const CertificateAuthority former = FIDELIS_TRY(open_directory(directory));
+  const KeyPointer key = FIDELIS_TRY(open_key(directory / "next.key"));
+  // With the same name, the link does not count towards the former root's path length.
+  const auto fields = make_authority_fields(summarize_certificate(*former.certificate_).name, 1);
+  const auto root = FIDELIS_TRY(build_certificate(fields, key.get(), nullptr, key.get()));
+  const auto link = FIDELIS_TRY(
+      build_certificate(fields, key.get(), former.certificate_.get(), former.key_.get()));
+  FIDELIS_TRY(write_pem(
+      directory / "ca.crt",
+      format_certificate(*root) + former.roots_ + format_certificate(*link) + former.chain_, 0644));
+  return finish_key_replacement(directory);
+}
+
+Status CertificateAuthority::remove_former_roots(const std::filesystem::path& directory) {
+  const CertificateAuthority authority = FIDELIS_TRY(open_directory(directory));
+  return write_pem(directory / "ca.crt", format_certificate(*authority.certificate_), 0644);
+}
+
+bool CertificateAuthority::allows_issuers() const {
+  return X509_get_pathlen(certificate_.get()) != 0;
 }
 
 Result<std::string> CertificateAuthority::sign_public_key(const CertificateSubject& subject,
                                                           std::string_view public_key) const {
-  const Key subject_key = FIDELIS_TRY(parse_pem(public_key, PEM_read_bio_PUBKEY, EVP_PKEY_free));
+  const KeyPointer subject_key = FIDELIS_TRY(parse_public_key(public_key));
   CertificateFields fields{
       .subject_entries = {{NID_organizationalUnitName, std::string(get_role_name(subject.role))},
                           {NID_commonName, subject.name}},
@@ -172,34 +178,41 @@ Result<std::string> CertificateAuthority::sign_public_key(const CertificateSubje
   if (!subject.hosts.empty()) {
     fields.extensions.emplace_back(NID_subject_alt_name, format_alternative_names(subject.hosts));
   }
-  return format_x509(
-      FIDELIS_TRY(build_certificate(fields, subject_key.get(), certificate_.get(), key_.get())));
+  const auto certificate =
+      FIDELIS_TRY(build_certificate(fields, subject_key.get(), certificate_.get(), key_.get()));
+  return format_certificate(*certificate) + chain_;
 }
 
 Status CertificateAuthority::issue_certificate(const CertificateSubject& subject,
                                                const TlsFiles& files) const {
   const auto public_key = FIDELIS_TRY(load_or_create_key(files.key_file));
   const auto certificate = FIDELIS_TRY(sign_public_key(subject, public_key));
-  FIDELIS_TRY(write_pem(files.ca_file, format_certificate(), 0644));
+  FIDELIS_TRY(write_pem(files.ca_file, roots_, 0644));
   return write_pem(files.certificate_file, certificate, 0644);
 }
 
-std::string CertificateAuthority::format_certificate() const { return format_x509(certificate_); }
-
-std::string CertificateAuthority::format_private_key() const { return format_key(key_); }
-
-Result<std::string> load_or_create_key(const std::filesystem::path& key_file) {
-  const Key key = FIDELIS_TRY(open_key(key_file));
-  return format_pem([&](BIO* output) { return PEM_write_bio_PUBKEY(output, key.get()); });
+Status CertificateAuthority::issue_intermediate(const std::string& machine,
+                                                const TlsFiles& files) const {
+  const KeyPointer key = FIDELIS_TRY(open_key(files.key_file));
+  CertificateFields fields = make_authority_fields(machine, 0);
+  fields.subject_entries.emplace_back(NID_organizationalUnitName, "issuer");
+  const auto certificate =
+      FIDELIS_TRY(build_certificate(fields, key.get(), certificate_.get(), key_.get()));
+  return write_pem(files.certificate_file, format_certificate(*certificate) + chain_, 0644);
 }
 
-Result<CertificateSummary> parse_certificate(std::string_view certificate) {
-  const Certificate x509 = FIDELIS_TRY(parse_pem(certificate, PEM_read_bio_X509, X509_free));
-  PeerIdentity identity = FIDELIS_TRY(get_certificate_identity(x509.get()));
-  tm expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(x509.get()), &expiry);
-  return CertificateSummary{.identity = std::move(identity),
-                            .expiry_unix_seconds = timegm(&expiry)};
+bool CertificateAuthority::has_issued(const TlsFiles& files) const {
+  const auto roots = read_file(files.ca_file);
+  const auto certificate = read_file(files.certificate_file);
+  std::error_code error;
+  if (!roots || *roots != roots_ || !certificate || !exists(files.key_file, error)) return false;
+  const size_t offset = certificate->find(kEndMarker);
+  return offset != std::string::npos && certificate->substr(offset + kEndMarker.size()) == chain_;
+}
+
+Result<std::string> load_or_create_key(const std::filesystem::path& key_file) {
+  const KeyPointer key = FIDELIS_TRY(open_key(key_file));
+  return format_pem([&](BIO* output) { return PEM_write_bio_PUBKEY(output, key.get()); });
 }
 
 }  // namespace fidelis

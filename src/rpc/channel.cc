@@ -7,6 +7,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/byte_io.h"
+#include "rpc/server_trust.h"
 #include "rpc/wire_version.h"
 
 namespace fidelis {
@@ -18,6 +19,8 @@ namespace asio = boost::asio;
 constexpr size_t kSendBatchBytes = 256 << 10;
 /// Bytes that one connection moves before the others on its thread get a turn.
 constexpr size_t kTurnBytes = 512 << 10;
+/// Far below the limit of one AES-GCM key, which a connection between servers would reach.
+constexpr size_t kKeyUpdateBytes = 64 << 20;
 constexpr int kKeepaliveIdleSeconds = 60;
 
 /// An idle connection holds no send buffer, so those of one thread pass this one on.
@@ -100,7 +103,7 @@ void Channel::schedule_transfer() {
 
 void Channel::transfer_bytes() {
   if (!listener_) return;
-  Status read_status = is_established_ ? Status() : advance_handshake();
+  Status read_status = is_established_ ? check_connection_peer(peer_) : advance_handshake();
   if (read_status && is_established_) {
     read_status = catch_allocation_failure([this] { return read_frames(); });
   }
@@ -121,7 +124,9 @@ Status Channel::advance_handshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(connection_.get());
   if (result != 1) return handle_ssl_result(result);
-  FIDELIS_TRY(listener_->handle_handshake(FIDELIS_TRY(get_peer_identity(*connection_))));
+  peer_ = FIDELIS_TRY(get_peer_identity(*connection_));
+  FIDELIS_TRY(check_connection_peer(peer_));
+  FIDELIS_TRY(listener_->handle_handshake(peer_));
   if (SSL_is_server(connection_.get()) == 0) FIDELIS_TRY(check_server_wire_version(*connection_));
   is_established_ = true;
   return {};
@@ -187,6 +192,14 @@ Status Channel::encrypt_queued_bytes() {
     const size_t size = std::min(part.size(), kSendBatchBytes - ciphertext_.size());
     if (SSL_write(connection_.get(), part.data(), static_cast<int>(size)) <= 0) {
       return Error{ErrorCode::kUnavailable, take_openssl_error()};
+    }
+    bytes_since_key_update_ += size;
+    if (bytes_since_key_update_ >= kKeyUpdateBytes) {
+      bytes_since_key_update_ = 0;
+      if (SSL_key_update(connection_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1 ||
+          SSL_do_handshake(connection_.get()) != 1) {
+        return Error{ErrorCode::kUnavailable, take_openssl_error()};
+      }
     }
     unsent_bytes_ -= size;
     part = part.get_slice(size, part.size() - size);

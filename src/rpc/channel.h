@@ -61,9 +61,11 @@ class Channel : public std::enable_shared_from_this<Channel> {
   size_t ciphertext_offset_ = 0;
   SslPointer connection_;
   std::shared_ptr<Listener> listener_;
+  PeerIdentity peer_;
   FrameParser parser_;
   std::deque<Buffer> plaintext_queue_;
   size_t unsent_bytes_ = 0;
+  size_t bytes_since_key_update_ = 0;
   bool is_established_ = false;
   bool is_transfer_scheduled_ = false;
   bool is_waiting_to_read_ = false;

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
+
 namespace fidelis {
 
 /// A certificate's organizational unit: "reader", "ingester", "admin" or "server".
@@ -22,6 +24,15 @@ enum class Access : uint8_t {
   kServerOnly = 8,
 };
 
+enum class Signer : uint8_t {
+  /// The first root of the CA file.
+  kCurrentRoot,
+  /// A root that a rotation has replaced. Others may have its key.
+  kFormerRoot,
+  /// A coordinator's intermediate authority.
+  kIssuer,
+};
+
 /// The verified certificate at the other end of a connection.
 struct PeerIdentity {
   /// The common name.
@@ -29,6 +40,11 @@ struct PeerIdentity {
   Role role = Role::kReader;
   /// Upper-case hexadecimal.
   std::string serial_number;
+  /// Hexadecimal SHA-256 of the public key.
+  std::string key_fingerprint;
+  int64_t expiry_unix_seconds = 0;
+  Signer signer = Signer::kIssuer;
+  TimePoint handshake_time;
 };
 
 /// PEM files. They are read again when they change, so renewal needs no restart.

@@ -83,7 +83,6 @@ FIDELIS_METHOD(SupervisorReport, kRead, kControl);
 
 // Nodes and coordinators.
 FIDELIS_METHOD(RefreshAccessRequest, kIdempotentWrite, kControl);
-FIDELIS_METHOD(AddRevocationsRequest, kIdempotentWrite, kControl);
 
 // Nodes: chunks.
 FIDELIS_METHOD(ReadChunksRequest, kRead, kScan);

@@ -2,23 +2,17 @@
 
 #include <sys/resource.h>
 
-#include "base/files.h"
 #include "base/metrics.h"
-#include "rpc/certificate_authority.h"
+#include "rpc/certificate.h"
 
 namespace fidelis {
 namespace {
 
-Result<int64_t> read_certificate_expiry(const std::filesystem::path& certificate_file) {
-  const std::string certificate = FIDELIS_TRY(read_file(certificate_file));
-  return FIDELIS_TRY(parse_certificate(certificate)).expiry_unix_seconds;
-}
-
 void update_process_metrics(const std::filesystem::path& certificate_file) {
-  const auto expiry = read_certificate_expiry(certificate_file);
+  const auto certificate = read_certificate(certificate_file);
   get_gauge("fidelis_certificate_expiry_timestamp_seconds",
             "When this process's certificate expires; 0 when it is unreadable.")
-      .set_value(expiry ? static_cast<double>(*expiry) : 0);
+      .set_value(certificate ? static_cast<double>(certificate->expiry_unix_seconds) : 0);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   get_counter("process_cpu_seconds_total", "User and system CPU time.")

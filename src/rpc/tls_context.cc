@@ -3,7 +3,10 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
-#include "rpc/crypto_library.h"
+#include "base/log.h"
+#include "base/metrics.h"
+#include "rpc/certificate.h"
+#include "rpc/expired_servers.h"
 #include "rpc/wire_version.h"
 
 namespace fidelis {
@@ -12,17 +15,29 @@ namespace {
 /// Several records per recv(2).
 constexpr size_t kReadBufferBytes = 128 << 10;
 
+/// OpenSSL checks a certificate's signature before its dates, so the name is authentic.
+int observe_verification(int is_valid, X509_STORE_CTX* store) {
+  if (is_valid == 0 && X509_STORE_CTX_get_error(store) == X509_V_ERR_CERT_HAS_EXPIRED) {
+    const auto summary = summarize_certificate(*X509_STORE_CTX_get_current_cert(store));
+    if (parse_role(summary.role_name) == Role::kServer) report_expired_server(summary.name);
+  }
+  return is_valid;
+}
+
 void configure_protocol(SSL_CTX* context) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   // The cheapest suite and key exchange; P-384 would cost five times as much per handshake.
+  // P-256 is for a FIPS provider without X25519.
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
-  SSL_CTX_set1_groups_list(context, "X25519");
+  SSL_CTX_set1_groups_list(context, "X25519:P-256");
+  ERR_clear_error();
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadBufferBytes);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                     observe_verification);
   configure_wire_version(*context);
 }
 
@@ -30,11 +45,26 @@ void configure_protocol(SSL_CTX* context) {
 /// handshakes.
 void parse_extensions(SSL_CTX* context) {
   X509_check_purpose(SSL_CTX_get0_certificate(context), -1, 0);
-  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context));
-  for (int index = 0; index < sk_X509_num(authorities); ++index) {
-    X509_check_purpose(sk_X509_value(authorities, index), -1, 0);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context, &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    X509_check_purpose(sk_X509_value(chain, index), -1, 0);
   }
-  sk_X509_pop_free(authorities, X509_free);
+}
+
+/// The context's application data is the current root, which its store owns.
+Status load_roots(SSL_CTX* context, const std::filesystem::path& ca_file) {
+  const auto roots = read_certificates(ca_file);
+  if (!roots) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot load {}: {}", ca_file.string(),
+                      roots.get_error().message);
+  }
+  for (const CertificatePointer& root : *roots) {
+    X509_check_purpose(root.get(), -1, 0);
+    FIDELIS_CHECK(X509_STORE_add_cert(SSL_CTX_get_cert_store(context), root.get()) == 1);
+  }
+  SSL_CTX_set_app_data(context, roots->front().get());
+  return {};
 }
 
 Status check_loaded(int result, const std::filesystem::path& path) {
@@ -43,27 +73,29 @@ Status check_loaded(int result, const std::filesystem::path& path) {
                     take_openssl_error());
 }
 
-std::string get_subject_entry(const X509* certificate, int identifier) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, identifier, -1);
-  if (index < 0) return "";
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
-          static_cast<size_t>(ASN1_STRING_length(value))};
+/// All roots of a cluster, and the certificates that link them, have one name.
+Signer find_signer(const SSL& connection) {
+  const STACK_OF(X509)* chain = SSL_get0_verified_chain(&connection);
+  const X509* root = sk_X509_value(chain, sk_X509_num(chain) - 1);
+  for (int index = 1; index < sk_X509_num(chain); ++index) {
+    if (X509_subject_name_cmp(sk_X509_value(chain, index), root) != 0) return Signer::kIssuer;
+  }
+  const auto* current_root =
+      static_cast<const X509*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(&connection)));
+  return X509_cmp(root, current_root) == 0 ? Signer::kCurrentRoot : Signer::kFormerRoot;
 }
 
-std::string get_serial_number(const X509* certificate) {
-  const ASN1_INTEGER* number = X509_get0_serialNumber(certificate);
-  std::string text;
-  for (int index = 0; index < ASN1_STRING_length(number); ++index) {
-    text += fmt::format("{:02X}", ASN1_STRING_get0_data(number)[index]);
-  }
-  return text;
+Metric& get_reload_failure_counter() {
+  return get_counter(
+      "fidelis_certificate_reload_failures_total",
+      "Connections that used the previous certificate because its files are invalid.");
 }
 
 }  // namespace
 
 Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
+  initialize_openssl();
+  get_reload_failure_counter();
   std::shared_ptr<TlsContext> context(new TlsContext(std::move(files)));
   FIDELIS_TRY(context->reload_if_changed());
   return context;
@@ -71,7 +103,12 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
 
 SslPointer TlsContext::create_connection() {
   const std::lock_guard lock(mutex_);
-  static_cast<void>(reload_if_changed());
+  const Status status = reload_if_changed();
+  const std::string error = status ? "" : status.get_error().message;
+  if (!status) get_reload_failure_counter().add_value();
+  if (std::exchange(logged_error_, error) != error && !status) {
+    log_error("certificate reload failed, so the previous one stays in use: {}", error);
+  }
   SslPointer connection(SSL_new(context_.get()), SSL_free);
   FIDELIS_CHECK(connection != nullptr);
   return connection;
@@ -84,14 +121,13 @@ Status TlsContext::reload_if_changed() {
                            std::filesystem::last_write_time(files_.key_file, ignored)};
   if (context_ && times == file_times_) return {};
 
-  ContextPointer context(SSL_CTX_new_ex(get_crypto_library(), nullptr, TLS_method()), SSL_CTX_free);
-  FIDELIS_CHECK(context != nullptr);
+  ContextPointer context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  if (!context) return make_openssl_error("create a TLS context");
   configure_protocol(context.get());
-  FIDELIS_TRY(check_loaded(SSL_CTX_load_verify_file(context.get(), files_.ca_file.c_str()),
-                           files_.ca_file));
-  FIDELIS_TRY(check_loaded(SSL_CTX_use_certificate_file(
-                               context.get(), files_.certificate_file.c_str(), SSL_FILETYPE_PEM),
-                           files_.certificate_file));
+  FIDELIS_TRY(load_roots(context.get(), files_.ca_file));
+  FIDELIS_TRY(check_loaded(
+      SSL_CTX_use_certificate_chain_file(context.get(), files_.certificate_file.c_str()),
+      files_.certificate_file));
   FIDELIS_TRY(check_loaded(
       SSL_CTX_use_PrivateKey_file(context.get(), files_.key_file.c_str(), SSL_FILETYPE_PEM),
       files_.key_file));
@@ -106,26 +142,19 @@ Status TlsContext::reload_if_changed() {
 Result<PeerIdentity> get_peer_identity(const SSL& connection) {
   const X509* certificate = SSL_get0_peer_certificate(&connection);
   FIDELIS_CHECK(certificate != nullptr);
-  return get_certificate_identity(certificate);
-}
-
-Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
-  const std::string role_name = get_subject_entry(certificate, NID_organizationalUnitName);
-  const std::optional<Role> role = parse_role(role_name);
+  CertificateSummary summary = summarize_certificate(*certificate);
+  const std::optional<Role> role = parse_role(summary.role_name);
   if (!role) {
     return make_error(ErrorCode::kPermissionDenied, "the certificate has the unknown role \"{}\"",
-                      role_name);
+                      summary.role_name);
   }
-  return PeerIdentity{get_subject_entry(certificate, NID_commonName), *role,
-                      get_serial_number(certificate)};
-}
-
-std::string take_openssl_error() {
-  const unsigned long code = ERR_get_error();
-  ERR_clear_error();
-  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
-  const char* const reason = ERR_reason_error_string(code);
-  return reason != nullptr ? reason : "connection closed";
+  return PeerIdentity{.name = std::move(summary.name),
+                      .role = *role,
+                      .serial_number = std::move(summary.serial_number),
+                      .key_fingerprint = std::move(summary.key_fingerprint),
+                      .expiry_unix_seconds = summary.expiry_unix_seconds,
+                      .signer = find_signer(connection),
+                      .handshake_time = Clock::now()};
 }
 
 }  // namespace fidelis

@@ -8,18 +8,19 @@
 
 #include "base/result.h"
 #include "rpc/identity.h"
+#include "rpc/pem.h"
 
 namespace fidelis {
 
 using SslPointer = std::unique_ptr<SSL, decltype(&SSL_free)>;
 
-/// Mutual TLS 1.3 against one CA. Thread-safe.
+/// Mutual TLS 1.3 against the roots of a CA file. Thread-safe.
 class TlsContext {
  public:
   static Result<std::shared_ptr<TlsContext>> create_context(TlsFiles files);
 
   /// Reads the files again if they have changed. While they are invalid, as in the middle of a
-  /// renewal, the previous certificate stays in use.
+  /// renewal, the previous certificate stays in use, and the reason is logged.
   SslPointer create_connection();
 
  private:
@@ -32,14 +33,11 @@ class TlsContext {
   const TlsFiles files_;
   std::mutex mutex_;
   FileTimes file_times_{};
+  std::string logged_error_;
   ContextPointer context_{nullptr, SSL_CTX_free};
 };
 
 /// Returns the identity in the certificate of a completed handshake.
 Result<PeerIdentity> get_peer_identity(const SSL& connection);
-Result<PeerIdentity> get_certificate_identity(const X509* certificate);
-
-/// Describes and clears this thread's OpenSSL errors.
-std::string take_openssl_error();
 
 }  // namespace fidelis

@@ -64,7 +64,7 @@ uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class
   return std::max<uint64_t>(1, size_bytes / kPageBytes);
 }
 
-std::optional<DiskScheduler::Request> DiskScheduler::admit_request() {
+std::optional<DiskScheduler::Request> DiskScheduler::audit_request() {
   const uint64_t max_occupied_bytes = rate_.estimate_bytes(
       kMaxDeviceQueueTime, kFullSizeRequestCount * options_.request_size_bytes);
   if (active_request_count_ >= options_.queue_depth || queue_.is_empty() ||
@@ -78,7 +78,7 @@ std::optional<DiskScheduler::Request> DiskScheduler::admit_request() {
 }
 
 void DiskScheduler::start_workers() {
-  while (auto request = admit_request()) {
+  while (auto request = audit_request()) {
     workers_.submit_task(
         [this, request = std::move(*request)]() mutable { run_worker(std::move(request)); });
   }
@@ -91,7 +91,7 @@ void DiskScheduler::run_worker(Request request) {
     const std::lock_guard lock(mutex_);
     --active_request_count_;
     occupied_bytes_ -= request.occupied_bytes;
-    auto next_request = admit_request();
+    auto next_request = audit_request();
     if (!next_request) return;
     request = std::move(*next_request);
     start_workers();

@@ -67,7 +67,7 @@ class DiskScheduler {
   using UserQueues = FairQueue<std::string, ScanQueues>;
 
   /// These two need `mutex_`.
-  std::optional<Request> admit_request();
+  std::optional<Request> audit_request();
   void start_workers();
   void run_worker(Request request);
 

@@ -1,10 +1,8 @@
-"""Roles, revocation, renewal and the audit log, on a cluster that the tests start."""
+"""Roles, revocation and renewal, on a cluster that the tests start."""
 
 import contextlib
-import json
 import re
 import shutil
-import ssl
 import stat
 
 import pytest
@@ -12,19 +10,24 @@ import pytest
 from harness import REPOSITORY_DIRECTORY, Cohort, get_program_path, run_program, wait_until
 from harness.deployment import fetch_metrics, run_etcdctl
 from harness.rpc import call_method, open_connection
+from harness.users import (
+    PERMISSION_DENIED,
+    SERVERS,
+    UNSUPPORTED,
+    add_user,
+    call_servers,
+    open_served_connections,
+    run_as,
+    wait_for_close,
+)
 
 COHORT = Cohort(samples_per_batch=10, site_count=100)
-SERVERS = ["node-0", "coordinator"]
-# src/base/result.h.
-PERMISSION_DENIED, UNSUPPORTED = 6, 13
-# Answered with success for an admin.
-HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembershipRequest"}
 
 READER_METHODS = {
     *("ReadChunks", "ReportCorruption", "CountTile", "PlanScan", "GetSlots", "GetStripes"),
     *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
     *("RenewUser", "ListContigs", "FindSamples", "FindUnknownSamples", "GetManifestParts"),
-    "GetRevision",
+    *("GetRevision", "ListRevokedServers"),
 }
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),
@@ -37,24 +40,6 @@ def cluster(start_module_cluster, tmp_path_factory):
     cluster = start_module_cluster()
     cluster.ingest_batch("first", COHORT.write_batch(tmp_path_factory.mktemp("input")))
     return cluster
-
-
-def add_user(cluster, name, role):
-    directory = cluster.directory / "users" / name
-    cluster.run_command("user", "add", name, "--role", role, "--output-directory", directory)
-    return directory
-
-
-def run_as(cluster, user_directory, *arguments):
-    return cluster.run_command(*arguments, "--config", user_directory / "client.toml", check=False)
-
-
-def call_servers(cluster, credentials, machine="machine-00"):
-    codes = []
-    for server in SERVERS:
-        with open_connection(cluster, server, credentials, machine) as connection:
-            codes.append(call_method(connection, HARMLESS_METHODS[server]))
-    return codes
 
 
 def test_servers_refuse_no_certificate_and_another_clusters(cluster, tmp_path):
@@ -118,17 +103,10 @@ def test_revocation_ends_connections_and_survives_restarts_and_disk_loss(cluster
     assert run_as(cluster, user, "user", "renew").returncode == 0
     assert (user / "user.crt").read_text() != (user / "former.crt").read_text()
     with contextlib.ExitStack() as stack:
-        connections = {
-            server: stack.enter_context(open_connection(cluster, server, user / "former"))
-            for server in SERVERS
-        }
-        for server, connection in connections.items():
-            assert call_method(connection, HARMLESS_METHODS[server]) == 0
+        connections = open_served_connections(stack, cluster, user / "former")
         cluster.kill_machines(["machine-01"])
         cluster.run_command("user", "revoke", "leaver")
-        for connection in connections.values():
-            with contextlib.suppress(ssl.SSLError, ConnectionError):
-                assert connection.recv(1) == b""
+        wait_for_close(connections)
     assert "revoked" in run_as(cluster, user, "view").stderr
     assert "leaver\tadmin\trevoked" in cluster.run_command("user", "list").stdout
 
@@ -177,20 +155,3 @@ def test_servers_use_renewed_certificates_without_a_restart(cluster):
         ]
         > 0
     )
-
-
-def test_audit_log_names_user_samples_regions_and_administration(cluster):
-    user = add_user(cluster, "audited", "reader")
-    sample = COHORT.get_sample_names()[3]
-    assert run_as(cluster, user, "view", "-s", sample, "-r", "chr17:101-200").returncode == 0
-    cluster.run_command("admin", "resume-maintenance")
-    entries = [
-        json.loads(line)
-        for path in cluster.directory.glob("machines/*/audit/*.jsonl")
-        for line in path.read_text().splitlines()
-    ]
-    scan = next(entry for entry in entries if entry["user"] == "audited")
-    assert scan["request"]["sample_names"] == [sample]
-    assert scan["request"]["regions"] == [{"contig": "chr17", "start": 100, "end": 200}]
-    methods = {entry["method"] for entry in entries if entry["user"] == "admin"}
-    assert {"AddUserRequest", "SetMaintenancePausedRequest"} <= methods

@@ -49,3 +49,15 @@ def expire_certificates(cluster: Cluster, machine: str) -> None:
 def renew_certificates(cluster: Cluster, machine: str) -> None:
     """Undoes expire_certificates(), and needs no restart."""
     set_certificate_validity(cluster, machine, 730)
+
+
+def sign_new_key(credentials: Path, subject: str, authority: Path) -> Path:
+    """Writes and returns `credentials`. Both paths are without their .crt or .key suffix."""
+    certificate = run_program(
+        *("openssl", "req", "-x509", "-config=/dev/null", "-noenc", "-subj", subject),
+        *("-newkey=ec", "-pkeyopt=ec_paramgen_curve:P-256", "-keyout", f"{credentials}.key"),
+        *("-CA", f"{authority}.crt", "-CAkey", f"{authority}.key"),
+        "-addext=authorityKeyIdentifier=keyid,issuer",
+    ).stdout
+    Path(f"{credentials}.crt").write_text(certificate + Path(f"{authority}.crt").read_text())
+    return credentials

@@ -4,25 +4,17 @@
 #include <unistd.h>
 
 #include "base/thread_pool.h"
+#include "cli/deployment/credential_generator.h"
 #include "cli/deployment/toml_writer.h"
 #include "coordinator/coordinator.h"
 #include "etcd/etcd_config.h"
 #include "node/node_config.h"
-#include "rpc/certificate_authority.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
 namespace {
 
-/// The work is mostly waiting for fsync.
-constexpr unsigned kWriterThreadCount = 16;
 constexpr uint64_t kMaxLocalCacheBytes = 256 << 20;
-constexpr std::string_view kAuthorityKeyFileName = "ca.key";
-
-bool has_file(const std::filesystem::path& path) {
-  std::error_code error;
-  return exists(path, error);
-}
 
 /// etcd binds only IP addresses, so a machine known by name listens on all interfaces.
 std::string get_listen_host(const proto::MachineLayout& machine) {
@@ -40,13 +32,10 @@ void set_session_keys(const SessionConfig& config, TomlWriter& writer) {
 
 class ConfigGenerator {
  public:
-  ConfigGenerator(const DeploymentDirectory& directory, GenerationOptions options,
-                  CertificateAuthority cluster_authority, CertificateAuthority etcd_authority)
+  ConfigGenerator(const DeploymentDirectory& directory, bool rewrites_configs)
       : directory_(directory),
         deployment_(directory.get_deployment()),
-        options_(options),
-        cluster_authority_(std::move(cluster_authority)),
-        etcd_authority_(std::move(etcd_authority)) {
+        rewrites_configs_(rewrites_configs) {
     for (const auto& machine : deployment_.machines()) {
       if (!machine.has_coordinator()) continue;
       const bool is_voter = initial_voters_.size() < kVoterCount;
@@ -60,7 +49,6 @@ class ConfigGenerator {
   Status write_administrator_files() const {
     SessionConfig session = session_;
     session.tls = make_tls_files(directory_.get_path(), "admin");
-    FIDELIS_TRY(write_certificate(cluster_authority_, {"admin", Role::kAdmin}, session.tls));
     return write_config(directory_.get_path() / "client.toml", format_client_config(session));
   }
 
@@ -78,13 +66,13 @@ class ConfigGenerator {
   }
 
   Status write_machine_files(const proto::MachineLayout& machine) const {
-    FIDELIS_TRY(write_certificate(cluster_authority_, {machine.name(), Role::kServer},
-                                  make_machine_tls_files(machine, "server")));
     for (int node_index = 0; node_index < machine.nodes_size(); ++node_index) {
       FIDELIS_TRY(write_config(directory_.get_node_config_path(machine.name(), node_index),
                                format_node_config(machine, machine.nodes(node_index))));
     }
-    return machine.has_coordinator() ? write_coordinator_files(machine) : Status();
+    if (!machine.has_coordinator()) return {};
+    return write_config(directory_.get_coordinator_config_path(machine.name()),
+                        format_coordinator_config(machine));
   }
 
  private:
@@ -95,18 +83,6 @@ class ConfigGenerator {
     const auto result = load_file(path);
     unlink(path.c_str());
     return result ? Status() : result.get_error().add_context(fmt::format("--{}-option", server));
-  }
-
-  TlsFiles make_machine_tls_files(const proto::MachineLayout& machine,
-                                  const std::string& name) const {
-    return make_tls_files(directory_.get_coordinator_config_path(machine.name()).parent_path(),
-                          name);
-  }
-
-  TlsFiles make_etcd_tls_files(const proto::MachineLayout& machine) const {
-    TlsFiles files = make_machine_tls_files(machine, "etcd");
-    files.ca_file.replace_filename("etcd-ca.crt");
-    return files;
   }
 
   std::string format_node_config(const proto::MachineLayout& machine,
@@ -128,24 +104,10 @@ class ConfigGenerator {
     if (node_count > 2 * get_cpu_count()) writer.set_value("io_thread_count", "1");
   }
 
-  Status write_coordinator_files(const proto::MachineLayout& machine) const {
-    const auto config_path = directory_.get_coordinator_config_path(machine.name());
-    FIDELIS_TRY(write_certificate(etcd_authority_,
-                                  {machine.name(), Role::kServer, {machine.host()}},
-                                  make_etcd_tls_files(machine)));
-    const auto authority_key_file = config_path.parent_path() / kAuthorityKeyFileName;
-    if (!has_file(authority_key_file)) {
-      FIDELIS_TRY(
-          write_file_atomically(authority_key_file, cluster_authority_.format_private_key()));
-    }
-    return write_config(config_path, format_coordinator_config(machine));
-  }
-
   std::string format_coordinator_config(const proto::MachineLayout& machine) const {
     const proto::CoordinatorLayout& layout = machine.coordinator();
     TomlWriter writer = build_server_keys(machine, layout);
-    writer.set_string("tls.ca_key_file", std::string(kAuthorityKeyFileName));
-    writer.set_tls_files("etcd", make_etcd_tls_files(machine));
+    writer.set_tls_files("etcd", make_machine_tls_files(directory_, machine, "etcd"));
     writer.set_string("etcd.listen_host", get_listen_host(machine));
     writer.set_string("etcd.client_address",
                       format_machine_address(machine, layout.etcd_client_port()));
@@ -163,7 +125,7 @@ class ConfigGenerator {
   template <typename Layout>
   TomlWriter build_server_keys(const proto::MachineLayout& machine, const Layout& layout) const {
     SessionConfig session = session_;
-    session.tls = make_machine_tls_files(machine, "server");
+    session.tls = make_machine_tls_files(directory_, machine, "server");
     const HostPort listen_address{get_listen_host(machine), static_cast<uint16_t>(layout.port())};
     const HostPort metrics_address{deployment_.metrics_host(),
                                    static_cast<uint16_t>(layout.metrics_port())};
@@ -178,24 +140,15 @@ class ConfigGenerator {
     return writer;
   }
 
-  Status write_certificate(const CertificateAuthority& authority, const CertificateSubject& subject,
-                           const TlsFiles& files) const {
-    const bool is_complete =
-        has_file(files.ca_file) && has_file(files.certificate_file) && has_file(files.key_file);
-    if (is_complete && !options_.renews_certificates) return {};
-    return authority.issue_certificate(subject, files);
-  }
-
   Status write_config(const std::filesystem::path& path, const std::string& content) const {
-    if (!options_.rewrites_configs && has_file(path)) return {};
+    std::error_code error;
+    if (!rewrites_configs_ && exists(path, error)) return {};
     return write_file_atomically(path, content, 0644);
   }
 
   const DeploymentDirectory& directory_;
   const proto::Deployment& deployment_;
-  const GenerationOptions options_;
-  const CertificateAuthority cluster_authority_;
-  const CertificateAuthority etcd_authority_;
+  const bool rewrites_configs_;
   SessionConfig session_;
   std::vector<std::string> initial_voters_;
   std::vector<std::string> standbys_;
@@ -203,23 +156,14 @@ class ConfigGenerator {
 
 }  // namespace
 
-Status generate_files(const DeploymentDirectory& directory, GenerationOptions options) {
-  const auto cluster_directory = directory.get_path() / "ca/cluster";
-  const auto etcd_directory = directory.get_path() / "ca/etcd";
-  if (has_file(directory.get_path() / "client.toml") &&
-      !(has_file(cluster_directory / "ca.crt") && has_file(etcd_directory / "ca.crt"))) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} has a client.toml but lacks an authority that signed its certificates; "
-                      "restore ca/, or use an empty directory",
-                      directory.get_path().string());
-  }
-  const ConfigGenerator generator(
-      directory, options, FIDELIS_TRY(CertificateAuthority::open_directory(cluster_directory)),
-      FIDELIS_TRY(CertificateAuthority::open_directory(etcd_directory)));
-  if (options.rewrites_configs) FIDELIS_TRY(generator.check_options());
+Status generate_files(const DeploymentDirectory& directory, bool rewrites_configs,
+                      CredentialChange change) {
+  const ConfigGenerator generator(directory, rewrites_configs);
+  if (rewrites_configs) FIDELIS_TRY(generator.check_options());
+  FIDELIS_TRY(generate_credentials(directory, change));
   FIDELIS_TRY(generator.write_administrator_files());
   const auto& machines = directory.get_deployment().machines();
-  return ThreadPool(kWriterThreadCount).run_parallel(machines.size(), [&](size_t index) {
+  return ThreadPool(kFileWriterThreadCount).run_parallel(machines.size(), [&](size_t index) {
     return generator.write_machine_files(machines[static_cast<int>(index)]);
   });
 }
@@ -228,10 +172,6 @@ std::string format_client_config(const SessionConfig& config) {
   TomlWriter writer;
   set_session_keys(config, writer);
   return writer.format_document();
-}
-
-TlsFiles make_tls_files(const std::filesystem::path& directory, const std::string& name) {
-  return {directory / "ca.crt", directory / (name + ".crt"), directory / (name + ".key")};
 }
 
 }  // namespace fidelis

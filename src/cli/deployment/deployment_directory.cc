@@ -81,12 +81,11 @@ Status DeploymentDirectory::apply_overrides(const ConfigOverrides& overrides) {
   return parse_options(overrides.coordinator_options, *deployment_.mutable_coordinator_options());
 }
 
-Status DeploymentDirectory::write_files(bool renews_certificates) {
+Status DeploymentDirectory::write_files(CredentialChange change) {
   const bool has_changed =
       !google::protobuf::util::MessageDifferencer::Equals(deployment_, saved_deployment_);
   // The record comes last: if this is interrupted, the next run sees the change again.
-  FIDELIS_TRY(generate_files(
-      *this, {.rewrites_configs = has_changed, .renews_certificates = renews_certificates}));
+  FIDELIS_TRY(generate_files(*this, has_changed, change));
   if (!has_changed) return {};
   google::protobuf::util::JsonPrintOptions options;
   options.add_whitespace = true;

@@ -12,6 +12,12 @@ namespace fidelis {
 /// The machines after the 7 initial voters, up to this many in all, run standby coordinators.
 inline constexpr int kDefaultCoordinatorCount = 28;
 
+/// Writing the files is mostly waiting for fsync.
+inline constexpr unsigned kFileWriterThreadCount = 16;
+
+/// Missing certificates are issued in any case, and so are those of another set of roots.
+enum class CredentialChange : uint8_t { kNone, kRenew, kRotateRoot, kRemoveFormerRoots };
+
 /// The options that `cluster up` and `cluster configure` share, each as KEY=VALUE.
 struct ConfigOverrides {
   std::vector<std::string> node_options;
@@ -39,8 +45,8 @@ class DeploymentDirectory {
   Status apply_overrides(const ConfigOverrides& overrides);
 
   /// Saves the deployment and writes the missing files. When the deployment has changed, it also
-  /// rewrites the configuration files, and with `renews_certificates` the certificates.
-  Status write_files(bool renews_certificates = false);
+  /// rewrites the configuration files.
+  Status write_files(CredentialChange change = CredentialChange::kNone);
 
  private:
   DeploymentDirectory(std::filesystem::path path, File lock_file)

@@ -22,6 +22,8 @@ std::string format_machines(const proto::ClusterStatus& status) {
   };
   append_names("down", [](const auto& machine) { return !machine.is_live(); });
   append_names("drained", [](const auto& machine) { return machine.is_drained(); });
+  append_names("certificate expired",
+               [](const auto& machine) { return machine.has_expired_certificate(); });
   append_names("not writable", [](const auto& machine) {
     return machine.is_live() &&
            !std::ranges::all_of(machine.nodes(), &proto::NodeStatus::is_writable);

@@ -48,8 +48,9 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
       expiry_(context.catalog, context.config.ingest_timeout) {
   constexpr Access kAccess = Access::kIngesterOrAbove;
   context.server.add_method<proto::BeginIngestRequest>(
-      kAccess, context.pool, [this](const auto& request, ServerCall& call) {
-        context_.audit_request(call.get_peer(), request);
+      kAccess, context.pool,
+      [this](const auto& request, ServerCall& call) -> Result<proto::BeginIngestResponse> {
+        FIDELIS_TRY(context_.audit_request(call.get_peer(), request));
         return begin_ingest(request, call);
       });
   add_method(context, kAccess, Audit::kOmitted, *this, &IngestService::renew_ingest);

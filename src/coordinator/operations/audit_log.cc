@@ -1,62 +1,126 @@
 #include "coordinator/operations/audit_log.h"
 
 #include <fcntl.h>
-#include <fmt/chrono.h>
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
+#include <map>
+#include <regex>
 
+#include "base/compression.h"
 #include "base/files.h"
 #include "base/log.h"
-#include "base/metrics.h"
-#include "rpc/message_json.h"
 
 namespace fidelis {
 namespace {
 
-using Json = nlohmann::ordered_json;
-using Field = google::protobuf::FieldDescriptor;
-using google::protobuf::Message;
-
-/// Leaves out what is not set, and what says nothing about the access but is large or binary.
-bool is_audited(const Message& message, const Field& field) {
-  const auto& reflection = *message.GetReflection();
-  const bool is_set = field.is_repeated() ? reflection.FieldSize(message, &field) > 0
-                                          : reflection.HasField(message, &field);
-  if (!is_set) return false;
-  const std::string_view name = field.name();
-  if (field.containing_type()->name() == "Manifest") {
-    return name == "batch_name" || name == "sample_names";
-  }
-  return !name.ends_with("digests") && name != "public_key" && name != "genes";
-}
+constexpr uint64_t kMaxRetentionDays = 36500;
+constexpr std::time_t kSecondsPerDay = 86400;
+constexpr size_t kMaxRefusalsPerMinute = 1000;
 
 Status append_line(const std::filesystem::path& path, std::string_view line) {
-  FIDELIS_TRY(fidelis::create_directories(path.parent_path()));
   const File file = FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT));
-  return file.write_at(FIDELIS_TRY(file.get_size()), view_as_bytes(line));
+  const uint64_t size_bytes = FIDELIS_TRY(file.get_size());
+  Status status = file.write_at(size_bytes, view_as_bytes(line));
+  // A partial line would make the next one unreadable.
+  std::error_code ignored;
+  if (!status) resize_file(path, size_bytes, ignored);
+  return status;
 }
 
 }  // namespace
 
-AuditLog::AuditLog(std::filesystem::path directory)
-    : directory_(std::move(directory)),
+Result<AuditConfig> AuditConfig::parse_config(const ConfigFile& file) {
+  AuditConfig config;
+  const std::filesystem::path data_directory = FIDELIS_TRY(file.get_string("data_directory"));
+  config.directory =
+      FIDELIS_TRY(file.get_path("audit.directory", (data_directory / "audit").string()));
+  config.retention_days =
+      FIDELIS_TRY(file.get_unsigned("audit.retention_days", config.retention_days));
+  if (config.retention_days == 0 || config.retention_days > kMaxRetentionDays) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "audit.retention_days={} must be between 1 and {}", config.retention_days,
+                      kMaxRetentionDays);
+  }
+  config.max_request_file_bytes =
+      FIDELIS_TRY(file.get_unsigned("audit.max_request_file_bytes", config.max_request_file_bytes));
+  return config;
+}
+
+AuditLog::AuditLog(AuditConfig config)
+    : config_(std::move(config)),
       failure_count_(get_counter("fidelis_audit_failures_total",
                                  "Requests that the audit log could not record.")) {}
 
-void AuditLog::record_request(const PeerIdentity& peer, const Message& request) {
-  const std::tm time = fmt::gmtime(std::time(nullptr));
-  const Json entry = {{"time", fmt::format("{:%FT%TZ}", time)},
-                      {"user", peer.name},
-                      {"role", get_role_name(peer.role)},
-                      {"serial_number", peer.serial_number},
-                      {"method", request.GetDescriptor()->name()},
-                      {"request", convert_message_to_json(request, is_audited)}};
-  const std::string line = entry.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
-  const std::lock_guard lock(mutex_);
-  if (const Status status = append_line(directory_ / fmt::format("{:%F}.jsonl", time), line);
-      !status) {
-    failure_count_.add_value();
-    log_error("cannot write the audit log: {}", status.get_error().message);
+Status AuditLog::record_request(const PeerIdentity& peer,
+                                const google::protobuf::Message& request) {
+  const std::time_t time = std::time(nullptr);
+  return record_entry(time, format_request_entry(time, peer, request));
+}
+
+void AuditLog::record_refusal(const PeerIdentity& peer, std::string_view method_name,
+                              const Error& error) {
+  const std::lock_guard lock(refusal_mutex_);
+  const std::time_t time = std::time(nullptr);
+  if (std::exchange(refusal_minute_, time / 60) != time / 60) recorded_refusals_.clear();
+  if (recorded_refusals_.size() >= kMaxRefusalsPerMinute ||
+      !recorded_refusals_.emplace(peer.key_fingerprint, method_name).second) {
+    return;
+  }
+  refusal_pool_.submit_task(
+      [this, time, entry = format_refusal_entry(time, peer, method_name, error)] {
+        static_cast<void>(record_entry(time, entry));
+      });
+}
+
+Status AuditLog::record_entry(std::time_t time, const AuditEntry& entry) {
+  const Status status = write_entry(time, entry);
+  if (status) return {};
+  Error error = make_error(ErrorCode::kUnavailable, "cannot write the audit log: {}",
+                           status.get_error().message);
+  failure_count_.add_value();
+  log_error("{}", error.message);
+  return error;
+}
+
+Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry) {
+  FIDELIS_TRY(fidelis::create_directories(config_.directory));
+  const auto request_file = config_.directory / entry.request_file_name;
+  std::error_code error;
+  const bool adds_file = !entry.request_json.empty() && !exists(request_file, error);
+  if (adds_file) {
+    const Bytes frame = compress_zstd(view_as_bytes(entry.request_json));
+    FIDELIS_TRY(write_file_atomically(request_file, view_as_text(frame)));
+  }
+  const std::string date = format_audit_date(time);
+  const std::lock_guard lock(file_mutex_);
+  if (std::exchange(retention_date_, date) != date || adds_file) delete_old_files(time);
+  return append_line(config_.directory / (date + ".jsonl"), entry.line);
+}
+
+void AuditLog::delete_old_files(std::time_t time) const {
+  static const std::regex kNamePattern(R"(\d{4}-\d\d-\d\d\.(jsonl|\w+\.json\.zst))");
+  const std::string first_date =
+      format_audit_date(time - static_cast<std::time_t>(config_.retention_days) * kSecondsPerDay);
+  std::multimap<std::filesystem::file_time_type, std::filesystem::path, std::greater<>>
+      request_files;
+  std::error_code error;
+  for (const auto& file : std::filesystem::directory_iterator(config_.directory, error)) {
+    const std::string name = file.path().filename();
+    if (!std::regex_match(name, kNamePattern)) continue;
+    if (name < first_date) {
+      remove(file.path(), error);
+    } else if (name.ends_with(".zst")) {
+      request_files.emplace(file.last_write_time(error), file.path());
+    }
+  }
+  uint64_t total_bytes = 0;
+  for (const auto& [write_time, path] : request_files) {
+    const uint64_t size_bytes = file_size(path, error);
+    total_bytes += error ? 0 : size_bytes;
+    if (total_bytes <= config_.max_request_file_bytes) continue;
+    log_warning("deleting {}: audit.max_request_file_bytes={}", path.string(),
+                config_.max_request_file_bytes);
+    remove(path, error);
   }
 }
 

@@ -1,29 +1,53 @@
 #pragma once
 
-#include <google/protobuf/message.h>
-
 #include <filesystem>
 #include <mutex>
+#include <set>
+#include <string>
 
+#include "base/config_file.h"
 #include "base/metrics.h"
-#include "rpc/identity.h"
+#include "base/thread_pool.h"
+#include "coordinator/operations/audit_entry.h"
 
 namespace fidelis {
 
-/// Appends one JSON line per request to `directory`/YYYY-MM-DD.jsonl (UTC): the time, the user and
-/// the request's fields. Thread-safe.
+/// The `[audit]` table of coordinator.toml; docs/configuration.md describes each key.
+struct AuditConfig {
+  std::filesystem::path directory;
+  uint64_t retention_days = 730;
+  uint64_t max_request_file_bytes = uint64_t{1} << 30;
+
+  static Result<AuditConfig> parse_config(const ConfigFile& file);
+};
+
+/// Appends one JSON line per request to YYYY-MM-DD.jsonl (UTC). A request that does not fit in a
+/// line is stored once a day, compressed, in a file beside it. Thread-safe.
 class AuditLog {
  public:
-  explicit AuditLog(std::filesystem::path directory);
+  explicit AuditLog(AuditConfig config);
 
-  /// The line is written but not synced on return. A failure is logged and counted in
-  /// fidelis_audit_failures_total; it does not refuse the request.
-  void record_request(const PeerIdentity& peer, const google::protobuf::Message& request);
+  /// The line is written but not synced on return. Errors: kUnavailable, so that the client turns
+  /// to a coordinator that can record the request.
+  Status record_request(const PeerIdentity& peer, const google::protobuf::Message& request);
+
+  /// Does not block. It records each key and method once a minute, so that a refused peer cannot
+  /// fill the disk.
+  void record_refusal(const PeerIdentity& peer, std::string_view method_name, const Error& error);
 
  private:
-  const std::filesystem::path directory_;
+  Status record_entry(std::time_t time, const AuditEntry& entry);
+  Status write_entry(std::time_t time, const AuditEntry& entry);
+  void delete_old_files(std::time_t time) const;
+
+  const AuditConfig config_;
   Metric& failure_count_;
-  std::mutex mutex_;
+  std::mutex file_mutex_;
+  std::string retention_date_;
+  std::mutex refusal_mutex_;
+  std::time_t refusal_minute_ = 0;
+  std::set<std::pair<std::string, std::string>> recorded_refusals_;
+  ThreadPool refusal_pool_{1};
 };
 
 }  // namespace fidelis

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/metrics.h"
 
 namespace fidelis {
@@ -22,6 +24,9 @@ void export_cluster_metrics(const proto::ClusterStatus* status) {
   if (status == nullptr) return;
   set_gauge("machines", "Registered machines.", status->machine_count());
   set_gauge("live_machines", "Machines whose nodes are all live.", status->live_machine_count());
+  set_gauge(
+      "expired_certificates", "Machines that present an expired certificate.",
+      std::ranges::count_if(status->machines(), &proto::MachineStatus::has_expired_certificate));
   set_gauge("margin", "Further machine losses that the weakest stripe survives.", status->margin());
   set_gauge("unreadable_stripes", "Stripes with too few chunks.",
             status->unreadable_stripe_count());

@@ -8,7 +8,6 @@
 #include "maintenance/maintenance_keys.h"
 #include "proto/membership.pb.h"
 #include "rpc/metrics_endpoint.h"
-#include "rpc/revocation_list.h"
 
 namespace fidelis {
 namespace {
@@ -33,7 +32,6 @@ struct OperationsService::State {
   void apply_catalog() const {
     context.session.set_coordinator_addresses(supervisor.get_coordinator_addresses());
     const SnapshotPointer snapshot = context.catalog.get_snapshot();
-    revocations->add_serial_numbers(collect_revoked_serial_numbers(*snapshot));
     const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot);
     supervisor.set_drained_machines(
         {settings.drained_machines().begin(), settings.drained_machines().end()});
@@ -43,6 +41,8 @@ struct OperationsService::State {
   void update_metrics() const {
     get_gauge("fidelis_etcd_healthy_voters", "The etcd voters that follow a leader.")
         .set_value(supervisor.count_healthy_voters());
+    get_gauge("fidelis_root_key_present", "Whether this host still has a root's key.")
+        .set_value(issuer.has_root_key() ? 1 : 0);
     const auto voters = supervisor.get_voter_machines();
     const bool is_voter = std::ranges::count(voters, context.config.machine) != 0;
     const auto status = is_voter ? fetch_status() : Error{ErrorCode::kUnavailable};
@@ -60,7 +60,7 @@ struct OperationsService::State {
 
   const CoordinatorContext& context;
   EtcdSupervisor& supervisor;
-  std::unique_ptr<RevocationList> revocations;
+  IssuerConfig issuer;
   std::unique_ptr<UserService> users;
   StatusPage status_page;
   std::unique_ptr<HttpServer> http_server;
@@ -70,17 +70,17 @@ struct OperationsService::State {
 
 Result<OperationsConfig> OperationsConfig::parse_config(const ConfigFile& file) {
   return OperationsConfig{FIDELIS_TRY(EtcdConfig::parse_config(file)),
-                          FIDELIS_TRY(file.get_path("tls.ca_key_file"))};
+                          FIDELIS_TRY(IssuerConfig::parse_config(file)),
+                          FIDELIS_TRY(AuditConfig::parse_config(file))};
 }
 
 Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
-    const CoordinatorContext& context, const OperationsConfig& config, EtcdSupervisor& supervisor) {
+    const CoordinatorContext& context, const OperationsConfig& config, EtcdSupervisor& supervisor,
+    AccessService& access) {
   auto state = std::make_unique<State>(context, supervisor);
-  state->revocations = FIDELIS_TRY(RevocationList::attach_to_server(
-      context.server, context.config.data_directory / "revoked_serial_numbers"));
-  state->users = std::make_unique<UserService>(
-      context, FIDELIS_TRY(CertificateAuthority::load_files(context.config.session.tls.ca_file,
-                                                            config.ca_key_file)));
+  state->issuer = config.issuer;
+  state->users =
+      std::make_unique<UserService>(context, access, config.issuer, config.etcd.tls.ca_file);
   state->http_server = FIDELIS_TRY(start_metrics_endpoint(
       context.config.metrics_address, context.config.session.tls,
       [self = state.get()] { self->update_metrics(); },
@@ -90,7 +90,7 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
         call->send_response(self->describe_membership());
       });
   state->task = std::make_unique<PeriodicTask>(1s, [self = state.get()] { self->apply_catalog(); });
-  // A revocation is an event, and must not wait for the interval.
+  // A drain is an event, and must not wait for the interval.
   state->catalog_subscription = context.catalog.add_listener(
       [task = state->task.get(), sequence = uint64_t{0}](const SnapshotPointer& snapshot) mutable {
         const uint64_t former_sequence = std::exchange(sequence, snapshot->get_last_sequence());
@@ -102,9 +102,5 @@ Result<std::unique_ptr<OperationsService>> OperationsService::start_service(
 OperationsService::OperationsService(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 OperationsService::~OperationsService() = default;
-
-std::vector<std::string> OperationsService::list_revoked_serial_numbers() const {
-  return state_->revocations->list_serial_numbers();
-}
 
 }  // namespace fidelis

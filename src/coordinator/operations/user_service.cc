@@ -1,31 +1,28 @@
 #include "coordinator/operations/user_service.h"
 
 #include <algorithm>
+#include <ctime>
 #include <regex>
 
-#include "base/text.h"
 #include "coordinator/add_method.h"
+#include "coordinator/operations/revocation_targets.h"
+#include "coordinator/operations/user_records.h"
 
 namespace fidelis {
 namespace {
 
-const std::string kUserPrefix = "users/";
-/// For certificates that belong to no user: those of servers and of the first administrator.
-const std::string kRevocationPrefix = "revocations/";
 constexpr uint32_t kMaxValidityDays = 3650;
 constexpr int64_t kSecondsPerDay = 86400;
-constexpr Duration kAnnouncementTimeout = 2s;
+/// The end of the year 9999.
+constexpr int64_t kMaxEndUnixSeconds = 253'402'300'800;
+/// Each renewal is an event, which is kept for good. These bound its size and its rate.
+constexpr int kMaxRecordedCertificateCount = 8;
+constexpr int64_t kMaxRenewalsPerValidity = 12;
 
-std::vector<proto::UserRecord> read_users(const CatalogSnapshot& snapshot) {
-  std::vector<proto::UserRecord> users;
-  for (const KeyValue* entry : snapshot.list_values(kUserPrefix)) {
-    users.emplace_back().ParseFromString(entry->value);
-  }
-  return users;
-}
-
-bool is_active(const proto::UserRecord& user) {
-  return !std::ranges::all_of(user.certificates(), &proto::UserCertificate::is_revoked);
+Status check_end_time(int64_t end_unix_seconds) {
+  if (end_unix_seconds >= 0 && end_unix_seconds <= kMaxEndUnixSeconds) return {};
+  return make_error(ErrorCode::kInvalidArgument, "end_unix_seconds={} is out of range",
+                    end_unix_seconds);
 }
 
 Status check_new_user(const proto::AddUserRequest& request) {
@@ -43,199 +40,233 @@ Status check_new_user(const proto::AddUserRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "validity_days={} must be between 1 and {}",
                       request.validity_days(), kMaxValidityDays);
   }
+  FIDELIS_TRY(check_end_time(request.end_unix_seconds()));
+  if (request.end_unix_seconds() != 0 && request.end_unix_seconds() <= std::time(nullptr)) {
+    return make_error(ErrorCode::kInvalidArgument, "the end date {} has passed",
+                      format_unix_time(request.end_unix_seconds()));
+  }
   return {};
 }
 
-Error make_unknown_user_error(const CatalogSnapshot& snapshot, const std::string& name) {
-  std::vector<std::string> names;
-  for (const proto::UserRecord& user : read_users(snapshot)) names.push_back(user.name());
-  return make_error(ErrorCode::kNotFound, "unknown user \"{}\"{}", name,
-                    suggest_near_match(name, names));
-}
-
-/// Adds the writes of `request` that `snapshot` lacks, and returns the serial numbers it covers.
-Result<std::vector<std::string>> plan_revocation(const CatalogSnapshot& snapshot,
-                                                 const proto::RevokeUserRequest& request,
-                                                 Transaction& transaction) {
-  if (request.name().empty()) {
-    static const std::regex kSerialPattern("([0-9A-F]{2}){1,20}");
-    const std::string& serial_number = request.serial_number();
-    if (serial_number.size() > 40 || !std::regex_match(serial_number, kSerialPattern)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "serial_number=\"{}\" must be as `openssl x509 -serial` prints it",
-                        serial_number);
-    }
-    const std::string key = kRevocationPrefix + serial_number;
-    if (snapshot.find_value(key) == nullptr) transaction.put_value(key, serial_number);
-    return std::vector{serial_number};
-  }
-  auto user = snapshot.parse_value<proto::UserRecord>(kUserPrefix + request.name());
-  if (user.name().empty()) return make_unknown_user_error(snapshot, request.name());
-  const bool was_active = is_active(user);
-  std::vector<std::string> serial_numbers;
-  for (proto::UserCertificate& certificate : *user.mutable_certificates()) {
-    certificate.set_is_revoked(true);
-    serial_numbers.push_back(certificate.serial_number());
-  }
-  if (was_active) transaction.put_value(kUserPrefix + user.name(), user.SerializeAsString());
-  return serial_numbers;
+/// The first renewal is always due, so that a new user can try it.
+bool is_renewal_due(const proto::UserRecord& user) {
+  const int64_t validity_seconds = user.validity_days() * kSecondsPerDay;
+  const int64_t issue_time = user.certificates().rbegin()->expiry_unix_seconds() - validity_seconds;
+  return user.certificates_size() == 1 ||
+         std::time(nullptr) >= issue_time + validity_seconds / kMaxRenewalsPerValidity;
 }
 
 }  // namespace
 
-UserService::UserService(const CoordinatorContext& context, CertificateAuthority authority)
-    : context_(context), authority_(std::move(authority)) {
-  add_method(context, Access::kAdminOrServer, Audit::kRecorded, *this, &UserService::add_user);
-  add_method(context, Access::kAdminOrServer, Audit::kOmitted, *this, &UserService::list_users);
-  context.server.add_method<proto::RenewUserRequest>(
-      Access::kAnyRole, context.pool, [this](const auto& request, ServerCall& call) {
-        context_.audit_request(call.get_peer(), request);
-        return renew_user(call.get_peer());
-      });
-  context.server.add_method<proto::RevokeUserRequest>(
-      Access::kAdminOrServer, context.pool, [this](const auto& request, ServerCall& call) {
-        context_.audit_request(call.get_peer(), request);
-        return revoke_user(request, call.get_peer());
+template <typename Request, typename Response>
+void UserService::add_write_method(Access access,
+                                   Result<Response> (UserService::*change)(const CatalogSnapshot&,
+                                                                           const Request&,
+                                                                           const PeerIdentity&)) {
+  context_.server.add_method<Request>(
+      access, context_.pool,
+      [this, access, change](const Request& request, ServerCall& call) -> Result<Response> {
+        FIDELIS_TRY(context_.audit_request(call.get_peer(), request));
+        Digest former_digest;
+        Response response =
+            FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+              former_digest = compute_access_digest(snapshot);
+              return (this->*change)(snapshot, request, call.get_peer());
+            }));
+        // An administrator may repeat a command whose announcement was interrupted.
+        if (access != Access::kAnyRole ||
+            former_digest != compute_access_digest(*context_.catalog.get_snapshot())) {
+          access_.announce_change();
+        }
+        FIDELIS_TRY(context_.event_log.replicate_events());
+        return response;
       });
 }
 
-Result<proto::IssueCertificateResponse> UserService::add_user(
-    const proto::AddUserRequest& request) {
+UserService::UserService(const CoordinatorContext& context, AccessService& access,
+                         IssuerConfig issuer, std::filesystem::path etcd_ca_file)
+    : context_(context),
+      access_(access),
+      issuer_(std::move(issuer)),
+      etcd_ca_file_(std::move(etcd_ca_file)) {
+  add_write_method(Access::kAdminOrServer, &UserService::add_user);
+  add_write_method(Access::kAnyRole, &UserService::renew_user);
+  add_write_method(Access::kAdminOrServer, &UserService::update_user);
+  add_write_method(Access::kAdminOrServer, &UserService::revoke_keys);
+  add_method(context, Access::kAdminOrServer, Audit::kRecorded, *this, &UserService::list_users);
+}
+
+Result<UserService::Certificate> UserService::add_user(const CatalogSnapshot& snapshot,
+                                                       const proto::AddUserRequest& request,
+                                                       const PeerIdentity&) {
   FIDELIS_TRY(check_new_user(request));
-  const auto save_user = [&](const CatalogSnapshot& snapshot) -> Result<proto::UserRecord> {
-    auto user = snapshot.parse_value<proto::UserRecord>(kUserPrefix + request.name());
-    const bool has_same_key = user.public_key() == request.public_key();
-    if (is_active(user)) {
-      if (has_same_key && user.role() == request.role()) return user;
+  const AccessPolicy policy = make_policy(snapshot);
+  Transaction transaction;
+  if (const auto former = read_user(snapshot, request.name())) {
+    const proto::ListedKey former_key = describe_user_key(*former);
+    if (!policy.is_revoked(former_key.fingerprint())) {
+      // The command is run again with its key after a timeout.
+      if (former->public_key() == request.public_key() && former->role() == request.role() &&
+          former->end_unix_seconds() == request.end_unix_seconds()) {
+        return make_response(*former);
+      }
       return make_error(ErrorCode::kAlreadyExists,
-                        "user \"{}\" exists with role={}; revoke the user first", user.name(),
-                        user.role());
+                        "user \"{}\" exists with role={}; revoke the user first", former->name(),
+                        former->role());
     }
-    if (has_same_key) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "user \"{}\" needs a new key; use an empty output directory",
-                        request.name());
-    }
-    user.set_name(request.name());
-    user.set_role(request.role());
-    user.set_public_key(request.public_key());
-    user.set_validity_days(request.validity_days());
-    FIDELIS_TRY(issue_certificate(snapshot, user));
-    return user;
-  };
-  return acknowledge_certificate(FIDELIS_TRY(retry_transaction(context_.catalog, save_user)));
+    add_revocation(snapshot, former_key, transaction);
+  }
+  proto::UserRecord user;
+  user.set_name(request.name());
+  user.set_role(request.role());
+  user.set_public_key(request.public_key());
+  user.set_validity_days(request.validity_days());
+  user.set_end_unix_seconds(request.end_unix_seconds());
+  FIDELIS_TRY(sign_certificate(policy, user));
+  if (policy.is_revoked(user.key_fingerprint())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the key is revoked, so user \"{}\" needs a new key; use an empty output "
+                      "directory",
+                      request.name());
+  }
+  return save_certificate(snapshot, user, std::move(transaction));
 }
 
-Result<proto::IssueCertificateResponse> UserService::renew_user(const PeerIdentity& caller) {
-  const auto save_user = [&](const CatalogSnapshot& snapshot) -> Result<proto::UserRecord> {
-    auto user = snapshot.parse_value<proto::UserRecord>(kUserPrefix + caller.name);
-    const auto& certificates = user.certificates();
-    const auto current = std::ranges::find(certificates, caller.serial_number,
-                                           &proto::UserCertificate::serial_number);
-    if (current == certificates.end() || current->is_revoked()) {
-      return make_error(ErrorCode::kPermissionDenied,
-                        "serial_number={} is not that of an active user; `fidelis cluster renew` "
-                        "renews the certificates that set-up made",
-                        caller.serial_number);
-    }
-    // A caller with an earlier certificate is repeating a request whose answer was lost.
-    const int64_t issue_time =
-        certificates.rbegin()->expiry_unix_seconds() - user.validity_days() * kSecondsPerDay;
-    const bool is_latest = std::next(current) == certificates.end();
-    if (is_latest || std::time(nullptr) > issue_time + kSecondsPerDay) {
-      FIDELIS_TRY(issue_certificate(snapshot, user));
-    }
-    return user;
-  };
-  return acknowledge_certificate(FIDELIS_TRY(retry_transaction(context_.catalog, save_user)));
+Result<UserService::Certificate> UserService::renew_user(const CatalogSnapshot& snapshot,
+                                                         const proto::RenewUserRequest&,
+                                                         const PeerIdentity& caller) {
+  const AccessPolicy policy = make_policy(snapshot);
+  auto user = read_user(snapshot, caller.name);
+  if (!user || describe_user_key(*user).fingerprint() != caller.key_fingerprint ||
+      !policy.find_access_end(caller, std::time(nullptr))) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "serial_number={} is not that of an active user; `fidelis cluster renew` "
+                      "renews the certificates that set-up made",
+                      caller.serial_number);
+  }
+  const CertificatePointer root = FIDELIS_TRY(read_current_root());
+  const bool is_due = is_renewal_due(*user);
+  proto::UserRecord renewed = *user;
+  FIDELIS_TRY(sign_certificate(policy, renewed));
+  const bool changes_root = is_signed_under(renewed.certificate(), {&root, 1}) &&
+                            !is_signed_under(user->certificate(), {&root, 1});
+  return is_due || changes_root ? save_certificate(snapshot, renewed, {}) : make_response(*user);
 }
 
-Result<proto::Empty> UserService::revoke_user(const proto::RevokeUserRequest& request,
+Result<proto::Empty> UserService::update_user(const CatalogSnapshot& snapshot,
+                                              const proto::UpdateUserRequest& request,
                                               const PeerIdentity& caller) {
-  const auto save_revocation =
-      [&](const CatalogSnapshot& snapshot) -> Result<std::vector<std::string>> {
-    Transaction transaction;
-    auto serial_numbers = FIDELIS_TRY(plan_revocation(snapshot, request, transaction));
-    if (std::ranges::count(serial_numbers, caller.serial_number) != 0) {
+  FIDELIS_TRY(check_end_time(request.end_unix_seconds()));
+  proto::UserRecord user = FIDELIS_TRY(read_user(snapshot, request.name()));
+  const std::string fingerprint = describe_user_key(user).fingerprint();
+  if (fingerprint == caller.key_fingerprint) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "user \"{}\" cannot change their own end date; ask another admin",
+                      caller.name);
+  }
+  if (make_policy(snapshot).is_revoked(fingerprint)) {
+    return make_error(ErrorCode::kInvalidArgument, "user \"{}\" is revoked; add the name again",
+                      user.name());
+  }
+  if (user.end_unix_seconds() == request.end_unix_seconds()) return proto::Empty();
+  user.set_end_unix_seconds(request.end_unix_seconds());
+  FIDELIS_TRY(context_.event_log.append_event(
+      snapshot, Transaction()
+                    .put_value(make_user_key(user.name()), user.SerializeAsString())
+                    .set_response()));
+  return proto::Empty();
+}
+
+Result<proto::Empty> UserService::revoke_keys(const CatalogSnapshot& snapshot,
+                                              const proto::RevokeUserRequest& request,
+                                              const PeerIdentity& caller) {
+  const proto::AccessList targets =
+      FIDELIS_TRY(find_revocation_targets(request, snapshot, make_policy(snapshot).get_state(),
+                                          {issuer_.files.ca_file, etcd_ca_file_}));
+  Transaction transaction;
+  for (const proto::ListedKey& key : targets.keys()) {
+    if (key.fingerprint() == caller.key_fingerprint) {
       return make_error(ErrorCode::kInvalidArgument,
                         "user \"{}\" cannot revoke the certificate in use; ask another admin",
                         caller.name);
     }
-    if (!transaction.puts.empty())
-      FIDELIS_TRY(context_.event_log.append_event(snapshot, transaction.set_response()));
-    return serial_numbers;
-  };
-  announce_revocations(FIDELIS_TRY(retry_transaction(context_.catalog, save_revocation)));
-  FIDELIS_TRY(context_.event_log.replicate_events());
+    add_revocation(snapshot, key, transaction);
+  }
+  if (!transaction.puts.empty()) {
+    FIDELIS_TRY(context_.event_log.append_event(snapshot, transaction.set_response()));
+  }
   return proto::Empty();
 }
 
-Result<proto::ListUsersResponse> UserService::list_users(const proto::ListUsersRequest&) {
+Result<proto::ListUsersResponse> UserService::list_users(const proto::ListUsersRequest& request) {
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const AccessPolicy policy = make_policy(*snapshot);
+  const CertificatePointer root = FIDELIS_TRY(read_current_root());
   proto::ListUsersResponse response;
-  for (proto::UserRecord& user : read_users(*snapshot)) {
-    for (proto::UserCertificate& certificate : *user.mutable_certificates()) {
-      if (snapshot->find_value(kRevocationPrefix + certificate.serial_number()) != nullptr) {
-        certificate.set_is_revoked(true);
-      }
-    }
-    *response.add_users() = std::move(user);
+  const auto add_entry = [&](const proto::ListedKey& key, bool has_former_root) {
+    proto::ListUsersResponse::Entry& entry = *response.add_entries();
+    *entry.mutable_key() = key;
+    entry.mutable_key()->set_is_revoked(policy.is_revoked(key.fingerprint()));
+    entry.set_has_former_root(has_former_root);
+  };
+  for (const proto::UserRecord& user : read_users(*snapshot)) {
+    add_entry(describe_user_key(user), !is_signed_under(user.certificate(), {&root, 1}));
+  }
+  if (request.includes_setup_keys()) {
+    for (const proto::ListedKey& key : policy.get_state().setup_list().keys())
+      add_entry(key, false);
   }
   return response;
 }
 
-Status UserService::issue_certificate(const CatalogSnapshot& snapshot, proto::UserRecord& user) {
+AccessPolicy UserService::make_policy(const CatalogSnapshot& snapshot) const {
+  proto::AccessState state = access_.get_policy()->get_state();
+  *state.mutable_catalog_list() = build_access_list(snapshot);
+  return AccessPolicy(std::move(state));
+}
+
+Result<CertificatePointer> UserService::read_current_root() const {
+  const auto roots = read_certificates(issuer_.files.ca_file);
+  if (roots) return roots->front();
+  return Error{ErrorCode::kUnavailable, roots.get_error().message};
+}
+
+Status UserService::sign_certificate(const AccessPolicy& policy, proto::UserRecord& user) const {
+  // Another coordinator has another issuer.
+  const auto authority = issuer_.load_authority();
+  if (!authority || policy.is_revoked(authority->get_summary().key_fingerprint)) {
+    return make_error(ErrorCode::kUnavailable, "the issuer of user certificates is unusable: {}",
+                      authority ? "its key is revoked" : authority.get_error().message);
+  }
   const CertificateSubject subject{.name = user.name(),
                                    .role = parse_role(user.role()).value_or(Role::kReader),
                                    .validity = std::chrono::days(user.validity_days())};
-  user.set_certificate(FIDELIS_TRY(authority_.sign_public_key(subject, user.public_key())));
+  user.set_certificate(FIDELIS_TRY(authority->sign_public_key(subject, user.public_key())));
   const CertificateSummary summary = FIDELIS_TRY(parse_certificate(user.certificate()));
+  user.set_key_fingerprint(summary.key_fingerprint);
   proto::UserCertificate& certificate = *user.add_certificates();
-  certificate.set_serial_number(summary.identity.serial_number);
+  certificate.set_serial_number(summary.serial_number);
   certificate.set_expiry_unix_seconds(summary.expiry_unix_seconds);
-  proto::IssueCertificateResponse response;
-  response.set_certificate(user.certificate());
-  FIDELIS_TRY(context_.event_log.append_event(
-      snapshot, Transaction()
-                    .put_value(kUserPrefix + user.name(), user.SerializeAsString())
-                    .set_response(response.SerializeAsString())));
+  user.mutable_certificates()->DeleteSubrange(
+      0, std::max(user.certificates_size() - kMaxRecordedCertificateCount, 0));
   return {};
 }
 
-/// A certificate that the catalog could forget could not be revoked by name.
-Result<proto::IssueCertificateResponse> UserService::acknowledge_certificate(
-    const proto::UserRecord& user) {
-  FIDELIS_TRY(context_.event_log.replicate_events());
-  proto::IssueCertificateResponse response;
+Result<UserService::Certificate> UserService::make_response(const proto::UserRecord& user) const {
+  Certificate response;
   response.set_certificate(user.certificate());
+  response.set_root_certificate(format_certificate(*FIDELIS_TRY(read_current_root())));
   return response;
 }
 
-void UserService::announce_revocations(const std::vector<std::string>& serial_numbers) {
-  proto::AddRevocationsRequest request;
-  request.mutable_serial_numbers()->Assign(serial_numbers.begin(), serial_numbers.end());
-  std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
-  for (const auto& node : context_.registry.list_live_nodes()) addresses.push_back(node.address());
-  std::vector<std::future<Result<Reply<proto::Empty>>>> calls;
-  calls.reserve(addresses.size());
-  for (const std::string& address : addresses) {
-    calls.push_back(context_.session.get_rpc_client().submit_call<proto::Empty>(
-        address, request, {.timeout = kAnnouncementTimeout}));
-  }
-  for (const auto& call : calls) call.wait();
-}
-
-std::vector<std::string> collect_revoked_serial_numbers(const CatalogSnapshot& snapshot) {
-  std::vector<std::string> serial_numbers;
-  for (const KeyValue* entry : snapshot.list_values(kRevocationPrefix)) {
-    serial_numbers.push_back(entry->value);
-  }
-  for (const proto::UserRecord& user : read_users(snapshot)) {
-    for (const proto::UserCertificate& certificate : user.certificates()) {
-      if (certificate.is_revoked()) serial_numbers.push_back(certificate.serial_number());
-    }
-  }
-  return serial_numbers;
+Result<UserService::Certificate> UserService::save_certificate(const CatalogSnapshot& snapshot,
+                                                               const proto::UserRecord& user,
+                                                               Transaction transaction) {
+  Certificate response = FIDELIS_TRY(make_response(user));
+  transaction.put_value(make_user_key(user.name()), user.SerializeAsString());
+  FIDELIS_TRY(context_.event_log.append_event(
+      snapshot, transaction.set_response(response.SerializeAsString())));
+  return response;
 }
 
 }  // namespace fidelis

@@ -1,12 +1,13 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
-#include <vector>
 
 #include "catalog/coordinator_context.h"
+#include "coordinator/operations/access_service.h"
+#include "coordinator/operations/issuer_config.h"
 #include "proto/stripe.pb.h"
 #include "proto/user.pb.h"
-#include "rpc/certificate_authority.h"
 
 namespace fidelis {
 
@@ -14,25 +15,44 @@ namespace fidelis {
 /// of etcd.
 class UserService {
  public:
-  UserService(const CoordinatorContext& context, CertificateAuthority authority);
+  UserService(const CoordinatorContext& context, AccessService& access, IssuerConfig issuer,
+              std::filesystem::path etcd_ca_file);
 
  private:
-  Result<proto::IssueCertificateResponse> add_user(const proto::AddUserRequest& request);
-  Result<proto::IssueCertificateResponse> renew_user(const PeerIdentity& caller);
-  Result<proto::Empty> revoke_user(const proto::RevokeUserRequest& request,
+  using Certificate = proto::IssueCertificateResponse;
+
+  /// Serves a request that `change` applies to the catalog, and announces the change.
+  template <typename Request, typename Response>
+  void add_write_method(Access access,
+                        Result<Response> (UserService::*change)(const CatalogSnapshot&,
+                                                                const Request&,
+                                                                const PeerIdentity& caller));
+
+  Result<Certificate> add_user(const CatalogSnapshot& snapshot,
+                               const proto::AddUserRequest& request, const PeerIdentity& caller);
+  Result<Certificate> renew_user(const CatalogSnapshot& snapshot,
+                                 const proto::RenewUserRequest& request,
+                                 const PeerIdentity& caller);
+  Result<proto::Empty> update_user(const CatalogSnapshot& snapshot,
+                                   const proto::UpdateUserRequest& request,
+                                   const PeerIdentity& caller);
+  Result<proto::Empty> revoke_keys(const CatalogSnapshot& snapshot,
+                                   const proto::RevokeUserRequest& request,
                                    const PeerIdentity& caller);
   Result<proto::ListUsersResponse> list_users(const proto::ListUsersRequest& request);
 
-  /// Appends a new certificate to `user` and saves the record.
-  Status issue_certificate(const CatalogSnapshot& snapshot, proto::UserRecord& user);
-  Result<proto::IssueCertificateResponse> acknowledge_certificate(const proto::UserRecord& user);
-  /// A server that misses this learns of it from its next heartbeat or from the catalog.
-  void announce_revocations(const std::vector<std::string>& serial_numbers);
+  AccessPolicy make_policy(const CatalogSnapshot& snapshot) const;
+  Result<CertificatePointer> read_current_root() const;
+  /// Appends a new certificate to `user`.
+  Status sign_certificate(const AccessPolicy& policy, proto::UserRecord& user) const;
+  Result<Certificate> make_response(const proto::UserRecord& user) const;
+  Result<Certificate> save_certificate(const CatalogSnapshot& snapshot,
+                                       const proto::UserRecord& user, Transaction transaction);
 
   const CoordinatorContext& context_;
-  const CertificateAuthority authority_;
+  AccessService& access_;
+  const IssuerConfig issuer_;
+  const std::filesystem::path etcd_ca_file_;
 };
-
-std::vector<std::string> collect_revoked_serial_numbers(const CatalogSnapshot& snapshot);
 
 }  // namespace fidelis

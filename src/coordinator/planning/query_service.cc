@@ -41,12 +41,12 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_slots);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_stripes);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_nodes);
-  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_batches);
+  add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::list_batches);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_contigs);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::find_samples);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this,
              &QueryService::find_unknown_samples);
-  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_manifest_parts);
+  add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_manifest_parts);
 }
 
 Result<std::shared_ptr<const MatrixIndex>> QueryService::read_index() {

@@ -25,6 +25,9 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
   FIDELIS_TRY(add_sample_selection(session, request.sample_names, message));
   message.mutable_batch_names()->Add(request.batch_names.begin(), request.batch_names.end());
   message.set_freeze_name(request.freeze_name);
+  if (request.field_names) {
+    message.mutable_field_names()->Add(request.field_names->begin(), request.field_names->end());
+  }
   message.set_omits_tiles(request.field_names && request.field_names->empty() &&
                           !request.lists_tile_slots);
   return message;

@@ -3,11 +3,12 @@
 #include "executor/chunk_transfer.h"
 #include "node/storage_node.h"
 #include "rpc/certificate_authority.h"
+#include "rpc/listed_keys.h"
 #include "tests/unit/storage/test_support.h"
 
 namespace fidelis {
 
-/// Nodes in this process, with a stub coordinator that only answers heartbeats.
+/// Nodes in this process, with a stub coordinator that only answers heartbeats and lists the users.
 class NodeFixture : public testing::Test {
  protected:
   NodeFixture() {
@@ -16,6 +17,15 @@ class NodeFixture : public testing::Test {
     coordinator_->add_async_method<proto::HeartbeatRequest>(
         Access::kServerOnly,
         [](const auto&, const auto& call) { call->send_response(proto::HeartbeatResponse()); });
+    proto::GetAccessListResponse users;
+    users.set_digest("users");
+    for (const Role role : {Role::kReader, Role::kIngester, Role::kAdmin}) {
+      *users.mutable_list()->add_keys() =
+          make_listed_key(read_certificate(get_tls_files(role).certificate_file).take_value());
+    }
+    coordinator_->add_async_method<proto::GetAccessListRequest>(
+        Access::kServerOnly,
+        [users](const auto&, const auto& call) { call->send_response(users); });
     coordinator_->start_serving();
   }
 
@@ -47,6 +57,9 @@ class NodeFixture : public testing::Test {
       proto::NodeEndpoint& endpoint = *endpoints_.Add();
       endpoint.set_node_id(node_id);
       endpoint.set_address(format_address(nodes_.back()->get_port()));
+      get_client()
+          .call_method<proto::Empty>(endpoint.address(), proto::RefreshAccessRequest())
+          .take_value();
     }
   }
 

@@ -1,0 +1,94 @@
+#include "coordinator/operations/access_service.h"
+
+#include <future>
+#include <vector>
+
+#include "base/log.h"
+#include "catalog/catalog_keys.h"
+#include "coordinator/add_method.h"
+#include "coordinator/operations/user_records.h"
+#include "etcd/revocation_file.h"
+
+namespace fidelis {
+namespace {
+
+/// Also how long a confirmation holds, so a coordinator that has missed an announcement asks the
+/// quorum before it serves again.
+constexpr Duration kAnnouncementTimeout = 2s;
+/// A coordinator without a catalog, such as a standby, asks the others this often.
+constexpr Duration kRemoteInterval = 10s;
+constexpr Duration kRemoteTimeout = 500ms;
+
+}  // namespace
+
+AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
+    : context_(context),
+      etcd_(std::move(etcd)),
+      control_(context.server,
+               {.cluster_id = context.config.cluster_id,
+                .data_directory = context.config.data_directory,
+                .tls = context.config.session.tls,
+                .fetch_list = [this](const auto& request) { return read_list(request); },
+                .handle_change = [this] { static_cast<void>(update_revocation_file(etcd_)); }}),
+      task_(1s, [this] { refresh_list(); }) {
+  add_method(context, Access::kServerOnly, Audit::kOmitted, *this, &AccessService::read_list);
+}
+
+std::string AccessService::get_confirmed_digest() const {
+  return control_.get_confirmed_digest(kAnnouncementTimeout);
+}
+
+Status AccessService::confirm_access(const PeerIdentity& peer) {
+  if (peer.role == Role::kServer) return {};
+  const int64_t head_revision = context_.catalog.get_snapshot()->get_mod_revision(kHeadKey);
+  if (head_revision != applied_head_revision_ || get_confirmed_digest().empty()) {
+    FIDELIS_TRY(control_.refresh_list());
+    applied_head_revision_ = head_revision;
+  }
+  return control_.authorize_peer(peer);
+}
+
+void AccessService::announce_change() {
+  proto::AccessState state;
+  *state.mutable_catalog_list() = build_access_list(*context_.catalog.get_snapshot());
+  proto::RefreshAccessRequest request;
+  *request.mutable_revocations() = AccessPolicy(std::move(state)).get_state().revocations();
+  std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
+  for (const auto& node : context_.registry.list_live_nodes()) addresses.push_back(node.address());
+  std::vector<std::future<Result<Reply<proto::Empty>>>> calls;
+  calls.reserve(addresses.size());
+  for (const std::string& address : addresses) {
+    calls.push_back(context_.session.get_rpc_client().submit_call<proto::Empty>(
+        address, request, {.timeout = kAnnouncementTimeout}));
+  }
+  for (const auto& call : calls) call.wait();
+}
+
+Result<proto::GetAccessListResponse> AccessService::read_list(
+    const proto::GetAccessListRequest& request) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  proto::GetAccessListResponse response;
+  response.set_digest(compute_access_digest(*snapshot).serialize_bytes());
+  if (response.digest() == request.known_digest()) return response;
+  const std::lock_guard lock(cache_mutex_);
+  if (cached_response_.digest() != response.digest()) {
+    *response.mutable_list() = build_access_list(*snapshot);
+    cached_response_ = std::move(response);
+  }
+  return cached_response_;
+}
+
+void AccessService::refresh_list() {
+  if (!control_.refresh_list() && Clock::now() >= next_remote_time_) {
+    next_remote_time_ = Clock::now() + kRemoteInterval;
+    static_cast<void>(control_.refresh_list([this](const proto::GetAccessListRequest& request) {
+      return context_.session.call_coordinator<proto::GetAccessListResponse>(request,
+                                                                             kRemoteTimeout);
+    }));
+  }
+  if (const Status status = update_revocation_file(etcd_); !status) {
+    log_warning("cannot update etcd's revocation list: {}", status.get_error().message);
+  }
+}
+
+}  // namespace fidelis

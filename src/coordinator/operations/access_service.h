@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "catalog/coordinator_context.h"
+#include "etcd/etcd_config.h"
+#include "rpc/access_control.h"
+
+namespace fidelis {
+
+/// Applies the catalog's access list to a coordinator and its etcd member, and serves it to the
+/// other servers. Thread-safe.
+class AccessService {
+ public:
+  AccessService(const CoordinatorContext& context, EtcdConfig etcd);
+
+  std::shared_ptr<const AccessPolicy> get_policy() const { return control_.get_policy(); }
+  /// Returns the digest of the list if a quorum has just confirmed it, else "". Does not block.
+  std::string get_confirmed_digest() const;
+
+  /// Authorizes `peer` by a confirmed list that has every event of the own cache. The check on
+  /// arrival uses the last known one, because an administrator must be able to recover a catalog
+  /// that does not serve. Errors: those of RevisionQuorum::read_snapshot() and
+  /// AccessControl::authorize_peer().
+  Status confirm_access(const PeerIdentity& peer);
+
+  /// Returns once each live server has applied the present list or has timed out. A server that
+  /// misses it learns of it from its next heartbeat or from the catalog.
+  void announce_change();
+
+ private:
+  Result<proto::GetAccessListResponse> read_list(const proto::GetAccessListRequest& request);
+  void refresh_list();
+
+  const CoordinatorContext& context_;
+  const EtcdConfig etcd_;
+  std::mutex cache_mutex_;
+  proto::GetAccessListResponse cached_response_;
+  /// The list has the events up to this revision.
+  std::atomic<int64_t> applied_head_revision_ = 0;
+  AccessControl control_;
+  /// Only `task_` uses it.
+  TimePoint next_remote_time_ = Clock::now() + 2s;
+  PeriodicTask task_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,63 @@
+#include "coordinator/operations/revocation_targets.h"
+
+#include <algorithm>
+#include <map>
+
+#include "coordinator/operations/user_records.h"
+#include "rpc/listed_keys.h"
+
+namespace fidelis {
+namespace {
+
+Result<proto::ListedKey> describe_certified_key(
+    const std::string& certificate, const std::vector<std::filesystem::path>& ca_files) {
+  const CertificateSummary summary = FIDELIS_TRY(parse_certificate(certificate));
+  for (const std::filesystem::path& ca_file : ca_files) {
+    const auto roots = FIDELIS_TRY(read_certificates(ca_file));
+    if (!summary.role_name.empty() && is_signed_under(certificate, roots)) {
+      return make_listed_key(summary);
+    }
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the certificate of \"{}\" belongs to no user or host of this cluster",
+                    summary.name);
+}
+
+bool is_target(const proto::RevokeUserRequest& request, const proto::ListedKey& key) {
+  if (!request.has_machine()) {
+    return std::ranges::count(key.serial_numbers(), request.serial_number()) != 0;
+  }
+  return key.name() == request.machine() &&
+         parse_role(key.role()).value_or(Role::kServer) == Role::kServer;
+}
+
+}  // namespace
+
+Result<proto::AccessList> find_revocation_targets(
+    const proto::RevokeUserRequest& request, const CatalogSnapshot& snapshot,
+    const proto::AccessState& state, const std::vector<std::filesystem::path>& ca_files) {
+  std::map<std::string, proto::ListedKey> keys;
+  for (const auto* list : {&state.catalog_list(), &state.setup_list()}) {
+    for (const proto::ListedKey& key : list->keys()) merge_key(key, keys[key.fingerprint()]);
+  }
+  proto::AccessList targets;
+  if (request.has_name()) {
+    *targets.add_keys() = describe_user_key(FIDELIS_TRY(read_user(snapshot, request.name())));
+  } else if (request.has_certificate()) {
+    const auto key = FIDELIS_TRY(describe_certified_key(request.certificate(), ca_files));
+    merge_key(key, *targets.add_keys() = keys[key.fingerprint()]);
+  } else {
+    for (const auto& [fingerprint, key] : keys) {
+      if (is_target(request, key)) *targets.add_keys() = key;
+    }
+  }
+  for (proto::ListedKey& key : *targets.mutable_keys()) key.set_is_revoked(true);
+  if (!targets.keys().empty()) return targets;
+  return make_error(ErrorCode::kNotFound,
+                    "no listed key has {}=\"{}\"; see `fidelis user list --all`, or pass the "
+                    "certificate's file with --certificate",
+                    request.has_machine() ? "machine" : "serial_number",
+                    request.has_machine() ? request.machine() : request.serial_number());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,100 @@
+#include "coordinator/operations/user_records.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "rpc/certificate.h"
+
+namespace fidelis {
+namespace {
+
+const std::string kUserPrefix = "users/";
+/// Format 1 put a serial number directly under it.
+const std::string kRevocationPrefix = "revocations/";
+const std::string kRevokedKeyPrefix = "revocations/keys/";
+
+}  // namespace
+
+std::string make_user_key(const std::string& name) { return kUserPrefix + name; }
+
+std::vector<proto::UserRecord> read_users(const CatalogSnapshot& snapshot) {
+  std::vector<proto::UserRecord> users;
+  for (const KeyValue* entry : snapshot.list_values(kUserPrefix)) {
+    users.emplace_back().ParseFromString(entry->value);
+  }
+  return users;
+}
+
+Result<proto::UserRecord> read_user(const CatalogSnapshot& snapshot, const std::string& name) {
+  auto user = snapshot.parse_value<proto::UserRecord>(make_user_key(name));
+  if (!user.name().empty()) return user;
+  std::vector<std::string> names;
+  for (const proto::UserRecord& other : read_users(snapshot)) names.push_back(other.name());
+  return make_error(ErrorCode::kNotFound, "unknown user \"{}\"{}", name,
+                    suggest_near_match(name, names));
+}
+
+proto::ListedKey describe_user_key(const proto::UserRecord& user) {
+  proto::ListedKey key;
+  key.set_fingerprint(user.key_fingerprint());
+  if (key.fingerprint().empty()) {
+    const auto summary = parse_certificate(user.certificate());
+    if (summary) key.set_fingerprint(summary->key_fingerprint);
+  }
+  key.set_name(user.name());
+  key.set_role(user.role());
+  key.set_end_unix_seconds(user.end_unix_seconds());
+  key.set_is_revoked(std::ranges::all_of(user.certificates(), &proto::UserCertificate::is_revoked));
+  for (const proto::UserCertificate& certificate : user.certificates()) {
+    // The revoked certificates of an active user are those of a former key.
+    if (certificate.is_revoked() && !key.is_revoked()) continue;
+    key.add_serial_numbers(certificate.serial_number());
+    key.set_expiry_unix_seconds(
+        std::max(key.expiry_unix_seconds(), certificate.expiry_unix_seconds()));
+  }
+  return key;
+}
+
+proto::AccessList build_access_list(const CatalogSnapshot& snapshot) {
+  proto::AccessList list;
+  for (const proto::UserRecord& user : read_users(snapshot)) {
+    proto::ListedKey& key = *list.add_keys() = describe_user_key(user);
+    // A certificate that the catalog does not know must not extend the access.
+    if (key.end_unix_seconds() == 0 || key.expiry_unix_seconds() < key.end_unix_seconds()) {
+      key.set_end_unix_seconds(key.expiry_unix_seconds());
+    }
+    for (const proto::UserCertificate& certificate : user.certificates()) {
+      if (certificate.is_revoked()) list.add_revoked_serial_numbers(certificate.serial_number());
+    }
+  }
+  for (const KeyValue* entry : snapshot.list_values(kRevocationPrefix)) {
+    if (entry->key.starts_with(kRevokedKeyPrefix)) {
+      list.add_keys()->ParseFromString(entry->value);
+    } else {
+      list.add_revoked_serial_numbers(entry->value);
+    }
+  }
+  return list;
+}
+
+Digest compute_access_digest(const CatalogSnapshot& snapshot) {
+  DigestBuilder builder;
+  for (const std::string& prefix : {kUserPrefix, kRevocationPrefix}) {
+    for (const KeyValue* entry : snapshot.list_values(prefix)) {
+      builder.add_bytes(view_as_bytes(entry->key));
+      builder.add_bytes(view_as_bytes(entry->value));
+    }
+  }
+  return builder.get_digest();
+}
+
+void add_revocation(const CatalogSnapshot& snapshot, proto::ListedKey key,
+                    Transaction& transaction) {
+  const std::string catalog_key = kRevokedKeyPrefix + key.fingerprint();
+  key.set_is_revoked(true);
+  if (snapshot.find_value(catalog_key) == nullptr) {
+    transaction.put_value(catalog_key, key.SerializeAsString());
+  }
+}
+
+}  // namespace fidelis

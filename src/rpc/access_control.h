@@ -1,0 +1,84 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <limits>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/periodic_task.h"
+#include "rpc/access_store.h"
+#include "rpc/rpc_server.h"
+
+namespace fidelis {
+
+using AccessListSource =
+    std::function<Result<proto::GetAccessListResponse>(const proto::GetAccessListRequest&)>;
+
+struct AccessControlOptions {
+  std::string cluster_id;
+  std::filesystem::path data_directory;
+  TlsFiles tls;
+  /// Returns a list with every change that was acknowledged before the call. It may block.
+  AccessListSource fetch_list;
+  /// Called after each change of the policy. It may block.
+  std::function<void()> handle_change = [] {};
+  /// If set, users get kUnavailable unless the list was confirmed within this time. Servers are
+  /// always answered, because the catalog cannot start without the nodes' records.
+  std::optional<Duration> lease_duration;
+};
+
+/// Admits only the users whom the cluster lists to a server, and closes a connection once its peer
+/// has lost access. Thread-safe.
+class AccessControl {
+ public:
+  /// Becomes the authorizer of `server`, which must not be serving yet, and must stop serving
+  /// before this is destroyed.
+  AccessControl(RpcServer& server, AccessControlOptions options);
+
+  std::shared_ptr<const AccessPolicy> get_policy() const { return store_.get_policy(); }
+
+  /// Does not block. Errors: kPermissionDenied; kUnavailable when the list may be too old to tell.
+  Status authorize_peer(const PeerIdentity& peer);
+
+  /// Fetches and applies the list.
+  Status refresh_list() { return refresh_list(options_.fetch_list); }
+  Status refresh_list(const AccessListSource& fetch_list);
+  /// The same in the background.
+  void request_refresh();
+
+  /// Returns the digest of the list if it was confirmed within `max_age`, else "".
+  std::string get_confirmed_digest(Duration max_age) const;
+  /// Takes a coordinator's confirmed digest, and renews the lease or requests a refresh.
+  void compare_digest(const std::string& digest);
+
+ private:
+  struct Confirmation {
+    std::string digest;
+    /// When the fetch of the present list began.
+    TimePoint fetch_time = TimePoint::min();
+    /// That, or when a coordinator last reported the same digest.
+    TimePoint lease_time = TimePoint::min();
+  };
+
+  Confirmation get_confirmation() const;
+  void add_methods();
+  void run_background_work();
+  void enforce_policy();
+
+  RpcServer& server_;
+  const AccessControlOptions options_;
+  AccessStore store_;
+  /// Orders the application of fetched lists.
+  std::mutex refresh_mutex_;
+  mutable std::mutex mutex_;
+  Confirmation confirmation_;
+  std::atomic<bool> is_refresh_requested_ = false;
+  /// The earliest end of access among the connected users.
+  std::atomic<int64_t> next_end_unix_seconds_ = std::numeric_limits<int64_t>::max();
+  PeriodicTask task_;
+  ThreadPool pool_{4};
+};
+
+}  // namespace fidelis

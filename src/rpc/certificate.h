@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string>
+
+#include "rpc/pem.h"
+
+namespace fidelis {
+
+struct CertificateSummary {
+  std::string name;
+  /// The organizational unit: a role, "issuer", or empty for a root.
+  std::string role_name;
+  /// Upper-case hexadecimal.
+  std::string serial_number;
+  /// Hexadecimal SHA-256 of the public key.
+  std::string key_fingerprint;
+  int64_t expiry_unix_seconds = 0;
+};
+
+CertificateSummary summarize_certificate(const X509& certificate);
+
+/// Both describe the first PEM certificate without verifying it.
+Result<CertificateSummary> parse_certificate(std::string_view text);
+Result<CertificateSummary> read_certificate(const std::filesystem::path& path);
+
+/// Whether the PEM certificate and chain in `text` lead to one of `roots`, whatever their dates.
+bool is_signed_under(std::string_view text, std::span<const CertificatePointer> roots);
+
+/// Returns an RFC 3339 time in UTC.
+std::string format_unix_time(int64_t unix_seconds);
+
+}  // namespace fidelis

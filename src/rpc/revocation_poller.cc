@@ -1,0 +1,28 @@
+#include "rpc/revocation_poller.h"
+
+#include "proto/access.pb.h"
+#include "rpc/server_trust.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kPollTimeout = 2s;
+
+}  // namespace
+
+void RevocationPoller::poll_server(RpcClient& client, const std::string& address) {
+  if (Clock::now() < next_poll_time_->load()) return;
+  client.start_call<proto::ListRevokedServersResponse>(
+      address, proto::ListRevokedServersRequest(), {.timeout = kPollTimeout},
+      [next_time = next_poll_time_](auto reply) {
+        if (!reply) return;
+        const auto& fingerprints = reply->message.key_fingerprints();
+        if (!fingerprints.empty()) {
+          add_server_trust({.revoked_fingerprints = {fingerprints.begin(), fingerprints.end()}});
+        }
+        *next_time = Clock::now() + kPollInterval;
+      });
+}
+
+}  // namespace fidelis

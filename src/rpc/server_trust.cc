@@ -1,0 +1,61 @@
+#include "rpc/server_trust.h"
+
+#include <ctime>
+#include <mutex>
+
+namespace fidelis {
+namespace {
+
+struct SharedTrust {
+  std::mutex mutex;
+  std::shared_ptr<const ServerTrust> trust = std::make_shared<ServerTrust>();
+};
+
+/// Never destroyed, because I/O threads may use it while the process exits.
+SharedTrust& get_shared_trust() {
+  static auto* const shared = new SharedTrust;
+  return *shared;
+}
+
+/// Returns "" for an acceptable peer.
+std::string_view find_refusal_reason(const PeerIdentity& peer) {
+  if (std::time(nullptr) >= peer.expiry_unix_seconds) return "has expired";
+  if (peer.role != Role::kServer) return "";
+  if (peer.signer == Signer::kIssuer) return "is signed by an issuer of user certificates";
+  const auto trust = get_server_trust();
+  if (trust->revoked_fingerprints.contains(peer.key_fingerprint) ||
+      trust->revoked_serial_numbers.contains(peer.serial_number)) {
+    return "is revoked";
+  }
+  const auto& listed = trust->listed_fingerprints;
+  const bool is_listed = listed.empty() || listed.contains(peer.key_fingerprint);
+  return peer.signer == Signer::kCurrentRoot || is_listed ? "" : "is not listed by the cluster";
+}
+
+}  // namespace
+
+void add_server_trust(ServerTrust trust) {
+  SharedTrust& shared = get_shared_trust();
+  const std::lock_guard lock(shared.mutex);
+  for (const auto member :
+       {&ServerTrust::revoked_fingerprints, &ServerTrust::revoked_serial_numbers,
+        &ServerTrust::listed_fingerprints}) {
+    const std::set<std::string>& known = (*shared.trust).*member;
+    (trust.*member).insert(known.begin(), known.end());
+  }
+  shared.trust = std::make_shared<ServerTrust>(std::move(trust));
+}
+
+std::shared_ptr<const ServerTrust> get_server_trust() {
+  const std::lock_guard lock(get_shared_trust().mutex);
+  return get_shared_trust().trust;
+}
+
+Status check_connection_peer(const PeerIdentity& peer) {
+  const std::string_view reason = find_refusal_reason(peer);
+  if (reason.empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "the certificate of \"{}\" {}: serial_number={}",
+                    peer.name, reason, peer.serial_number);
+}
+
+}  // namespace fidelis

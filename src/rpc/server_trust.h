@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/result.h"
+#include "rpc/identity.h"
+
+namespace fidelis {
+
+/// What a process knows about servers' keys. A fingerprint identifies a key in any cluster, so all
+/// clients and listeners of a process share one instance, and none can miss a revocation.
+struct ServerTrust {
+  std::set<std::string> revoked_fingerprints;
+  std::set<std::string> revoked_serial_numbers;
+  /// Unless it is empty, only these keys are accepted under a former root.
+  std::set<std::string> listed_fingerprints;
+};
+
+/// These are thread-safe. The sets only grow.
+void add_server_trust(ServerTrust trust);
+std::shared_ptr<const ServerTrust> get_server_trust();
+
+/// Whether a connection with `peer` may start or continue. Errors: kUnavailable, so that a client
+/// tries another server, for an expired certificate and for a server that is not trusted.
+Status check_connection_peer(const PeerIdentity& peer);
+
+}  // namespace fidelis

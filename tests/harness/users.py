@@ -1,0 +1,69 @@
+"""Adds users to a cluster, and acts as them."""
+
+import contextlib
+import ssl
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from harness.cluster import Cluster
+from harness.rpc import call_method, open_connection
+
+SERVERS = ["node-0", "coordinator"]
+# src/base/result.h.
+PERMISSION_DENIED, UNAVAILABLE, UNSUPPORTED = 6, 10, 13
+# Answered with success for any role.
+HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembershipRequest"}
+
+
+def add_user(cluster: Cluster, name: str, role: str, *arguments: object) -> Path:
+    directory = cluster.directory / "users" / name
+    cluster.run_command(
+        "user", "add", name, "--role", role, "--output-directory", directory, *arguments
+    )
+    return directory
+
+
+def run_as(
+    cluster: Cluster, user_directory: Path, *arguments: object
+) -> subprocess.CompletedProcess[Any]:
+    return cluster.run_command(*arguments, "--config", user_directory / "client.toml", check=False)
+
+
+def list_users(cluster: Cluster) -> dict[str, dict[str, str]]:
+    """Returns the columns of `fidelis user list` by name."""
+    lines = cluster.run_command("user", "list").stdout.splitlines()
+    header, *rows = (line.split("\t") for line in lines)
+    return {row[0]: dict(zip(header, row, strict=True)) for row in rows}
+
+
+def call_server(
+    cluster: Cluster, server: str, credentials: Path | None, machine: str = "machine-00"
+) -> int | None:
+    """Returns the result of call_method() for a harmless request on a new connection."""
+    with open_connection(cluster, server, credentials, machine) as connection:
+        return call_method(connection, HARMLESS_METHODS[server])
+
+
+def call_servers(
+    cluster: Cluster, credentials: Path | None, machine: str = "machine-00"
+) -> list[int | None]:
+    return [call_server(cluster, server, credentials, machine) for server in SERVERS]
+
+
+def open_served_connections(
+    stack: contextlib.ExitStack, cluster: Cluster, credentials: Path
+) -> list[ssl.SSLSocket]:
+    """Returns a connection to each of SERVERS, on which a call has succeeded."""
+    connections = []
+    for server in SERVERS:
+        connections.append(stack.enter_context(open_connection(cluster, server, credentials)))
+        assert call_method(connections[-1], HARMLESS_METHODS[server]) == 0
+    return connections
+
+
+def wait_for_close(connections: list[ssl.SSLSocket]) -> None:
+    """Raises TimeoutError if a server keeps its connection open."""
+    for connection in connections:
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            assert connection.recv(1) == b""
