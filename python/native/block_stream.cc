@@ -4,15 +4,17 @@
 
 namespace fidelis::python {
 
-BlockStream::BlockStream(std::shared_ptr<const View> view)
-    : view_(std::move(view)), thread_([this] {
-        Status status = catch_allocation_failure([this] {
-          return scan_arrays(*view_, [&](ArraySet arrays) { return add_block(std::move(arrays)); });
-        });
-        const std::lock_guard lock(mutex_);
-        status_ = std::move(status);
-        condition_.notify_all();
-      }) {}
+BlockStream::BlockStream(std::shared_ptr<const View> view) : view_(std::move(view)) {
+  check_address_space(kThreadStackBytes);
+  thread_ = std::thread([this] {
+    Status status = catch_allocation_failure([this] {
+      return scan_arrays(*view_, [&](ArraySet arrays) { return add_block(std::move(arrays)); });
+    });
+    const std::lock_guard lock(mutex_);
+    status_ = std::move(status);
+    condition_.notify_all();
+  });
+}
 
 BlockStream::~BlockStream() {
   view_->scan->cancel_scan();

@@ -12,6 +12,11 @@ constexpr const char* kMessage = "out of memory";
 
 Error make_allocation_error() { return {ErrorCode::kOutOfMemory, kMessage}; }
 
+void check_address_space(size_t size_bytes) {
+  constexpr size_t kReservedBytes = 32 << 20;
+  if (read_available_address_space() < size_bytes + kReservedBytes) throw std::bad_alloc();
+}
+
 Error explain_allocation_error(Error error) {
   if (error.code != ErrorCode::kOutOfMemory || !error.message.ends_with(kMessage)) return error;
   error.message += fmt::format(

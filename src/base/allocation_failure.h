@@ -25,6 +25,12 @@ std::invoke_result_t<Function> catch_allocation_failure(Function&& function) {
   }
 }
 
+inline constexpr size_t kThreadStackBytes = 8 << 20;
+
+/// Throws std::bad_alloc if mapping `size_bytes` would leave too little of `ulimit -v` or `-d` for
+/// small allocations. The C library aborts when some of those fail, such as thread-local storage.
+void check_address_space(size_t size_bytes);
+
 /// Adds the process's limits and a remedy to an error of make_allocation_error(), and returns any
 /// other unchanged. Call it once the failed operation has released its memory.
 Error explain_allocation_error(Error error);

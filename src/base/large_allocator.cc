@@ -10,6 +10,8 @@
 #include <new>
 #include <vector>
 
+#include "base/allocation_failure.h"
+
 // Sanitized builds and the Python package do not link mimalloc.
 #pragma weak mi_option_set
 
@@ -35,6 +37,7 @@ struct Block {
 /// Returns a mapping that starts at a huge page.
 Block map_huge_pages(size_t size_bytes) {
   const size_t mapped_bytes = size_bytes + kHugePageBytes;
+  check_address_space(mapped_bytes);
   void* const address =
       mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (address == MAP_FAILED) throw std::bad_alloc();

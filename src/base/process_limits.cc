@@ -142,16 +142,23 @@ uint64_t get_memory_limit() {
   return std::min({size_bytes, get_resource_limit(RLIMIT_AS), get_resource_limit(RLIMIT_DATA)});
 }
 
+uint64_t read_available_address_space() {
+  uint64_t size_bytes = UINT64_MAX;
+  for (const auto& [resource, prefix] :
+       {std::pair(RLIMIT_AS, "VmSize:"), std::pair(RLIMIT_DATA, "VmData:")}) {
+    const uint64_t limit_bytes = get_resource_limit(resource);
+    if (limit_bytes == RLIM_INFINITY) continue;
+    const auto used_kibibytes = find_number(read_optional_file("/proc/self/status"), prefix);
+    size_bytes =
+        std::min(size_bytes, subtract_usage(limit_bytes, used_kibibytes.value_or(0) << 10));
+  }
+  return size_bytes;
+}
+
 uint64_t read_available_memory() {
-  const std::string process = read_optional_file("/proc/self/status");
-  const auto get_used_bytes = [&](std::string_view prefix) {
-    return find_number(process, prefix).value_or(0) << 10;
-  };
   const auto machine_kibibytes = find_number(read_optional_file("/proc/meminfo"), "MemAvailable:");
   return std::min({machine_kibibytes ? *machine_kibibytes << 10 : get_memory_limit(),
-                   get_cgroup_limits().read_available_memory(),
-                   subtract_usage(get_resource_limit(RLIMIT_AS), get_used_bytes("VmSize:")),
-                   subtract_usage(get_resource_limit(RLIMIT_DATA), get_used_bytes("VmData:"))});
+                   get_cgroup_limits().read_available_memory(), read_available_address_space()});
 }
 
 }  // namespace fidelis

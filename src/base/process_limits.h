@@ -29,6 +29,9 @@ const CgroupLimits& get_cgroup_limits();
 /// limit at the first call, and `ulimit -v` and `-d`.
 uint64_t get_memory_limit();
 
+/// Returns what remains of `ulimit -v` and `-d`, or UINT64_MAX if neither is set.
+uint64_t read_available_address_space();
+
 /// Returns how much more memory the process can use now, within the same limits. Reads files.
 uint64_t read_available_memory();
 

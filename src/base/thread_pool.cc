@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <exception>
 #include <memory>
 #include <tuple>
 
@@ -124,7 +125,10 @@ bool ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) 
   for (size_t index = 0; index < notify_count; ++index) condition_.notify_one();
   std::list<std::thread> threads;
   const Status status = catch_allocation_failure([&] {
-    while (threads.size() < start_count) threads.emplace_back([this] { run_worker(); });
+    while (threads.size() < start_count) {
+      check_address_space(kThreadStackBytes);
+      threads.emplace_back([this] { run_worker(); });
+    }
     return Status();
   });
   lock.lock();
@@ -153,6 +157,9 @@ Status ThreadPool::run_parallel(size_t count, const std::function<Status(size_t)
 }
 
 void ThreadPool::run_worker() {
+  // In the Python module this allocates the thread's exception state. The first throw would do so
+  // otherwise, and abort if memory has run out by then.
+  [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
   std::unique_lock lock(mutex_);
   while (true) {
     --waking_thread_count_;

@@ -1,5 +1,4 @@
 #include <cstdlib>
-#include <new>
 
 #include "base/allocation_failure.h"
 #include "base/files.h"
@@ -7,8 +6,6 @@
 #include "cli/standard_streams.h"
 
 int main(int argument_count, char** arguments) {
-  // Without a handler, mimalloc aborts.
-  std::set_new_handler([] { throw std::bad_alloc(); });
   fidelis::reserve_standard_descriptors();
   fidelis::raise_descriptor_limit();
   CLI::App application("A distributed store for a genotype matrix", "fidelis");

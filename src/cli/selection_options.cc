@@ -72,8 +72,8 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
 void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {
   command
       .add_option("--memory-limit", memory_limit_bytes,
-                  fmt::format("Bound on the buffered data, such as 512M; default: {}G",
-                              memory_limit_bytes >> 30))
+                  fmt::format("Bound on the buffered data, such as 512M; default: {}M",
+                              memory_limit_bytes >> 20))
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
 }
 

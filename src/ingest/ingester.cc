@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/allocation_failure.h"
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "ingest/batch_manifest.h"
@@ -126,7 +127,7 @@ Ingester::Ingester(std::shared_ptr<Session> session, IngestOptions options)
 
 Result<IngestStats> Ingester::ingest_batch() {
   Execution execution(session_, FIDELIS_TRY(complete_options(options_)), attempt_);
-  Result<IngestStats> stats = execution.run_ingest();
+  Result<IngestStats> stats = catch_allocation_failure([&] { return execution.run_ingest(); });
   if (!stats) attempt_.abort_attempt(stats.get_error());
   return stats;
 }

@@ -20,13 +20,17 @@ TIMEOUT_SECONDS = 60
 INACTIVITY_SECONDS = 1
 
 
-def forward_bytes(client: socket.socket, server: socket.socket) -> None:
+def forward_bytes(client: socket.socket, server: socket.socket) -> int:
+    """Returns the bytes of both directions, once either side has closed."""
+    size_bytes = 0
     with client, server, contextlib.suppress(OSError):
         while True:
             for source in select.select([client, server], [], [])[0]:
                 if not (data := source.recv(1 << 16)):
-                    return
+                    return size_bytes
+                size_bytes += len(data)
                 (server if source is client else client).sendall(data)
+    return size_bytes
 
 
 class DelayingProxy:

@@ -189,16 +189,6 @@ Error MatrixIndex::describe_missing_sample(std::string_view sample_name) const {
                     finder.format_suggestion());
 }
 
-std::unordered_set<std::string_view> MatrixIndex::list_withdrawn_samples() const {
-  std::unordered_set<std::string_view> names;
-  for (const IndexedBatch& batch : batches_) {
-    for (const uint32_t index : batch.record.withdrawn_sample_indexes()) {
-      names.insert(get_sample_name(batch, index));
-    }
-  }
-  return names;
-}
-
 Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
     const CatalogSnapshot& snapshot) {
   // Only events change what the index holds. The whole event identifies the state, because a

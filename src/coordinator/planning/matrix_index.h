@@ -70,8 +70,6 @@ class MatrixIndex {
   std::optional<SampleLocation> find_withdrawn_sample(std::string_view sample_name) const;
   /// Returns the kNotFound for a name that find_sample() does not find.
   Error describe_missing_sample(std::string_view sample_name) const;
-  /// Returns the names of the withdrawn samples of the committed batches.
-  std::unordered_set<std::string_view> list_withdrawn_samples() const;
 
  private:
   Status add_batch(const Batch& batch, const MatrixIndex* previous);
