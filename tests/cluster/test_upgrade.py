@@ -7,7 +7,7 @@ import pytest
 
 from harness import REPOSITORY_DIRECTORY, read_bcftools_records, split_records
 from harness.small_vcf import write_small_vcf
-from harness.stored_deployment import lock_fixed_ports, restore_deployment
+from harness.stored_deployment import keep_hidden_info_keys, lock_fixed_ports, restore_deployment
 
 
 @pytest.fixture(params=["release-0.1.0"])
@@ -38,6 +38,8 @@ def test_store_opens_whole_is_repaired_and_takes_a_batch(
             assert split_records(run_as_user("reader", *command.split()).stdout) == lines, command
         assert "is revoked" in run_as_user("revoked", "samples", check=False).stderr
 
+    assert "DP=" not in cluster.run_command("view", "-H", "--batch=calls").stdout
+    keep_hidden_info_keys(cluster)
     assert_store_is_whole()
     status = cluster.get_status()
     assert status["is_paused"]

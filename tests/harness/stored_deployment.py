@@ -69,3 +69,9 @@ def restore_deployment(archive_path: Path, directory: Path) -> None:
                 path.write_text(root)
             else:
                 path.write_text(reissue_certificate(path, "-CA", root_path, "-CAkey", key_path))
+
+
+def keep_hidden_info_keys(cluster: Cluster) -> None:
+    """A stored withdrawal hides INFO keys, which an upgrade must not have erased."""
+    if keys := cluster.get_status()["erasure"]["undecided_info_keys"]:
+        cluster.run_command("withdraw", "--yes", "--keep-info", ",".join(keys))
