@@ -1,10 +1,10 @@
 """Direct access to a local cluster's etcd members, with their coordinators' certificates."""
 
 import contextlib
+import http.client
 import json
 import ssl
 import tomllib
-import urllib.request
 from collections.abc import Mapping
 from typing import Any
 
@@ -12,21 +12,26 @@ from harness.cluster import Cluster
 from harness.commands import wait_until
 
 
-def call_etcd(
-    cluster: Cluster, machine: str, method: str, request: Mapping[str, Any] | None = None
-) -> dict[str, Any]:
-    """Returns the answer of the machine's member, or {} when there is none."""
+def open_etcd_connection(cluster: Cluster, machine: str) -> http.client.HTTPSConnection:
     directory = cluster.directory / "config" / machine
     config = tomllib.loads((directory / "coordinator.toml").read_text())["etcd"]
     context = ssl.create_default_context(cafile=directory / config["ca_file"])
     context.load_cert_chain(directory / config["certificate_file"], directory / config["key_file"])
-    opener = urllib.request.build_opener(
-        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
-    )
-    url = f"https://{config['client_address']}/v3/{method}"
-    body = json.dumps(request or {}).encode()
-    with contextlib.suppress(OSError), opener.open(url, body, timeout=5) as response:
-        return dict(json.load(response))
+    return http.client.HTTPSConnection(config["client_address"], timeout=5, context=context)
+
+
+def call_etcd(
+    cluster: Cluster, machine: str, method: str, request: Mapping[str, Any] | None = None
+) -> dict[str, Any]:
+    """Returns the answer of the machine's member, or {} when there is none or it is an error."""
+    with (
+        contextlib.closing(open_etcd_connection(cluster, machine)) as connection,
+        contextlib.suppress(OSError),
+    ):
+        connection.request("POST", f"/v3/{method}", json.dumps(request or {}).encode())
+        response = connection.getresponse()
+        if response.status == http.HTTPStatus.OK:
+            return dict(json.load(response))
     return {}
 
 
