@@ -5,6 +5,7 @@
 
 #include "codec/site_page.h"
 #include "codec/typed_value.h"
+#include "executor/catalog_queries.h"
 
 namespace fidelis {
 namespace {
@@ -22,10 +23,11 @@ bool are_references_compatible(std::string_view left, std::string_view right) {
   });
 }
 
-/// Returns the indexes of the first two sites that conflict.
+/// Returns the indexes of the first two sites that conflict. `other` is not empty.
 std::optional<std::pair<size_t, size_t>> find_conflict(const SiteBlock& own,
                                                        const SiteBlock& other) {
-  size_t first_own = 0;
+  size_t first_own =
+      std::ranges::lower_bound(own.positions, other.positions.front()) - own.positions.begin();
   for (size_t site = 0; site < other.get_site_count(); ++site) {
     const int64_t position = other.positions[site];
     while (first_own < own.get_site_count() && own.positions[first_own] < position) ++first_own;
@@ -42,6 +44,7 @@ std::optional<std::pair<size_t, size_t>> find_conflict(const SiteBlock& own,
 ScanRequest make_site_request() {
   return {.field_names = std::vector<std::string>(),
           .site_columns = kSiteAlleles,
+          .loads_sample_names = false,
           .is_ordered = false,
           .memory_limit_bytes = size_t{64} << 20,
           .traffic_class = proto::TRAFFIC_CLASS_INGEST};
@@ -59,6 +62,17 @@ Status ReferenceIndex::add_page(const std::string& contig_name, const EncodedSit
   return {};
 }
 
+Result<std::shared_ptr<const SiteBlock>> ReferenceIndex::load_page(const Page& page) const {
+  if (auto cached = decoded_pages_.find_value(&page)) return std::move(*cached);
+  auto sites = std::make_shared<SiteBlock>();
+  FIDELIS_TRY(
+      decode_site_column(page.page, kSiteCore, FIDELIS_TRY(page.core_column.load_bytes()), *sites));
+  FIDELIS_TRY(decode_site_column(page.page, kSiteAlleles,
+                                 FIDELIS_TRY(page.allele_column.load_bytes()), *sites));
+  decoded_pages_.insert_value(&page, sites, sites->get_memory_size());
+  return sites;
+}
+
 Status ReferenceIndex::compare_sites(const std::string& contig_name, const SiteBlock& sites,
                                      const std::string& batch_name) const {
   const auto contig = pages_.find(contig_name);
@@ -66,11 +80,8 @@ Status ReferenceIndex::compare_sites(const std::string& contig_name, const SiteB
   for (auto entry = contig->second.lower_bound(sites.positions.front());
        entry != contig->second.end() && entry->second.page.first_position <= sites.positions.back();
        ++entry) {
-    const auto& [page, core_column, allele_column] = entry->second;
-    SiteBlock own;
-    FIDELIS_TRY(decode_site_column(page, kSiteCore, FIDELIS_TRY(core_column.load_bytes()), own));
-    FIDELIS_TRY(
-        decode_site_column(page, kSiteAlleles, FIDELIS_TRY(allele_column.load_bytes()), own));
+    const std::shared_ptr<const SiteBlock> page = FIDELIS_TRY(load_page(entry->second));
+    const SiteBlock& own = *page;
     if (const auto conflict = find_conflict(own, sites)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "REF conflict at {}:{}: the input has REF={:.60}, but batch \"{}\" has "
@@ -98,17 +109,18 @@ RegionSet::RangesByContig ReferenceIndex::list_ranges(
 
 Status ReferenceIndex::compare_batches(ScanClient& scan_client,
                                        std::vector<uint64_t>& checked_attempt_ids) const {
-  // This scan only lists the batches and the contigs, because an unknown contig fails a request.
-  const auto listing = FIDELIS_TRY(scan_client.open_scan(make_site_request()));
   ScanRequest request = make_site_request();
   std::vector<uint64_t> attempt_ids;
-  for (const ScanBatch& batch : listing->get_snapshot().batches) {
-    if (std::ranges::count(checked_attempt_ids, batch.manifest->attempt_id()) > 0) continue;
-    request.batch_names.push_back(batch.manifest->batch_name());
-    attempt_ids.push_back(batch.manifest->attempt_id());
+  for (const proto::BatchSummary& batch : FIDELIS_TRY(list_batches(scan_client.get_session()))) {
+    if (std::ranges::count(checked_attempt_ids, batch.attempt_id()) > 0) continue;
+    request.batch_names.push_back(batch.name());
+    attempt_ids.push_back(batch.attempt_id());
   }
-  RegionSet::RangesByContig ranges = list_ranges(listing->get_snapshot().contigs);
-  if (!attempt_ids.empty() && !ranges.empty()) {
+  if (attempt_ids.empty()) return {};
+  // An unknown contig would fail the request.
+  RegionSet::RangesByContig ranges =
+      list_ranges(FIDELIS_TRY(list_contigs(scan_client.get_session())));
+  if (!ranges.empty()) {
     request.regions = RegionSet(std::move(ranges));
     const auto scan = FIDELIS_TRY(scan_client.open_scan(std::move(request)));
     const ScanSnapshot& snapshot = scan->get_snapshot();

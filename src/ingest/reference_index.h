@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
+#include "base/lru_cache.h"
 #include "codec/site_chunk.h"
 #include "codec/spill_store.h"
 #include "query/scan/scan_client.h"
@@ -35,11 +37,18 @@ class ReferenceIndex {
     StoredBytes allele_column;
   };
 
+  /// Several times the pages that the running blocks of a scan overlap.
+  static constexpr size_t kDecodedPageCacheBytes = 16 << 20;
+
+  Result<std::shared_ptr<const SiteBlock>> load_page(const Page& page) const;
   RegionSet::RangesByContig list_ranges(const std::vector<proto::Contig>& known_contigs) const;
 
   SpillStore& store_;
   /// By contig name, then by last position.
   std::map<std::string, std::multimap<int64_t, Page>> pages_;
+  /// Each page is compared with every batch, in several blocks.
+  mutable LruCache<const Page*, std::shared_ptr<const SiteBlock>> decoded_pages_{
+      kDecodedPageCacheBytes};
 };
 
 }  // namespace fidelis

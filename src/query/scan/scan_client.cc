@@ -153,6 +153,8 @@ ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions optio
 
 ScanClient::~ScanClient() = default;
 
+Session& ScanClient::get_session() const { return *resources_->session; }
+
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
   ScanSnapshot snapshot =

@@ -19,6 +19,8 @@ class ScanClient {
   explicit ScanClient(std::shared_ptr<Session> session, ScanClientOptions options = {});
   ~ScanClient();
 
+  Session& get_session() const;
+
   /// Pins a catalog snapshot, and fetches the manifests that are not cached. Reads no chunk.
   /// Errors: kInvalidArgument or kNotFound, with a suggestion, for an unknown contig, sample,
   /// batch, freeze or field; those of Session::call_coordinator().
