@@ -31,6 +31,25 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has under 15% of its disk free"}
+      - alert: FidelisDiskFull
+        expr: max(fidelis_cluster_full_disks and on (instance) fidelis_cluster_status_available == 1) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} disks have no room for a full-size chunk"}
+      - alert: FidelisCatalogDiskSpaceLow
+        expr: fidelis_coordinator_disk_available_bytes / fidelis_coordinator_disk_capacity_bytes < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has under 15% free for etcd and the audit log"}
+      - alert: FidelisCatalogQuotaLow
+        expr: max(fidelis_etcd_database_bytes / fidelis_etcd_quota_bytes) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "etcd uses {{ $value | humanizePercentage }} of its quota"}
+      - alert: FidelisCatalogAlarm
+        expr: max by (alarm) (fidelis_etcd_alarm) == 1
+        labels: {severity: critical}
+        annotations: {summary: "etcd refuses writes under alarm {{ $labels.alarm }}"}
       - alert: FidelisNodeReadOnly
         expr: fidelis_node_writable == 0
         for: 5m

@@ -37,7 +37,8 @@ Result<Json> EtcdAdmin::post_request(const std::string& address, std::string_vie
 Result<MemberStatus> EtcdAdmin::get_status(const std::string& address) {
   const Json status = FIDELIS_TRY(post_request(address, "/v3/maintenance/status", Json::object()));
   return MemberStatus{get_header_integer(status, "member_id"),
-                      get_integer<uint64_t>(status, "leader")};
+                      get_integer<uint64_t>(status, "leader"),
+                      get_integer<uint64_t>(status, "dbSize"), get_field(status, "errors").dump()};
 }
 
 Result<Barrier> EtcdAdmin::commit_barrier(const std::string& address) {

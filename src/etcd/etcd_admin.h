@@ -12,6 +12,9 @@ struct MemberStatus {
   uint64_t member_id = 0;
   /// Zero during an election and without a quorum.
   uint64_t leader_id = 0;
+  uint64_t database_bytes = 0;
+  /// A JSON list of texts, which name the raised alarms.
+  std::string errors;
 };
 
 struct Barrier {

@@ -39,6 +39,7 @@ Result<MaintenanceConfig> MaintenanceConfig::parse_config(const ConfigFile& file
   FIDELIS_TRY(parse_duration(file, "maintenance.scrub_interval_seconds", config.scrub_interval));
   scheduler.spreads_across_batches = FIDELIS_TRY(
       file.get_boolean("maintenance.spread_across_batches", scheduler.spreads_across_batches));
+  config.etcd = FIDELIS_TRY(EtcdConfig::parse_config(file));
   return config;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/config_file.h"
+#include "etcd/etcd_config.h"
 #include "maintenance/placement/repair_scheduler.h"
 
 namespace fidelis {
@@ -13,6 +14,8 @@ struct MaintenanceConfig {
   Duration erasure_delay = 10s;
   /// Zero disables the periodic scrub.
   Duration scrub_interval = 14 * 24h;
+  /// The member whose size and alarms are monitored.
+  EtcdConfig etcd;
 
   static Result<MaintenanceConfig> parse_config(const ConfigFile& file);
 };

@@ -17,13 +17,23 @@ Error make_no_leader_error() {
   return make_error(ErrorCode::kUnavailable, "a maintenance leader is being elected");
 }
 
+/// An election is a write, which etcd refuses under an alarm.
+Error add_alarm_context(const Error& error, const proto::CatalogSpace& space) {
+  if (space.alarms().empty() || !error.is_retryable()) return error;
+  return error.add_context(
+      fmt::format("etcd refuses writes under alarm {}: database_bytes={} quota_bytes={}",
+                  space.alarms(0), space.database_bytes(), space.quota_bytes()));
+}
+
 }  // namespace
 
 struct MaintenanceService::Leader {
   Leader(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor,
-         LeaderTerm leader_term, const MaintenanceConfig& config)
+         const CatalogSpaceMonitor& monitor, LeaderTerm leader_term,
+         const MaintenanceConfig& config)
       : context(coordinator_context),
         supervisor(etcd_supervisor),
+        space_monitor(monitor),
         term(leader_term),
         reconciler(context, term, config),
         scrubber(context, term, reconciler, config.scrub_interval) {}
@@ -34,6 +44,9 @@ struct MaintenanceService::Leader {
     for (std::string& machine : supervisor.get_voter_machines())
       status.add_voter_machines(std::move(machine));
     status.set_healthy_voter_count(supervisor.count_healthy_voters());
+    for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
+      *status.add_catalog_spaces() = std::move(space);
+    }
     if (request.waits_until_settled() && !supervisor.expedite_replacements() &&
         status.is_settled()) {
       status.set_is_settled(false);
@@ -65,6 +78,7 @@ struct MaintenanceService::Leader {
 
   const CoordinatorContext& context;
   EtcdSupervisor& supervisor;
+  const CatalogSpaceMonitor& space_monitor;
   const LeaderTerm term;
   Reconciler reconciler;
   Scrubber scrubber;
@@ -74,7 +88,8 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
                                        EtcdSupervisor& supervisor, MaintenanceConfig config)
     : context_(context),
       supervisor_(supervisor),
-      config_(config),
+      space_monitor_(context, config.etcd, supervisor),
+      config_(std::move(config)),
       pool_(kHandlerThreadCount),
       election_(context, [this](std::optional<LeaderTerm> term) { set_term(term); }) {
   context.server.add_async_method<proto::ProbeLeaderRequest>(
@@ -104,18 +119,23 @@ void MaintenanceService::add_leader_method(Access access,
             context_.catalog.get_snapshot()
                 ->parse_value<proto::MaintenanceLeader>(kMaintenanceLeaderKey)
                 .address();
-        if (request.is_forwarded() || address.empty()) return make_no_leader_error();
+        if (request.is_forwarded() || address.empty()) {
+          return add_alarm_context(make_no_leader_error(), space_monitor_.get_own_space());
+        }
         request.set_is_forwarded(true);
-        return context_.session.get_rpc_client().call_method<Response>(
+        auto response = context_.session.get_rpc_client().call_method<Response>(
             address, request,
             {.timeout = std::min(kForwardTimeout, call.get_deadline() - Clock::now()),
              .request_id = call.get_request_id()});
+        if (response) return response;
+        return add_alarm_context(response.get_error(), space_monitor_.get_own_space());
       });
 }
 
 void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
   std::shared_ptr<Leader> leader =
-      term ? std::make_shared<Leader>(context_, supervisor_, *term, config_) : nullptr;
+      term ? std::make_shared<Leader>(context_, supervisor_, space_monitor_, *term, config_)
+           : nullptr;
   const std::lock_guard lock(mutex_);
   // The former leader's threads are joined after the unlock.
   std::swap(leader_, leader);

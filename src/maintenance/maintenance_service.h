@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "etcd/etcd_supervisor.h"
+#include "maintenance/catalog_space_monitor.h"
 #include "maintenance/leader_election.h"
 #include "maintenance/maintenance_config.h"
 
@@ -30,6 +31,7 @@ class MaintenanceService {
 
   const CoordinatorContext& context_;
   EtcdSupervisor& supervisor_;
+  CatalogSpaceMonitor space_monitor_;
   const MaintenanceConfig config_;
   mutable std::mutex mutex_;
   /// Null unless this coordinator leads.

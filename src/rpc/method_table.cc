@@ -76,6 +76,7 @@ FIDELIS_METHOD(RelayHeartbeatsRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(RequireRevisionRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(RequireVersionRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(ReadVersionRequest, kRead, kControl);
+FIDELIS_METHOD(GetCatalogSpaceRequest, kRead, kControl);
 FIDELIS_METHOD(ProbeCatalogRequest, kRead, kControl);
 FIDELIS_METHOD(ProbeLeaderRequest, kRead, kControl);
 FIDELIS_METHOD(GetMembershipRequest, kRead, kControl);

@@ -1,15 +1,14 @@
 """Metrics, alert rules and the status page."""
 
-import json
 import re
 import urllib.error
 
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cohort, run_program, wait_until
+from harness.alerts import ALERT_RULES, check_alerts
 from harness.deployment import fetch_metrics, fetch_page, read_server_config
 
-ALERT_RULES = REPOSITORY_DIRECTORY / "deploy/prometheus/alerts.yml"
 COHORT = Cohort(samples_per_batch=50, site_count=500)
 
 
@@ -53,11 +52,6 @@ def test_each_alert_uses_exported_metrics_and_is_documented(cluster):
 
 def test_lag_and_pause_fire_their_alerts_and_no_unrelated_one(cluster, tmp_path):
     samples = collect_samples(cluster)
-    series = [
-        {"series": name, "values": f"{value:f}+0x800"}
-        for name, value in samples.items()
-        if "_bucket" not in name
-    ]
     expected_counts = {
         "FidelisLayoutLag": 1,
         "FidelisMaintenancePaused": 1,
@@ -66,20 +60,7 @@ def test_lag_and_pause_fire_their_alerts_and_no_unrelated_one(cluster, tmp_path)
         "FidelisCertificateExpiring": 0,
         "FidelisCorruptionFound": 0,
     }
-    checks = [
-        {
-            "expr": f'count(ALERTS{{alertname="{name}",alertstate="firing"}}) or vector(0)',
-            "eval_time": "13h",
-            "exp_samples": [{"labels": "{}", "value": count}],
-        }
-        for name, count in expected_counts.items()
-    ]
-    suite = {
-        "rule_files": [str(ALERT_RULES)],
-        "tests": [{"interval": "1m", "input_series": series, "promql_expr_test": checks}],
-    }
-    (tmp_path / "suite.yml").write_text(json.dumps(suite))
-    run_program("promtool", "test", "rules", tmp_path / "suite.yml")
+    check_alerts(samples, expected_counts, tmp_path)
 
 
 def test_status_page_in_a_browser(cluster, tmp_path):

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <unistd.h>
 
+#include "base/process_limits.h"
 #include "base/thread_pool.h"
 #include "cli/deployment/credential_generator.h"
 #include "cli/deployment/toml_writer.h"
@@ -98,7 +99,7 @@ class ConfigGenerator {
   void set_local_node_keys(TomlWriter& writer) const {
     const auto node_count = static_cast<uint64_t>(deployment_.machines_size()) *
                             static_cast<uint64_t>(deployment_.machines(0).nodes_size());
-    const auto memory_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * getpagesize());
+    const uint64_t memory_bytes = get_memory_limit();
     writer.set_value("cache_size_bytes",
                      std::to_string(std::min(memory_bytes / 8 / node_count, kMaxLocalCacheBytes)));
     if (node_count > 2 * get_cpu_count()) writer.set_value("io_thread_count", "1");

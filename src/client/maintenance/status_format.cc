@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "client/maintenance/space_format.h"
 #include "rpc/message_json.h"
 
 namespace fidelis {
@@ -72,8 +73,11 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   };
   const proto::StorageStatus& storage = status.storage();
   append_line("machines", format_machines(status));
+  append_line("node disks", format_node_disks(status));
   append_line("etcd voters", fmt::format("{} of {} healthy", status.healthy_voter_count(),
                                          status.voter_machines_size()));
+  append_line("etcd size", format_catalog_quota(status));
+  append_line("etcd disks", format_catalog_disks(status));
   append_line("batches",
               fmt::format("{} committed, {} ingesting; {} stripes, {} chunks", status.batch_count(),
                           status.open_ingest_count(), status.stripe_count(), status.chunk_count()));

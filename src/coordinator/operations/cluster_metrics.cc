@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "model/disk_space.h"
 
 namespace fidelis {
 namespace {
@@ -27,6 +28,13 @@ void export_cluster_metrics(const proto::ClusterStatus* status) {
   set_gauge(
       "expired_certificates", "Machines that present an expired certificate.",
       std::ranges::count_if(status->machines(), &proto::MachineStatus::has_expired_certificate));
+  size_t full_disk_count = 0;
+  for (const proto::MachineStatus& machine : status->machines()) {
+    for (const proto::NodeStatus& node : machine.nodes()) {
+      full_disk_count += node.is_live() && is_disk_full(node.available_bytes());
+    }
+  }
+  set_gauge("full_disks", "Live nodes without room for a full-size chunk.", full_disk_count);
   set_gauge("margin", "Further machine losses that the weakest stripe survives.", status->margin());
   set_gauge("unreadable_stripes", "Stripes with too few chunks.",
             status->unreadable_stripe_count());
