@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Tests each variant of a region for association with a phenotype, in the samples that have one.
+# Tests each allele of a region for association with a phenotype, in the samples that have one.
 # PHENOTYPES has the header "#IID<tab>NAME" and a line per sample. The result is PREFIX.NAME.glm.*.
-# Usage: association_test.sh REGION PHENOTYPES PREFIX
+# Usage: association_test.sh REGION PHENOTYPES PREFIX [OPTION...]
 set -euo pipefail
 
-fidelis view -r "$1" -S <(tail -n +2 "$2" | cut -f 1) --fields GT --no-info --merge-alleles \
-  -o "$3.bcf"
+fidelis view -r "$1" -S <(tail -n +2 "$2" | cut -f 1) --fields GT --no-info --split-alleles \
+  -o "$3.bcf" "${@:4}"
 plink2 --bcf "$3.bcf" --pheno "$2" --glm allow-no-covars --memory 1024 --out "$3"

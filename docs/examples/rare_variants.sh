@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Lists the variants of a region whose allele frequency is below 1%, with their counts.
-# Usage: rare_variants.sh REGION
+# Lists the alleles of a region whose frequency is below 1%, with their counts. An allele has no AF,
+# and so is not listed, where a batch that was ingested without --unlisted lacks it.
+# Usage: rare_variants.sh REGION [OPTION...], where an option is such as --unlisted=reference
 set -euo pipefail
 
-fidelis view -r "$1" --fields GT -Ou |
-  bcftools view --include 'N_ALT == 1 && AC > 0 && AC / AN < 0.01' -Ou |
-  bcftools query --format '%CHROM\t%POS\t%REF\t%ALT\t%AC\t%AN\n'
+fidelis view -r "$@" --split-alleles --fields GT -Ou |
+  bcftools query --include 'AC > 0 && AF < 0.01' --format '%CHROM\t%POS\t%REF\t%ALT\t%AC\t%AN\n'

@@ -1,4 +1,4 @@
-"""Prints the position and the count of each allele for the variants of a region.
+"""Prints the position, the count of other alleles and its own count for each allele of a region.
 
 Usage: python sgkit_allele_counts.py REGION
 """
@@ -10,7 +10,9 @@ import sgkit
 import fidelis
 
 with fidelis.connect() as client:
-    dataset = client.read(regions=sys.argv[1], fields=["GT"], info=False).to_xarray()
+    dataset = client.read(
+        regions=sys.argv[1], fields=["GT"], info=False, split_alleles=True
+    ).to_xarray()
 
 counts = sgkit.count_variant_alleles(dataset)["variant_allele_count"].values
 for position, allele_counts in zip(dataset["variant_position"].values, counts, strict=True):

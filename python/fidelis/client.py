@@ -123,6 +123,8 @@ class Client:
             ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])
             table["CARRIERS"] = np.fromiter(np.split(carrier_names, ends), object, len(ends))
             table.dimensions["CARRIERS"] = table.dimensions["AC"]
+            for name in ("N_DERIVED", "N_ASSUMED"):
+                table[name] = table.pop(name)
         return table
 
     def list_samples(self, *, batch: str | None = None, freeze: str | None = None) -> list[str]:

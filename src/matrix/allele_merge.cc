@@ -13,7 +13,7 @@ struct PendingSite {
   AlleleList alleles;
   uint8_t classes = 0;
   uint32_t reference_length = 0;
-  /// The qualifiers of its symbolic alleles, or a marker for a reference block.
+  /// The qualifiers of its symbolic alleles.
   std::string qualifiers;
 
   /// Whether INFO says more about the record than its alleles do.
@@ -36,8 +36,7 @@ struct Candidates {
 PendingSite read_site(const Record& record, const SiteSource& source) {
   const SiteBlock& sites = record.sites;
   PendingSite site{.source = source,
-                   .reference_length = sites.reference_lengths[source.site_index],
-                   .qualifiers = record.is_reference_block() ? "block" : ""};
+                   .reference_length = sites.reference_lengths[source.site_index]};
   std::vector<NormalizedAllele> normalized_alleles;
   record.normalize_alleles(normalized_alleles);
   for (const NormalizedAllele& allele : normalized_alleles) site.qualifiers += allele.qualifier;

@@ -10,7 +10,7 @@ namespace fidelis {
 /// Regroups the records of `rows`, which are all the rows of one position, as `bcftools merge`
 /// does by default: SNPs join SNPs, indels join indels, any records join over a shared allele, and
 /// each result has at most one record per batch. Unlike there, records whose END or SVLEN differ
-/// stay apart, and a reference block joins only blocks.
+/// stay apart.
 std::vector<MatrixRow> merge_position_alleles(const MatrixPlan& plan, const RowBlock& block,
                                               const std::vector<MatrixRow>& rows);
 

@@ -62,7 +62,12 @@ Status visit_merged_rows(const MatrixPlan& plan, const RowBlock& block,
     MatrixRow row;
     if (!load_stored_row(plan, block, row_index, row)) continue;
     if (!rows.empty() && row.position != rows[0].position) FIDELIS_TRY(finish_position());
-    rows.push_back(std::move(row));
+    const SiteSource& source = row.sources[0];
+    if (plan.get_record(block, source.batch_index, source.site_index).is_reference_block()) {
+      FIDELIS_TRY(visit_requested_row(plan, block, row, visit_row));
+    } else {
+      rows.push_back(std::move(row));
+    }
   }
   return finish_position();
 }

@@ -13,6 +13,15 @@ std::string_view read_allele(ByteReader& reader) {
   return view_as_text(read_typed_value(reader).value_or(TypedValue{}).data);
 }
 
+bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
+  ByteReader reader(sites.alleles.get_value(site_index));
+  read_allele(reader);
+  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
+    if (get_allele_kind(read_allele(reader)) != AlleleKind::kUnspecified) return true;
+  }
+  return false;
+}
+
 /// Whether the SVLEN of the symbolic `allele` counts reference bases.
 bool spans_reference(std::string_view allele) {
   return allele.starts_with("<DEL") || allele.starts_with("<DUP") || allele.starts_with("<INV") ||
@@ -65,15 +74,6 @@ void qualify_symbolic_allele(const Record& record, size_t alternate_index,
 }
 
 }  // namespace
-
-bool has_specified_allele(const SiteBlock& sites, uint32_t site_index) {
-  ByteReader reader(sites.alleles.get_value(site_index));
-  read_allele(reader);
-  for (uint32_t index = 1; index < sites.allele_counts[site_index]; ++index) {
-    if (get_allele_kind(read_allele(reader)) != AlleleKind::kUnspecified) return true;
-  }
-  return false;
-}
 
 int64_t Record::get_reference_end() const {
   ByteReader reader(sites.alleles.get_value(site_index));

@@ -10,9 +10,6 @@
 
 namespace fidelis {
 
-/// Whether the site has an ALT allele other than those of AlleleKind::kUnspecified.
-bool has_specified_allele(const SiteBlock& sites, uint32_t site_index);
-
 /// A batch's record, with its alleles and structural INFO. Where the schema has partner keys,
 /// comparing it with another batch's record needs all of INFO.
 struct Record {

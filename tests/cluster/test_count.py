@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness import SHARED_INPUT_DIRECTORY, Cohort, run_program, split_records
+from harness.split_cohort import trim_allele
 
 COHORT = Cohort(samples_per_batch=150, site_count=3000, gene_count=3)
 SMALL_TILES = ("--samples-per-tile", 32, "--extent-size", 1)
@@ -21,17 +22,6 @@ HEADER = """##fileformat=VCFv4.2
 def read_counts(cluster, *arguments):
     header, *lines = cluster.run_command("count", *arguments).stdout.splitlines()
     return [dict(zip(header[1:].split("\t"), line.split("\t"), strict=True)) for line in lines]
-
-
-def trim_allele(position, reference, alternate):
-    while alternate.isalpha() and min(len(reference), len(alternate)) > 1:
-        if reference[-1] == alternate[-1]:
-            reference, alternate = reference[:-1], alternate[:-1]
-        elif reference[0] == alternate[0]:
-            position, reference, alternate = position + 1, reference[1:], alternate[1:]
-        else:
-            break
-    return position, reference, alternate
 
 
 def read_bcftools_counts(path, *arguments):
@@ -147,15 +137,15 @@ def test_carriers_equal_bcftools(store, cohort_path):
 def test_alleles_are_counted_across_rows_and_batches(store):
     output = store.run_command("count", "--batch", "a,b", "--carriers", "-H").stdout
     assert [" ".join(line.split("\t")[1:]) for line in output.splitlines()] == [
-        "100 A G 5 10 0.5 1 2 0 2 0 0 100 a1,a2,b1",
-        "100 A T 1 6 . 1 0 0 2 0 2 100 b2",
-        "200 CAT C 1 2 . 1 0 0 0 1 3 202 a1",
-        "201 A G 2 8 0.25 2 0 0 2 1 0 201 a1,b2",
-        "300 T C 2 8 0.25 0 0 2 3 0 0 300 a1,a2",
-        "300 T C 1 5 . 1 0 0 1 0 3 300 a2",
-        "400 G <DEL> 1 4 . 1 0 0 1 0 3 450 a1",
-        "400 G <DEL> 2 6 . 0 1 0 2 0 2 460 b2",
-        "500 G A 0 0 . 0 0 0 0 2 3 500 .",
+        "100 A G 5 10 0.5 1 2 0 2 0 0 100 a1,a2,b1 0 0",
+        "100 A T 1 10 0.1 1 0 0 4 0 0 100 b2 2 0",
+        "200 CAT C 1 2 . 1 0 0 0 1 3 202 a1 0 0",
+        "201 A G 2 8 0.25 2 0 0 2 1 0 201 a1,b2 0 0",
+        "300 T C 2 8 0.25 0 0 2 3 0 0 300 a1,a2 0 0",
+        "300 T C 1 5 . 1 0 0 1 0 3 300 a2 0 0",
+        "400 G <DEL> 1 4 . 1 0 0 1 0 3 450 a1 0 0",
+        "400 G <DEL> 2 6 . 0 1 0 2 0 2 460 b2 0 0",
+        "500 G A 0 0 . 0 0 0 0 2 3 500 . 0 0",
     ]
 
 

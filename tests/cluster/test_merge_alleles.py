@@ -5,6 +5,7 @@ import itertools
 import pytest
 
 from harness import SHARED_INPUT_DIRECTORY, Cohort, run_program, split_records
+from harness.expected_merge import add_derived_calls
 
 REAL_FILE_NAMES = [
     "hail_joint_100s_chr22",
@@ -44,7 +45,7 @@ def test_halves_merge_as_with_bcftools(cluster, tmp_path, name):
         "bcftools", "annotate", "-x", "^INFO/END,INFO/SVLEN,INFO/SVTYPE", input=merged
     ).stdout
     records = cluster.view_records("--merge-alleles", "--no-info")
-    assert records == split_records(expected)
+    assert records == add_derived_calls(split_records(expected), halves)
     assert len(records) < len(cluster.view_records("-G"))
 
 
@@ -64,5 +65,7 @@ def test_every_combination_of_classes_groups_as_with_bcftools(cluster, tmp_path)
         run_program("bcftools", "view", "-o", path, input="\n".join(lines) + "\n")
         run_program("bcftools", "index", path)
         cluster.ingest_batch(f"batch{index}", path)
-    expected = split_records(run_program("bcftools", "merge", *paths).stdout)
+    expected = add_derived_calls(
+        split_records(run_program("bcftools", "merge", *paths).stdout), paths
+    )
     assert cluster.view_records("--merge-alleles", "--no-info") == expected

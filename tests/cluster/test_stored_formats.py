@@ -9,8 +9,9 @@ import tomllib
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
+from harness import REPOSITORY_DIRECTORY, run_program, wait_until
 from harness.etcd_gateway import call_etcd, find_etcd_leader
+from harness.stored_deployment import assert_release_output, keep_hidden_info_keys
 
 
 @pytest.fixture(params=["format-1"])
@@ -58,11 +59,9 @@ def load_catalog(cluster, catalog):
 
 
 def assert_expected_output(cluster, fixture_directory):
-    # The stored withdrawal hides these keys, which the upgrade must not have erased.
-    if keys := cluster.get_status()["erasure"]["undecided_info_keys"]:
-        cluster.run_command("withdraw", "--yes", "--keep-info", ",".join(keys))
+    keep_hidden_info_keys(cluster)
     for command, lines in read_json(fixture_directory / "expected.json.gz").items():
-        assert split_records(cluster.run_command(*command.split()).stdout) == lines, command
+        assert_release_output(command, cluster.run_command(*command.split()).stdout, lines)
 
 
 def test_stored_catalog_and_chunks_are_read_and_repaired(stored_cluster, fixture_directory):

@@ -5,9 +5,14 @@ import json
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, read_bcftools_records, split_records
+from harness import REPOSITORY_DIRECTORY, read_bcftools_records
 from harness.small_vcf import write_small_vcf
-from harness.stored_deployment import keep_hidden_info_keys, lock_fixed_ports, restore_deployment
+from harness.stored_deployment import (
+    assert_release_output,
+    keep_hidden_info_keys,
+    lock_fixed_ports,
+    restore_deployment,
+)
 
 
 @pytest.fixture(params=["release-0.1.0"])
@@ -35,7 +40,7 @@ def test_store_opens_whole_is_repaired_and_takes_a_batch(
 
     def assert_store_is_whole():
         for command, lines in expected.items():
-            assert split_records(run_as_user("reader", *command.split()).stdout) == lines, command
+            assert_release_output(command, run_as_user("reader", *command.split()).stdout, lines)
         assert "is revoked" in run_as_user("revoked", "samples", check=False).stderr
 
     assert "DP=" not in cluster.run_command("view", "-H", "--batch=calls").stdout
@@ -45,6 +50,11 @@ def test_store_opens_whole_is_repaired_and_takes_a_batch(
     assert status["is_paused"]
     assert status["missing_chunk_count"] == 0
     assert status["erasure"]["pending_stripe_count"] > 0
+
+    # Its batches have no declaration, which a query supplies. Only "dosages" lists this site.
+    count = ["count", "-H", "--batch=calls,dosages", "-r", "chr17:43001610"]
+    assert cluster.run_command(*count).stdout.split()[4:7] == ["2", "48", "."]
+    assert cluster.run_command(*count, "--unlisted=reference").stdout.split()[4:6] == ["2", "94"]
 
     machines = cluster.get_machine_names()
     cluster.wipe_machines(machines[:3])

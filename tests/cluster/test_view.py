@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import read_bcftools_records, run_program, split_records
+from harness.expected_merge import add_derived_calls
 from harness.irregular_vcf import write_irregular_batch
 from harness.scan_stats import wait_for_unhedged_scan
 
@@ -86,7 +87,7 @@ def test_subset_has_recomputed_counts_and_requested_order(store, paths, samples)
 
 def test_subset_omits_counts_without_genotypes(store):
     for row in index_rows(store.view_records("-s", "a1", "--fields=DP")).values():
-        assert {"AC", "AN", "AF"} & parse_info(row).keys() == {"AF"}
+        assert {"AC", "AN", "AF", "DP"} & parse_info(row).keys() == {"DP"}
         assert row[8] in ("DP", ".")
 
 
@@ -106,23 +107,26 @@ def test_rows_across_batches_have_each_batch_cells(store, paths):
 def test_info_across_batches(store, paths):
     batches = [index_rows(read_bcftools_records(path)) for path in paths]
     text = store.run_command("view").stdout
-    assert "##INFO=<ID=DP" not in text and "##FORMAT=<ID=DP" in text
     stripped = run_program("bcftools", "annotate", "-x", "INFO", input=text).stdout
-    recounted = index_rows(run_bcftools(stripped, "+fill-tags", "-", "--", "-t", "AC,AN"))
+    recounted = index_rows(run_bcftools(stripped, "+fill-tags", "-", "--", "-t", "AC,AN,AF"))
     for key, row in index_rows(split_records(text)).items():
         first, *others = [parse_info(batch[key]) for batch in batches if key in batch]
         expected = {
             name: first[name]
-            for name in first.keys() & {"DB", "GENE"}
+            for name in first.keys() & {"DB", "DP", "GENE"}
             if all(other.get(name) == first[name] for other in others)
         }
         unlisted = [len(SAMPLES[index]) for index, batch in enumerate(batches) if key not in batch]
         expected |= parse_info(recounted[key]) | {"N_UNLISTED": str(sum(unlisted))}
+        if unlisted:
+            del expected["AF"]
         assert parse_info(row) == expected, key
 
 
 def test_merge_alleles_equals_bcftools_merge(store, paths):
-    expected = split_records(run_program("bcftools", "merge", *paths).stdout)
+    expected = add_derived_calls(
+        split_records(run_program("bcftools", "merge", *paths).stdout), paths
+    )
     assert len(expected) < len(store.view_records())
     records = store.view_records("--merge-alleles")
     assert normalize_merged_rows(records) == normalize_merged_rows(expected)

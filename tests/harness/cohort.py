@@ -59,5 +59,11 @@ def split_records(vcf_text: str) -> list[str]:
 
 
 def read_bcftools_records(*arguments: object) -> list[str]:
-    """Returns the #CHROM line and the records of `bcftools view ARGUMENTS`."""
-    return split_records(run_program("bcftools", "view", *arguments).stdout)
+    """Returns the #CHROM line and the records of `bcftools view ARGUMENTS`.
+
+    For a sample subset, bcftools recomputes AC and AN. This recomputes AF too, as Fidelis does.
+    """
+    text = run_program("bcftools", "view", *arguments).stdout
+    if {"-s", "-S"}.intersection(map(str, arguments)) and "##INFO=<ID=AF," in text:
+        text = run_program("bcftools", "+fill-tags", "--", "-t", "AF", input=text).stdout
+    return split_records(text)

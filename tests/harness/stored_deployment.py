@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from harness.cluster import Cluster
+from harness.cohort import split_records
 from harness.commands import run_program
 
 # etcd's data contains its members' addresses, so a stored cluster has fixed ports. These are below
@@ -69,6 +70,15 @@ def restore_deployment(archive_path: Path, directory: Path) -> None:
                 path.write_text(root)
             else:
                 path.write_text(reissue_certificate(path, "-CA", root_path, "-CAkey", key_path))
+
+
+def assert_release_output(command: str, output: str, expected_lines: list[str]) -> None:
+    """Compares `output` with that of 0.1.0, which across batches lacked the keys AF, DP and MQ."""
+    rows = [line.split("\t") for line in split_records(output)]
+    if "--freeze" in command:
+        for row in rows:
+            row[7] = re.sub(r"\b(AF|DP|MQ)=[^;]*;", "", row[7])
+    assert list(map("\t".join, rows)) == expected_lines, command
 
 
 def keep_hidden_info_keys(cluster: Cluster) -> None:

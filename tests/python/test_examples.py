@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cohort, get_program_path, run_program
+from harness.split_cohort import trim_allele
 
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "docs" / "examples"
 COHORT = Cohort(samples_per_batch=200, site_count=600)
@@ -29,12 +30,22 @@ def query_rows(path, row_format, *options):
     return [line.split() for line in result.stdout.splitlines()]
 
 
+def list_alleles(path):
+    """Returns CHROM, POS, REF, ALT, AC and AN of each trimmed ALT allele."""
+    return [
+        (contig, *trim_allele(int(position), reference, alternate), int(count), int(total))
+        for contig, position, reference, alternates, counts, total in query_rows(
+            path, "%CHROM %POS %REF %ALT %AC %AN"
+        )
+        for alternate, count in zip(alternates.split(","), counts.split(","), strict=True)
+    ]
+
+
 def test_bcftools_reads_the_pipe(environment, path):
     result = run_program(EXAMPLE_DIRECTORY / "rare_variants.sh", REGION, env=environment)
-    rows = query_rows(path, "%CHROM %POS %REF %ALT %AC %AN", "-i", "N_ALT == 1")
-    expected = [row for row in rows if 0 < int(row[4]) / int(row[5]) < 0.01]
+    expected = [list(map(str, row)) for row in list_alleles(path) if 0 < row[4] / row[5] < 0.01]
     assert expected
-    assert [line.split() for line in result.stdout.splitlines()] == expected
+    assert sorted(line.split() for line in result.stdout.splitlines()) == sorted(expected)
 
 
 def test_plink2_finds_the_causal_variant(environment, path, tmp_path):
@@ -55,10 +66,5 @@ def test_plink2_finds_the_causal_variant(environment, path, tmp_path):
 def test_sgkit_counts_equal_the_input(environment, path):
     script = EXAMPLE_DIRECTORY / "sgkit_allele_counts.py"
     lines = run_program(sys.executable, script, REGION, env=environment).stdout.splitlines()
-    for line, (position, counts, total) in zip(
-        lines, query_rows(path, "%POS %AC %AN"), strict=True
-    ):
-        actual_position, *actual_counts = line.split()
-        assert actual_position == position
-        assert actual_counts[1 : 2 + counts.count(",")] == counts.split(",")
-        assert sum(map(int, actual_counts)) == int(total)
+    expected = [f"{row[1]} {row[5] - row[4]} {row[4]}" for row in list_alleles(path)]
+    assert sorted(lines) == sorted(expected)

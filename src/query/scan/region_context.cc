@@ -24,10 +24,11 @@ ScanSnapshot make_site_snapshot(const ScanSnapshot& snapshot) {
   return result;
 }
 
-void add_context_ranges(const SiteBlock& sites, std::span<const PositionRange> regions,
+void add_context_ranges(const SiteBlock& sites, const RecordSchema& schema,
+                        std::span<const PositionRange> regions,
                         std::vector<PositionRange>& ranges) {
   for (uint32_t index = 0; index < sites.get_site_count(); ++index) {
-    if (!has_specified_allele(sites, index)) continue;
+    if (Record{sites, index, schema}.is_reference_block()) continue;
     const PositionRange range{sites.positions[index], get_context_end(sites, index)};
     const auto overlapping = find_overlapping_ranges(regions, range);
     if (overlapping.empty() || range.start < overlapping[0].start ||
@@ -68,15 +69,20 @@ Result<RegionContext> find_region_context(ScanClient& client, const ScanRequest&
   if (edges.empty()) return RegionContext();
   ScanRequest edge_request = request;
   edge_request.regions = RegionSet(std::move(edges));
-  edge_request.site_columns = kSiteAlleles;
+  edge_request.site_columns = kSiteAlleles | kSiteStructuralInfo;
   edge_request.is_ordered = false;
   const std::unique_ptr<Scan> scan =
       FIDELIS_TRY(client.open_pinned_scan(std::move(edge_request), make_site_snapshot(snapshot)));
+  std::vector<RecordSchema> schemas;
+  schemas.reserve(snapshot.batches.size());
+  for (const ScanBatch& batch : snapshot.batches)
+    schemas.push_back(make_record_schema(*batch.manifest));
   RegionSet::RangesByContig ranges;
   FIDELIS_TRY(scan->consume_blocks([&](const RowBlock& block) {
     const std::string& contig = snapshot.contigs[block.contig_index].name();
-    for (const BatchRows& batch : block.batches) {
-      add_context_ranges(*batch.sites, request.regions->get_ranges(contig), ranges[contig]);
+    for (size_t index = 0; index < schemas.size(); ++index) {
+      add_context_ranges(*block.batches[index].sites, schemas[index],
+                         request.regions->get_ranges(contig), ranges[contig]);
     }
     return Status();
   }));

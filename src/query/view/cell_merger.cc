@@ -54,11 +54,13 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
   }
   const CallFields& call_fields = plan_.matrix->batches[source.batch_index].schema.fields;
   if (call_fields.local_genotype && plan_.genotype_key_index != kNoKey) {
-    const FieldCells genotypes = read_genotypes(block_.batches[source.batch_index].cells,
-                                                source.site_index, call_fields, arena_);
-    if (genotypes.has_integers()) {
-      source_fields_.push_back({source.batch_index, plan_.genotype_key_index, genotypes, true});
+    FieldCells genotypes = read_genotypes(block_.batches[source.batch_index].cells,
+                                          source.site_index, call_fields, arena_);
+    if (!genotypes.has_integers()) return {};
+    if (!source.allele_map.empty()) {
+      genotypes = FIDELIS_TRY(remap_field(row, source, genotypes, AlleleDependence::kGenotype));
     }
+    source_fields_.push_back({source.batch_index, plan_.genotype_key_index, genotypes, true});
   }
   return {};
 }

@@ -1,0 +1,57 @@
+"""The expected output of `view --merge-alleles`."""
+
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.cohort import read_bcftools_records, split_records
+from harness.commands import run_program
+from harness.split_cohort import trim_allele
+
+
+def list_alleles(row: list[str]) -> set[tuple[int, str, str]]:
+    alternates = set(row[4].split(",")) - {".", "<NON_REF>"}
+    return {trim_allele(int(row[1]), row[3], alternate) for alternate in alternates}
+
+
+def make_non_carrier_call(cell: str) -> str:
+    alleles = re.split("[/|]", cell.partition(":")[0])
+    return "/".join(sorted(("." if allele == "." else "0" for allele in alleles), reverse=True))
+
+
+def add_derived_calls(merged_records: list[str], paths: Sequence[Path]) -> list[str]:
+    """Completes the #CHROM line and the records of `bcftools merge PATHS`.
+
+    Where a file has only records of other alleles at a row's position, its samples are non-carriers
+    as far as they are called in all of those.
+    """
+    stored_rows = defaultdict(list)
+    sample_columns = []
+    for path in paths:
+        names, *rows = (record.split("\t") for record in read_bcftools_records(path))
+        sample_columns += [(path, column) for column in range(9, len(names))]
+        for row in rows:
+            stored_rows[path, row[0], row[1]].append(row)
+    # The two merges differ in exactly the cells of the files that lack a row.
+    filled = split_records(run_program("bcftools", "merge", "--missing-to-ref", *paths).stdout)
+    records = []
+    for merged_record, filled_record in zip(merged_records, filled, strict=True):
+        row, filled_row = merged_record.split("\t"), filled_record.split("\t")
+        genotypes = {}
+        for index, (path, column) in enumerate(sample_columns, start=9):
+            if row[index] == filled_row[index]:
+                continue
+            others = stored_rows[path, row[0], row[1]]
+            if any(list_alleles(row) & list_alleles(other) for other in others):
+                others = []
+            calls = [make_non_carrier_call(other[column]) for other in others]
+            genotypes[index] = min(calls, key=lambda call: call.count("0"), default="")
+        longest_call = max(genotypes.values(), key=len, default="")
+        for index, genotype in genotypes.items():
+            # A missing call has the largest ploidy of its row.
+            missing_call, *values = row[index].split(":")
+            missing_call = max(missing_call, longest_call.replace("0", "."), key=len)
+            row[index] = ":".join([genotype or missing_call, *values])
+        records.append("\t".join(row))
+    return records
