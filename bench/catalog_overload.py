@@ -1,7 +1,6 @@
 """Planning latency and ingest times while concurrent ingests and transfers load 1-core voters."""
 
 import argparse
-import contextlib
 import itertools
 import os
 import tempfile
@@ -13,6 +12,7 @@ from pathlib import Path
 from load_records import get_percentile
 
 from harness import Cluster, Cohort
+from harness.affinity import pin_processes
 
 REQUEST_INTERVAL_SECONDS = 0.1
 # Many chunks from few cells, since only the catalog's work is measured.
@@ -23,10 +23,7 @@ def pin_voters(cluster: Cluster, voters: list[str], core_count: int) -> None:
     """Restricts all processes of each voter's machine to one of `core_count` cores."""
     cores = sorted(os.sched_getaffinity(0))[-core_count:]
     for machine, core in zip(voters, itertools.cycle(cores)):
-        for process_id in cluster.get_process_ids(machine):
-            for thread in Path(f"/proc/{process_id}/task").iterdir():
-                with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread.name), {core})
+        pin_processes(cluster.get_process_ids(machine), {core})
 
 
 def read_cpu_seconds(cluster: Cluster, voters: list[str], program: str) -> list[float]:

@@ -1,18 +1,14 @@
 #include "ingest/batch_writer.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/failpoint.h"
 #include "ingest/batch_manifest.h"
 #include "model/slot_intervals.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
-namespace {
-
-/// Each conflict means that another batch was committed, so this is reached only by a defect.
-constexpr int kMaxConflictCount = 100;
-
-}  // namespace
 
 Status send_commit(Session& session, const proto::CommitBatchRequest& request, Duration timeout) {
   const auto response = session.call_coordinator<proto::Empty>(request, timeout);
@@ -108,15 +104,16 @@ Status BatchWriter::commit_batch(proto::Manifest& manifest, Duration timeout) {
   *request.mutable_manifest() = manifest;
 
   std::vector<uint64_t> checked_attempt_ids;
-  for (int conflict_count = 0;; ++conflict_count) {
+  // Each conflict means that another batch was committed, so their number has no limit.
+  for (Backoff backoff(10ms, 100ms);;) {
     FIDELIS_TRY(check_references(checked_attempt_ids));
     request.mutable_checked_attempt_ids()->Assign(checked_attempt_ids.begin(),
                                                   checked_attempt_ids.end());
     hit_failpoint("ingest.before_commit");
     FIDELIS_TRY(attempt_.check_active());
     Status status = send_commit(attempt_.get_session(), request, timeout);
-    if (!status.has_code(ErrorCode::kConflict) || conflict_count == kMaxConflictCount)
-      return status;
+    if (!status.has_code(ErrorCode::kConflict)) return status;
+    std::this_thread::sleep_for(backoff.take_delay());
   }
 }
 

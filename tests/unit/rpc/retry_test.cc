@@ -1,0 +1,172 @@
+// The retry policy, against servers whose answers the tests choose.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <boost/asio/ip/tcp.hpp>
+#include <latch>
+#include <list>
+#include <set>
+
+#include "base/random.h"
+#include "executor/coordinator_call.h"
+#include "proto/coordinator.pb.h"
+#include "rpc/certificate_authority.h"
+#include "rpc/rpc_server.h"
+
+namespace fidelis {
+namespace {
+
+using ReadRequest = proto::PlanScanRequest;
+using WriteRequest = proto::RecordStripeRequest;
+
+class RetryTest : public ::testing::Test {
+ protected:
+  RetryTest() {
+    CertificateAuthority::open_directory(directory_ / "ca")
+        ->issue_certificate({.name = "server", .role = Role::kServer}, tls_)
+        .take_value();
+    client_ = RpcClient::create_client({.tls = tls_, .silence_timeout = 1h}).take_value();
+  }
+  ~RetryTest() override { std::filesystem::remove_all(directory_); }
+
+  void add_server(const std::function<Status(ServerCall&)>& handler) {
+    RpcServer& server =
+        *servers_.emplace_back(RpcServer::create_server({"127.0.0.1:0", tls_}).take_value());
+    const auto answer_call = [this, handler](const auto&,
+                                             ServerCall& call) -> Result<proto::Empty> {
+      ++call_count_;
+      FIDELIS_TRY(handler(call));
+      return proto::Empty();
+    };
+    server.add_method<ReadRequest>(Access::kAnyRole, pool_, answer_call);
+    server.add_method<WriteRequest>(Access::kAnyRole, pool_, answer_call);
+    server.start_serving();
+    addresses_.push_back(fmt::format("127.0.0.1:{}", server.get_port()));
+  }
+
+  void add_servers(int server_count, const Status& status) {
+    for (int index = 0; index < server_count; ++index)
+      add_server([status](ServerCall&) { return status; });
+  }
+
+  void add_paused_server() {
+    const auto& listener = listeners_.emplace_back(
+        context_, boost::asio::ip::tcp::endpoint(boost::asio::ip::address_v4::loopback(), 0));
+    addresses_.push_back(fmt::format("127.0.0.1:{}", listener.local_endpoint().port()));
+  }
+
+  template <typename Request>
+  Result<Reply<Buffer>> send_request(Duration timeout = 60s, Duration inactivity_timeout = 1h) {
+    return call_any_coordinator(
+               *client_, budget_, [this] { return CoordinatorList{addresses_, addresses_.size()}; },
+               {get_method_info<Request>(), Request(), timeout, inactivity_timeout, {}})
+        .result;
+  }
+
+  void empty_budget() {
+    while (budget_.take_tokens(1)) {
+    }
+  }
+
+  const std::filesystem::path directory_ =
+      std::filesystem::temp_directory_path() / fmt::format("retry-test-{:x}", generate_random_id());
+  const TlsFiles tls_{directory_ / "ca.crt", directory_ / "tls.crt", directory_ / "tls.key"};
+  std::atomic<int> call_count_ = 0;
+  std::latch release_latch_{1};
+  ThreadPool pool_{1};
+  std::vector<std::unique_ptr<RpcServer>> servers_;
+  boost::asio::io_context context_;
+  std::list<boost::asio::ip::tcp::acceptor> listeners_;
+  std::vector<std::string> addresses_;
+  RetryBudget budget_;
+  std::unique_ptr<RpcClient> client_;
+};
+
+TEST_F(RetryTest, ReadIsHedgedOnlyWhileTheBudgetLasts) {
+  for (int index = 0; index < 3; ++index) add_paused_server();
+  add_servers(1, {});
+  EXPECT_TRUE(send_request<ReadRequest>());
+  EXPECT_TRUE(send_request<ReadRequest>(500ms).has_code(ErrorCode::kTimeout));
+  EXPECT_EQ(call_count_, 1);
+  EXPECT_TRUE(send_request<ReadRequest>(60s, 100ms));
+}
+
+TEST_F(RetryTest, WriteIsNotHedgedButMovesOnAfterTheInactivityTimeout) {
+  add_paused_server();
+  add_servers(1, {});
+  EXPECT_TRUE(send_request<WriteRequest>(500ms).has_code(ErrorCode::kTimeout));
+  EXPECT_EQ(call_count_, 0);
+  EXPECT_TRUE(send_request<WriteRequest>(60s, 200ms));
+}
+
+TEST_F(RetryTest, ThreeServersThatRefuseDoNotFailARequest) {
+  add_servers(3, Error{ErrorCode::kPermissionDenied, "expired"});
+  add_servers(1, {});
+  EXPECT_TRUE(send_request<ReadRequest>());
+}
+
+TEST_F(RetryTest, RefusalIsFinalOnceFourServersOrAllAgree) {
+  add_servers(2, Error{ErrorCode::kPermissionDenied, "revoked"});
+  EXPECT_TRUE(send_request<WriteRequest>().has_code(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(call_count_.exchange(0), 2);
+  add_servers(3, Error{ErrorCode::kPermissionDenied, "revoked"});
+  EXPECT_TRUE(send_request<WriteRequest>().has_code(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(call_count_, 4);
+}
+
+TEST_F(RetryTest, RetriesWithoutTokensAreDelayed) {
+  add_servers(20, Error{ErrorCode::kUnavailable, "no quorum"});
+  empty_budget();
+  EXPECT_FALSE(send_request<ReadRequest>(250ms));
+  EXPECT_LE(call_count_, 11);
+}
+
+TEST_F(RetryTest, ScanOutlastsItsTimeoutWhileTheServerIsBusy) {
+  add_server([end_time = Clock::now() + 5s](ServerCall&) {
+    return Clock::now() < end_time ? Error{ErrorCode::kBusy, "overloaded"} : Status();
+  });
+  auto write = std::async(std::launch::async, [&] { return send_request<WriteRequest>(3s); });
+  EXPECT_TRUE(send_request<ReadRequest>(3s));
+  EXPECT_FALSE(write.get());
+}
+
+TEST_F(RetryTest, QueuedCallHasItsDeadlineAndIsNotTakenForInactivity) {
+  add_server([this](ServerCall& call) {
+    release_latch_.wait();
+    EXPECT_THAT(call.get_deadline() - Clock::now(),
+                ::testing::AllOf(::testing::Gt(30min), ::testing::Le(1h)));
+    return Status();
+  });
+  const auto other_client = RpcClient::create_client({.tls = tls_}).take_value();
+  auto running = other_client->submit_call<proto::Empty>(addresses_[0], ReadRequest(), {1h});
+  while (call_count_ == 0) std::this_thread::sleep_for(1ms);
+  auto queued = client_->submit_call<proto::Empty>(addresses_[0], ReadRequest(), {1h});
+  // Between ordinary keepalives the inactivity is above zero.
+  TimePoint inactivity_time = Clock::now();
+  for (const TimePoint deadline = Clock::now() + 30s;
+       Clock::now() < std::min(deadline, inactivity_time + 500ms);
+       std::this_thread::sleep_for(5ms)) {
+    if (client_->get_silence_duration(addresses_[0]) > 0ms) inactivity_time = Clock::now();
+  }
+  EXPECT_GE(Clock::now(), inactivity_time + 500ms);
+  release_latch_.count_down();
+  EXPECT_TRUE(running.get());
+  EXPECT_TRUE(queued.get());
+}
+
+TEST(Backoff, DelaysDoubleUpToTheLimitAndHaveJitter) {
+  Backoff backoff(10ms, 40ms);
+  std::set<Duration> delays;
+  for (const Duration limit : {10ms, 20ms, 40ms, 40ms, 40ms, 40ms}) {
+    const Duration delay = backoff.take_delay();
+    EXPECT_GE(delay, limit / 2);
+    EXPECT_LE(delay, limit);
+    delays.insert(delay);
+  }
+  EXPECT_GT(delays.size(), 3U);
+}
+
+}  // namespace
+}  // namespace fidelis
