@@ -276,8 +276,8 @@ Status load_catalog(Catalog& catalog, const LocalEtcd& member) {
   const double initial_megabytes = get_resident_megabytes(getpid());
   const TimePoint start = Clock::now();
   catalog.set_active(true);
-  FIDELIS_CHECK(wait_until([&] { return catalog.get_epoch().is_ok(); }, 30min));
-  catalog.admit_epoch(*catalog.get_epoch());
+  FIDELIS_CHECK(wait_until([&] { return catalog.get_load_id().is_ok(); }, 30min));
+  catalog.admit_load(*catalog.get_load_id());
   const double seconds = get_elapsed_seconds(start);
   const SnapshotPointer snapshot = FIDELIS_TRY(catalog.synchronize_snapshot());
   uint64_t stripe_count = 0;
@@ -311,11 +311,15 @@ Status run_benchmark(const Options& options) {
     servers.push_back(FIDELIS_TRY(RpcServer::create_server({"127.0.0.1:0", member.get_tls(), 4})));
     voters.coordinator_addresses.push_back(fmt::format("127.0.0.1:{}", servers.back()->get_port()));
   }
+  std::vector<std::unique_ptr<RpcClient>> clients;
+  std::deque<VoterCheck> voter_checks;
   std::deque<RevisionQuorum> quorums;
   for (const auto& server : servers) {
+    clients.push_back(FIDELIS_TRY(RpcClient::create_client({.tls = member.get_tls()})));
+    voter_checks.emplace_back(catalog, *server, *clients.back(), [&] { return voters; }, [] {});
     quorums.emplace_back(
-        catalog, *server, FIDELIS_TRY(RpcClient::create_client({.tls = member.get_tls()})),
-        [&] { return voters; }, 1s);
+        catalog, voter_checks.back(), *server, *clients.back(), [](uint32_t) { return Status(); },
+        1s);
   }
   const CoordinatorConfig config{
       .session = {.coordinator_addresses = {voters.coordinator_addresses[0]},
@@ -324,9 +328,16 @@ Status run_benchmark(const Options& options) {
   NodeRegistry registry(catalog, "", config.node_timeout);
   EventLog event_log(catalog, quorums[0], registry, session->get_rpc_client());
   auto pool = std::make_unique<ThreadPool>(options.client_count);
-  const CoordinatorContext context{config,   *session,  *servers[0],
-                                   *pool,    catalog,   quorums[0],
-                                   registry, event_log, [](const auto&, const auto&) {}};
+  const CoordinatorContext context{config,
+                                   *session,
+                                   *servers[0],
+                                   *pool,
+                                   catalog,
+                                   quorums[0],
+                                   registry,
+                                   event_log,
+                                   [](const auto&, const auto&) { return Status(); },
+                                   [](const auto&) { return Status(); }};
   MatrixIndexCache indexes;
   QueryService queries(context, indexes);
   for (const auto& server : servers) server->start_serving();

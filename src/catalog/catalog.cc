@@ -52,30 +52,31 @@ Catalog::Catalog(EtcdClient& etcd)
       revision_reader_(etcd),
       watcher_(etcd),
       refresh_task_(RevisionReader::kRefreshInterval, [this] {
-        if (get_epoch()) revision_reader_.refresh_confirmation();
+        if (get_load_id()) revision_reader_.refresh_confirmation();
       }) {}
 
 Result<SnapshotPointer> Catalog::synchronize_snapshot() {
-  return refuse_during_recovery(FIDELIS_TRY(synchronize_epoch(FIDELIS_TRY(get_admitted_epoch()))));
+  return refuse_during_recovery(FIDELIS_TRY(synchronize_load(FIDELIS_TRY(get_admitted_load_id()))));
 }
 
 Result<SnapshotPointer> Catalog::wait_for_revision(int64_t revision, Duration timeout) {
-  const uint64_t epoch = FIDELIS_TRY(get_admitted_epoch());
-  return refuse_during_recovery(FIDELIS_TRY(watcher_.wait_for_revision(epoch, revision, timeout)));
+  const uint64_t load_id = FIDELIS_TRY(get_admitted_load_id());
+  return refuse_during_recovery(
+      FIDELIS_TRY(watcher_.wait_for_revision(load_id, revision, timeout)));
 }
 
 Result<int64_t> Catalog::commit_transaction(Transaction transaction) {
-  const uint64_t epoch = FIDELIS_TRY(get_admitted_epoch());
+  const uint64_t load_id = FIDELIS_TRY(get_admitted_load_id());
   FIDELIS_TRY(add_request_guards(*get_snapshot(), transaction));
   transaction.require_revision(kRecoveryKey, 0);
   const int64_t revision = FIDELIS_TRY(etcd_.commit_transaction(transaction));
-  FIDELIS_TRY(watcher_.wait_for_revision(epoch, revision, kWatchTimeout));
+  FIDELIS_TRY(watcher_.wait_for_revision(load_id, revision, kWatchTimeout));
   return revision;
 }
 
 Result<int64_t> Catalog::replace_stripe(const proto::Stripe& stripe, int64_t expected_mod_revision,
                                         Transaction transaction) {
-  FIDELIS_TRY(get_admitted_epoch());
+  FIDELIS_TRY(get_admitted_load_id());
   FIDELIS_TRY(validate_stripe(stripe));
   const SnapshotPointer snapshot = get_snapshot();
   FIDELIS_TRY(check_distinct_machines(*snapshot, stripe));
@@ -101,19 +102,32 @@ Result<proto::PagedValue> Catalog::write_paged_value(const std::string& key_pref
   return reference;
 }
 
-Result<SnapshotPointer> Catalog::synchronize_epoch(uint64_t epoch) {
+Result<SnapshotPointer> Catalog::synchronize_load(uint64_t load_id) {
   const int64_t revision = FIDELIS_TRY(revision_reader_.read_revision());
-  return watcher_.wait_for_revision(epoch, revision, kWatchTimeout);
+  return watcher_.wait_for_revision(load_id, revision, kWatchTimeout);
 }
 
-bool Catalog::is_serving(uint64_t epoch) const {
-  const Result<uint64_t> admitted_epoch = get_admitted_epoch();
-  return admitted_epoch && *admitted_epoch == epoch;
+void Catalog::admit_load(uint64_t load_id, uint64_t cold_start_id) {
+  mark_verified(load_id);
+  const std::lock_guard lock(mutex_);
+  admitted_load_id_ = load_id;
+  admitted_cold_start_id_ = cold_start_id;
 }
 
-Result<uint64_t> Catalog::get_admitted_epoch() const {
-  const uint64_t epoch = FIDELIS_TRY(get_epoch());
-  if (is_admitted(epoch)) return epoch;
+std::optional<uint64_t> Catalog::find_admission(uint64_t load_id) const {
+  const std::lock_guard lock(mutex_);
+  if (admitted_load_id_ != load_id) return std::nullopt;
+  return admitted_cold_start_id_;
+}
+
+bool Catalog::is_serving(uint64_t load_id) const {
+  const Result<uint64_t> admitted_epoch = get_admitted_load_id();
+  return admitted_epoch && *admitted_epoch == load_id;
+}
+
+Result<uint64_t> Catalog::get_admitted_load_id() const {
+  const uint64_t load_id = FIDELIS_TRY(get_load_id());
+  if (is_admitted(load_id)) return load_id;
   return make_error(ErrorCode::kUnavailable,
                     "the catalog has restarted, and serves once all but 3 machines have answered");
 }

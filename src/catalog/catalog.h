@@ -1,8 +1,9 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -24,9 +25,9 @@ class Catalog {
 
   /// An inactive catalog sends nothing, holds an empty snapshot, and fails with kUnavailable. An
   /// active one connects and reconnects by itself.
-  void set_active(bool is_active) { watcher_.set_active(is_active); }
+  void set_active(bool is_active, uint64_t epoch = 0) { watcher_.set_active(is_active, epoch); }
 
-  /// Never blocks and is never null, but may be stale or empty.
+  /// Never blocks and is never null, but may be stale or empty. Its load has been verified.
   SnapshotPointer get_snapshot() const { return watcher_.get_snapshot(); }
 
   /// Returns a snapshot with every change that was acknowledged before the call. Concurrent
@@ -62,25 +63,38 @@ class Catalog {
     return watcher_.add_listener(std::move(listener));
   }
 
-  /// A member that has just started may lack acknowledged keys, so each load of the catalog is an
-  /// epoch that is refused with kUnavailable until admit_epoch(). Errors: kUnavailable.
-  Result<uint64_t> get_epoch() const { return watcher_.get_epoch(); }
-  bool is_admitted(uint64_t epoch) const { return admitted_epoch_ == epoch; }
-  /// Whether `epoch` is admitted and has not ended.
-  bool is_serving(uint64_t epoch) const;
-  void admit_epoch(uint64_t epoch) { admitted_epoch_ = epoch; }
+  // A member that has just started may be damaged or lack acknowledged keys. So each load of the
+  // catalog is first *verified* against the other voters, and then *admitted* after a comparison
+  // with the nodes' records. Until then it is refused with kUnavailable.
+
+  /// Errors: kUnavailable.
+  Result<uint64_t> get_load_id() const { return watcher_.get_load_id(); }
+  Result<uint64_t> get_admitted_load_id() const;
   bool is_member_corrupt() const { return watcher_.is_member_corrupt(); }
-  void revoke_admission() { admitted_epoch_ = 0; }
   /// As synchronize_snapshot(), but also before admission and while kRecoveryKey exists.
-  Result<SnapshotPointer> synchronize_epoch(uint64_t epoch);
+  Result<SnapshotPointer> synchronize_load(uint64_t load_id);
+  std::optional<uint64_t> find_digest(uint64_t load_id, int64_t revision) const {
+    return watcher_.find_digest(load_id, revision);
+  }
+
+  void mark_verified(uint64_t load_id) { watcher_.mark_verified(load_id); }
+  bool is_verified(uint64_t load_id) const { return watcher_.is_verified(load_id); }
+  /// Also marks the load as verified. `cold_start_id` is the supervisor's before the comparison.
+  void admit_load(uint64_t load_id, uint64_t cold_start_id = 0);
+  void revoke_admission() { admit_load(0); }
+  /// Returns the `cold_start_id` of an admitted load.
+  std::optional<uint64_t> find_admission(uint64_t load_id) const;
+  bool is_admitted(uint64_t load_id) const { return find_admission(load_id).has_value(); }
+  /// Whether the load is admitted and has not ended.
+  bool is_serving(uint64_t load_id) const;
 
  private:
-  Result<uint64_t> get_admitted_epoch() const;
-
   EtcdClient& etcd_;
   RevisionReader revision_reader_;
   CatalogWatcher watcher_;
-  std::atomic<uint64_t> admitted_epoch_ = 0;
+  mutable std::mutex mutex_;
+  uint64_t admitted_load_id_ = 0;
+  uint64_t admitted_cold_start_id_ = 0;
   PeriodicTask refresh_task_;
 };
 

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/event_history.h"
 
 namespace fidelis {
 namespace {
@@ -14,7 +15,18 @@ constexpr Duration kAuditInterval = 1s;
 /// An audit also runs this often without a change, which finds deleted records.
 constexpr Duration kFullAuditInterval = 10min;
 constexpr Duration kWatermarkInterval = 30s;
-constexpr Duration kProbeTimeout = 500ms;
+
+std::string describe_difference(const CatalogSummary& catalog, const RecordSummary& records) {
+  const auto missing_count =
+      std::ranges::count_if(records.event_record_names,
+                            [&](const auto& name) { return !catalog.record_names.contains(name); });
+  const CatalogPosition& position = catalog.position;
+  return fmt::format(
+      "the catalog is behind the records on the nodes: missing_record_count={} epoch_number={} "
+      "revision={}, and the nodes have epoch_number={} revision={}",
+      missing_count, position.epoch_number, position.revision, records.highest_fence.epoch_number,
+      records.watermark.revision);
+}
 
 }  // namespace
 
@@ -30,9 +42,7 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
   }
   const std::set<std::string> machines = survey.list_machines();
   for (const std::string& machine : machines) silent_machines.erase(machine);
-  if (machines.size() > kToleratedLossCount && silent_machines.size() <= kToleratedLossCount) {
-    return {};
-  }
+  if (has_coverage(machines.size(), silent_machines.size())) return {};
   return make_error(ErrorCode::kUnavailable,
                     "too few machines have listed their records: machine_count={} "
                     "silent_machines=[{}]",
@@ -40,36 +50,30 @@ Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& 
 }
 
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
-                           EtcdSupervisor& supervisor, std::function<bool()> is_leader)
+                           EtcdSupervisor& supervisor, VoterCheck& voter_check,
+                           const EpochLease& lease, std::function<bool()> is_leader)
     : context_(context),
       etcd_(etcd),
       supervisor_(supervisor),
+      voter_check_(voter_check),
+      lease_(lease),
       is_leader_(std::move(is_leader)),
-      task_(kAdmissionInterval, [this] { run_checks(); }) {
-  context.server.add_method<proto::ProbeCatalogRequest>(
-      Access::kServerOnly, context.pool,
-      [this](const auto& request, ServerCall&) -> Result<proto::Empty> {
-        if (request.cold_start_id() != cold_start_id_)
-          return make_error(ErrorCode::kUnavailable, "cold_start_id={:016x} is not verified here",
-                            request.cold_start_id());
-        FIDELIS_TRY(context_.catalog.synchronize_snapshot());
-        return proto::Empty();
-      });
-}
+      task_(kAdmissionInterval, [this] { run_checks(); }) {}
 
 void CatalogGuard::run_checks() {
-  if (context_.catalog.is_member_corrupt()) supervisor_.report_corrupt_member();
-  if (const uint64_t id = supervisor_.get_cold_start_id(); id != cold_start_id_) {
-    context_.catalog.revoke_admission();
-    cold_start_id_ = id;
-  }
-  const Result<uint64_t> epoch = context_.catalog.get_epoch();
-  if (!epoch) return;
-  const bool is_admitted = context_.catalog.is_admitted(*epoch);
+  Catalog& catalog = context_.catalog;
+  const Result<uint64_t> load_id = catalog.get_load_id();
+  if (!load_id && !catalog.is_member_corrupt()) return;
+  const SnapshotPointer snapshot = catalog.get_snapshot();
+  const bool is_newly_fenced = lease_.is_fenced(get_epoch_number(snapshot->get_epoch())) &&
+                               snapshot->find_value(kRecoveryKey) == nullptr;
+  const bool is_admitted = load_id && !is_newly_fenced &&
+                           catalog.find_admission(*load_id) == supervisor_.get_cold_start_id();
+  if (!is_admitted) catalog.revoke_admission();
   const TimePoint start = Clock::now();
   if (start < next_check_time_ || (is_admitted && (start < next_audit_time_ || !is_leader_())))
     return;
-  const Status status = is_admitted ? audit_records(*epoch) : admit_epoch(*epoch);
+  const Status status = is_admitted ? audit_records(*load_id) : admit_load();
   // A check calls every node, so on a large cluster it pauses for as long as it took.
   const TimePoint end = Clock::now();
   next_check_time_ = end + std::min(end - start, kAuditInterval);
@@ -80,50 +84,45 @@ void CatalogGuard::run_checks() {
   }
 }
 
-Status CatalogGuard::admit_epoch(uint64_t epoch) {
-  if (!is_served_by_peer()) {
+Status CatalogGuard::admit_load() {
+  const uint64_t cold_start_id = supervisor_.get_cold_start_id();
+  const VerifiedLoad load = FIDELIS_TRY(voter_check_.verify_load());
+  if (!load.admitted_cold_start_ids.contains(cold_start_id) ||
+      lease_.is_fenced(get_epoch_number(load.snapshot->get_epoch()))) {
     const RecordSurvey survey = context_.event_log.survey_records();
-    const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(epoch, survey));
+    const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, survey));
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
       FIDELIS_TRY(check_survey_coverage(survey, *snapshot, context_.registry));
     }
   }
-  context_.catalog.admit_epoch(epoch);
+  context_.catalog.admit_load(load.load_id, cold_start_id);
   log_info("admitted the catalog: revision={}", context_.catalog.get_snapshot()->get_revision());
   return {};
 }
 
-bool CatalogGuard::is_served_by_peer() const {
-  proto::ProbeCatalogRequest request;
-  request.set_cold_start_id(cold_start_id_);
-  std::vector<std::future<Result<Reply<proto::Empty>>>> calls;
-  for (const std::string& address : context_.session.get_coordinator_addresses()) {
-    calls.push_back(context_.session.get_rpc_client().submit_call<proto::Empty>(
-        address, request, {.timeout = kProbeTimeout}));
-  }
-  return std::ranges::any_of(calls, [](auto& call) { return call.get().is_ok(); });
-}
-
-Status CatalogGuard::audit_records(uint64_t epoch) {
+Status CatalogGuard::audit_records(uint64_t load_id) {
   const std::vector<proto::HeartbeatRequest> live_nodes = context_.registry.list_live_nodes();
-  const auto position = CatalogPosition::from_snapshot(*context_.catalog.get_snapshot());
-  uint64_t fingerprint = mix_bits(epoch) ^ position.sequence;
+  const CatalogPosition position = get_position(*context_.catalog.get_snapshot());
+  uint64_t fingerprint = mix_bits(load_id) ^ position.sequence;
   for (const auto& node : live_nodes) fingerprint = mix_bits(fingerprint ^ node.incarnation_id());
   if (fingerprint == audited_fingerprint_ && Clock::now() < audit_time_ + kFullAuditInterval) {
     update_watermark(position);
     return {};
   }
   const RecordSurvey survey(context_.session.get_rpc_client(), live_nodes);
-  const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(epoch, survey));
+  const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load_id, survey));
   if (snapshot->find_value(kRecoveryKey) != nullptr) return {};
   FIDELIS_TRY(EventLog::replicate_events(*snapshot, survey));
 
   // Only now is every event among these machines, which the list promises.
   std::set<std::pair<uint32_t, uint64_t>> disks;
   for (const auto& node : survey.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
-  if (disks != listed_disks_ || Clock::now() >= audit_time_ + kFullAuditInterval) {
-    FIDELIS_TRY(survey.write_machine_list());
+  // Writing it also raises the fence of a node that has returned with an old disk.
+  if (disks != listed_disks_ ||
+      survey.get_listing().lowest_fence.epoch_number < position.epoch_number ||
+      Clock::now() >= audit_time_ + kFullAuditInterval) {
+    FIDELIS_TRY(survey.write_machine_list(position.epoch_number));
     listed_disks_ = std::move(disks);
   }
   if (survey.get_nodes().size() == live_nodes.size()) audited_fingerprint_ = fingerprint;
@@ -144,26 +143,30 @@ void CatalogGuard::update_watermark(CatalogPosition position) {
   watermark_time_ = Clock::now();
 }
 
-Result<SnapshotPointer> CatalogGuard::compare_with_records(uint64_t epoch,
+Result<SnapshotPointer> CatalogGuard::compare_with_records(uint64_t load_id,
                                                            const RecordSurvey& survey) {
-  const CatalogPosition expected = survey.read_position();
-  SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_epoch(epoch));
-  if (CatalogPosition::from_snapshot(*snapshot) >= expected ||
-      snapshot->find_value(kRecoveryKey) != nullptr) {
-    return snapshot;
+  const RecordSummary records = survey.read_summary();
+  // One damaged member must not stop the others.
+  SnapshotPointer snapshot = FIDELIS_TRY(voter_check_.verify_load()).snapshot;
+  const CatalogSummary catalog = summarize_catalog(*snapshot);
+  const CatalogVerdict verdict = judge_catalog(catalog, records);
+  if (verdict == CatalogVerdict::kCurrent || catalog.is_refused) return snapshot;
+  if (verdict == CatalogVerdict::kFenced) {
+    // Where the later epoch runs, clients are to move on to it instead of failing here.
+    supervisor_.probe_for_leader();
+    if (supervisor_.get_voter_set().epoch != snapshot->get_epoch()) {
+      return make_error(ErrorCode::kUnavailable, "a later epoch has replaced epoch_number={}",
+                        catalog.position.epoch_number);
+    }
   }
-  const std::string reason = fmt::format(
-      "the catalog is behind the records on the nodes: sequence={} revision={}, expected at least "
-      "sequence={} revision={}",
-      snapshot->get_last_sequence(), snapshot->get_revision(), expected.sequence,
-      expected.revision);
+  const std::string reason = describe_difference(catalog, records);
   log_error("{}", reason);
   Transaction transaction;
   transaction.require_revision(kRecoveryKey, 0)
       .require_revision(kHeadKey, snapshot->get_mod_revision(kHeadKey))
       .put_value(kRecoveryKey, reason);
   FIDELIS_TRY(etcd_.commit_transaction(transaction));
-  return context_.catalog.synchronize_epoch(epoch);
+  return context_.catalog.synchronize_load(load_id);
 }
 
 }  // namespace fidelis

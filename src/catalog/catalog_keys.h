@@ -21,7 +21,9 @@ inline const std::string kLeasePrefix = "leases/";
 inline const std::string kNodePrefix = "nodes/";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
 inline const std::string kRecoveryKey = "recovery";
+inline const std::string kRevocationPrefix = "revocations/";
 inline const std::string kStripePrefix = "stripes/";
+inline const std::string kUserPrefix = "users/";
 
 inline std::string make_batch_key(uint64_t attempt_id) {
   return fmt::format("{}{:016x}", kBatchPrefix, attempt_id);

@@ -1,14 +1,21 @@
 #include "catalog/catalog_recovery.h"
 
+#include <optional>
+#include <span>
+#include <thread>
+#include <tuple>
+
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/manifest_encoding.h"
+#include "catalog/event_history.h"
+#include "catalog/history_merge.h"
 #include "catalog/node_calls.h"
 #include "catalog/node_list.h"
 #include "catalog/stripe_recovery.h"
+#include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -18,7 +25,14 @@ constexpr Duration kDescriptorTimeout = 10min;
 constexpr size_t kMaxPutCount = 100;
 constexpr size_t kMaxPutBytes = 1 << 20;
 
-/// One run. It collects the final value of each key in memory, and then writes them.
+Error describe_loss(const std::string& message) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{}; start any missing machines, or accept the loss with --allow-incomplete",
+                    message);
+}
+
+/// One run. It collects the final value of each key in memory, and then writes them into the empty
+/// catalog of `snapshot`.
 class CatalogRecovery {
  public:
   CatalogRecovery(const CoordinatorContext& context, EtcdClient& etcd, const RecordSurvey& survey,
@@ -29,71 +43,50 @@ class CatalogRecovery {
         snapshot_(snapshot),
         allows_incomplete_(allows_incomplete) {}
 
-  Result<proto::RecoverCatalogResponse> run_recovery(uint64_t recorded_sequence) {
-    FIDELIS_TRY(tolerate_loss(check_survey_coverage(survey_, snapshot_, context_.registry)));
-    const uint64_t last_sequence = std::max(snapshot_.get_last_sequence(), recorded_sequence);
-    FIDELIS_TRY(read_events(last_sequence));
+  Result<proto::RecoverCatalogResponse> run_recovery(CatalogPosition watermark) {
+    const TimePoint lease_expiry_time = Clock::now() + kLeaseExpiryDelay;
+    FIDELIS_TRY(read_history(watermark));
     hit_failpoint("recovery_before_fence");
     // A delayed copy of the request must not restore its snapshot over a later catalog.
     fence_revision_ = snapshot_.get_mod_revision(kRecoveryKey);
     fence_revision_ = FIDELIS_TRY(commit_fenced_transaction(
         Transaction()
-            .require_revision(kHeadKey, snapshot_.get_mod_revision(kHeadKey))
+            .require_revision(kHeadKey, 0)
             .put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
     for (const auto& [node_id, node] :
          recover_node_list(context_.session.get_rpc_client(), survey_.get_nodes())) {
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
-    for (const auto& [key, value] : values_) {
-      FIDELIS_TRY(restore_value(key, value));
+    for (const auto& [key, value] : history_.values) FIDELIS_TRY(restore_value(key, value));
+    for (const auto& event : std::span(history_.events).first(history_.events.size() - 1)) {
+      FIDELIS_TRY(put_value(make_event_key(event.sequence()), event.SerializeAsString()));
     }
     FIDELIS_TRY(flush_writes());
     hit_failpoint("recovery_before_end");
-    // An empty event puts the recovered catalog ahead of every watermark.
-    convert_to_event(last_sequence + 1, pending_.delete_key(kRecoveryKey));
+    std::this_thread::sleep_until(lease_expiry_time);
+    add_last_event(history_.events.back(), pending_.delete_key(kRecoveryKey));
     FIDELIS_TRY(flush_writes());
     response_.set_was_behind(true);
     return response_;
   }
 
  private:
-  Status tolerate_loss(const Status& status) {
-    if (status) return {};
-    if (!allows_incomplete_) {
-      return make_error(
-          ErrorCode::kFailedPrecondition,
-          "{}; start the missing machines, or accept the loss with --allow-incomplete",
-          status.get_error().message);
-    }
-    response_.add_warnings(status.get_error().message);
+  Status tolerate_loss(const Error& error) {
+    if (!allows_incomplete_) return describe_loss(error.message);
+    response_.add_warnings(error.message);
     return {};
   }
 
-  /// The catalog's own events come first: it may hold some that were never acknowledged.
-  Result<proto::EventRecord> read_event(uint64_t sequence) const {
-    if (sequence > snapshot_.get_last_sequence()) return survey_.read_event(sequence);
-    proto::EventRecord record;
-    *record.mutable_event() = snapshot_.parse_value<proto::CatalogEvent>(make_event_key(sequence));
-    return record;
-  }
-
-  Status read_events(uint64_t last_sequence) {
-    for (uint64_t sequence = 1; sequence <= last_sequence; ++sequence) {
-      Result<proto::EventRecord> record = read_event(sequence);
-      if (!record) {
-        FIDELIS_TRY(tolerate_loss(record.get_error()));
-        record = proto::EventRecord();
-      }
-      FIDELIS_TRY(check_catalog_format(record->format_version()));
-      record->mutable_event()->set_sequence(sequence);
-      values_[make_event_key(sequence)] = record->event().SerializeAsString();
-      for (const proto::CatalogWrite& write : record->event().writes()) {
-        values_[write.key()] = write.value();
-        if (write.key() == kAnnotationKey) annotation_sequence_ = sequence;
-      }
-      paged_contents_[sequence] = record->paged_content();
+  Status read_history(CatalogPosition watermark) {
+    std::vector<proto::EventRecord> records = FIDELIS_TRY(survey_.read_events());
+    for (const auto& record : records) FIDELIS_TRY(check_catalog_format(record.format_version()));
+    history_ =
+        merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()));
+    for (const std::string& loss : history_.losses) {
+      FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
     }
-    response_.set_event_count(last_sequence);
+    for (const std::string& warning : history_.warnings) response_.add_warnings(warning);
+    response_.set_event_count(history_.events.size() - 1);
     return {};
   }
 
@@ -105,9 +98,8 @@ class CatalogRecovery {
   Status restore_annotation(const std::string& value) {
     proto::PagedValue reference;
     reference.ParseFromString(value);
-    if (snapshot_.read_paged_value(reference)) return put_value(kAnnotationKey, value);
     std::vector<Transaction::Put> pages;
-    if (split_into_pages(kAnnotationPagePrefix, paged_contents_[annotation_sequence_], pages)
+    if (split_into_pages(kAnnotationPagePrefix, history_.paged_contents[reference.digest()], pages)
             .digest() != reference.digest()) {
       response_.add_warnings("no live node holds the gene annotation; repeat `genes import`");
       return {};
@@ -139,10 +131,7 @@ class CatalogRecovery {
   /// Errors: kNotFound, before any write, when the manifest or a whole stripe is missing.
   Status restore_content(const proto::BatchRecord& record) {
     const uint64_t attempt_id = record.attempt_id();
-    const Batch* known = snapshot_.find_batch(attempt_id);
-    const std::string& frame = known != nullptr && known->is_committed()
-                                   ? *known->compressed_manifest
-                                   : paged_contents_[record.commit_sequence()];
+    const std::string& frame = history_.paged_contents[record.manifest().digest()];
     std::vector<Transaction::Put> writes;
     if (split_into_pages(make_manifest_prefix(attempt_id), frame, writes).digest() !=
         record.manifest().digest()) {
@@ -154,18 +143,21 @@ class CatalogRecovery {
       if (copies[index].empty()) {
         return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
       }
-      const RecoveredStripe recovered = recover_stripe(std::move(copies[index]));
+      RecoveredStripe recovered = recover_stripe(std::move(copies[index]));
       if (!recovered.is_readable) {
         FIDELIS_TRY(tolerate_loss(make_error(ErrorCode::kNotFound,
                                              "stripe_index={} of batch \"{}\" has too few chunks",
                                              index, record.batch_name())));
+      }
+      if (history_.reordered_attempt_ids.contains(attempt_id)) {
+        recovered.stripe.clear_erased_sample_count();
+        recovered.stripe.clear_erased_info_key_count();
       }
       writes.push_back({make_stripe_key(attempt_id, index), recovered.stripe.SerializeAsString()});
     }
     for (Transaction::Put& write : writes) {
       FIDELIS_TRY(put_value(std::move(write.key), std::move(write.value)));
     }
-    pending_.delete_key(make_lease_key(attempt_id));
     response_.set_batch_count(response_.batch_count() + 1);
     response_.set_stripe_count(response_.stripe_count() + manifest.stripe_count());
     return put_value(make_batch_key(attempt_id), record.SerializeAsString());
@@ -229,10 +221,7 @@ class CatalogRecovery {
   const bool allows_incomplete_;
   int64_t fence_revision_ = 0;
 
-  std::map<std::string, std::string> values_;
-  /// By the sequence of their event.
-  std::map<uint64_t, std::string> paged_contents_;
-  uint64_t annotation_sequence_ = 0;
+  MergedHistory history_;
   Transaction pending_;
   size_t pending_bytes_ = 0;
   proto::RecoverCatalogResponse response_;
@@ -241,24 +230,65 @@ class CatalogRecovery {
 }  // namespace
 
 Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& context,
-                                                      EtcdClient& etcd,
+                                                      EtcdClient& etcd, EtcdSupervisor& supervisor,
+                                                      VoterCheck& voter_check,
                                                       const proto::RecoverCatalogRequest& request) {
-  const uint64_t epoch = FIDELIS_TRY(context.catalog.get_epoch());
+  using Kind = RecoveryStep::Kind;
   FIDELIS_TRY(context.registry.check_first_contact());
+  const uint64_t cold_start_id = supervisor.get_cold_start_id();
+  // Everything else is read after these two, so a delayed call claims a number that is taken.
+  const uint64_t epoch = supervisor.get_voter_set().epoch;
   const RecordSurvey survey = context.event_log.survey_records();
-  const CatalogPosition expected = survey.read_position();
-  const SnapshotPointer snapshot = FIDELIS_TRY(context.catalog.synchronize_epoch(epoch));
-  proto::RecoverCatalogResponse response;
-  if (snapshot->find_value(kRecoveryKey) != nullptr ||
-      CatalogPosition::from_snapshot(*snapshot) < expected) {
-    log_warning("recovering the catalog from machine_count={}", survey.list_machines().size());
-    response =
-        FIDELIS_TRY(CatalogRecovery(context, etcd, survey, *snapshot, request.allows_incomplete())
-                        .run_recovery(expected.sequence));
-  } else if (!context.catalog.is_admitted(epoch) && !request.allows_incomplete()) {
-    FIDELIS_TRY(check_survey_coverage(survey, *snapshot, context.registry));
+  const Status coverage =
+      check_survey_coverage(survey, *context.catalog.get_snapshot(), context.registry);
+  // A standby receives no heartbeats, so the client must ask another coordinator.
+  if (!has_coverage(survey.list_machines().size(), 0)) return coverage.get_error();
+  const RecordSummary records = survey.read_summary();
+  const Result<VerifiedLoad> load = voter_check.verify_load();
+  std::optional<CatalogSummary> catalog;
+  if (load) {
+    catalog = summarize_catalog(*load->snapshot);
+  } else if (!load.has_code(ErrorCode::kCorruption) &&
+             (!supervisor.needs_reset() || supervisor.probe_for_leader())) {
+    return load.get_error();
   }
-  context.catalog.admit_epoch(epoch);
+  const Error pending{ErrorCode::kUnavailable, "an empty etcd cluster is starting"};
+  if (supervisor.get_voter_set().epoch != epoch) return pending;
+
+  const RecoveryStep step =
+      plan_recovery(get_epoch_number(epoch), catalog ? &*catalog : nullptr, records);
+  proto::RecoverCatalogResponse response;
+  if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
+  if (!coverage && !request.allows_incomplete()) {
+    return step.kind == Kind::kNone ? coverage.get_error()
+                                    : describe_loss(coverage.get_error().message);
+  }
+  if (step.kind == Kind::kStartEpoch) {
+    // The new epoch has only what the nodes hold. A catalog that is fenced cannot add to that.
+    if (load) std::ignore = EventLog::replicate_events(*load->snapshot, survey);
+    FIDELIS_TRY(supervisor.start_epoch(step.epoch_number, [&]() -> Status {
+      if (supervisor.get_voter_set().epoch != epoch) return pending;
+      return survey.claim_epoch(step.epoch_number);
+    }));
+    return pending;
+  }
+  if (step.kind == Kind::kExtendFence) {
+    // The nodes that have the fence already refuse it.
+    std::ignore = survey.claim_epoch(step.epoch_number);
+    return pending;
+  }
+  if (step.kind == Kind::kRestore) {
+    log_warning("recovering the catalog from machine_count={}", survey.list_machines().size());
+    response = FIDELIS_TRY(
+        CatalogRecovery(context, etcd, survey, *load->snapshot, request.allows_incomplete())
+            .run_recovery(records.watermark));
+    // After a failure the maintenance leader does it, and the warnings still reach the client.
+    if (const Result<SnapshotPointer> restored = context.catalog.synchronize_load(load->load_id)) {
+      std::ignore = EventLog::replicate_events(**restored, survey);
+    }
+  }
+  if (!coverage) response.add_warnings(coverage.get_error().message);
+  context.catalog.admit_load(load->load_id, cold_start_id);
   return response;
 }
 

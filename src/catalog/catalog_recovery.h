@@ -1,16 +1,20 @@
 #pragma once
 
 #include "catalog/coordinator_context.h"
+#include "catalog/voter_check.h"
+#include "etcd/etcd_supervisor.h"
 
 namespace fidelis {
 
-/// Brings a catalog that is behind the nodes' records up to them: replays the events, and rebuilds
-/// every committed batch's stripe records from the chunk descriptors. It changes nothing on the
-/// nodes. kRecoveryKey stays set until the end, so a run that fails can be repeated, and a later
-/// run fences an earlier one. A catalog that is not behind is left as it is.
-/// Errors: kFailedPrecondition when machines, events or stripes are missing; kUnavailable.
+/// Takes the next step of plan_recovery(). A catalog that is not current is replaced by a new epoch
+/// with an empty etcd cluster. Into that one, a later call merges the nodes' records, and rebuilds
+/// every committed batch's stripe records from the chunk descriptors. kRecoveryKey stays set until
+/// the end, so a run that fails can be repeated, and a later run fences an earlier one.
+/// Errors: kFailedPrecondition when machines, events or stripes are missing; kUnavailable, also
+/// after each step but the last.
 Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& context,
-                                                      EtcdClient& etcd,
+                                                      EtcdClient& etcd, EtcdSupervisor& supervisor,
+                                                      VoterCheck& voter_check,
                                                       const proto::RecoverCatalogRequest& request);
 
 }  // namespace fidelis

@@ -14,6 +14,11 @@ Status check_catalog_format(uint32_t format_version) {
                     format_version, kCatalogFormatVersion);
 }
 
+bool is_in_freeze(const proto::BatchRecord& batch, const proto::FreezeRecord& freeze) {
+  return batch.commit_sequence() < freeze.sequence() &&
+         std::ranges::count(freeze.excluded_attempt_ids(), batch.attempt_id()) == 0;
+}
+
 uint64_t CatalogSnapshot::get_last_sequence() const {
   return parse_value<proto::CatalogHead>(kHeadKey).last_sequence();
 }

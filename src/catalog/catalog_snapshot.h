@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/stored_stripe.h"
+#include "catalog/vote_policy.h"
 #include "etcd/etcd_client.h"
 #include "proto/catalog.pb.h"
 #include "proto/manifest.pb.h"
@@ -40,6 +41,9 @@ struct Batch {
   }
 };
 
+/// `batch` is committed.
+bool is_in_freeze(const proto::BatchRecord& batch, const proto::FreezeRecord& freeze);
+
 struct RegisteredNode {
   proto::NodeRecord record;
   int64_t mod_revision = 0;
@@ -54,7 +58,10 @@ class CatalogSnapshot {
   using NodeMap = std::map<uint32_t, RegisteredNode>;
 
   /// Zero until the catalog has been loaded.
-  int64_t get_revision() const { return revision_; }
+  int64_t get_revision() const { return version_.revision; }
+  ContentVersion get_version() const { return version_; }
+  /// Of the etcd cluster that it was read from (etcd/voter_set.h).
+  uint64_t get_epoch() const { return epoch_; }
   /// The sequence of the last CatalogEvent.
   uint64_t get_last_sequence() const;
 
@@ -90,7 +97,8 @@ class CatalogSnapshot {
   friend class SnapshotBuilder;
   using ValueMap = std::map<std::string, std::shared_ptr<const KeyValue>, std::less<>>;
 
-  int64_t revision_ = 0;
+  ContentVersion version_;
+  uint64_t epoch_ = 0;
   BatchMap batches_;
   std::shared_ptr<const NodeMap> nodes_ = std::make_shared<NodeMap>();
   std::shared_ptr<const ValueMap> values_ = std::make_shared<ValueMap>();

@@ -11,6 +11,7 @@ constexpr Duration kReconnectInterval = 200ms;
 constexpr Duration kPageTimeout = 60s;
 constexpr Duration kRevisionTimeout = 2s;
 constexpr int64_t kPageKeyCount = 10000;
+constexpr size_t kMaxDigestCount = 1 << 16;
 
 Error make_unavailable_error(std::string_view reason) {
   return make_error(ErrorCode::kUnavailable, "the catalog is unavailable: {}", reason);
@@ -22,29 +23,48 @@ const std::string kStandbyReason = "this coordinator runs no etcd member";
 
 CatalogWatcher::CatalogWatcher(EtcdClient& etcd)
     : etcd_(etcd),
-      epoch_(make_unavailable_error(kStandbyReason)),
-      watch_task_(kReconnectInterval, [this] { run_epoch(); }) {}
+      load_id_(make_unavailable_error(kStandbyReason)),
+      watch_task_(kReconnectInterval, [this] { run_load(); }) {}
 
 CatalogWatcher::~CatalogWatcher() { is_active_ = false; }
 
-void CatalogWatcher::set_active(bool is_active) {
+void CatalogWatcher::set_active(bool is_active, uint64_t epoch) {
+  if (is_active) epoch_ = epoch;
   if (is_active_.exchange(is_active) != is_active) watch_task_.trigger_run();
 }
 
 SnapshotPointer CatalogWatcher::get_snapshot() const {
   const std::lock_guard lock(mutex_);
-  return snapshot_;
+  return published_snapshot_;
 }
 
-Result<uint64_t> CatalogWatcher::get_epoch() const {
+Result<uint64_t> CatalogWatcher::get_load_id() const {
   const std::lock_guard lock(mutex_);
-  return epoch_;
+  return load_id_;
 }
 
-Result<SnapshotPointer> CatalogWatcher::wait_for_revision(uint64_t epoch, int64_t revision,
+void CatalogWatcher::mark_verified(uint64_t load_id) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!load_id_ || *load_id_ != load_id) return;
+    if (verified_load_id_.exchange(load_id) == load_id) return;
+  }
+  publish_snapshot();
+}
+
+std::optional<uint64_t> CatalogWatcher::find_digest(uint64_t load_id, int64_t revision) const {
+  const std::lock_guard lock(mutex_);
+  const int64_t age = snapshot_->get_revision() - revision;
+  if (!load_id_ || *load_id_ != load_id || age < 0 || age >= std::ssize(digests_)) {
+    return std::nullopt;
+  }
+  return digests_[digests_.size() - 1 - age];
+}
+
+Result<SnapshotPointer> CatalogWatcher::wait_for_revision(uint64_t load_id, int64_t revision,
                                                           Duration timeout) {
   std::unique_lock lock(mutex_);
-  const auto has_ended = [&] { return !epoch_ || *epoch_ != epoch; };
+  const auto has_ended = [&] { return !load_id_ || *load_id_ != load_id; };
   condition_.wait_for(lock, timeout,
                       [&] { return has_ended() || snapshot_->get_revision() >= revision; });
   if (has_ended()) return make_unavailable_error("the watch of the etcd member has ended");
@@ -65,55 +85,63 @@ std::shared_ptr<void> CatalogWatcher::add_listener(Listener listener) {
           }};
 }
 
-void CatalogWatcher::run_epoch() {
+void CatalogWatcher::run_load() {
   const Status status = is_active_ ? follow_changes() : Status();
   const std::string& reason = status ? kStandbyReason : status.get_error().message;
   {
     const std::lock_guard lock(mutex_);
-    if (epoch_) log_info("catalog watch ended: {}", reason);
-    epoch_ = make_unavailable_error(reason);
+    if (load_id_) log_info("catalog watch ended: {}", reason);
+    load_id_ = make_unavailable_error(reason);
+    digests_.clear();
   }
   condition_.notify_all();
-  if (!is_active_ && get_snapshot()->get_revision() != 0) {
-    publish_snapshot(std::make_shared<CatalogSnapshot>());
-  }
+  if (is_active_) return;
+  is_member_corrupt_ = false;
+  content_digest_ = {};
+  if (snapshot_->get_revision() != 0) store_snapshot(std::make_shared<CatalogSnapshot>(), {});
 }
 
 Status CatalogWatcher::follow_changes() {
   const TimePoint start = Clock::now();
-  const int64_t previous_revision = get_snapshot()->get_revision();
-  Result<SnapshotPointer> loaded = load_snapshot();
-  if (const bool is_corrupt = loaded.has_code(ErrorCode::kCorruption);
+  const uint64_t epoch = epoch_;
+  Result<SnapshotPointer> loaded = load_snapshot(epoch);
+  // kNotFound: the member takes its latest revision for compacted.
+  if (const bool is_corrupt =
+          loaded.has_code(ErrorCode::kCorruption) || loaded.has_code(ErrorCode::kNotFound);
       is_member_corrupt_.exchange(is_corrupt) != is_corrupt && is_corrupt) {
     log_error("the etcd member is corrupt: {}", loaded.get_error().message);
   }
   if (!loaded) return loaded.get_error();
-  publish_snapshot(loaded.take_value());
-  const int64_t revision = get_snapshot()->get_revision();
-  if (revision < previous_revision) {
-    log_warning("the etcd revision has regressed from {} to {}", previous_revision, revision);
-  }
+  const auto [revision, digest] = (*loaded)->get_version();
+  store_snapshot(loaded.take_value(), {digest});
   log_info("loaded the catalog: revision={} seconds={:.3f}", revision, get_elapsed_seconds(start));
   {
     const std::lock_guard lock(mutex_);
-    epoch_ = ++epoch_count_;
+    load_id_ = ++load_count_;
   }
   return etcd_.watch_keys(
       revision + 1,
       [this](std::vector<WatchEvent> changes) { return apply_changes(std::move(changes)); },
-      [this] { return !is_active_; });
+      [this, epoch] { return !is_active_ || epoch != epoch_; });
 }
 
-Result<SnapshotPointer> CatalogWatcher::load_snapshot() {
+Result<SnapshotPointer> CatalogWatcher::load_snapshot(uint64_t epoch) {
   RangeRequest request{.key = kAllKeys, .range_end = kAllKeys, .limit = kPageKeyCount};
   request.revision = FIDELIS_TRY(etcd_.read_range({.key = kAllKeys}, kRevisionTimeout)).revision;
   SnapshotBuilder builder;
+  content_digest_ = {};
   while (is_active_) {
     RangeResponse page = FIDELIS_TRY(etcd_.read_range(request, kPageTimeout));
     if (page.has_more) request.key = page.entries.back().key + '\0';
-    for (KeyValue& entry : page.entries) FIDELIS_TRY(builder.apply_change({std::move(entry)}));
+    for (KeyValue& entry : page.entries) {
+      WatchEvent change{std::move(entry)};
+      content_digest_.apply_change(change);
+      FIDELIS_TRY(builder.apply_change(std::move(change)));
+    }
     if (page.has_more) continue;
-    SnapshotPointer snapshot = FIDELIS_TRY(builder.build_snapshot(request.revision));
+    if (epoch != epoch_) break;
+    SnapshotPointer snapshot =
+        FIDELIS_TRY(builder.build_snapshot(request.revision, content_digest_.get_value(), epoch));
     FIDELIS_TRY(check_event_consistency(*snapshot));
     return snapshot;
   }
@@ -121,31 +149,50 @@ Result<SnapshotPointer> CatalogWatcher::load_snapshot() {
 }
 
 Status CatalogWatcher::apply_changes(std::vector<WatchEvent> changes) {
-  const SnapshotPointer base = get_snapshot();
+  const SnapshotPointer base = snapshot_;
+  std::vector<uint64_t> digests;
   int64_t revision = base->get_revision();
   SnapshotBuilder builder(*base);
   for (WatchEvent& change : changes) {
     // Every revision changes a key, and all keys are watched, so a gap is a lost event.
-    if (change.entry.mod_revision > revision + 1) {
+    if (change.entry.mod_revision != revision + 1 &&
+        (change.entry.mod_revision != revision || digests.empty())) {
       return make_error(ErrorCode::kCorruption, "the watch skipped from revision={} to {}",
                         revision, change.entry.mod_revision);
     }
+    if (change.entry.mod_revision > revision) digests.emplace_back();
     revision = change.entry.mod_revision;
+    content_digest_.apply_change(change);
+    digests.back() = content_digest_.get_value();
     FIDELIS_TRY(builder.apply_change(std::move(change)));
   }
-  publish_snapshot(FIDELIS_TRY(builder.build_snapshot(revision)));
+  store_snapshot(
+      FIDELIS_TRY(builder.build_snapshot(revision, content_digest_.get_value(), base->get_epoch())),
+      digests);
   return {};
 }
 
-void CatalogWatcher::publish_snapshot(const SnapshotPointer& snapshot) {
+void CatalogWatcher::store_snapshot(SnapshotPointer snapshot,
+                                    const std::vector<uint64_t>& digests) {
   // Freeing the previous snapshot can take long, so it happens outside the lock.
-  SnapshotPointer previous = snapshot;
   {
     const std::lock_guard lock(mutex_);
-    snapshot_.swap(previous);
+    snapshot_.swap(snapshot);
+    if (load_id_ && is_verified(*load_id_)) published_snapshot_ = snapshot_;
+    digests_.insert(digests_.end(), digests.begin(), digests.end());
+    while (digests_.size() > kMaxDigestCount) digests_.pop_front();
   }
   condition_.notify_all();
-  const std::lock_guard lock(listeners_->mutex);
+  publish_snapshot();
+}
+
+void CatalogWatcher::publish_snapshot() {
+  const std::lock_guard listener_lock(listeners_->mutex);
+  std::unique_lock lock(mutex_);
+  const SnapshotPointer snapshot = snapshot_;
+  if (snapshot->get_revision() != 0 && !(load_id_ && is_verified(*load_id_))) return;
+  const SnapshotPointer previous = std::exchange(published_snapshot_, snapshot);
+  lock.unlock();
   for (const Listener& listener : listeners_->listeners) listener(snapshot);
 }
 

@@ -2,11 +2,14 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <list>
 #include <mutex>
+#include <optional>
 
 #include "base/periodic_task.h"
 #include "catalog/catalog_snapshot.h"
+#include "catalog/content_digest.h"
 
 namespace fidelis {
 
@@ -22,17 +25,24 @@ class CatalogWatcher {
   explicit CatalogWatcher(EtcdClient& etcd);
   ~CatalogWatcher();
 
-  void set_active(bool is_active);
+  void set_active(bool is_active, uint64_t epoch);
+  /// This and the listeners give only snapshots of verified loads.
   SnapshotPointer get_snapshot() const;
 
-  /// Identifies the running watch; each load starts a new epoch. Errors: kUnavailable.
-  Result<uint64_t> get_epoch() const;
+  /// Identifies the running watch; each load has a new ID. Errors: kUnavailable.
+  Result<uint64_t> get_load_id() const;
+
+  void mark_verified(uint64_t load_id);
+  bool is_verified(uint64_t load_id) const { return verified_load_id_ == load_id; }
+  /// A DigestLookup; it finds nothing once `load_id` has ended.
+  std::optional<uint64_t> find_digest(uint64_t load_id, int64_t revision) const;
 
   /// Whether the latest load found a damaged key or value.
   bool is_member_corrupt() const { return is_member_corrupt_; }
 
-  /// Returns a snapshot of `revision` or later. Errors: kUnavailable, also once `epoch` has ended.
-  Result<SnapshotPointer> wait_for_revision(uint64_t epoch, int64_t revision, Duration timeout);
+  /// Returns a snapshot of `revision` or later. Errors: kUnavailable, also once `load_id` has
+  /// ended.
+  Result<SnapshotPointer> wait_for_revision(uint64_t load_id, int64_t revision, Duration timeout);
 
   [[nodiscard]] std::shared_ptr<void> add_listener(Listener listener);
 
@@ -43,22 +53,33 @@ class CatalogWatcher {
     std::list<Listener> listeners;
   };
 
-  void run_epoch();
+  void run_load();
   Status follow_changes();
-  Result<SnapshotPointer> load_snapshot();
+  Result<SnapshotPointer> load_snapshot(uint64_t epoch);
   Status apply_changes(std::vector<WatchEvent> changes);
-  void publish_snapshot(const SnapshotPointer& snapshot);
+  /// `digests` are those of the revisions up to that of `snapshot`.
+  void store_snapshot(SnapshotPointer snapshot, const std::vector<uint64_t>& digests);
+  /// Publishes the latest snapshot, if it is empty or verified.
+  void publish_snapshot();
 
   EtcdClient& etcd_;
   std::atomic<bool> is_active_ = false;
+  std::atomic<uint64_t> epoch_ = 0;
   std::atomic<bool> is_member_corrupt_ = false;
+  std::atomic<uint64_t> verified_load_id_ = 0;
+  /// Only `watch_task_` uses it.
+  ContentDigest content_digest_;
   const std::shared_ptr<ListenerList> listeners_ = std::make_shared<ListenerList>();
   mutable std::mutex mutex_;
   std::condition_variable condition_;
+  /// Only `watch_task_` writes it.
   SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
+  SnapshotPointer published_snapshot_ = snapshot_;
+  /// Of consecutive revisions; the last is that of `snapshot_`.
+  std::deque<uint64_t> digests_;
   /// Without a running watch, the reason.
-  Result<uint64_t> epoch_;
-  uint64_t epoch_count_ = 0;
+  Result<uint64_t> load_id_;
+  uint64_t load_count_ = 0;
   PeriodicTask watch_task_;
 };
 

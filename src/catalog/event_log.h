@@ -6,9 +6,6 @@
 
 namespace fidelis {
 
-/// Adds the writes that make the puts of `transaction` the event of `sequence`, and the last one.
-void convert_to_event(uint64_t sequence, Transaction& transaction);
-
 /// Makes the catalog changes that must survive the loss of etcd: commits, withdrawals, freezes,
 /// users, drains and gene imports. Each is a numbered CatalogEvent in etcd, and a record on 7
 /// machines. Thread-safe.
@@ -26,7 +23,7 @@ class EventLog {
   /// Returns once every event so far is confirmed (RevisionQuorum), and its record is on 7
   /// machines, or on all live ones if they are at least 4. Acknowledge only after this, also when a
   /// request finds its change already made. Records are written in order, so a gap among them is a
-  /// loss. Errors: kUnavailable.
+  /// loss. Errors: kUnavailable, also when a node has a later epoch or another history.
   Status replicate_events() const;
   static Status replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey);
 

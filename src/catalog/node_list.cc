@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "catalog/node_calls.h"
+#include "etcd/voter_set.h"
 #include "proto/node.pb.h"
 #include "proto/node_list.pb.h"
 
@@ -36,6 +37,7 @@ void NodeListWriter::write_missing_copies() {
   });
   proto::PutRecordRequest request;
   request.set_name(kRecordName);
+  request.set_epoch_number(get_epoch_number(registry_.get_epoch()));
   const Buffer content = Buffer::copy_from(view_as_bytes(serialized_list_));
   const auto replies = call_nodes<proto::Empty>(rpc_client_, nodes, request,
                                                 {.timeout = kCallTimeout, .attachment = {content}});

@@ -40,6 +40,8 @@ class NodeRegistry {
   /// heartbeat of another live process.
   void record_relayed_heartbeat(const proto::HeartbeatRequest& heartbeat);
 
+  /// Of the catalog in which the nodes are registered.
+  uint64_t get_epoch() const { return catalog_.get_snapshot()->get_epoch(); }
   /// Counts the nodes that have ever sent a heartbeat.
   size_t count_contacts() const;
   /// Returns the registered nodes in ID order.

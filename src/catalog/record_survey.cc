@@ -3,10 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
-#include "base/digest.h"
 #include "base/random.h"
+#include "catalog/event_history.h"
 #include "catalog/node_calls.h"
 #include "proto/node.pb.h"
 
@@ -15,12 +14,14 @@ namespace {
 
 constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
 constexpr Duration kRecordTimeout = 10s;
-constexpr std::string_view kEventNamePrefix = "event.";
 const std::string kMachineListName = "machines";
 const std::string kWatermarkName = "watermark";
 
-std::string make_record_prefix(uint64_t sequence) {
-  return fmt::format("{}{:010}.", kEventNamePrefix, sequence);
+proto::PutRecordRequest make_put_request(const std::string& name, uint32_t epoch_number) {
+  proto::PutRecordRequest request;
+  request.set_name(name);
+  request.set_epoch_number(epoch_number);
+  return request;
 }
 
 Buffer serialize_record(const google::protobuf::MessageLite& record) {
@@ -28,11 +29,6 @@ Buffer serialize_record(const google::protobuf::MessageLite& record) {
 }
 
 }  // namespace
-
-std::string make_record_name(const proto::CatalogEvent& event) {
-  return make_record_prefix(event.sequence()) +
-         compute_digest(view_as_bytes(event.SerializeAsString())).format_hex();
-}
 
 RecordSurvey::RecordSurvey(RpcClient& rpc_client, const NodeList& live_nodes)
     : rpc_client_(rpc_client) {
@@ -42,7 +38,12 @@ RecordSurvey::RecordSurvey(RpcClient& rpc_client, const NodeList& live_nodes)
     if (!replies[index]) continue;
     for (const std::string& name : replies[index]->message.names()) {
       holders_[name].push_back(nodes_.size());
+      if (name.starts_with(kEventRecordPrefix)) listing_.event_record_names.insert(name);
     }
+    const proto::GetFenceResponse& reported = replies[index]->message.fence();
+    const EpochFence fence{reported.epoch_number(), reported.is_open()};
+    listing_.lowest_fence = nodes_.empty() ? fence : std::min(listing_.lowest_fence, fence);
+    listing_.highest_fence = std::max(listing_.highest_fence, fence);
     nodes_.push_back(live_nodes[index]);
   }
 }
@@ -54,11 +55,12 @@ std::set<std::string> RecordSurvey::list_machines() const {
 }
 
 template <typename Record>
-std::vector<Record> RecordSurvey::read_copies(const std::string& name) const {
+std::vector<Record> RecordSurvey::read_copies(const std::string& name, size_t max_count) const {
   NodeList nodes;
   if (const auto holders = holders_.find(name); holders != holders_.end()) {
     for (const size_t index : holders->second) nodes.push_back(nodes_[index]);
   }
+  nodes.resize(std::min(nodes.size(), max_count));
   proto::GetRecordRequest request;
   request.set_name(name);
   std::vector<Record> records;
@@ -73,26 +75,40 @@ std::vector<Record> RecordSurvey::read_copies(const std::string& name) const {
   return records;
 }
 
-CatalogPosition RecordSurvey::read_position() const {
-  CatalogPosition position;
-  for (const auto& [name, holders] : holders_) {
-    if (!name.starts_with(kEventNamePrefix)) continue;
-    std::from_chars(name.data() + kEventNamePrefix.size(), name.data() + name.size(),
-                    position.sequence);
-  }
+RecordSummary RecordSurvey::read_summary() const {
+  RecordSummary summary = listing_;
   for (const auto& record : read_copies<proto::WatermarkRecord>(kWatermarkName)) {
-    position = std::max(position, {record.sequence(), record.revision()});
+    summary.watermark =
+        std::max(summary.watermark, {record.epoch_number(), record.sequence(), record.revision()});
   }
-  return position;
+  return summary;
+}
+
+Status RecordSurvey::claim_epoch(uint32_t epoch_number) const {
+  proto::ClaimEpochRequest request;
+  request.set_epoch_number(epoch_number);
+  const auto replies =
+      call_nodes<proto::Empty>(rpc_client_, nodes_, request, {.timeout = kRecordTimeout});
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index]) continue;
+    // A node whose disk fails still holds the fence in memory.
+    const Error& error = replies[index].get_error();
+    if (error.code == ErrorCode::kIoError || error.code == ErrorCode::kResourceExhausted) continue;
+    return make_error(ErrorCode::kUnavailable, "node_id={} has not granted the new epoch: {}",
+                      nodes_[index].node_id(), error.message);
+  }
+  return {};
 }
 
 Status RecordSurvey::write_watermark(CatalogPosition position) const {
   proto::WatermarkRecord record;
+  record.set_epoch_number(position.epoch_number);
   record.set_sequence(position.sequence);
   record.set_revision(position.revision);
   std::set<std::string> machines;
   std::set<std::string> unreachable_machines;
-  return spread_record(kWatermarkName, serialize_record(record), 0, machines, unreachable_machines);
+  return spread_record(make_put_request(kWatermarkName, position.epoch_number),
+                       serialize_record(record), 0, machines, unreachable_machines);
 }
 
 std::set<std::string> RecordSurvey::read_machine_list() const {
@@ -105,37 +121,37 @@ std::set<std::string> RecordSurvey::read_machine_list() const {
       ->first;
 }
 
-Status RecordSurvey::write_machine_list() const {
+Status RecordSurvey::write_machine_list(uint32_t epoch_number) const {
   proto::MachineListRecord record;
   for (const std::string& machine : list_machines()) record.add_machines(machine);
   NodeList writable_nodes = nodes_;
   std::erase_if(writable_nodes, [](const auto& node) { return !node.is_writable(); });
-  for (const auto& reply : put_record(writable_nodes, kMachineListName, serialize_record(record))) {
+  for (const auto& reply : call_nodes<proto::Empty>(
+           rpc_client_, writable_nodes, make_put_request(kMachineListName, epoch_number),
+           {.timeout = kRecordTimeout, .attachment = {serialize_record(record)}})) {
     if (!reply) return reply.get_error();
   }
   return {};
 }
 
-Result<proto::EventRecord> RecordSurvey::read_event(uint64_t sequence) const {
-  const std::string prefix = make_record_prefix(sequence);
-  std::vector<std::pair<std::string, std::vector<size_t>>> variants;
-  for (auto entry = holders_.lower_bound(prefix);
-       entry != holders_.end() && entry->first.starts_with(prefix); ++entry) {
-    variants.emplace_back(*entry);
-  }
-  // Only the acknowledged variant has been topped up, so it has the most copies.
-  std::ranges::sort(variants, std::greater(),
-                    [](const auto& variant) { return variant.second.size(); });
-  for (const auto& [name, holders] : variants) {
-    for (proto::EventRecord& record : read_copies<proto::EventRecord>(name)) {
-      if (make_record_name(record.event()) == name) return std::move(record);
+Result<std::vector<proto::EventRecord>> RecordSurvey::read_events() const {
+  std::vector names(listing_.event_record_names.begin(), listing_.event_record_names.end());
+  std::ranges::sort(names, std::greater(),
+                    [&](const std::string& name) { return holders_.at(name).size(); });
+  std::vector<proto::EventRecord> records;
+  for (const std::string& name : names) {
+    std::vector<proto::EventRecord> copies = read_copies<proto::EventRecord>(name, 1);
+    if (copies.empty()) copies = read_copies<proto::EventRecord>(name);
+    if (copies.empty() || make_record_name(copies.front().event()) != name) {
+      return make_error(ErrorCode::kUnavailable, "no node has returned its record {}", name);
     }
+    records.push_back(std::move(copies.front()));
   }
-  return make_error(ErrorCode::kNotFound, "no live node holds the record of sequence={}", sequence);
+  return records;
 }
 
 Status RecordSurvey::replicate_events(
-    std::span<const proto::CatalogEvent> events,
+    uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
     const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const {
   std::set<std::string> unreachable_machines;
   for (const proto::CatalogEvent& event : events) {
@@ -146,8 +162,9 @@ Status RecordSurvey::replicate_events(
     }
     if (machines.size() >= kRecordMachineCount) continue;
 
-    FIDELIS_TRY(spread_record(name, serialize_record(make_record(event)), event.sequence(),
-                              machines, unreachable_machines));
+    FIDELIS_TRY(spread_record(make_put_request(name, epoch_number),
+                              serialize_record(make_record(event)), event.sequence(), machines,
+                              unreachable_machines));
     if (machines.size() <= kToleratedLossCount) {
       return make_error(ErrorCode::kUnavailable,
                         "the record of sequence={} is on machine_count={}, and needs {}",
@@ -157,8 +174,8 @@ Status RecordSurvey::replicate_events(
   return {};
 }
 
-Status RecordSurvey::spread_record(const std::string& name, const Buffer& content, uint64_t seed,
-                                   std::set<std::string>& machines,
+Status RecordSurvey::spread_record(const proto::PutRecordRequest& request, const Buffer& content,
+                                   uint64_t seed, std::set<std::string>& machines,
                                    std::set<std::string>& unreachable_machines) const {
   // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
   NodeList candidates = nodes_;
@@ -178,10 +195,13 @@ Status RecordSurvey::spread_record(const std::string& name, const Buffer& conten
       targets.push_back(node);
       return true;
     });
-    const auto replies = put_record(targets, name, content);
+    const auto replies = call_nodes<proto::Empty>(
+        rpc_client_, targets, request, {.timeout = kRecordTimeout, .attachment = {content}});
     for (size_t index = 0; index < targets.size(); ++index) {
       if (replies[index]) {
         machines.insert(targets[index].machine());
+      } else if (replies[index].has_code(ErrorCode::kConflict)) {
+        return Error{ErrorCode::kUnavailable, replies[index].get_error().message};
       } else if (replies[index].get_error().is_retryable()) {
         unreachable_machines.insert(targets[index].machine());
       }
@@ -189,20 +209,11 @@ Status RecordSurvey::spread_record(const std::string& name, const Buffer& conten
     // This coordinator is probably the one that is cut off, so the client must ask another.
     if (unreachable_machines.size() > kToleratedLossCount) {
       return make_error(ErrorCode::kUnavailable,
-                        "cannot store record {}: unreachable_machines=[{}]", name,
+                        "cannot store record {}: unreachable_machines=[{}]", request.name(),
                         fmt::join(unreachable_machines, ", "));
     }
   }
   return {};
-}
-
-std::vector<Result<Reply<proto::Empty>>> RecordSurvey::put_record(const NodeList& nodes,
-                                                                  const std::string& name,
-                                                                  const Buffer& content) const {
-  proto::PutRecordRequest request;
-  request.set_name(name);
-  return call_nodes<proto::Empty>(rpc_client_, nodes, request,
-                                  {.timeout = kRecordTimeout, .attachment = {content}});
 }
 
 }  // namespace fidelis

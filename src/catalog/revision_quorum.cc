@@ -1,11 +1,13 @@
 #include "catalog/revision_quorum.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <thread>
+#include <tuple>
 
 #include "catalog/catalog_keys.h"
-#include "proto/coordinator.pb.h"
+#include "catalog/reply_collector.h"
+#include "proto/quorum.pb.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
@@ -15,100 +17,84 @@ constexpr Duration kRefreshInterval = 100ms;
 /// Calls outlast their round, so that a silent voter stays known as such.
 constexpr Duration kVoteLifetime = 5s;
 constexpr Duration kConfirmationTimeout = 2s;
-constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 50ms;
 /// A cache that is this many refreshes behind another one stops serving, since its chunk locations
 /// grow stale.
 constexpr size_t kMaxLagRefreshCount = 10;
+/// After refreshes have failed for this long, the voter check looks for damage.
+constexpr Duration kMaxDisagreementDuration = 1s;
 
-/// Shared with the callbacks of the calls, which outlive the round.
-struct Round {
-  std::mutex mutex;
-  std::condition_variable condition;
-  std::vector<int64_t> revisions;
-  size_t pending_count = 0;
-};
-
-/// Returns the votes once they are a majority, or cannot become one.
-/// Errors: kTimeout when so many voters are silent that the others are no majority.
-Result<std::vector<int64_t>> request_votes(RpcClient& rpc_client, const VoterSet& voters,
-                                           int64_t revision, Duration silence_timeout) {
-  proto::RequireRevisionRequest request;
-  request.set_voter_set_id(voters.id);
-  request.set_revision(revision);
-  const size_t quorum_count = voters.get_quorum_count();
-  const auto round = std::make_shared<Round>();
-  const auto is_decided = [round, quorum_count] {
-    return round->revisions.size() >= quorum_count ||
-           round->revisions.size() + round->pending_count < quorum_count;
-  };
-  std::vector<Duration> silences;
-  std::unique_lock lock(round->mutex);
+/// Returns for how long the least silent majority of `voters` has been silent.
+Duration get_majority_silence(const RpcClient& rpc_client, const VoterSet& voters) {
+  std::vector<Duration> durations;
+  durations.reserve(voters.coordinator_addresses.size());
   for (const std::string& address : voters.coordinator_addresses) {
-    silences.push_back(rpc_client.get_silence_duration(address));
-    if (address.empty() || silences.back() > silence_timeout) continue;
-    ++round->pending_count;
-    rpc_client.start_call<proto::RequireRevisionResponse>(
-        address, request, {.timeout = silence_timeout + kVoteLifetime},
-        [round, is_decided](const auto& reply) {
-          const std::lock_guard callback_lock(round->mutex);
-          --round->pending_count;
-          if (reply) round->revisions.push_back(reply->message.revision());
-          if (is_decided()) round->condition.notify_all();
-        });
+    durations.push_back(rpc_client.get_silence_duration(address));
   }
-  std::ranges::sort(silences);
-  const Duration timeout = silence_timeout - silences.at(quorum_count - 1);
-  if (timeout > Duration::zero() && round->condition.wait_for(lock, timeout, is_decided)) {
-    return round->revisions;
-  }
-  return make_error(ErrorCode::kTimeout,
-                    "the catalog has no quorum: coordinator_count={} required_count={}",
-                    round->revisions.size(), quorum_count);
+  std::ranges::sort(durations);
+  return durations.at(voters.get_quorum_count() - 1);
 }
 
 }  // namespace
 
-RevisionQuorum::RevisionQuorum(Catalog& catalog, RpcServer& server,
-                               std::unique_ptr<RpcClient> rpc_client,
-                               std::function<VoterSet()> get_voters, Duration timeout)
+RevisionQuorum::RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcServer& server,
+                               RpcClient& rpc_client, std::function<Status(uint32_t)> check_lease,
+                               Duration timeout)
     : catalog_(catalog),
-      rpc_client_(std::move(rpc_client)),
-      get_voters_(std::move(get_voters)),
+      voter_check_(voter_check),
+      rpc_client_(rpc_client),
+      check_lease_(std::move(check_lease)),
       timeout_(timeout),
       refresh_task_(kRefreshInterval, [this] { refresh_state(); }) {
-  server.add_async_method<proto::RequireRevisionRequest>(
-      Access::kServerOnly, [this](const proto::RequireRevisionRequest& request, const auto& call) {
-        const Result<int64_t> revision = cast_vote(request.voter_set_id(), request.revision());
-        if (!revision) return call->send_error(revision.get_error());
-        proto::RequireRevisionResponse response;
-        response.set_revision(*revision);
+  server.add_async_method<proto::RequireVersionRequest>(
+      Access::kServerOnly, [this](const proto::RequireVersionRequest& request, const auto& call) {
+        const Result<ContentVersion> version =
+            require_version(request.voter_set_id(), {request.revision(), request.digest()});
+        if (!version) return call->send_error(version.get_error());
+        proto::RequireVersionResponse response;
+        response.set_revision(version->revision);
+        response.set_digest(version->digest);
         call->send_response(response);
       });
 }
 
 Result<SnapshotPointer> RevisionQuorum::read_snapshot() {
-  const Result<int64_t> revision = collect_votes(0);
-  if (revision.has_code(ErrorCode::kTimeout)) {
-    return Error{ErrorCode::kUnavailable, revision.get_error().message};
+  SnapshotPointer snapshot = FIDELIS_TRY(read_.get_result());
+  FIDELIS_TRY(check_lease_(get_epoch_number(snapshot->get_epoch())));
+  return snapshot;
+}
+
+Result<SnapshotPointer> RevisionQuorum::read_confirmed_snapshot() {
+  const uint64_t load_id = FIDELIS_TRY(catalog_.get_admitted_load_id());
+  const Result<std::vector<ContentVersion>> votes = request_votes(load_id, {});
+  if (votes.has_code(ErrorCode::kTimeout)) {
+    return Error{ErrorCode::kUnavailable, votes.get_error().message};
   }
-  // Voters refuse while they load the catalog or change their set. etcd has every confirmed
-  // revision too.
-  SnapshotPointer snapshot = FIDELIS_TRY(revision ? catalog_.wait_for_revision(*revision, timeout_)
-                                                  : catalog_.synchronize_snapshot());
+  SnapshotPointer snapshot;
+  if (votes) {
+    snapshot = FIDELIS_TRY(apply_votes(load_id, *votes));
+  } else {
+    // Voters refuse while they load the catalog or change their set. etcd has every confirmed
+    // revision too.
+    const Result<VerifiedLoad> load = voter_check_.verify_load();
+    if (!load) return Error{ErrorCode::kUnavailable, load.get_error().message};
+    snapshot = FIDELIS_TRY(catalog_.wait_for_revision(load->snapshot->get_revision(), timeout_));
+  }
   FIDELIS_TRY(confirm_revision(snapshot->get_mod_revision(kHeadKey)));
   return snapshot;
 }
 
 Status RevisionQuorum::confirm_revision(int64_t revision) {
   const TimePoint deadline = Clock::now() + kConfirmationTimeout;
-  while (!is_confirmed(revision)) {
-    const Result<int64_t> votes = collect_votes(revision);
-    if (votes) break;
+  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay); !is_confirmed(revision);) {
+    const Status status = run_confirmation(revision);
+    if (status) break;
     if (Clock::now() > deadline) {
       return make_error(ErrorCode::kUnavailable, "revision={} is not confirmed: {}", revision,
-                        votes.get_error().message);
+                        status.get_error().message);
     }
-    std::this_thread::sleep_for(kRetryDelay);
+    std::this_thread::sleep_for(backoff.take_delay());
   }
   return {};
 }
@@ -118,21 +104,27 @@ RevisionQuorum::State RevisionQuorum::get_state() const {
   return state_;
 }
 
+DigestLookup RevisionQuorum::make_digest_lookup(uint64_t load_id) const {
+  return [this, load_id](int64_t revision) { return catalog_.find_digest(load_id, revision); };
+}
+
 bool RevisionQuorum::is_confirmed(int64_t revision) const {
   const State state = get_state();
   return revision == 0 ||
-         (revision <= state.confirmed_revision && catalog_.is_serving(state.epoch));
+         (revision <= state.confirmed_revision && catalog_.is_serving(state.load_id));
 }
 
-Result<int64_t> RevisionQuorum::cast_vote(uint64_t voter_set_id, int64_t revision) {
+Result<ContentVersion> RevisionQuorum::require_version(uint64_t voter_set_id,
+                                                       ContentVersion version) {
   std::unique_lock lock(mutex_);
   if (state_.voter_set_id == voter_set_id) {
-    state_.required_revision = std::max(state_.required_revision, revision);
+    state_.required_version =
+        cast_vote(state_.required_version, version, make_digest_lookup(state_.load_id));
     const State state = state_;
     lock.unlock();
-    // Checked last, to show that neither the epoch nor the voter set had ended at the vote.
-    if (catalog_.is_serving(state.epoch) && get_voters_().id == voter_set_id) {
-      return state.required_revision;
+    // Checked last, to show that neither the load nor the voter set had ended at the vote.
+    if (catalog_.is_serving(state.load_id) && voter_check_.get_voters().id == voter_set_id) {
+      return state.required_version;
     }
   }
   return make_error(ErrorCode::kUnavailable,
@@ -140,49 +132,105 @@ Result<int64_t> RevisionQuorum::cast_vote(uint64_t voter_set_id, int64_t revisio
                     voter_set_id);
 }
 
-Result<int64_t> RevisionQuorum::collect_votes(int64_t revision) {
-  const uint64_t epoch = get_state().epoch;
-  const VoterSet voters = get_voters_();
-  // Revisions are comparable only if this cache has the others' history. One from before a reload
-  // may belong to another history, and would stop every reader.
-  FIDELIS_TRY(cast_vote(voters.id, 0));
-  if (revision > catalog_.get_snapshot()->get_revision()) {
+Result<std::vector<ContentVersion>> RevisionQuorum::request_votes(uint64_t load_id,
+                                                                  ContentVersion version) {
+  const VoterSet voters = voter_check_.get_voters();
+  FIDELIS_TRY(require_version(voters.id, {}));
+  proto::RequireVersionRequest request;
+  request.set_voter_set_id(voters.id);
+  request.set_revision(version.revision);
+  request.set_digest(version.digest);
+  std::vector<std::string> addresses = voters.coordinator_addresses;
+  std::erase_if(addresses, [&](const std::string& address) {
+    return rpc_client_.get_silence_duration(address) > timeout_;
+  });
+  ReplyCollector<proto::RequireVersionResponse> replies(rpc_client_, addresses, request,
+                                                        timeout_ + kVoteLifetime);
+  const size_t quorum_count = voters.get_quorum_count();
+  std::vector<ContentVersion> votes;
+  for (size_t reply_count = 0; votes.size() < quorum_count;) {
+    // A busy voter sends keepalives, so it is awaited for longer than a silent one.
+    const Duration timeout = timeout_ - get_majority_silence(rpc_client_, voters);
+    if (timeout <= Duration::zero()) {
+      return make_error(ErrorCode::kTimeout,
+                        "the catalog has no quorum: coordinator_count={} required_count={}",
+                        replies.get_responses().size(), quorum_count);
+    }
+    const size_t required_count = reply_count + quorum_count - votes.size();
+    if (!replies.wait_for_count(required_count, timeout)) continue;
+    const std::vector<proto::RequireVersionResponse> responses = replies.get_responses();
+    if (responses.size() < required_count) {
+      return make_error(ErrorCode::kUnavailable,
+                        "too few coordinators have voted: vote_count={} required_count={}",
+                        quorum_count + responses.size() - required_count, quorum_count);
+    }
+    for (; reply_count < required_count; ++reply_count) {
+      const ContentVersion vote{responses[reply_count].revision(), responses[reply_count].digest()};
+      if (is_vote_counted(vote, version.revision, make_digest_lookup(load_id))) {
+        votes.push_back(vote);
+      }
+    }
+  }
+  return votes;
+}
+
+Result<SnapshotPointer> RevisionQuorum::apply_votes(uint64_t load_id,
+                                                    const std::vector<ContentVersion>& votes) {
+  const auto [lowest, highest] = std::ranges::minmax(votes, {}, &ContentVersion::revision);
+  SnapshotPointer snapshot = FIDELIS_TRY(catalog_.wait_for_revision(highest.revision, timeout_));
+  // A vote that was ahead of the cache can be compared only now.
+  for (const ContentVersion& vote : votes) {
+    if (!is_vote_counted(vote, 0, make_digest_lookup(load_id)) || !catalog_.is_serving(load_id)) {
+      return make_error(ErrorCode::kUnavailable, "a voter has another content at revision={}",
+                        vote.revision);
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  if (state_.load_id == load_id) {
+    state_.confirmed_revision = std::max(state_.confirmed_revision, lowest.revision);
+  }
+  return snapshot;
+}
+
+Status RevisionQuorum::run_confirmation(int64_t revision) {
+  const uint64_t load_id = get_state().load_id;
+  const std::optional<uint64_t> digest = catalog_.find_digest(load_id, revision);
+  // The cache has no digest for a revision from before its load.
+  const ContentVersion version =
+      digest ? ContentVersion{revision, *digest} : catalog_.get_snapshot()->get_version();
+  if (version.revision < revision) {
     return make_error(ErrorCode::kUnavailable, "the catalog has been reloaded");
   }
-  const std::vector<int64_t> revisions =
-      FIDELIS_TRY(request_votes(*rpc_client_, voters, revision, timeout_));
-  if (revisions.size() < voters.get_quorum_count()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "too few coordinators have voted: vote_count={} required_count={}",
-                      revisions.size(), voters.get_quorum_count());
-  }
-  const auto [lowest_revision, highest_revision] = std::ranges::minmax(revisions);
-  const std::lock_guard lock(mutex_);
-  if (state_.epoch == epoch) {
-    state_.confirmed_revision = std::max(state_.confirmed_revision, lowest_revision);
-  }
-  return highest_revision;
+  FIDELIS_TRY(apply_votes(load_id, FIDELIS_TRY(request_votes(load_id, version))));
+  return {};
 }
 
 void RevisionQuorum::refresh_state() {
-  const Result<uint64_t> epoch = catalog_.get_epoch();
-  if (!epoch || !catalog_.is_serving(*epoch)) return;
-  const uint64_t voter_set_id = get_voters_().id;
+  const Result<uint64_t> load_id = catalog_.get_admitted_load_id();
+  if (!load_id) return;
+  const uint64_t voter_set_id = voter_check_.get_voters().id;
   const State state = get_state();
-  if (state.epoch != *epoch || state.voter_set_id != voter_set_id) {
-    const Result<SnapshotPointer> snapshot = catalog_.synchronize_epoch(*epoch);
-    if (!snapshot) return;
+  if (state.load_id != *load_id || state.voter_set_id != voter_set_id) {
+    const Result<VerifiedLoad> load = voter_check_.verify_load();
+    if (!load) return;
     recent_revisions_.clear();
+    agreement_time_ = Clock::now();
     const std::lock_guard lock(mutex_);
-    state_ = {.epoch = *epoch,
-              .voter_set_id = voter_set_id,
-              .required_revision = (*snapshot)->get_revision(),
-              .confirmed_revision = state_.epoch == *epoch ? state_.confirmed_revision : 0};
+    state_ = {
+        .load_id = load->load_id,
+        .voter_set_id = voter_set_id,
+        .required_version = load->snapshot->get_version(),
+        .confirmed_revision = state_.load_id == load->load_id ? state_.confirmed_revision : 0};
   }
   recent_revisions_.push_back(catalog_.get_snapshot()->get_revision());
   if (recent_revisions_.size() > kMaxLagRefreshCount) recent_revisions_.pop_front();
   // A reader that has to turn to etcd then also finds the last event confirmed already.
-  std::ignore = collect_votes(recent_revisions_.front());
+  const Status status = run_confirmation(recent_revisions_.front());
+  if (status.has_code(ErrorCode::kUnavailable)) {
+    if (Clock::now() < agreement_time_ + kMaxDisagreementDuration) return;
+    std::ignore = voter_check_.verify_load();
+  }
+  agreement_time_ = Clock::now();
 }
 
 }  // namespace fidelis

@@ -3,46 +3,35 @@
 #include <deque>
 #include <functional>
 #include <mutex>
-#include <string>
 #include <vector>
 
+#include "base/shared_request.h"
 #include "catalog/catalog.h"
+#include "catalog/voter_check.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 
 namespace fidelis {
 
-/// The coordinators beside etcd's voters, as one coordinator knows them.
-struct VoterSet {
-  /// Changes with the membership, and with each start of etcd without a quorum.
-  uint64_t id = 0;
-  /// One per voter, the own one included; empty while it is unknown.
-  std::vector<std::string> coordinator_addresses;
-
-  size_t get_quorum_count() const { return (coordinator_addresses.size() / 2) + 1; }
-};
-
 /// Reads the catalog without etcd's leader, so that scans do not wait for an election.
 ///
-/// A revision is *confirmed* once a majority of the voters' coordinators requires it of readers. A
-/// change is acknowledged, and an event is shown to a reader, only when it is confirmed. A reader
-/// asks a majority what they require, so it learns of every confirmed revision, and it does not
-/// wait for the many others that ingests and maintenance write. No guarantee depends on a
-/// clock. Two rules keep the majorities intersecting (journal/catalog.md):
-///  - A coordinator votes only for its current VoterSet, and only after a linearizable read that
-///    followed both its last load of the catalog and its adoption of that set.
-///  - The membership changes only after a majority has adopted the current one (VoterReplacer).
-///
-/// Thread-safe.
+/// A revision is *confirmed* once a majority of the voters' coordinators holds its content and
+/// requires it of readers. A change is acknowledged, and an event is shown to a reader, only when
+/// it is confirmed. A reader asks a majority what they require, so it learns of every confirmed
+/// revision, and it does not wait for the many others that ingests and maintenance write.
+/// docs/catalog-protocol.md says why the majorities intersect. Thread-safe.
 class RevisionQuorum {
  public:
-  /// Adds the vote method to `server`. `get_voters` must not block. A read fails once a majority
-  /// has been silent, or the own cache behind, for `timeout`: the client is better off elsewhere.
-  RevisionQuorum(Catalog& catalog, RpcServer& server, std::unique_ptr<RpcClient> rpc_client,
-                 std::function<VoterSet()> get_voters, Duration timeout);
+  /// Adds the vote method to `server`. `check_lease` is EpochLease::check_lease(). A read fails
+  /// once a majority has been silent, or the own cache behind, for `timeout`: the client is better
+  /// off elsewhere.
+  RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcServer& server,
+                 RpcClient& rpc_client, std::function<Status(uint32_t epoch_number)> check_lease,
+                 Duration timeout);
 
   /// Returns a snapshot with every revision that was confirmed before the call, and whose events
-  /// are all confirmed. Errors: those of Catalog::synchronize_snapshot().
+  /// are all confirmed. One round of votes serves all callers that were waiting before it began.
+  /// Errors: those of Catalog::synchronize_snapshot().
   Result<SnapshotPointer> read_snapshot();
 
   /// Returns once `revision`, which the own cache has reached, is confirmed. Errors: kUnavailable.
@@ -50,31 +39,42 @@ class RevisionQuorum {
 
  private:
   struct State {
-    uint64_t epoch = 0;
-    /// The set for which this coordinator votes in `epoch`.
+    uint64_t load_id = 0;
+    /// The set for which this coordinator votes with that load.
     uint64_t voter_set_id = 0;
-    int64_t required_revision = 0;
+    ContentVersion required_version;
     /// The highest that this coordinator knows to be confirmed.
     int64_t confirmed_revision = 0;
   };
 
   State get_state() const;
+  DigestLookup make_digest_lookup(uint64_t load_id) const;
   bool is_confirmed(int64_t revision) const;
-  /// Raises the required revision to `revision`, and returns it. Errors: kUnavailable.
-  Result<int64_t> cast_vote(uint64_t voter_set_id, int64_t revision);
-  /// Confirms `revision`, and returns the highest that the first majority to vote requires.
-  /// Errors: kTimeout when this coordinator is cut off from a majority; kUnavailable.
-  Result<int64_t> collect_votes(int64_t revision);
+  Result<SnapshotPointer> read_confirmed_snapshot();
+  /// Returns the required version after the request. Errors: kUnavailable.
+  Result<ContentVersion> require_version(uint64_t voter_set_id, ContentVersion version);
+  /// Returns the votes of a majority for `version`.
+  /// Errors: kTimeout when so many voters are silent that the others are no majority; kUnavailable.
+  Result<std::vector<ContentVersion>> request_votes(uint64_t load_id, ContentVersion version);
+  /// Returns a snapshot that has reached all `votes`, and notes what they confirm.
+  Result<SnapshotPointer> apply_votes(uint64_t load_id, const std::vector<ContentVersion>& votes);
+  Status run_confirmation(int64_t revision);
   void refresh_state();
 
   Catalog& catalog_;
-  const std::unique_ptr<RpcClient> rpc_client_;
-  const std::function<VoterSet()> get_voters_;
+  VoterCheck& voter_check_;
+  RpcClient& rpc_client_;
+  const std::function<Status(uint32_t)> check_lease_;
   const Duration timeout_;
   mutable std::mutex mutex_;
   State state_;
-  /// The cache's revision at the latest refreshes, oldest first. Only `refresh_task_` uses it.
+  SharedRequest<SnapshotPointer> read_{[this] { return read_confirmed_snapshot(); }};
+
+  // Only `refresh_task_` uses these.
+  /// The cache's revision at the latest refreshes, oldest first.
   std::deque<int64_t> recent_revisions_;
+  /// When the cache last matched a majority's, or was last checked.
+  TimePoint agreement_time_;
   PeriodicTask refresh_task_;
 };
 

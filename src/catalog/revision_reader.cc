@@ -23,45 +23,21 @@ Result<int64_t> commit_barrier(EtcdClient& etcd) {
 }  // namespace
 
 Result<int64_t> RevisionReader::read_revision() {
-  std::unique_lock lock(mutex_);
   call_time_ = Clock::now();
-  const Result<int64_t> revision = share_request(lock);
+  const Result<int64_t> revision = request_.get_result();
   if (revision) return revision;
   return make_error(ErrorCode::kUnavailable, "the catalog has no quorum: {}",
                     revision.get_error().message);
 }
 
 void RevisionReader::refresh_confirmation() {
-  std::unique_lock lock(mutex_);
   const TimePoint now = Clock::now();
   const TimePoint confirmation_time = confirmation_time_;
-  if (now < call_time_ + kIdleTimeout && now > confirmation_time + kRefreshAge &&
-      now < confirmation_time + kMaxConfirmationAge && started_count_ == completed_count_) {
+  if (now < call_time_.load() + kIdleTimeout && now > confirmation_time + kRefreshAge &&
+      now < confirmation_time + kMaxConfirmationAge) {
     // After a failure the next caller sends a barrier.
-    std::ignore = share_request(lock);
+    std::ignore = request_.get_result();
   }
-}
-
-Result<int64_t> RevisionReader::share_request(std::unique_lock<std::mutex>& lock) {
-  // A request in progress may have been answered before this call began, so only its failure
-  // applies to this caller.
-  const uint64_t required_count = started_count_ + 1;
-  while (completed_count_ < required_count) {
-    if (started_count_ > completed_count_) {
-      const uint64_t running_count = started_count_;
-      condition_.wait(lock, [&] { return completed_count_ >= running_count; });
-      if (!latest_result_) break;
-      continue;
-    }
-    ++started_count_;
-    lock.unlock();
-    Result<int64_t> revision = send_request();
-    lock.lock();
-    latest_result_ = std::move(revision);
-    ++completed_count_;
-    condition_.notify_all();
-  }
-  return latest_result_;
 }
 
 Result<int64_t> RevisionReader::send_request() {

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
-#include <mutex>
 
+#include "base/shared_request.h"
 #include "etcd/etcd_client.h"
 
 namespace fidelis {
@@ -30,16 +29,11 @@ class RevisionReader {
   void refresh_confirmation();
 
  private:
-  Result<int64_t> share_request(std::unique_lock<std::mutex>& lock);
   Result<int64_t> send_request();
 
   EtcdClient& etcd_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  uint64_t started_count_ = 0;
-  uint64_t completed_count_ = 0;
-  Result<int64_t> latest_result_ = 0;
-  TimePoint call_time_ = TimePoint::min();
+  SharedRequest<int64_t> request_{[this] { return send_request(); }};
+  std::atomic<TimePoint> call_time_ = TimePoint::min();
   /// When the leader was last known to be current. Only the sender of a request writes it.
   std::atomic<TimePoint> confirmation_time_ = TimePoint::min();
 };

@@ -47,7 +47,8 @@ Status SnapshotBuilder::apply_change(WatchEvent change) {
   return {};
 }
 
-Result<SnapshotPointer> SnapshotBuilder::build_snapshot(int64_t revision) {
+Result<SnapshotPointer> SnapshotBuilder::build_snapshot(int64_t revision, uint64_t content_digest,
+                                                        uint64_t epoch) {
   FIDELIS_TRY(
       check_catalog_format(snapshot_->parse_value<proto::CatalogHead>(kHeadKey).format_version()));
   for (auto& [attempt_id, batch] : changed_batches_) {
@@ -56,11 +57,13 @@ Result<SnapshotPointer> SnapshotBuilder::build_snapshot(int64_t revision) {
     if (batch->mod_revision == 0 && batch->stripes.empty()) snapshot_->batches_.erase(attempt_id);
     if (!batch->record.has_manifest() || !batch->compressed_manifest->empty()) continue;
     if (const Status status = load_manifest(*batch); !status) {
+      if (status.has_code(ErrorCode::kUnsupported)) return status.get_error();
       return make_error(ErrorCode::kCorruption, "manifest of batch_name={}: {}",
                         batch->record.batch_name(), status.get_error().message);
     }
   }
-  snapshot_->revision_ = revision;
+  snapshot_->version_ = {revision, content_digest};
+  snapshot_->epoch_ = epoch;
   return std::move(snapshot_);
 }
 

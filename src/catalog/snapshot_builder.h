@@ -16,7 +16,8 @@ class SnapshotBuilder {
   Status apply_change(WatchEvent change);
 
   /// Call once. Errors: kCorruption when a manifest is missing or invalid; kUnsupported.
-  Result<SnapshotPointer> build_snapshot(int64_t revision);
+  Result<SnapshotPointer> build_snapshot(int64_t revision, uint64_t content_digest = 0,
+                                         uint64_t epoch = 0);
 
  private:
   Batch& get_mutable_batch(uint64_t attempt_id);

@@ -33,14 +33,12 @@ Result<Configs> load_configs(const std::filesystem::path& path) {
 }
 
 void add_recovery_method(const CoordinatorContext& context, EtcdClient& etcd,
-                         EtcdSupervisor& supervisor) {
+                         EtcdSupervisor& supervisor, VoterCheck& voter_check) {
   context.server.add_method<proto::RecoverCatalogRequest>(
       Access::kAdminOrServer, context.pool,
       [&](const auto& request, ServerCall& call) -> Result<proto::RecoverCatalogResponse> {
         FIDELIS_TRY(context.audit_request(call.get_peer(), request));
-        if (!supervisor.needs_reset()) return recover_catalog(context, etcd, request);
-        FIDELIS_TRY(supervisor.reset_etcd_cluster());
-        return make_error(ErrorCode::kUnavailable, "an empty etcd cluster is starting");
+        return recover_catalog(context, etcd, supervisor, voter_check, request);
       });
 }
 
@@ -63,11 +61,16 @@ Status run_coordinator(const std::filesystem::path& config_path,
   Catalog catalog(etcd);
   NodeRegistry registry(catalog, config.cluster_id, config.node_timeout);
   const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
-      operations_config.etcd, [&](bool is_running) { catalog.set_active(is_running); }));
+      operations_config.etcd, std::bind_front(&Catalog::set_active, &catalog)));
   // With a client of its own, votes do not queue behind the replies of a thousand nodes.
-  RevisionQuorum quorum(
-      catalog, *server, FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls})),
-      [&] { return supervisor->get_voter_set(); }, operations_config.etcd.election_timeout / 2);
+  const auto vote_client = FIDELIS_TRY(RpcClient::create_client({.tls = config.session.tls}));
+  VoterCheck voter_check(
+      catalog, *server, *vote_client, [&] { return supervisor->get_voter_set(); },
+      [&] { supervisor->discard_database(); });
+  EpochLease lease(registry, *vote_client);
+  RevisionQuorum quorum(catalog, voter_check, *server, *vote_client,
+                        std::bind_front(&EpochLease::check_lease, &lease),
+                        operations_config.etcd.election_timeout / 2);
   EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
   RequestLog request_log(catalog, [&] { return event_log.replicate_events(); });
   request_log.attach_to_server(*server, *pool);
@@ -94,13 +97,14 @@ Status run_coordinator(const std::filesystem::path& config_path,
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
   MaintenanceService maintenance(context, *supervisor, maintenance_config);
-  CatalogGuard guard(context, etcd, *supervisor, [&] { return maintenance.is_leader(); });
+  CatalogGuard guard(context, etcd, *supervisor, voter_check, lease,
+                     [&] { return maintenance.is_leader(); });
   QueryService queries(context, indexes);
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes);
   GeneService genes(context, indexes);
   HeartbeatService heartbeats(context, *supervisor, access);
-  add_recovery_method(context, etcd, *supervisor);
+  add_recovery_method(context, etcd, *supervisor, voter_check);
 
   server->start_serving();
   log_info("coordinator is serving: machine={} address={}", config.machine, config.listen_address);

@@ -25,7 +25,7 @@ constexpr Duration kUrgencyDuration = 3s;
 }  // namespace
 
 struct EtcdSupervisor::State {
-  void run_supervisor(std::function<void(bool)> report_member_state) {
+  void run_supervisor(MemberStateListener report_member_state) {
     EtcdAdmin admin(config.tls);
     LocalMember member(config, *directory, admin, std::move(report_member_state));
     std::unique_lock lock(mutex);
@@ -43,10 +43,13 @@ struct EtcdSupervisor::State {
     directory->update_own_report([this](Report& report) {
       report.set_is_replacement_urgent(Clock::now() < urgency_deadline.load());
     });
+    if (is_database_damaged) {
+      member.discard_database();
+      is_database_damaged = false;
+    }
     member.refresh_report();
     const std::vector<Report> reports = directory->probe_peers(!has_seen_leader);
     const uint64_t epoch = directory->get_membership().epoch();
-    if (is_member_corrupt) member.replace_corrupt_data(reports);
     record_assessment(epoch, member.try_start(reports));
     const auto has_more_changes = replacer->reconcile_members(admin);
     if (!has_more_changes) {
@@ -74,6 +77,13 @@ struct EtcdSupervisor::State {
     return directory->get_membership().epoch() == assessed_epoch && is_reset_due;
   }
 
+  /// The own report comes last.
+  std::vector<Report> probe_all_candidates() const {
+    std::vector<Report> reports = directory->probe_peers(true);
+    reports.push_back(directory->get_own_report());
+    return reports;
+  }
+
   EtcdConfig config;
   std::unique_ptr<PeerDirectory> directory;
   std::unique_ptr<VoterReplacer> replacer;
@@ -83,7 +93,7 @@ struct EtcdSupervisor::State {
   std::atomic<bool> is_reset_due = false;
   std::atomic<uint64_t> assessed_epoch = 0;
   std::atomic<TimePoint> urgency_deadline;
-  std::atomic<bool> is_member_corrupt = false;
+  std::atomic<bool> is_database_damaged = false;
 
   std::mutex mutex;
   std::condition_variable condition;
@@ -92,7 +102,7 @@ struct EtcdSupervisor::State {
 };
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
-    EtcdConfig config, std::function<void(bool)> report_member_state) {
+    EtcdConfig config, MemberStateListener report_member_state) {
   FIDELIS_TRY(fidelis::create_directories(config.data_directory));
   auto state = std::make_unique<State>();
   state->config = std::move(config);
@@ -137,24 +147,26 @@ uint64_t EtcdSupervisor::get_cold_start_id() const {
 
 bool EtcdSupervisor::needs_reset() const { return state_->needs_reset(); }
 
-Status EtcdSupervisor::reset_etcd_cluster() {
-  std::vector<Report> reports = state_->directory->probe_peers(true);
-  reports.push_back(state_->directory->get_own_report());
-  if (!needs_reset() || std::ranges::any_of(reports, &Report::has_leader)) {
-    return make_error(ErrorCode::kUnavailable, "etcd has a quorum or is forming one");
-  }
+bool EtcdSupervisor::probe_for_leader() {
+  return std::ranges::any_of(state_->probe_all_candidates(), &Report::has_leader);
+}
+
+Status EtcdSupervisor::start_epoch(uint32_t epoch_number,
+                                   const std::function<Status()>& claim_epoch) {
+  std::vector<Report> reports = state_->probe_all_candidates();
   if (std::ssize(reports) < kQuorumCount) {
     return make_error(ErrorCode::kUnavailable, "too few coordinators run: required={} actual={}",
                       kQuorumCount, reports.size());
   }
+  FIDELIS_TRY(claim_epoch());
   const proto::Membership former = reports.back().membership();
   std::ranges::partition(reports, [&](const Report& report) {
     return find_member(former, report.candidate().supervisor_address()) != nullptr;
   });
   reports.resize(std::min<size_t>(reports.size(), kVoterCount));
   proto::Membership membership;
-  // The random half orders two concurrent resets.
-  membership.set_epoch((((former.epoch() >> 32) + 1) << 32) | (generate_random_id() >> 32));
+  // Forced recoveries on both sides of a partition can claim one number; the random half differs.
+  membership.set_epoch((uint64_t{epoch_number} << 32) | (generate_random_id() >> 32));
   for (const Report& report : reports) {
     *membership.add_members()->mutable_candidate() = report.candidate();
   }
@@ -164,7 +176,7 @@ Status EtcdSupervisor::reset_etcd_cluster() {
   return {};
 }
 
-void EtcdSupervisor::report_corrupt_member() { state_->is_member_corrupt = true; }
+void EtcdSupervisor::discard_database() { state_->is_database_damaged = true; }
 
 void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
   state_->replacer->set_drained_machines(std::move(machines));

@@ -8,20 +8,22 @@
 #include <vector>
 
 #include "base/result.h"
-#include "catalog/revision_quorum.h"
 #include "etcd/etcd_config.h"
+#include "etcd/voter_set.h"
 
 namespace fidelis {
+
+/// Called on the supervisor's thread after the local member of `epoch` starts or ends.
+using MemberStateListener = std::function<void(bool is_running, uint64_t epoch)>;
 
 /// Runs this machine's etcd member as a child process, starts it only when an old or empty disk
 /// cannot lose a key, and replaces dead or drained voters with standby machines. Supervisors talk
 /// to each other on a port of their own. Thread-safe.
 class EtcdSupervisor {
  public:
-  /// Returns at once: etcd starts in the background. `report_member_state` is called on the
-  /// supervisor's thread with true after the local member starts, and with false after it ends.
+  /// Returns at once: etcd starts in the background.
   static Result<std::unique_ptr<EtcdSupervisor>> start_supervisor(
-      EtcdConfig config, std::function<void(bool is_running)> report_member_state);
+      EtcdConfig config, MemberStateListener report_member_state);
   /// Ends etcd. It also ends when this process is killed.
   ~EtcdSupervisor();
 
@@ -38,14 +40,16 @@ class EtcdSupervisor {
   /// Whether so many voters are absent or empty that no quorum has formed for several seconds.
   /// When all of them are empty, an empty cluster forms by itself.
   bool needs_reset() const;
-  /// Starts an empty etcd cluster on live machines, and keeps the former data on disk. Returns
-  /// before it is ready. Errors: kUnavailable unless needs_reset(), or with too few live
-  /// machines.
-  Status reset_etcd_cluster();
+  /// Asks every voter and standby, adopts the newest membership among them, and returns whether one
+  /// of them follows an etcd leader. Blocks for up to a second.
+  bool probe_for_leader();
+  /// Selects live machines, calls `claim_epoch`, and then starts an empty etcd cluster on them. The
+  /// former data stays on disk. Returns before the cluster is ready.
+  /// Errors: kUnavailable with too few live machines; those of `claim_epoch`.
+  Status start_epoch(uint32_t epoch_number, const std::function<Status()>& claim_epoch);
 
-  /// Has the local member's data deleted and copied from the others, once they are a quorum. This
-  /// happens once per process, since the others may hold the same damage.
-  void report_corrupt_member();
+  /// Has the local member stopped, and its data deleted and copied from the others.
+  void discard_database();
 
   /// Voters among `machines` are replaced, and standbys among them are not promoted.
   void set_drained_machines(std::set<std::string> machines);

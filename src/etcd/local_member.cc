@@ -29,10 +29,24 @@ std::vector<Report> select_member_reports(const proto::Membership& membership,
   return reports;
 }
 
+/// Returns the voters that follow `leader`.
+std::vector<const proto::EtcdMember*> list_followers(const Report& leader,
+                                                     const std::vector<Report>& reports) {
+  std::vector<const proto::EtcdMember*> followers;
+  for (const Report& report : reports) {
+    const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
+    if (report.has_leader() && !report.is_leader() && member != nullptr && !member->is_learner() &&
+        member->member_id() != 0) {
+      followers.push_back(member);
+    }
+  }
+  return followers;
+}
+
 }  // namespace
 
 LocalMember::LocalMember(const EtcdConfig& config, PeerDirectory& directory, EtcdAdmin& admin,
-                         std::function<void(bool)> report_state)
+                         MemberStateListener report_state)
     : config_(config),
       directory_(directory),
       admin_(admin),
@@ -44,14 +58,20 @@ LocalMember::LocalMember(const EtcdConfig& config, PeerDirectory& directory, Etc
 }
 
 LocalMember::~LocalMember() {
-  if (process_) report_state_(false);
+  if (process_) report_state_(false, epoch_);
 }
 
 void LocalMember::refresh_report() {
   const proto::Membership membership = directory_.get_membership();
   const proto::EtcdMember* member = find_member(membership, config_.supervisor_address);
-  if (membership.epoch() != epoch_ || (process_ && (!member || process_->has_exited()))) {
+  reported_version_ = membership.version();
+  if (membership.epoch() != epoch_) {
     epoch_ = membership.epoch();
+    stop_process();
+    is_database_damaged_ = false;
+    failed_start_count_ = exit_count_ = 0;
+  } else if (process_ && (member == nullptr || !is_same_member(*member, wal_.member_id) ||
+                          process_->has_exited())) {
     stop_process();
   }
   MemberStatus status;
@@ -63,18 +83,24 @@ void LocalMember::refresh_report() {
   }
   if (status.leader_id != 0) {
     wal_.last_term = std::max(wal_.last_term, kBootstrapTerm + 1);
+    if (member != nullptr && member->member_id() == status.member_id) {
+      wal_.member_id = status.member_id;
+    }
     if (!leader_time_) leader_time_ = Clock::now();
     if (Clock::now() - *leader_time_ > 1s) failed_start_count_ = 0;
   }
-  const bool has_data = member != nullptr && has_log_entries(*member);
+  const bool has_log = member != nullptr && has_log_entries(*member);
+  // A member that cannot run must not keep the next one out of a start without a quorum.
+  const bool is_failing = !process_ && failed_start_count_ >= kMaxFailedStartCount &&
+                          Clock::now() - change_time_ < get_restart_delay(failed_start_count_);
   directory_.update_own_report([&](Report& report) {
     if (report.membership().epoch() != epoch_) return;
     report.set_is_running(process_ != nullptr);
     report.set_has_leader(status.leader_id != 0);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
-    report.set_has_data(has_data);
-    report.set_last_term(has_data ? wal_.last_term : 0);
-    report.set_last_index(has_data ? wal_.last_index : 0);
+    report.set_has_data(has_log && !is_database_damaged_ && !is_failing);
+    report.set_last_term(has_log ? wal_.last_term : 0);
+    report.set_last_index(has_log ? wal_.last_index : 0);
   });
 }
 
@@ -92,7 +118,8 @@ bool LocalMember::has_log_entries(const proto::EtcdMember& member) const {
 bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   const Report own_report = directory_.get_own_report();
   const proto::Membership& membership = own_report.membership();
-  if (membership.epoch() != epoch_) return true;
+  // Only the newer membership may show that the log is another member's.
+  if (membership.epoch() != epoch_ || membership.version() != reported_version_) return true;
   std::vector<Report> reports = peer_reports;
   reports.push_back(own_report);
   reports = select_member_reports(membership, std::move(reports));
@@ -118,21 +145,26 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   return decision != StartDecision::kTooFewLogs;
 }
 
-void LocalMember::replace_corrupt_data(const std::vector<Report>& peer_reports) {
-  if (data_state_ != DataState::kTrusted ||
-      std::ranges::count_if(peer_reports, &Report::has_leader) < kQuorumCount) {
-    return;
-  }
-  data_state_ = DataState::kCorrupt;
+void LocalMember::discard_database() {
+  if (!process_) return;
+  is_database_damaged_ = true;
   stop_process();
 }
 
 Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Report>& reports) {
-  const Barrier barrier = FIDELIS_TRY(fence_former_state(leader, reports));
-  const auto listed_members = FIDELIS_TRY(admin_.list_members(leader.candidate().client_address()));
+  const auto followers = list_followers(leader, reports);
+  if (followers.empty()) return make_error(ErrorCode::kUnavailable, "no voter follows the leader");
+  // Members that return together begin with the same follower, and share one transfer. Each attempt
+  // takes another, since one with a damaged database may not answer.
+  const proto::EtcdMember& successor = *followers[rejoin_count_++ % followers.size()];
+  const Barrier barrier = FIDELIS_TRY(fence_former_state(leader, successor));
+  const auto listed_members =
+      FIDELIS_TRY(admin_.list_members(successor.candidate().client_address()));
   const auto own_member =
       std::ranges::find(listed_members, config_.peer_address, &ListedMember::peer_address);
-  if (own_member == listed_members.end()) {
+  const proto::EtcdMember* published = find_member(leader.membership(), config_.supervisor_address);
+  if (own_member == listed_members.end() || published == nullptr ||
+      !is_same_member(*published, own_member->member_id)) {
     return make_error(ErrorCode::kUnavailable, "etcd does not list peer_address={}",
                       config_.peer_address);
   }
@@ -141,10 +173,10 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
   } else if (std::ranges::count(leader.consistent_members(), config_.supervisor_address) == 0) {
     // The quorum may have reused a term that this log holds, and Raft would not see the conflict.
     delete_data("the others restarted without it");
-  } else if (failed_start_count_ >= kMaxFailedStartCount) {
+  } else if (exit_count_ >= kMaxFailedStartCount) {
     delete_data("etcd keeps exiting");
-  } else if (data_state_ == DataState::kCorrupt) {
-    delete_data("its database is corrupt");
+  } else if (is_database_damaged_) {
+    delete_data("its database differs from the other voters'");
   }
   if (wal_.member_id == 0) {
     FIDELIS_TRY(create_empty_wal(get_etcd_directory(config_, epoch_), barrier.cluster_id,
@@ -160,25 +192,13 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
 /// others, so its vote cannot elect a leader that lacks one. A new term makes the leader forget
 /// how much of the log it believes this member to hold; etcd panics when that is too much.
 Result<Barrier> LocalMember::fence_former_state(const Report& leader,
-                                                const std::vector<Report>& reports) {
-  const std::string& leader_address = leader.candidate().client_address();
-  Barrier barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
+                                                const proto::EtcdMember& successor) {
+  const std::string& address = successor.candidate().client_address();
+  Barrier barrier = FIDELIS_TRY(admin_.commit_barrier(address));
   if (!barrier_term_) barrier_term_ = barrier.term;
   if (barrier.term > *barrier_term_) return barrier;
-  std::vector<uint64_t> successor_ids;
-  for (const Report& report : reports) {
-    const auto* member = find_member(leader.membership(), report.candidate().supervisor_address());
-    if (report.has_leader() && !report.is_leader() && member != nullptr && !member->is_learner() &&
-        member->member_id() != 0) {
-      successor_ids.push_back(member->member_id());
-    }
-  }
-  if (!successor_ids.empty()) {
-    // Members that return together begin with the same successor, and share one transfer.
-    FIDELIS_TRY(admin_.move_leader(leader_address,
-                                   successor_ids[transfer_count_++ % successor_ids.size()]));
-    barrier = FIDELIS_TRY(admin_.commit_barrier(leader_address));
-  }
+  FIDELIS_TRY(admin_.move_leader(leader.candidate().client_address(), successor.member_id()));
+  barrier = FIDELIS_TRY(admin_.commit_barrier(address));
   if (barrier.term > *barrier_term_) return barrier;
   return make_error(ErrorCode::kUnavailable, "the leader has not changed since term={}",
                     *barrier_term_);
@@ -208,19 +228,21 @@ Status LocalMember::start_process(const std::vector<proto::Candidate>& initial_m
   barrier_term_.reset();
   process_ = FIDELIS_TRY(EtcdProcess::start_process(config_, epoch_, initial_members));
   directory_.update_own_report([](Report& report) { report.set_is_running(true); });
-  report_state_(true);
+  report_state_(true, epoch_);
   return {};
 }
 
 void LocalMember::stop_process() {
   if (process_) {
     log_warning("the etcd member {}", process_->has_exited() ? "has exited" : "is being stopped");
-    report_state_(false);
+    exit_count_ += process_->has_exited();
+    report_state_(false, epoch_);
     process_.reset();
   }
   wal_ = read_wal_summary(get_etcd_directory(config_, epoch_));
   change_time_ = Clock::now();
   barrier_term_.reset();
+  rejoin_count_ = 0;
   leader_time_.reset();
 }
 
@@ -232,7 +254,8 @@ void LocalMember::delete_data(std::string_view reason) {
   }
   std::filesystem::remove(directory, error);
   wal_ = {};
-  if (data_state_ == DataState::kCorrupt) data_state_ = DataState::kReplaced;
+  is_database_damaged_ = false;
+  exit_count_ = 0;
 }
 
 }  // namespace fidelis

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <optional>
 
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_process.h"
+#include "etcd/etcd_supervisor.h"
 #include "etcd/etcd_wal.h"
 #include "etcd/membership_policy.h"
 #include "etcd/peer_directory.h"
@@ -16,7 +16,7 @@ namespace fidelis {
 class LocalMember {
  public:
   LocalMember(const EtcdConfig& config, PeerDirectory& directory, EtcdAdmin& admin,
-              std::function<void(bool is_running)> report_state);
+              MemberStateListener report_state);
   ~LocalMember();
 
   /// Publishes the member's state in the own report. Stops a member that has left the membership.
@@ -26,17 +26,15 @@ class LocalMember {
   /// false when too few members have a log for a quorum to form.
   bool try_start(const std::vector<proto::SupervisorReport>& peer_reports);
 
-  /// On the first call at which the peers are a quorum, stops the member, which then rejoins empty.
-  void replace_corrupt_data(const std::vector<proto::SupervisorReport>& peer_reports);
+  /// Stops the running member. It starts again only beside a quorum, and without its data.
+  void discard_database();
 
  private:
-  enum class DataState : uint8_t { kTrusted, kCorrupt, kReplaced };
-
   bool has_log_entries(const proto::EtcdMember& member) const;
   Status rejoin_cluster(const proto::SupervisorReport& leader,
                         const std::vector<proto::SupervisorReport>& reports);
   Result<Barrier> fence_former_state(const proto::SupervisorReport& leader,
-                                     const std::vector<proto::SupervisorReport>& reports);
+                                     const proto::EtcdMember& successor);
   Status start_without_quorum(const std::vector<proto::SupervisorReport>& reports,
                               bool is_new_cluster);
   Status start_process(const std::vector<proto::Candidate>& initial_members);
@@ -46,17 +44,21 @@ class LocalMember {
   const EtcdConfig& config_;
   PeerDirectory& directory_;
   EtcdAdmin& admin_;
-  const std::function<void(bool)> report_state_;
+  const MemberStateListener report_state_;
 
   uint64_t epoch_ = 0;
   WalSummary wal_;
-  DataState data_state_ = DataState::kTrusted;
+  /// The membership's version at the latest refresh_report().
+  uint64_t reported_version_ = 0;
+  bool is_database_damaged_ = false;
   std::unique_ptr<EtcdProcess> process_;
   /// Of the latest start or stop.
   TimePoint change_time_ = Clock::now();
   /// The term of the first barrier since the member stopped.
   std::optional<uint64_t> barrier_term_;
-  size_t transfer_count_ = 0;
+  size_t rejoin_count_ = 0;
+  /// Exits of etcd by itself since its data was last deleted.
+  int exit_count_ = 0;
   /// Starts since the member last saw a leader for a whole second.
   int failed_start_count_ = 0;
   std::optional<TimePoint> leader_time_;

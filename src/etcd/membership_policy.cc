@@ -12,7 +12,8 @@ namespace {
 using Report = proto::SupervisorReport;
 
 auto get_rank(const Report& report) {
-  return std::tuple(report.last_term(), report.last_index(), report.candidate().peer_address());
+  return std::tuple(report.has_data(), report.last_term(), report.last_index(),
+                    std::string_view(report.candidate().peer_address()));
 }
 
 /// A new etcd member asks its peers, in the order of their URLs, whether it has run before, and
@@ -45,6 +46,20 @@ StartDecision decide_start(const Report& own_report, const std::vector<Report>& 
     return report.is_running() || get_rank(report) > get_rank(own_report);
   });
   return preceding_count <= member_count / 2 ? StartDecision::kColdStart : StartDecision::kWait;
+}
+
+bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current) {
+  if (offered.members().empty()) return false;
+  const auto order = std::pair(offered.epoch(), offered.version()) <=>
+                     std::pair(current.epoch(), current.version());
+  if (order != 0) return order > 0;
+  // The bytes break a tie between two leaders; the real one then sees a difference from etcd's list
+  // and publishes a greater version.
+  return offered.SerializeAsString() > current.SerializeAsString();
+}
+
+bool is_same_member(const proto::EtcdMember& member, uint64_t member_id) {
+  return member.member_id() == 0 || member_id == 0 || member.member_id() == member_id;
 }
 
 std::optional<MembershipChange> plan_membership_change(

@@ -6,8 +6,7 @@
 
 #include "proto/membership.pb.h"
 
-// The supervisor's decisions, as pure functions. journal/etcd-membership.md has the safety
-// argument.
+// The supervisor's decisions, as pure functions. docs/catalog-protocol.md has the invariants.
 
 namespace fidelis {
 
@@ -30,6 +29,13 @@ enum class StartDecision : uint8_t {
 StartDecision decide_start(const proto::SupervisorReport& own_report,
                            const std::vector<proto::SupervisorReport>& reports,
                            bool is_grace_period_over);
+
+/// Whether `offered` replaces `current`.
+bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current);
+
+/// Whether a log or process of `member_id` is that of `member`. A machine that is removed and added
+/// again is another member.
+bool is_same_member(const proto::EtcdMember& member, uint64_t member_id);
 
 struct MemberHealth {
   proto::EtcdMember member;

@@ -1,11 +1,10 @@
 #include "etcd/peer_directory.h"
 
 #include <set>
-#include <tuple>
 
-#include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "etcd/membership_file.h"
 #include "etcd/membership_policy.h"
 #include "rpc/host_port.h"
 
@@ -15,13 +14,6 @@ namespace {
 using Report = proto::SupervisorReport;
 
 constexpr Duration kProbeTimeout = 1s;
-constexpr std::string_view kMembershipFileName = "etcd_membership.pb";
-
-/// The bytes break a tie between two leaders; the real one then sees a difference from etcd's
-/// list and publishes a greater version.
-auto get_precedence(const proto::Membership& membership) {
-  return std::tuple(membership.epoch(), membership.version(), membership.SerializeAsString());
-}
 
 }  // namespace
 
@@ -38,8 +30,12 @@ PeerDirectory::PeerDirectory(const EtcdConfig& config) : config_(config) {
   }
   // An absent or damaged file only makes the membership older, and the peers correct that.
   saved_membership_ = membership.SerializeAsString();
-  const auto content = read_file(config.data_directory / kMembershipFileName);
-  if (proto::Membership saved; content && saved.ParseFromString(*content)) offer_membership(saved);
+  const Result<proto::Membership> saved = read_membership_file(config);
+  if (saved) {
+    offer_membership(*saved);
+  } else if (!saved.has_code(ErrorCode::kNotFound)) {
+    log_warning("ignoring the saved etcd membership: {}", saved.get_error().message);
+  }
 }
 
 Result<std::unique_ptr<PeerDirectory>> PeerDirectory::start_directory(const EtcdConfig& config) {
@@ -99,7 +95,8 @@ Report PeerDirectory::get_own_report() const {
 
 VoterSet PeerDirectory::get_voter_set() const {
   const std::lock_guard lock(mutex_);
-  VoterSet voters{.id = mix_bits(own_report_.cold_start_id()) ^ membership_hash_};
+  VoterSet voters{.id = mix_bits(own_report_.cold_start_id()) ^ membership_hash_,
+                  .epoch = own_report_.membership().epoch()};
   for (const auto& member : own_report_.membership().members()) {
     if (member.is_learner()) continue;
     voters.coordinator_addresses.push_back(member.candidate().coordinator_address());
@@ -110,11 +107,10 @@ VoterSet PeerDirectory::get_voter_set() const {
 bool PeerDirectory::is_membership_adopted() const {
   const size_t quorum_count = get_voter_set().get_quorum_count();
   const std::lock_guard lock(mutex_);
-  const auto precedence = get_precedence(own_report_.membership());
   const auto has_adopted = [&](const proto::EtcdMember& member) {
     const auto peer = peers_.find(member.candidate().supervisor_address());
     return !member.is_learner() && peer != peers_.end() &&
-           get_precedence(peer->second.report.membership()) == precedence;
+           !is_newer_membership(own_report_.membership(), peer->second.report.membership());
   };
   return std::cmp_greater_equal(
       std::ranges::count_if(own_report_.membership().members(), has_adopted), quorum_count);
@@ -130,10 +126,7 @@ void PeerDirectory::update_own_report(const std::function<void(Report&)>& update
 
 void PeerDirectory::offer_membership(const proto::Membership& membership) {
   const std::lock_guard lock(mutex_);
-  if (membership.members().empty() ||
-      get_precedence(membership) <= get_precedence(own_report_.membership())) {
-    return;
-  }
+  if (!is_newer_membership(membership, own_report_.membership())) return;
   if (membership.epoch() != own_report_.membership().epoch()) {
     // What the report says about the local member belongs to the former etcd cluster.
     own_report_.set_is_running(false);
@@ -175,10 +168,10 @@ void PeerDirectory::record_silence(const std::string& address) {
 
 void PeerDirectory::save_membership() {
   const std::lock_guard lock(file_mutex_);
-  std::string content = get_membership().SerializeAsString();
+  const proto::Membership membership = get_membership();
+  std::string content = membership.SerializeAsString();
   if (content == saved_membership_) return;
-  const Status status =
-      write_file_atomically(config_.data_directory / kMembershipFileName, content);
+  const Status status = write_membership_file(config_, membership);
   if (!status) log_warning("cannot save the etcd membership: {}", status.get_error().message);
   saved_membership_ = std::move(content);
 }

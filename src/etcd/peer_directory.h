@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/running_clock.h"
-#include "catalog/revision_quorum.h"
 #include "etcd/etcd_config.h"
+#include "etcd/voter_set.h"
 #include "proto/membership.pb.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"

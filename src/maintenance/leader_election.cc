@@ -27,7 +27,7 @@ LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener l
       task_(kProbeInterval, [this] { run_election(); }) {}
 
 bool LeaderElection::is_leader_healthy() const {
-  return context_.catalog.get_epoch() &&
+  return context_.catalog.get_load_id() &&
          clock_.get_time() < quorum_time_.load() + kMaxQuorumSilence;
 }
 

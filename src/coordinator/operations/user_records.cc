@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "catalog/catalog_keys.h"
 #include "rpc/certificate.h"
 
 namespace fidelis {
 namespace {
 
-const std::string kUserPrefix = "users/";
-/// Format 1 put a serial number directly under it.
-const std::string kRevocationPrefix = "revocations/";
+/// Format 1 put a serial number directly under kRevocationPrefix.
 const std::string kRevokedKeyPrefix = "revocations/keys/";
 
 }  // namespace

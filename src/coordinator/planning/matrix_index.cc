@@ -141,7 +141,7 @@ Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_nam
   }
   std::vector<const IndexedBatch*> batches;
   for (const IndexedBatch& batch : batches_) {
-    if (freeze_name.empty() || batch.record.commit_sequence() < freeze->sequence()) {
+    if (freeze_name.empty() || is_in_freeze(batch.record, *freeze)) {
       batches.push_back(&batch);
     }
   }

@@ -28,10 +28,10 @@ class CatalogTest : public ::testing::Test {
 
   void admit_next_epoch() {
     ASSERT_TRUE(wait_until([&] {
-      const Result<uint64_t> epoch = catalog_.get_epoch();
-      if (!epoch || catalog_.is_admitted(*epoch)) return false;
+      const Result<uint64_t> load_id = catalog_.get_load_id();
+      if (!load_id || catalog_.is_admitted(*load_id)) return false;
       EXPECT_TRUE(catalog_.synchronize_snapshot().has_code(ErrorCode::kUnavailable));
-      catalog_.admit_epoch(*epoch);
+      catalog_.admit_load(*load_id);
       return true;
     }));
   }
@@ -173,7 +173,7 @@ TEST_F(CatalogTest, LaterFormatIsRefused) {
   proto::CatalogHead head;
   head.set_format_version(kCatalogFormatVersion + 1);
   put_value(kHeadKey, head.SerializeAsString());
-  ASSERT_TRUE(wait_until([&] { return !catalog_.get_epoch(); }));
+  ASSERT_TRUE(wait_until([&] { return !catalog_.get_load_id(); }));
   EXPECT_THAT(catalog_.synchronize_snapshot().get_error().message, HasSubstr("format_version=2"));
 }
 

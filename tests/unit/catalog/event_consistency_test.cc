@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "catalog/catalog_keys.h"
-#include "catalog/event_log.h"
+#include "catalog/event_history.h"
 #include "catalog/snapshot_builder.h"
 
 namespace fidelis {
@@ -11,16 +11,24 @@ namespace {
 
 using Values = std::map<std::string, std::string>;
 
-/// Returns the keys after a batch's record has been written by `event_count` events.
+const std::vector<std::string> kEventKeys = {make_batch_key(1), "freezes/a", "users/a"};
+
+/// Returns the keys after each of kEventKeys has been written by `event_count` events.
 Values make_values(uint32_t event_count) {
   Values values;
+  proto::CatalogEvent event;
   proto::BatchRecord record;
   record.set_attempt_id(1);
   for (uint32_t sequence = 1; sequence <= event_count; ++sequence) {
     record.add_withdrawn_sample_indexes(sequence);
     Transaction transaction;
-    convert_to_event(sequence,
-                     transaction.put_value(make_batch_key(1), record.SerializeAsString()));
+    event = make_next_event(event, 0);
+    for (const std::string& key : kEventKeys) {
+      proto::CatalogWrite& write = *event.add_writes();
+      write.set_key(key);
+      write.set_value(values[key] = record.SerializeAsString());
+    }
+    add_last_event(event, transaction);
     for (const Transaction::Put& put : transaction.puts) values[put.key] = put.value;
   }
   return values;
@@ -34,7 +42,7 @@ Status check_values(const Values& values) {
 
 TEST(EventConsistency, EarlierValueIsRefusedExceptDuringARecovery) {
   EXPECT_TRUE(check_values(make_values(2)));
-  for (const std::string& key : {make_batch_key(1), std::string(kHeadKey)}) {
+  for (const std::string& key : {kEventKeys[0], kEventKeys[1], kEventKeys[2], kHeadKey}) {
     Values values = make_values(2);
     values[key] = make_values(1).at(key);
     EXPECT_TRUE(check_values(values).has_code(ErrorCode::kCorruption)) << key;

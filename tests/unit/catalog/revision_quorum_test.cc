@@ -6,9 +6,11 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
+#include <latch>
+#include <thread>
 
 #include "catalog/catalog_keys.h"
-#include "proto/coordinator.pb.h"
+#include "proto/quorum.pb.h"
 #include "tests/support/local_etcd.h"
 
 namespace fidelis {
@@ -22,18 +24,22 @@ class RevisionQuorumTest : public ::testing::Test {
  protected:
   void SetUp() override {
     catalog_.set_active(true);
-    ASSERT_TRUE(wait_until([&] { return catalog_.get_epoch().is_ok(); }));
-    catalog_.admit_epoch(*catalog_.get_epoch());
+    ASSERT_TRUE(wait_until([&] { return catalog_.get_load_id().is_ok(); }));
+    catalog_.admit_load(*catalog_.get_load_id());
     for (auto& server : servers_) {
       server = RpcServer::create_server({"127.0.0.1:0", member_.get_tls()}).take_value();
       addresses_.push_back(fmt::format("127.0.0.1:{}", server->get_port()));
     }
+    voter_check_.emplace(
+        catalog_, *servers_[0], *client_, [this] { return VoterSet{voter_set_id_, addresses_}; },
+        [this] { is_discarded_ = true; });
     quorum_.emplace(
-        catalog_, *servers_[0], make_client(),
-        [this] { return VoterSet{voter_set_id_, addresses_}; }, 250ms);
+        catalog_, *voter_check_, *servers_[0], *client_, [](uint32_t) { return Status(); }, 250ms);
     for (const auto& server : std::span(servers_).subspan(1)) {
-      server->add_async_method<proto::RequireRevisionRequest>(
+      server->add_async_method<proto::RequireVersionRequest>(
           Access::kServerOnly, std::bind_front(&RevisionQuorumTest::cast_peer_vote, this));
+      server->add_async_method<proto::ReadVersionRequest>(
+          Access::kServerOnly, [this](const auto&, const auto& call) { send_peer_reading(*call); });
     }
     for (const auto& server : servers_) server->start_serving();
     ASSERT_TRUE(wait_until([&] { return request_vote(voter_set_id_).is_ok(); }));
@@ -44,25 +50,42 @@ class RevisionQuorumTest : public ::testing::Test {
   }
 
   /// A call that is dropped fails with kUnavailable.
-  void cast_peer_vote(const proto::RequireRevisionRequest& request,
+  void cast_peer_vote(const proto::RequireVersionRequest& request,
                       const std::shared_ptr<ServerCall>& call) {
     const int64_t peer_revision = peer_revision_;
     if (peer_revision == kRefusal) return;
     const std::lock_guard lock(mutex_);
     requested_revision_ = std::max(requested_revision_.load(), request.revision());
-    proto::RequireRevisionResponse response;
+    proto::RequireVersionResponse response;
     response.set_revision(std::max(peer_revision, request.revision()));
+    response.set_digest(get_peer_digest(response.revision()));
+    if (request.revision() == 0) {
+      ++read_vote_count_;
+      std::this_thread::sleep_for(read_vote_delay_.load());
+    }
     call->send_response(response);
+  }
+
+  void send_peer_reading(ServerCall& call) const {
+    proto::ReadVersionResponse response;
+    response.set_revision(catalog_.get_snapshot()->get_revision() + peer_revision_offset_);
+    response.set_digest(get_peer_digest(response.revision()));
+    response.set_is_verified(true);
+    call.send_response(response);
+  }
+
+  uint64_t get_peer_digest(int64_t revision) const {
+    return catalog_.find_digest(1, revision).value_or(0) + peer_digest_offset_;
   }
 
   std::unique_ptr<RpcClient> make_client() const {
     return RpcClient::create_client({.tls = member_.get_tls()}).take_value();
   }
 
-  Result<proto::RequireRevisionResponse> request_vote(uint64_t voter_set_id) const {
-    proto::RequireRevisionRequest request;
+  Result<proto::RequireVersionResponse> request_vote(uint64_t voter_set_id) const {
+    proto::RequireVersionRequest request;
     request.set_voter_set_id(voter_set_id);
-    return make_client()->call_method<proto::RequireRevisionResponse>(addresses_[0], request);
+    return make_client()->call_method<proto::RequireVersionResponse>(addresses_[0], request);
   }
 
   int64_t commit_head() {
@@ -87,6 +110,14 @@ class RevisionQuorumTest : public ::testing::Test {
   std::mutex mutex_;
   /// The highest that a scripted voter was asked to require.
   std::atomic<int64_t> requested_revision_ = 0;
+  /// How the scripted voters' content differs from the real one's.
+  std::atomic<int64_t> peer_revision_offset_ = 0;
+  std::atomic<uint64_t> peer_digest_offset_ = 0;
+  std::atomic<int> read_vote_count_ = 0;
+  std::atomic<Duration> read_vote_delay_;
+  std::atomic<bool> is_discarded_ = false;
+  const std::unique_ptr<RpcClient> client_ = make_client();
+  std::optional<VoterCheck> voter_check_;
   std::optional<RevisionQuorum> quorum_;
 };
 
@@ -127,6 +158,36 @@ TEST_F(RevisionQuorumTest, ReadsFromEtcdWhileVotersRefuseButConfirmsNothingNew) 
   const Status status = quorum_->confirm_revision(revision);
   ASSERT_FALSE(status);
   EXPECT_THAT(status.get_error().message, HasSubstr("is not confirmed"));
+}
+
+TEST_F(RevisionQuorumTest, MemberWithOtherContentServesNothingAndIsDiscarded) {
+  peer_revision_ = commit_head();
+  ASSERT_TRUE(wait_for_read(peer_revision_));
+  peer_digest_offset_ = 1;
+  EXPECT_FALSE(quorum_->read_snapshot());
+  EXPECT_TRUE(wait_until([&] { return is_discarded_.load(); }));
+}
+
+TEST_F(RevisionQuorumTest, MemberThatStaysBehindIsDiscardedWithoutARequest) {
+  peer_revision_ = commit_head() + 1;
+  peer_revision_offset_ = 1;
+  EXPECT_TRUE(wait_until([&] { return is_discarded_.load(); }));
+}
+
+TEST_F(RevisionQuorumTest, WaitingReadersShareOneRound) {
+  constexpr int kReaderCount = 64;
+  read_vote_delay_ = 50ms;
+  std::latch start(kReaderCount);
+  std::vector<std::jthread> readers(kReaderCount);
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([&] {
+      start.arrive_and_wait();
+      EXPECT_TRUE(wait_for_read(1));
+    });
+  }
+  readers.clear();
+  // A round for each reader would take 2 votes.
+  EXPECT_LT(read_vote_count_, kReaderCount);
 }
 
 TEST_F(RevisionQuorumTest, VotesForANewVoterSetOnlyAfterALinearizableRead) {

@@ -33,7 +33,7 @@ class RecordSurveyTest : public NodeFixture {
     }
     std::vector<proto::CatalogEvent> events(kEventCount);
     for (size_t index = 0; index < events.size(); ++index) events[index].set_sequence(index + 1);
-    return RecordSurvey(get_client(), live_nodes_).replicate_events(events, [](const auto&) {
+    return RecordSurvey(get_client(), live_nodes_).replicate_events(0, events, [](const auto&) {
       return proto::EventRecord();
     });
   }
@@ -47,7 +47,8 @@ class RecordSurveyTest : public NodeFixture {
 TEST_F(RecordSurveyTest, CallsAnUnreachableMachineOnceForAllEvents) {
   EXPECT_TRUE(replicate_events(4, 3));
   EXPECT_EQ(failed_call_count_, 3);
-  EXPECT_EQ(RecordSurvey(get_client(), live_nodes_).read_position().sequence, kEventCount);
+  EXPECT_EQ(RecordSurvey(get_client(), live_nodes_).get_listing().event_record_names.size(),
+            kEventCount);
 }
 
 TEST_F(RecordSurveyTest, FailsAfterOneRoundOfCallsWhenItIsCutOff) {

@@ -89,6 +89,12 @@ TEST(ColdStart, HigherTermOutranksLongerLog) {
   EXPECT_THAT(run_cold_start(reports), testing::ElementsAre(30, 30, 30, 10));
 }
 
+TEST(ColdStart, MemberThatCannotRunYieldsToTheNext) {
+  auto reports = make_reports({30, 20, 20, 20, 10});
+  reports[0].set_has_data(false);
+  EXPECT_THAT(run_cold_start(reports), testing::ElementsAre(20, 20, 20, 10));
+}
+
 TEST(ColdStart, EmptyDiskDoesNotCompleteAQuorum) {
   const auto reports = make_reports({10, 10, 10, 0});
   EXPECT_EQ(decide_start(reports[0], reports, true), StartDecision::kTooFewLogs);

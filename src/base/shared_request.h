@@ -1,0 +1,52 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <utility>
+
+#include "base/result.h"
+
+namespace fidelis {
+
+/// Runs one request at a time, on a caller's thread. The callers that arrive during a request share
+/// the next one, so each gets a value that was requested after its call began. Thread-safe.
+template <typename T>
+class SharedRequest {
+ public:
+  explicit SharedRequest(std::function<Result<T>()> send_request)
+      : send_request_(std::move(send_request)) {}
+
+  /// The failure of a request in progress also applies to the callers that wait behind it.
+  Result<T> get_result() {
+    std::unique_lock lock(mutex_);
+    const uint64_t required_count = started_count_ + 1;
+    while (completed_count_ < required_count) {
+      if (started_count_ > completed_count_) {
+        const uint64_t running_count = started_count_;
+        condition_.wait(lock, [&] { return completed_count_ >= running_count; });
+        if (!latest_result_) break;
+        continue;
+      }
+      ++started_count_;
+      lock.unlock();
+      Result<T> result = send_request_();
+      lock.lock();
+      latest_result_ = std::move(result);
+      ++completed_count_;
+      condition_.notify_all();
+    }
+    return latest_result_;
+  }
+
+ private:
+  const std::function<Result<T>()> send_request_;
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  uint64_t started_count_ = 0;
+  uint64_t completed_count_ = 0;
+  Result<T> latest_result_ = Error{ErrorCode::kInternal, "no request has completed"};
+};
+
+}  // namespace fidelis

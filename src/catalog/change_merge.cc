@@ -1,0 +1,277 @@
+#include "catalog/change_merge.h"
+
+#include <algorithm>
+#include <string_view>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "base/digest.h"
+#include "catalog/catalog.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/withdrawal.h"
+#include "model/manifest_encoding.h"
+#include "proto/user.pb.h"
+
+namespace fidelis {
+namespace {
+
+using proto::BatchRecord;
+
+template <typename Message>
+Message parse_message(const std::string& value) {
+  Message message;
+  message.ParseFromString(value);
+  return message;
+}
+
+/// An absent key gives the default message.
+template <typename Message>
+Message parse_value(const EventValues& values, const std::string& key) {
+  const auto found = values.find(key);
+  return found == values.end() ? Message() : parse_message<Message>(found->second);
+}
+
+std::vector<BatchRecord> list_committed_batches(const EventValues& values) {
+  std::vector<BatchRecord> records;
+  for (const auto& [key, value] : values) {
+    if (!key.starts_with(kBatchPrefix)) continue;
+    auto record = parse_message<BatchRecord>(value);
+    if (record.state() == proto::BATCH_STATE_COMMITTED) records.push_back(std::move(record));
+  }
+  return records;
+}
+
+/// Returns whether `target` has grown.
+template <typename List>
+bool append_missing(const List& source, List& target) {
+  const int former_size = target.size();
+  std::unordered_set<typename List::value_type> present(target.begin(), target.end());
+  for (const auto& element : source) {
+    if (present.insert(element).second) *target.Add() = element;
+  }
+  return target.size() != former_size;
+}
+
+bool is_prefix(const auto& prefix, const auto& list) {
+  return prefix.size() <= list.size() && std::equal(prefix.begin(), prefix.end(), list.begin());
+}
+
+void add_withdrawals(const google::protobuf::RepeatedField<uint32_t>& sample_indexes,
+                     BatchRecord& record) {
+  if (append_missing(sample_indexes, *record.mutable_withdrawn_sample_indexes())) {
+    record.clear_decided_withdrawal_count();
+  }
+}
+
+/// The suffix depends only on `origin`, so a repeated merge gives the same name.
+std::string make_alternative_name(const std::string& name, std::string_view origin) {
+  return fmt::format("{}.recovered-{:.8}", name,
+                     compute_digest(view_as_bytes(origin)).format_hex());
+}
+
+/// Merges the writes of one event.
+class ChangeMerger {
+ public:
+  ChangeMerger(const EventValues& origin_values, MergedHistory& merged)
+      : origin_values_(origin_values), merged_(merged), sequence_(merged.events.size() + 1) {}
+
+  void merge_write(const std::string& key, const std::string& value) {
+    if (key.starts_with(kBatchPrefix)) return merge_batch(key, parse_message<BatchRecord>(value));
+    if (key.starts_with(kFreezePrefix)) return merge_freeze(value);
+    const auto current = merged_.values.find(key);
+    const auto base = origin_values_.find(key);
+    if (current == merged_.values.end() || current->second == value ||
+        (base != origin_values_.end() && base->second == current->second)) {
+      writes_[key] = value;
+      return;
+    }
+    merged_.warnings.push_back(fmt::format("two histories changed key={}; check its state", key));
+    if (key.starts_with(kUserPrefix)) merge_user(key, parse_message<proto::UserRecord>(value));
+  }
+
+  EventValues take_writes() { return std::move(writes_); }
+
+ private:
+  /// Returns an empty manifest when no record holds it.
+  proto::Manifest load_manifest(const BatchRecord& record) const {
+    const auto frame = merged_.paged_contents.find(record.manifest().digest());
+    if (frame == merged_.paged_contents.end()) return {};
+    Result<proto::Manifest> manifest = decompress_manifest(frame->second);
+    return manifest ? manifest.take_value() : proto::Manifest();
+  }
+
+  void write_batch(const BatchRecord& record) {
+    writes_[make_batch_key(record.attempt_id())] = record.SerializeAsString();
+  }
+
+  void merge_batch(const std::string& key, BatchRecord incoming) {
+    auto current = parse_value<BatchRecord>(merged_.values, key);
+    if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) std::swap(current, incoming);
+    if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
+      const Batch other{.record = incoming,
+                        .manifest = std::make_shared<proto::Manifest>(load_manifest(incoming))};
+      if (!other.manifest->sample_names().empty() || incoming.withdrawn_sample_indexes().empty()) {
+        const std::vector<uint64_t> hashes = hash_withdrawn_names(other);
+        append_missing({hashes.begin(), hashes.end()}, *current.mutable_withdrawn_name_hashes());
+      }
+      write_batch(current);
+    } else if (current.state() == proto::BATCH_STATE_COMMITTED) {
+      add_withdrawals(incoming.withdrawn_sample_indexes(), current);
+      append_missing(incoming.erased_info_keys(), *current.mutable_erased_info_keys());
+      write_batch(current);
+    } else if (incoming.state() == proto::BATCH_STATE_COMMITTED) {
+      add_batch(std::move(incoming), !origin_values_.contains(key));
+    } else {
+      write_batch(incoming);
+    }
+  }
+
+  /// A batch that vanished has often been ingested again. The matrix has each sample once, so the
+  /// batch is then left out, and its withdrawals apply to the other one.
+  void add_batch(BatchRecord record, bool is_commit) {
+    proto::Manifest manifest = load_manifest(record);
+    std::unordered_map<std::string, bool> is_withdrawn_by_name;
+    for (const std::string& name : manifest.sample_names()) is_withdrawn_by_name[name] = false;
+    for (const uint32_t index : record.withdrawn_sample_indexes()) {
+      if (std::cmp_less(index, manifest.sample_names_size())) {
+        is_withdrawn_by_name[manifest.sample_names(static_cast<int>(index))] = true;
+      }
+    }
+    bool is_left_out = false;
+    bool is_name_taken = false;
+    for (BatchRecord& other : list_committed_batches(merged_.values)) {
+      is_name_taken |= other.batch_name() == record.batch_name();
+      const proto::Manifest other_manifest = load_manifest(other);
+      if (!transfer_withdrawals(is_withdrawn_by_name, other_manifest, other)) continue;
+      is_left_out = true;
+      if (!is_commit) continue;
+      const bool is_identical = other_manifest.content_digest() == manifest.content_digest();
+      (is_identical ? merged_.warnings : merged_.losses)
+          .push_back(fmt::format(
+              R"(batch "{}" with attempt_id={:016x} is left out, because batch "{}" has {})",
+              record.batch_name(), record.attempt_id(), other.batch_name(),
+              is_identical ? "the same content" : "other content for some of its samples"));
+    }
+    if (is_left_out) return;
+    if (is_name_taken) rename_batch(std::move(manifest), record);
+    record.set_commit_sequence(sequence_);
+    write_batch(record);
+  }
+
+  /// Returns whether `manifest` has one of the names.
+  bool transfer_withdrawals(const std::unordered_map<std::string, bool>& is_withdrawn_by_name,
+                            const proto::Manifest& manifest, BatchRecord& record) {
+    bool has_name = false;
+    google::protobuf::RepeatedField<uint32_t> sample_indexes;
+    for (int index = 0; index < manifest.sample_names_size(); ++index) {
+      const auto found = is_withdrawn_by_name.find(manifest.sample_names(index));
+      if (found == is_withdrawn_by_name.end()) continue;
+      has_name = true;
+      if (found->second) sample_indexes.Add(index);
+    }
+    add_withdrawals(sample_indexes, record);
+    if (!sample_indexes.empty()) write_batch(record);
+    return has_name;
+  }
+
+  void rename_batch(proto::Manifest manifest, BatchRecord& record) {
+    const std::string prefix = make_manifest_prefix(record.attempt_id());
+    const std::string name = make_alternative_name(record.batch_name(), prefix);
+    merged_.warnings.push_back(fmt::format(R"(two histories have a batch "{}"; one is now "{}")",
+                                           record.batch_name(), name));
+    record.set_batch_name(name);
+    if (manifest.sample_names().empty()) return;
+    manifest.set_batch_name(name);
+    const std::string frame = compress_manifest(manifest);
+    std::vector<Transaction::Put> pages;
+    *record.mutable_manifest() = split_into_pages(prefix, frame, pages);
+    merged_.paged_contents[record.manifest().digest()] = frame;
+  }
+
+  /// Equal for a batch and for a repetition of its ingest.
+  std::string identify_content(const BatchRecord& record) const {
+    const std::string digest = load_manifest(record).content_digest();
+    return digest.empty() ? make_batch_key(record.attempt_id()) : digest;
+  }
+
+  void merge_freeze(const std::string& value) {
+    auto freeze = parse_message<proto::FreezeRecord>(value);
+    std::set<std::string> contents;
+    for (const BatchRecord& batch : list_committed_batches(origin_values_)) {
+      if (is_in_freeze(batch, freeze)) contents.insert(identify_content(batch));
+    }
+    const auto current =
+        parse_value<proto::FreezeRecord>(merged_.values, kFreezePrefix + freeze.name());
+    bool has_same_batches = true;
+    freeze.set_sequence(sequence_);
+    freeze.clear_excluded_attempt_ids();
+    for (const BatchRecord& batch : list_committed_batches(merged_.values)) {
+      const bool is_member = contents.contains(identify_content(batch));
+      if (!is_member) freeze.add_excluded_attempt_ids(batch.attempt_id());
+      has_same_batches &= is_member == is_in_freeze(batch, current);
+    }
+    if (!current.name().empty()) {
+      if (has_same_batches) return;
+      freeze.set_name(make_alternative_name(current.name(), value));
+      merged_.warnings.push_back(fmt::format(R"(two histories have a freeze "{}"; one is now "{}")",
+                                             current.name(), freeze.name()));
+    }
+    writes_[kFreezePrefix + freeze.name()] = freeze.SerializeAsString();
+  }
+
+  /// What either history has revoked stays revoked.
+  void merge_user(const std::string& key, const proto::UserRecord& incoming) {
+    using Certificate = proto::UserCertificate;
+    auto user = parse_value<proto::UserRecord>(merged_.values, key);
+    const bool is_revoked = std::ranges::all_of(user.certificates(), &Certificate::is_revoked) ||
+                            std::ranges::all_of(incoming.certificates(), &Certificate::is_revoked);
+    // The latest certificate stays the last one.
+    std::vector certificates(user.certificates().begin(), user.certificates().end());
+    for (const Certificate& certificate : incoming.certificates()) {
+      auto known =
+          std::ranges::find(certificates, certificate.serial_number(), &Certificate::serial_number);
+      if (known == certificates.end())
+        known = certificates.insert(certificates.begin(), certificate);
+      if (certificate.is_revoked()) known->set_is_revoked(true);
+    }
+    if (incoming.end_unix_seconds() != 0 &&
+        (user.end_unix_seconds() == 0 || incoming.end_unix_seconds() < user.end_unix_seconds())) {
+      user.set_end_unix_seconds(incoming.end_unix_seconds());
+    }
+    user.clear_certificates();
+    for (Certificate& certificate : certificates) {
+      if (is_revoked) certificate.set_is_revoked(true);
+      *user.add_certificates() = std::move(certificate);
+    }
+    writes_[key] = user.SerializeAsString();
+  }
+
+  const EventValues& origin_values_;
+  MergedHistory& merged_;
+  /// Of the event that the writes will form.
+  const uint64_t sequence_;
+  EventValues writes_;
+};
+
+}  // namespace
+
+EventValues merge_changes(const proto::CatalogEvent& event, const EventValues& origin_values,
+                          MergedHistory& merged) {
+  ChangeMerger merger(origin_values, merged);
+  for (const auto& write : event.writes()) merger.merge_write(write.key(), write.value());
+  return merger.take_writes();
+}
+
+void mark_reordered_batches(const proto::CatalogEvent& event, MergedHistory& merged) {
+  for (const proto::CatalogWrite& write : event.writes()) {
+    if (!write.key().starts_with(kBatchPrefix)) continue;
+    const auto former = parse_message<BatchRecord>(write.value());
+    const auto latest = parse_value<BatchRecord>(merged.values, write.key());
+    if (!is_prefix(former.withdrawn_sample_indexes(), latest.withdrawn_sample_indexes()) ||
+        !is_prefix(former.erased_info_keys(), latest.erased_info_keys())) {
+      merged.reordered_attempt_ids.insert(former.attempt_id());
+    }
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/periodic_task.h"
+#include "base/shared_request.h"
+#include "catalog/epoch_policy.h"
+#include "catalog/node_registry.h"
+#include "rpc/rpc_client.h"
+
+namespace fidelis {
+
+/// Stops the readers of an epoch that a recovery has replaced. Its voters may still form a quorum,
+/// so only the nodes can tell; some of them are asked for their fence every second. Thread-safe.
+class EpochLease {
+ public:
+  EpochLease(const NodeRegistry& registry, RpcClient& rpc_client);
+
+  /// Succeeds if no epoch after `epoch_number` had acknowledged a change before the call. Asks the
+  /// nodes only when the lease has expired. Errors: kUnavailable.
+  Status check_lease(uint32_t epoch_number);
+
+  /// Whether the latest probe found an epoch after `epoch_number`.
+  bool is_fenced(uint32_t epoch_number) const {
+    return get_latest_probe().highest_epoch_number > epoch_number;
+  }
+
+ private:
+  FenceProbe get_latest_probe() const;
+  FenceProbe probe_fences();
+
+  const NodeRegistry& registry_;
+  RpcClient& rpc_client_;
+  mutable std::mutex mutex_;
+  FenceProbe latest_probe_;
+  SharedRequest<FenceProbe> renewal_{[this] { return probe_fences(); }};
+  PeriodicTask renewal_task_;
+};
+
+}  // namespace fidelis

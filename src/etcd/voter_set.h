@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace fidelis {
+
+/// An epoch is one etcd cluster (docs/catalog-protocol.md). The high half of its ID is its number,
+/// and the low half is random.
+inline uint32_t get_epoch_number(uint64_t epoch) { return static_cast<uint32_t>(epoch >> 32); }
+
+/// The coordinators beside etcd's voters, as one coordinator knows them.
+struct VoterSet {
+  /// Changes with the membership, and with each start of etcd without a quorum.
+  uint64_t id = 0;
+  /// One per voter, the own one included; empty while it is unknown.
+  std::vector<std::string> coordinator_addresses;
+  uint64_t epoch = 0;
+
+  size_t get_quorum_count() const { return (coordinator_addresses.size() / 2) + 1; }
+};
+
+}  // namespace fidelis

@@ -1,0 +1,165 @@
+#include "catalog/history_merge.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "catalog/catalog.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/event_history.h"
+#include "model/manifest_encoding.h"
+#include "proto/user.pb.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+struct TestHistory {
+  void add_event(const std::string& key, const google::protobuf::MessageLite& value) {
+    proto::CatalogEvent event =
+        make_next_event(records.empty() ? proto::CatalogEvent() : records.back().event(), 0);
+    event.add_writes()->set_key(key);
+    event.mutable_writes(0)->set_value(value.SerializeAsString());
+    *records.emplace_back().mutable_event() = event;
+  }
+
+  /// Each character of `samples` is a name.
+  void commit_batch(uint64_t attempt_id, const std::string& name, const std::string& samples) {
+    proto::Manifest manifest;
+    manifest.set_format_version(1);
+    manifest.set_attempt_id(attempt_id);
+    manifest.set_content_digest(samples);
+    for (const char sample : samples) manifest.add_sample_names(std::string(1, sample));
+    const std::string frame = compress_manifest(manifest);
+    proto::BatchRecord& batch = batches[attempt_id];
+    batch.set_attempt_id(attempt_id);
+    batch.set_batch_name(name);
+    batch.set_state(proto::BATCH_STATE_COMMITTED);
+    batch.set_commit_sequence(records.size() + 1);
+    std::vector<Transaction::Put> pages;
+    *batch.mutable_manifest() = split_into_pages(make_manifest_prefix(attempt_id), frame, pages);
+    add_event(make_batch_key(attempt_id), batch);
+    records.back().set_paged_content(frame);
+  }
+
+  void withdraw_sample(uint64_t attempt_id, uint32_t sample_index) {
+    batches[attempt_id].add_withdrawn_sample_indexes(sample_index);
+    add_event(make_batch_key(attempt_id), batches[attempt_id]);
+  }
+
+  void create_freeze(const std::string& name) {
+    proto::FreezeRecord freeze;
+    freeze.set_name(name);
+    freeze.set_sequence(records.size() + 1);
+    add_event(kFreezePrefix + name, freeze);
+  }
+
+  std::vector<proto::EventRecord> records;
+  std::map<uint64_t, proto::BatchRecord> batches;
+};
+
+/// Two histories that share batch 1.
+class HistoryMergeTest : public ::testing::Test {
+ protected:
+  HistoryMergeTest() {
+    kept_.commit_batch(1, "base", "abc");
+    other_ = kept_;
+  }
+
+  /// Also checks that a second recovery gives the same values.
+  void merge_both() {
+    std::vector<proto::EventRecord> records = kept_.records;
+    records.insert(records.end(), other_.records.begin() + 1, other_.records.end());
+    merged_ = merge_histories(records, {}, 1);
+    for (const proto::CatalogEvent& event : merged_.events) {
+      if (event.epoch_number() == 1) *records.emplace_back().mutable_event() = event;
+    }
+    const MergedHistory repeated = merge_histories(records, {}, 2);
+    EXPECT_EQ(repeated.values, merged_.values);
+    EXPECT_EQ(repeated.events.size(), merged_.events.size() + 1);
+  }
+
+  proto::BatchRecord get_batch(uint64_t attempt_id) {
+    proto::BatchRecord record;
+    record.ParseFromString(merged_.values.at(make_batch_key(attempt_id)));
+    return record;
+  }
+
+  TestHistory kept_;
+  TestHistory other_;
+  MergedHistory merged_;
+};
+
+TEST_F(HistoryMergeTest, WithdrawalsOfBothApplyAndAreErasedAgain) {
+  kept_.withdraw_sample(1, 2);
+  other_.withdraw_sample(1, 0);
+  merge_both();
+  EXPECT_THAT(get_batch(1).withdrawn_sample_indexes(), ElementsAre(2, 0));
+  EXPECT_THAT(merged_.reordered_attempt_ids, ElementsAre(1));
+}
+
+TEST_F(HistoryMergeTest, EqualNamesAreRenamedAndFreezesKeepTheirBatches) {
+  kept_.commit_batch(2, "week", "de");
+  kept_.create_freeze("v1");
+  other_.commit_batch(3, "week", "fg");
+  other_.create_freeze("v1");
+  merge_both();
+  EXPECT_THAT(merged_.losses, IsEmpty());
+  EXPECT_THAT(get_batch(3).batch_name(), HasSubstr("week.recovered-"));
+  EXPECT_EQ(decompress_manifest(merged_.paged_contents.at(get_batch(3).manifest().digest()))
+                ->batch_name(),
+            get_batch(3).batch_name());
+  std::vector<std::string> members;
+  for (const auto& [key, value] : merged_.values) {
+    proto::FreezeRecord freeze;
+    if (!key.starts_with(kFreezePrefix) || !freeze.ParseFromString(value)) continue;
+    members.emplace_back();
+    for (const int id : {1, 2, 3}) {
+      if (is_in_freeze(get_batch(id), freeze)) members.back() += std::to_string(id);
+    }
+  }
+  EXPECT_THAT(members, ElementsAre("12", "13"));
+}
+
+TEST_F(HistoryMergeTest, RepeatedIngestTakesOverTheWithdrawals) {
+  kept_.commit_batch(2, "week", "de");
+  kept_.create_freeze("v1");
+  other_.commit_batch(3, "week", "de");
+  other_.withdraw_sample(3, 1);
+  merge_both();
+  EXPECT_THAT(merged_.losses, IsEmpty());
+  EXPECT_FALSE(merged_.values.contains(make_batch_key(3)));
+  EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), ElementsAre(1));
+}
+
+TEST_F(HistoryMergeTest, OtherContentForASampleIsReportedAsALoss) {
+  kept_.commit_batch(2, "one", "de");
+  other_.commit_batch(3, "two", "ef");
+  merge_both();
+  EXPECT_THAT(merged_.losses, ElementsAre(HasSubstr("batch \"two\"")));
+}
+
+TEST_F(HistoryMergeTest, RevocationCoversARenewalInTheOtherHistory) {
+  proto::UserRecord user;
+  user.add_certificates()->set_serial_number("01");
+  user.mutable_certificates(0)->set_is_revoked(true);
+  other_.add_event("users/u", user);
+  user.mutable_certificates(0)->set_is_revoked(false);
+  user.add_certificates()->set_serial_number("02");
+  kept_.add_event("users/u", user);
+  merge_both();
+  user.ParseFromString(merged_.values.at("users/u"));
+  ASSERT_EQ(user.certificates_size(), 2);
+  for (const auto& certificate : user.certificates()) EXPECT_TRUE(certificate.is_revoked());
+}
+
+TEST_F(HistoryMergeTest, MissingRecordsAreLosses) {
+  kept_.create_freeze("v1");
+  EXPECT_THAT(merge_histories({kept_.records.back()}, {.sequence = 3}, 1).losses,
+              ElementsAre(HasSubstr("sequence=1"), HasSubstr("sequence=3")));
+}
+
+}  // namespace
+}  // namespace fidelis
