@@ -22,9 +22,8 @@ class Arrays(dict[str, NDArray[Any]]):
         self.stats: dict[str, Any] = {}
         """For the result of Client.read(), the content of `fidelis view --stats`."""
         for name, dimensions, values in arrays:
-            # An INFO key such as "id" must not replace a fixed array.
-            self.setdefault(name, values)
-            self.dimensions.setdefault(name, dimensions)
+            self[name] = values
+            self.dimensions[name] = dimensions
 
     def to_xarray(self) -> "xarray.Dataset":
         """Returns a dataset for xarray and sgkit that shares these arrays."""

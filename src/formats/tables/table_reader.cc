@@ -159,7 +159,8 @@ Result<std::string_view> TableRow::find_cell(const ColumnNames& column,
 }
 
 bool TableParser::is_comment(std::string_view line) const {
-  static constexpr std::string_view kSpreadsheetErrors[] = {"#N/A", "#NAME?", "#REF!", "#VALUE!"};
+  static constexpr std::string_view kSpreadsheetErrors[] = {"#DIV/0!", "#N/A",  "#NAME?", "#NULL!",
+                                                            "#NUM!",   "#REF!", "#VALUE!"};
   if (line.starts_with('"')) line.remove_prefix(1);
   return line.starts_with('#') &&
          std::ranges::none_of(kSpreadsheetErrors,

@@ -13,6 +13,9 @@ namespace {
 
 ElementType choose_element_type(const ArrayKey& key, ValueType stored_type) {
   if (key.type == "Flag") return ElementType::kBool;
+  // NumPy computes in the operands' type, so the sum of two narrower arrays would wrap around.
+  if (key.type == "Integer" && !key.is_genotype() && stored_type <= ValueType::kInt32)
+    return ElementType::kInt32;
   switch (stored_type) {
     case ValueType::kInt8:
       return ElementType::kInt8;
@@ -27,7 +30,7 @@ ElementType choose_element_type(const ArrayKey& key, ValueType stored_type) {
     case ValueType::kAbsent:
       break;
   }
-  if (key.is_genotype() || key.type == "Integer") return ElementType::kInt8;
+  if (key.is_genotype()) return ElementType::kInt8;
   return key.type == "Float" ? ElementType::kFloat : ElementType::kString;
 }
 
@@ -48,8 +51,7 @@ void store_missing_element(Array& array) {
 /// Describes the array of `key`, and enlarges its last dimension in `sizes` as needed.
 Array describe_key_array(const ArrayKey& key, FieldShape shape,
                          std::map<std::string, size_t>& sizes) {
-  Array array{.name = key.is_genotype() ? "call_genotype"
-                                        : (key.is_format ? "call_" : "variant_") + key.name,
+  Array array{.name = key.array_name,
               .type = choose_element_type(key, shape.type),
               .dimensions = {"variants"}};
   const bool is_flag = array.type == ElementType::kBool;
@@ -85,6 +87,11 @@ ArraySet describe_arrays(const ArraySchema& schema, const ArrayExtents& extents)
                      {"variant_filter", ElementType::kBool, {"variants", "filters"}}};
   for (size_t index = 0; index < schema.keys.size(); ++index) {
     arrays.push_back(describe_key_array(schema.keys[index], extents.shapes[index], sizes));
+  }
+  for (size_t index = 0; index < schema.keys.size(); ++index) {
+    if (!extents.needs_mask[index]) continue;
+    const Array& values = arrays[kFirstKeyArray + index];
+    arrays.push_back({values.name + "_mask", ElementType::kBool, values.dimensions});
   }
   if (sizes.contains("ploidy")) {
     arrays.push_back({"call_genotype_mask", ElementType::kBool, {"variants", "samples", "ploidy"}});

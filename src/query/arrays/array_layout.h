@@ -5,7 +5,8 @@
 
 namespace fidelis {
 
-/// The positions of the arrays that every set has. One per ArraySchema::keys follows, and then,
+/// The positions of the arrays that every set has. One per ArraySchema::keys follows, the masks of
+/// those that need one, and then,
 /// with GT, call_genotype_mask and call_genotype_phased.
 enum SiteArrayIndex : uint8_t {
   kContigArray,

@@ -13,6 +13,8 @@ struct ArrayKey {
   /// The header's Number and Type.
   std::string number;
   std::string type;
+  /// Differs from the name of every other array.
+  std::string array_name;
 
   bool is_genotype() const { return is_format && name == "GT"; }
   bool is_scalar() const { return !is_genotype() && (number == "1" || number == "0"); }

@@ -1,5 +1,7 @@
 #include "query/arrays/key_writer.h"
 
+#include <algorithm>
+
 #include "query/view/cell_conversion.h"
 
 namespace fidelis {
@@ -69,6 +71,9 @@ KeyWriter::KeyWriter(const ArrayKey& key, ArraySet& arrays, size_t array_index, 
   if (key.is_genotype()) {
     mask_ = arrays[arrays.size() - 2].data.data();
     phased_ = arrays.back().data.data();
+  } else if (key.type == "Integer") {
+    const auto mask = std::ranges::find(arrays, key.array_name + "_mask", &Array::name);
+    if (mask != arrays.end()) mask_ = mask->data.data();
   }
 }
 
@@ -116,8 +121,8 @@ void KeyWriter::append_missing_cells(size_t cell_count) {
   if (array_.is_constant) return;
   if (mask_ != nullptr) {
     std::memset(mask_ + (first_cell_index * shape_.value_count), 1, value_count);
-    std::memset(phased_ + first_cell_index, 0, cell_count);
   }
+  if (phased_ != nullptr) std::memset(phased_ + first_cell_index, 0, cell_count);
   uint8_t* const output = array_.data.data() + (first_cell_index * shape_.get_cell_size());
   if (shape_.type == ValueType::kFloat)
     return fill_missing_values(shape_.type, value_count, output);
@@ -142,7 +147,12 @@ void KeyWriter::convert_integers(size_t cell_count) {
   const size_t first_index = first_cell_index * shape_.value_count;
   const std::span<T> values(reinterpret_cast<T*>(array_.data.data()) + first_index,
                             cell_count * shape_.value_count);
-  if (mask_ == nullptr) return convert_sentinels(values);
+  if (!key_.is_genotype()) {
+    for (size_t index = 0; mask_ != nullptr && index < values.size(); ++index) {
+      mask_[first_index + index] = values[index] <= std::numeric_limits<T>::min() + 1;
+    }
+    return convert_sentinels(values);
+  }
   write_phases(values.data(), shape_.value_count, {phased_ + first_cell_index, cell_count});
   convert_genotype_codes(values, mask_ + first_index);
 }

@@ -40,8 +40,8 @@ class KeyWriter {
   /// The last cells, which are still encoded as in BCF.
   size_t unconverted_cell_count_ = 0;
   ByteColumn* strings_ = nullptr;
-  /// For GT.
   uint8_t* mask_ = nullptr;
+  /// For GT.
   uint8_t* phased_ = nullptr;
 };
 

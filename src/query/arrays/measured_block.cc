@@ -12,9 +12,30 @@ void widen_shape(FieldShape& shape, FieldShape other) {
   shape = {std::max(shape.type, other.type), std::max(shape.value_count, other.value_count)};
 }
 
-[[gnu::always_inline]] inline void measure_cells(const ArrayKey& key, const FieldCells& cells,
-                                                 size_t cell_count, FieldShape& shape) {
+template <typename T>
+bool has_sentinel_value(const uint8_t* values, size_t value_count) {
+  uint8_t is_found = 0;
+  for (size_t index = 0; index < value_count; ++index) {
+    is_found |= (load_unaligned<T>(values + (index * sizeof(T))) | 1) == -1;
+  }
+  return is_found != 0;
+}
+
+bool has_sentinel_value(const FieldCells& cells, size_t cell_count) {
+  const size_t count = cell_count * cells.shape.value_count;
+  if (cells.shape.type == ValueType::kInt8) return has_sentinel_value<int8_t>(cells.data, count);
+  if (cells.shape.type == ValueType::kInt16) return has_sentinel_value<int16_t>(cells.data, count);
+  return cells.shape.type == ValueType::kInt32 && has_sentinel_value<int32_t>(cells.data, count);
+}
+
+[[gnu::always_inline]] inline void measure_cells(const ArraySchema& schema, size_t key_index,
+                                                 const FieldCells& cells, size_t cell_count,
+                                                 ArrayExtents& extents) {
   if (cells.shape.value_count == 0) return;
+  const ArrayKey& key = schema.keys[key_index];
+  FieldShape& shape = extents.shapes[key_index];
+  if (!key.is_genotype() && has_sentinel_value(cells, cell_count))
+    extents.needs_mask[key_index] = key.type == "Integer";
   if (cells.shape.type != ValueType::kChar) return widen_shape(shape, cells.shape);
   widen_shape(shape, {ValueType::kChar, 1});
   for (size_t index = 0; !key.is_scalar() && index < cell_count; ++index) {
@@ -49,8 +70,8 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
     for (const OutputField& field : record.fields) {
       const int32_t index = schema.format_indexes[field.key_index];
       for (const uint32_t sample_count : record.segment_sample_counts) {
-        measure_cells(schema.keys[index], {field.shape, (segment++)->data}, sample_count,
-                      measured.extents.shapes[index]);
+        measure_cells(schema, index, {field.shape, (segment++)->data}, sample_count,
+                      measured.extents);
       }
     }
     return Status();
@@ -87,8 +108,8 @@ Status measure_stored_rows(const ArraySchema& schema, MeasuredBlock& measured) {
     const int32_t index = schema.format_indexes[field.key_index];
     const FieldColumn& column = rows.cells.columns[field.column_index];
     for (size_t site = 0; site < column.shapes.size(); ++site) {
-      measure_cells(schema.keys[index], {column.shapes[site], column.rows[site]},
-                    rows.cells.sample_count, measured.extents.shapes[index]);
+      measure_cells(schema, index, {column.shapes[site], column.rows[site]},
+                    rows.cells.sample_count, measured.extents);
     }
   }
   return {};
@@ -105,8 +126,7 @@ void measure_sites(const ArraySchema& schema, MeasuredBlock& measured) {
     visit_info_pairs(pairs.get_value(row), [&](const InfoPair& pair) {
       const int32_t index = find_index(schema.info_indexes, pair.key_index);
       if (index == kNoKey) return;
-      measure_cells(schema.keys[index], {pair.value.shape, pair.value.data.data()}, 1,
-                    extents.shapes[index]);
+      measure_cells(schema, index, {pair.value.shape, pair.value.data.data()}, 1, extents);
     });
   }
 }
@@ -118,12 +138,14 @@ void ArrayExtents::add_extents(const ArrayExtents& other) {
   allele_count = std::max(allele_count, other.allele_count);
   for (size_t index = 0; index < shapes.size(); ++index) {
     widen_shape(shapes[index], other.shapes[index]);
+    needs_mask[index] = needs_mask[index] || other.needs_mask[index];
   }
 }
 
 Result<MeasuredBlock> measure_block(const ArraySchema& schema, RowBlock block) {
   MeasuredBlock measured{.block = std::move(block),
-                         .extents = {.shapes = std::vector<FieldShape>(schema.keys.size())}};
+                         .extents = {.shapes = std::vector<FieldShape>(schema.keys.size()),
+                                     .needs_mask = std::vector<bool>(schema.keys.size())}};
   FIDELIS_TRY(returns_stored_rows(schema.plan) ? measure_stored_rows(schema, measured)
                                                : measure_records(schema, measured));
   measure_sites(schema, measured);

@@ -17,6 +17,8 @@ struct ArrayExtents {
   /// By ArraySchema::keys: the widest type and the longest vector. The length of a string vector
   /// counts its comma-separated values.
   std::vector<FieldShape> shapes;
+  /// By ArraySchema::keys: whether a stored value is -1 or -2, which the sentinels also are.
+  std::vector<bool> needs_mask;
 
   void add_extents(const ArrayExtents& other);
 };

@@ -197,6 +197,7 @@ TEST_F(SelectionFile, AmbiguousRegionRowsAreRefusedWithLineAndCause) {
       {"1\t5\t9\n#N/A\t#N/A\t#N/A\n", ":2: position \"#N/A\""},
       {"1\t5\t9\n1\t20\t\n", ":2: column 3 is \"\" here, but END"},
       {"1\t5\t9\n1\t20\tTBD\n", ":2: column 3 is \"TBD\" here, but END"},
+      {"1,5,9\n#DIV/0!,,\n", ":2: position \"\""},
       {"chrom,pos\n1,1,000\n", ":2: the row has 3 columns, but the header names 2"},
       {"chrom start end\n1 2 50 90\n", ":2: the row has 4 columns"},
       {"chrom,start,last\n1,5,9\n", ":2: the header has no column \"end\""},

@@ -1,0 +1,137 @@
+"""VCF versions, users' tables and output suffixes, through the command line."""
+
+import gzip
+import os
+
+import pytest
+
+from harness.ingest_checks import assert_refused, withdraw_batches_at_exit
+
+META_LINES = """##contig=<ID=1,length=9000>
+##INFO=<ID=SVLEN,Number=A,Type=Integer,Description="">
+##FORMAT=<ID=GT,Number=1,Type=String,Description="">
+##FORMAT=<ID=LEN,Number=1,Type=Integer,Description="">
+"""
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster):
+    return start_module_cluster()
+
+
+@pytest.fixture
+def store(shared_cluster):
+    with withdraw_batches_at_exit(shared_cluster):
+        yield shared_cluster
+
+
+def write_vcf(path, version, samples, *records):
+    """Spaces in `samples` and `records` stand for tabs."""
+    lines = [f"#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT {samples}", *records, ""]
+    body = "\n".join(lines).replace(" ", "\t")
+    path.write_text(f"##fileformat=VCFv{version}\n{META_LINES}{body}")
+    return path
+
+
+def read_rows(store, command, *arguments):
+    lines = store.run_command(command, "-H", *arguments).stdout.splitlines()
+    return [line.split("\t") for line in lines]
+
+
+def test_regions_find_the_spans_of_svlen_and_len(store, tmp_path):
+    records = (
+        "1 0 . N .[1:5[ . . . GT 0/1",
+        "1 1 . A G . . . GT 0/1",
+        "1 100 . A <DEL> . . SVLEN=50 GT 0/1",
+        "1 200 . A <*> . . . GT:LEN 0/0:30",
+    )
+    store.ingest_batch("a", write_vcf(tmp_path / "a.vcf", "4.5", "A", *records))
+    for position, expected in {0: ["0"], 150: ["100"], 151: [], 229: ["200"], 230: []}.items():
+        assert [row[1] for row in read_rows(store, "view", f"-r1:{position}")] == expected
+
+
+def test_phases_survive_a_mix_of_versions(store, tmp_path):
+    def read_codes(samples):
+        output = store.run_command("view", "-Ou", "-s", samples, text=False).stdout
+        return list(output[-2 * len(samples.split(",")) :])
+
+    for version, samples, calls in (
+        ("4.2", "A B", "0|1 1"),
+        ("4.4", "C", "0/1"),
+        ("4.5", "D E F", "|0/1 /0|1 1|0"),
+    ):
+        path = write_vcf(tmp_path / "a.vcf", version, samples, f"1 9 . A G . . . GT {calls}")
+        store.ingest_batch(samples[0], path)
+    assert read_codes("A,B") == [2, 5, 4, 0x81]
+    assert read_codes("A,B,C") == [3, 5, 5, 0x81, 2, 4]
+    assert read_codes("E,A,D,F") == [2, 5, 3, 5, 3, 4, 5, 3]
+    assert read_codes("D,E,F") == [3, 4, 2, 5, 5, 3]
+    assert read_rows(store, "view", "-sE,A,D,F")[0][9:] == ["/0|1", "0|1", "|0/1", "1|0"]
+
+
+def test_stream_without_records_is_refused(store, tmp_path):
+    assert_refused(store, write_vcf(tmp_path / "a.vcf", "4.2", "A"), "no records", from_stdin=True)
+
+
+def test_line_that_expands_beyond_the_memory_limit_is_not_parsed(store, tmp_path):
+    samples = " ".join(f"S{index}" for index in range(2000))
+    record = f"1 9 . A G . . . XS {'x' * 500_000}{' .' * 1999}"
+    path = write_vcf(tmp_path / "a.vcf", "4.2", samples, record)
+    with (tmp_path / "log").open("w") as log:
+        process = store.start_command("ingest", "--batch=a", "--memory-limit=1G", path, stderr=log)
+        _, process.returncode, usage = os.wait4(process.pid, 0)
+    assert "line 7: memory-limit is too low" in (tmp_path / "log").read_text()
+    assert usage.ru_maxrss < 1 << 20
+
+
+@pytest.fixture
+def small_store(store, tmp_path):
+    record = "1 9 . A G . . . GT 0/1 0/0 1/1 0|1"
+    store.ingest_batch("a", write_vcf(tmp_path / "a.vcf", "4.2", "A,B A 5% ID", record))
+    return store
+
+
+def test_sample_lists(small_store, tmp_path):
+    def run_view(text, *arguments):
+        (tmp_path / "list").write_text(text)
+        return small_store.run_command("view", "-HS", tmp_path / "list", *arguments, check=False)
+
+    assert run_view("age,sample\n7,ID\n9,A\n").stdout.endswith("GT\t0|1\t0/0\n")
+    assert '"ID" is a sample, but reads as a header' in run_view("ID\nA\n").stderr
+    assert run_view("X\nA\n").returncode == 1
+    result = run_view("X\nA\n", "--force-samples")
+    assert result.stdout.endswith("GT\t0/0\n")
+    assert '1 of 2 listed samples are unknown, such as "X"' in result.stderr
+    assert run_view("X\n", "--force-samples").returncode == 1
+    assert len(read_rows(small_store, "view", "-s^X", "--force-samples")[0][9:]) == 4
+
+
+def test_carriers_are_percent_encoded(small_store):
+    assert "A%2CB,5%25,ID" in read_rows(small_store, "count", "--carriers")[0]
+
+
+def test_output_has_the_format_of_its_suffix(small_store, tmp_path):
+    small_store.run_command("count", "-o", tmp_path / "x.tsv.gz")
+    text = gzip.decompress((tmp_path / "x.tsv.gz").read_bytes()).decode()
+    assert text == small_store.run_command("count").stdout
+    for command, name in (("view", "x.bgen"), ("view", "x.vcf.zst"), ("count", "x.bcf")):
+        result = small_store.run_command(command, "-o", tmp_path / name, check=False)
+        assert "does not write the format" in result.stderr
+        assert not (tmp_path / name).exists()
+
+
+def test_annotation_of_another_assembly_is_refused(small_store):
+    text = "##sequence-region chr1 1 {}\nchr1\ts\tgene\t5\t10\t.\t+\t.\tName=G\n"
+    small_store.run_command("genes", "import", "-", input=text.format(9000))
+    result = small_store.run_command("genes", "import", "-", input=text.format(9001), check=False)
+    assert "length=9001, but the store has length=9000" in result.stderr
+
+
+def test_inventory_columns_may_be_named(shared_cluster, tmp_path):
+    rows = "".join(f"/a /b;r1;127.0.0.{index};h{index}\r\n" for index in range(1, 8))
+    (tmp_path / "hosts").write_text("\ufeffHosts\r\nDirectories;Rack;Address;Name\r\n" + rows)
+    arguments = ("configure", tmp_path / "hosts", "--output-directory", tmp_path / "site")
+    shared_cluster.run_command("cluster", *arguments)
+    texts = [path.read_text() for path in sorted(tmp_path.glob("site/config/h3/node*.toml"))]
+    assert ['"/a"' in text for text in texts] == [True, False]
+    assert '"/b"' in texts[1]

@@ -1,0 +1,33 @@
+// Reads arbitrary bytes as each kind of table, and as a region list.
+#include "formats/tables/gene_table.h"
+#include "formats/tables/region_table.h"
+#include "formats/tables/sample_table.h"
+#include "tests/fuzz/memory_file.h"
+
+namespace fidelis {
+namespace {
+
+void check_intervals(const Result<std::vector<proto::Interval>>& intervals) {
+  if (!intervals) return;
+  for (const proto::Interval& interval : *intervals) {
+    FIDELIS_CHECK(interval.start() <= interval.end() && interval.end() <= kUnboundedEnd);
+  }
+}
+
+void read_tables(ByteSpan content) {
+  const std::string path = write_memory_file(content);
+  check_intervals(parse_regions(view_as_text(content)));
+  for (const bool is_bed : {false, true}) check_intervals(read_regions_file(path, is_bed));
+  static_cast<void>(read_gene_file(path));
+  static_cast<void>(read_sample_table(path, SampleColumns::kName));
+  const auto samples = read_sample_table(path, SampleColumns::kNameAndGroup);
+  FIDELIS_CHECK(!samples || samples->groups.size() == samples->names.size());
+}
+
+}  // namespace
+}  // namespace fidelis
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  fidelis::read_tables({data, size});
+  return 0;
+}
