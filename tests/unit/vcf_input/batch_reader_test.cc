@@ -159,6 +159,8 @@ TEST_F(InputTest, RefusesInterleavedContigs) {
 }
 
 TEST_F(InputTest, RefusesInvalidHeaders) {
+  EXPECT_THAT(get_outcome({replace_all(make_header(), "ID=AC,", "ID=AC,ID=AN,")}),
+              HasSubstr("the attribute ID twice"));
   EXPECT_THAT(get_outcome({""}), HasSubstr("empty"));
   EXPECT_THAT(get_outcome({"sample,genotype\n"}), HasSubstr("neither VCF"));
   EXPECT_THAT(get_outcome({std::string(kMetaLines)}), HasSubstr("before the #CHROM line"));

@@ -1,6 +1,7 @@
 #include "formats/vcf/input/batch_header.h"
 
 #include <htslib/kstring.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -42,6 +43,17 @@ uint64_t get_contig_length(const bcf_hdr_t* header, const std::string& name) {
   return header->id[BCF_DT_CTG][find_index(header, BCF_HL_CTG, name)].val->info[0];
 }
 
+/// Of a repeated attribute, htslib registers the last value and looks up the first.
+Status check_unique_attributes(const bcf_hrec_t& record) {
+  for (const char* name : {"ID", "IDX", "Number", "Type"}) {
+    const auto has_name = [&](const char* key) { return strcasecmp(key, name) == 0; };
+    if (std::ranges::count_if(std::span(record.keys, record.nkeys), has_name) <= 1) continue;
+    return make_error(ErrorCode::kInvalidArgument, "a ##{} line has the attribute {} twice",
+                      record.key, name);
+  }
+  return {};
+}
+
 /// htslib sizes its dictionaries by the largest IDX attribute.
 Status check_dictionary_indexes(const std::string& meta_lines) {
   const uint64_t max_index = meta_lines.size() + (1 << 20);
@@ -80,6 +92,7 @@ Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
     if (is_free_text && (has_merged_file_ || std::string_view(record->key) == "fileformat")) {
       continue;
     }
+    if (record->type <= BCF_HL_CTG) FIDELIS_TRY(check_unique_attributes(*record));
     FIDELIS_TRY(merge_record(source, *record));
   }
   has_merged_file_ = true;

@@ -138,7 +138,8 @@ class BlockBuilder {
     for (size_t index = 0; index < pair_count; ++index) {
       const std::optional<InfoPair> pair = read_info_pair(reader);
       const int32_t key = pair ? dictionary.map_index(NameKind::kInfo, pair->key_index) : -1;
-      if (key < 0) return make_record_error("INFO key");
+      if (static_cast<size_t>(key) >= dictionary.info_keys.size())
+        return make_record_error("INFO key");
       FIDELIS_TRY(check_key_values(NameKind::kInfo, dictionary.info_keys[key], pair->value));
       append_pair(sites.info, key, pair->value);
       has_integer_sv_length_ |= key == dictionary.sv_length_index && pair->value.is_integer();
