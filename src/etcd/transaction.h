@@ -52,7 +52,7 @@ struct Transaction {
     return *this;
   }
   /// Marks the last transaction of the write that this thread executes. Every other copy of the
-  /// request is then answered with `serialized_response` (catalog/request_log.h).
+  /// request is then answered with `serialized_response`.
   Transaction& set_response(std::string serialized_response = "") {
     response = std::move(serialized_response);
     return *this;
