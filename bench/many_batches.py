@@ -12,7 +12,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from ingest_runs import BenchmarkStore
+from ingest_runs import BenchmarkStore, ProcessUsage
 
 from harness import Cluster, Cohort, run_program
 from harness.counting_proxy import count_coordinator_bytes
@@ -22,13 +22,18 @@ MAX_COST_RATIO = 1.5
 REGION = "chr17:43000001-43010000"
 
 
+def format_times(usage: ProcessUsage) -> str:
+    """Omits the peak memory, which a child inherits from this process and its lists of names."""
+    return f"{usage.seconds:.2f} s, {usage.cpu_seconds:.2f} CPU s"
+
+
 def ingest_batches(store: BenchmarkStore, cohort: Cohort, batch_count: int) -> list[Path]:
     paths = []
     for index in range(batch_count):
         paths.append(cohort.write_batch(store.directory, index, index=False))
         usage = store.measure_command("ingest", f"--batch=batch-{index}", paths[-1])
         if index in (0, 24, 99, batch_count - 1):
-            print(f"ingest of batch {index + 1}: {usage.format_usage()}")
+            print(f"ingest of batch {index + 1}: {format_times(usage)}")
     store.cluster.wait_for_chunks(timeout=3600)
     return paths
 
@@ -36,7 +41,7 @@ def ingest_batches(store: BenchmarkStore, cohort: Cohort, batch_count: int) -> l
 def run_measured(store: BenchmarkStore, label: str, *arguments: object) -> list[str]:
     """Returns the lines of a first run, and prints the cost of a second."""
     lines: list[str] = store.cluster.run_command(*arguments).stdout.splitlines()
-    print(f"{label}: {store.measure_command(*arguments).format_usage()}")
+    print(f"{label}: {format_times(store.measure_command(*arguments))}")
     return lines
 
 
