@@ -35,3 +35,13 @@ where the same approach would read a contig of cells; those batches get a warnin
 - Refusing each GT index beyond ALT would refuse `passed_body_alt.vcf`, which calls `0|1` at `ALT=.`.
 - Keeping the narrowest integer type in Python saved memory, but 100 + 100 gave -56. int16 moves
   that fault to PL, so keys are int32, at up to 4 times the memory. GT stays narrow.
+
+## Expansion of a line
+
+BCF pads each sample to the longest value, so 100 lines of 20,000 samples with one 5 kB cell each
+are 8.6 MB of text and 10 GB of records. Reads, blocks and each thread's segment are now bounded by
+decoded size, and that file peaks at 943 MiB under `--memory-limit 1G` (one run).
+
+The size comes from one more pass over the sample columns, which also finds the numbers that need an
+exact check. On Hail's 100-sample test file it takes 26 to 27% of the CPU time of `vcf_parse` (three
+runs). A parser of our own could do both in one pass.
