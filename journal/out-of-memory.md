@@ -13,6 +13,6 @@ catches missed:
 
 | Finding | Runs | Change |
 |---|---|---|
-| glibc aborts when it cannot allocate thread-local storage | 8 of 123 | Threads and large buffers leave 32 MiB of address space: 4 of 123. Workers then also allocate their exception state when they start |
+| glibc aborts when it cannot allocate thread-local storage | 8 of 123 | Threads and large buffers leave 32 MiB of address space: 4 of 123. Workers then also allocate their exception state when they start: 0 of the 42 runs with the least memory |
 | Debian's mimalloc aborts in `operator new`; `std::set_new_handler` had no effect | 3 of 4 | The program defines its own `operator new`: 13 of 17 then end with a message |
 | An allocation fails in `ClientConnection::start_call` on an I/O thread | 4 of 17 aborted; two traces show this cause | None. Resuming the thread would lose the call's callback, and the scan would hang |

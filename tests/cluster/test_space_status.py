@@ -50,7 +50,13 @@ def test_full_node_disk_and_etcd_quota_are_reported(start_cluster, tmp_path):
 
     wait_until(raise_alarm)
     wait_for_status(cluster, "WRITES ARE REFUSED under alarm: NOSPACE")
-    metrics = wait_for_metrics(cluster, "machine-00", 'fidelis_etcd_alarm{alarm="NOSPACE"}', 1)
+    # The members' databases differ in size, and any of them can raise the alarm.
+    metrics = {}
+    for machine in cluster.get_machine_names():
+        samples = wait_for_metrics(cluster, machine, 'fidelis_etcd_alarm{alarm="NOSPACE"}', 1)
+        for series, value in samples.items():
+            name, _, labels = series.removesuffix("}").partition("{")
+            metrics[f'{name}{{instance="{machine}",{labels}}}'] = value
     check_alerts(metrics, dict.fromkeys(alerts, 1), tmp_path)
 
     # No successor can be elected without a write.
