@@ -108,6 +108,10 @@ class BenchmarkStore:
 def compute_input_digest(path: Path, *selection: object) -> int:
     """`selection` has options of `bcftools view`."""
     command = ["bcftools", "view", "--threads=8", "-Ou", *selection, path]
+    if "-s" in selection:
+        # Fidelis recomputes AF with AC and AN.
+        pipeline = '"$@" | bcftools +fill-tags -Ou -- -t AF'
+        command = ["bash", "-o", "pipefail", "-c", pipeline, "bash", *command]
     return compute_record_digest(command, os.environ)
 
 

@@ -60,9 +60,16 @@ def open_bcftools(bcf_path: Path, queries: list[Query]) -> Reader:
     """Reads a genome from a file of that sample alone."""
     for query in set(queries):
         if query.sample_name:
-            write_bcf(
-                "view", "-s", query.sample_name, bcf_path, path=get_sample_path(bcf_path, query)
+            # Fidelis recomputes AF with AC and AN.
+            subset_path = bcf_path.with_suffix(".subset.bcf")
+            filled_path = bcf_path.with_suffix(".filled.bcf")
+            run_silently(
+                "bcftools", "view", "-s", query.sample_name, "-Ou", "-o", subset_path, bcf_path
             )
+            run_silently(
+                "bcftools", "+fill-tags", "-Ou", "-o", filled_path, subset_path, "--", "-tAF"
+            )
+            write_bcf("view", filled_path, path=get_sample_path(bcf_path, query))
     return lambda query: run_silently(*get_bcftools_command(bcf_path, query))
 
 

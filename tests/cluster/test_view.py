@@ -302,6 +302,8 @@ def test_withdrawn_sample_is_not_in_stored_counts(cluster, paths):
     cluster.run_command("admin", "pause-maintenance")
     cluster.run_command("withdraw", "--yes", "a0")
     subset = run_program("bcftools", "view", "-s", "^a0", paths[0]).stdout
+    kept_keys = "^INFO/AC,INFO/AN,INFO/AF"
+    subset = run_program("bcftools", "annotate", "-x", kept_keys, input=subset).stdout
     assert cluster.view_records() == run_bcftools(subset, "+fill-tags", "-", "--", "-t", "AF")
     for row in index_rows(cluster.view_records("--fields=DP")).values():
         assert not {"AC", "AN", "AF"} & parse_info(row).keys()

@@ -23,18 +23,17 @@ class AlleleGroup {
   static Result<AlleleGroup> count_alleles(const MatrixPlan& plan, NodeCounter& counter,
                                            std::vector<BlockAlleles> parts);
 
-  bool has_alleles() const { return next_allele_index_ < alleles_.size(); }
-  /// Removes the next allele. Its carriers get their names only now, since those are large.
-  AlleleCount take_allele(const ScanSnapshot& snapshot);
+  bool has_alleles() const { return next_allele_index_ < rows_.size(); }
+  /// Moves the next allele into an empty `count`. Its carriers get their names only now, since
+  /// those are large.
+  void take_allele(const ScanSnapshot& snapshot, AlleleCount& count);
 
  private:
-  /// A batch's record that lists an allele.
-  struct ListedTerm {
-    uint32_t row_index;
-    uint32_t batch_index;
-    uint64_t site_key;
-    /// First among the record's ALT alleles, and then into GenotypeCounts::alleles.
-    uint32_t allele_offset;
+  struct Row {
+    std::string_view contig;
+    /// In `parts_`.
+    AlleleRow* listed;
+    AbsentSamples absent_samples;
   };
   /// A batch whose calls of an allele come from a Derivation.
   struct DerivedTerm {
@@ -47,18 +46,20 @@ class AlleleGroup {
 
   void add_alleles(const MatrixPlan& plan, BlockAlleles& part);
   void finish_queries();
-  void add_counts(const MatrixPlan& plan);
 
-  std::vector<AlleleCount> alleles_;
-  /// Ascending by row.
-  std::vector<ListedTerm> listed_terms_;
+  std::vector<BlockAlleles> parts_;
+  std::vector<Row> rows_;
+  /// One per source of each row.
+  std::vector<uint64_t> source_keys_;
   std::vector<DerivedTerm> derived_terms_;
-  /// These three are by batch.
+  /// These four are by batch.
   std::vector<BatchQuery> queries_;
   std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;
   std::vector<BatchCounts> counts_;
+  /// Where the search for the next source in BatchQuery::sites starts.
+  std::vector<size_t> latest_site_indexes_;
   size_t next_allele_index_ = 0;
-  size_t next_term_index_ = 0;
+  size_t next_source_index_ = 0;
 };
 
 }  // namespace fidelis

@@ -29,7 +29,8 @@ struct BatchQuery {
   /// Each has evidence, which is among `sites`.
   std::vector<Derivation> derivations;
 
-  size_t find_site_index(uint64_t key) const {
+  size_t find_site_index(uint64_t key, size_t likely_index = 0) const {
+    if (likely_index < sites.size() && sites[likely_index].key == key) return likely_index;
     return std::ranges::lower_bound(sites, key, {}, &CountedSite::key) - sites.begin();
   }
 };

@@ -14,6 +14,8 @@ namespace {
 /// Several groups are in flight, so that the nodes work while this thread delivers.
 constexpr unsigned kMaxPendingGroupCount = 8;
 constexpr uint64_t kMaxGroupRowCount = 16384;
+/// This many alleles stay in the CPU's cache until they are formatted.
+constexpr size_t kMaxDeliveredRowCount = 1024;
 /// Bounds the memory of a group's counts.
 constexpr uint64_t kMaxGroupTileSiteCount = 1U << 23;
 /// The share of the memory limit that a carrier takes: as an index in each of the pending groups,
@@ -88,12 +90,12 @@ class CountPipeline {
     groups_.pop_front();
     do {
       alleles_.clear();
-      for (uint64_t carrier_count = 0;
-           group.has_alleles() && carrier_count <= max_delivered_carrier_count_;) {
-        AlleleCount count = group.take_allele(snapshot_);
-        carrier_count += count.carriers.size();
-        if (!is_non_reference_only_ || count.tally.copy_count > 0)
-          alleles_.push_back(std::move(count));
+      uint64_t carrier_count = 0;
+      while (group.has_alleles() && alleles_.size() < kMaxDeliveredRowCount &&
+             carrier_count <= max_delivered_carrier_count_) {
+        group.take_allele(snapshot_, alleles_.emplace_back());
+        carrier_count += alleles_.back().carriers.size();
+        if (is_non_reference_only_ && alleles_.back().tally.copy_count == 0) alleles_.pop_back();
       }
       allele_count_ += alleles_.size();
       FIDELIS_TRY(consume_(alleles_));
