@@ -61,7 +61,7 @@ def list_distinct_values(result, first_column):
 def list_distinct_counts(result):
     """Returns AC, AN, AF, N_HET, N_HOM, N_HEMI, N_NONCARRIER, N_MISSING, N_UNLISTED, CARRIERS."""
     rows = (values.split(" ") for values in list_distinct_values(result, 4))
-    return list(dict.fromkeys(" ".join(row[:9] + row[-1:]) for row in rows))
+    return list(dict.fromkeys(" ".join(row[:9] + row[10:11]) for row in rows))
 
 
 def test_count_finishes_unless_it_names_the_erased_sample(cluster, ingest_calls):
