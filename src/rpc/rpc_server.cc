@@ -55,16 +55,17 @@ struct RpcServer::State {
 
   void accept_next() {
     auto context = io_threads.get_next_context();
-    acceptor.async_accept(*context, [this, context](boost::system::error_code error, auto socket) {
-      if (!acceptor.is_open()) return;
-      if (!error) {
-        add_connection(context, std::move(socket));
-        return accept_next();
-      }
-      log_warning("cannot accept a connection: {}", error.message());
-      accept_retry_timer.expires_after(100ms);
-      accept_retry_timer.async_wait([this](boost::system::error_code) { accept_next(); });
-    });
+    acceptor.async_accept(
+        *context, [this, context](boost::system::error_code error, tcp::socket socket) {
+          if (!acceptor.is_open()) return;
+          if (!error) {
+            add_connection(context, std::move(socket));
+            return accept_next();
+          }
+          log_warning("cannot accept a connection: {}", error.message());
+          accept_retry_timer.expires_after(100ms);
+          accept_retry_timer.async_wait([this](boost::system::error_code) { accept_next(); });
+        });
   }
 
   void add_connection(const std::shared_ptr<asio::io_context>& context, tcp::socket socket) {

@@ -46,7 +46,7 @@ void configure_protocol(SSL_CTX* context) {
 void parse_extensions(SSL_CTX* context) {
   X509_check_purpose(SSL_CTX_get0_certificate(context), -1, 0);
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context, &chain);
+  SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain));
   for (int index = 0; index < sk_X509_num(chain); ++index) {
     X509_check_purpose(sk_X509_value(chain, index), -1, 0);
   }
