@@ -57,7 +57,7 @@ class Catalog {
   Result<proto::PagedValue> write_paged_value(const std::string& key_prefix, std::string_view value,
                                               const Transaction& guards = {});
 
-  /// `listener` runs on the watch thread after each new snapshot. It must not block or write to
+  /// `listener` runs after each new snapshot, one call at a time. It must not block or write to
   /// the catalog. It is called no more once the returned subscription is destroyed.
   [[nodiscard]] std::shared_ptr<void> add_listener(CatalogWatcher::Listener listener) {
     return watcher_.add_listener(std::move(listener));

@@ -24,13 +24,13 @@ def list_samples(cluster):
     return sorted(cluster.run_command("samples").stdout.split())
 
 
-def run_on_coordinator(cluster, machine, *arguments):
-    """Runs a command whose client knows only the coordinator of `machine`."""
+def read_from_coordinator(cluster, machine, *arguments):
+    """Returns the output of a command whose client knows only the coordinator of `machine`."""
     address = read_server_config(cluster, machine, "coordinator")["listen_address"]
     path = cluster.directory / f"{machine}.toml"
     text = cluster.config_path.read_text()
     path.write_text(re.sub(r"(?s)(coordinators = )\[.*?]", rf'\1["{address}"]', text))
-    return cluster.run_command(*arguments, f"--config={path}", check=False)
+    return cluster.run_command(*arguments, f"--config={path}").stdout
 
 
 def start_machines(cluster, machines, *options):
@@ -67,8 +67,7 @@ def test_voter_whose_database_hides_a_change_gives_no_old_answer(cluster):
     add_batch(cluster, "late")
     hide_last_write(cluster, VOTERS[0], b"head")
     cluster.start_cluster()
-    listing = wait_until(lambda: run_on_coordinator(cluster, VOTERS[0], "samples").stdout)
-    assert "late_0" in listing
+    assert "late_0" in read_from_coordinator(cluster, VOTERS[0], "samples")
 
     cluster.run_command("freeze", "create", "hidden")
     hide_last_write(cluster, VOTERS[1], b"freezes/hidden")
@@ -76,7 +75,7 @@ def test_voter_whose_database_hides_a_change_gives_no_old_answer(cluster):
     cluster.run_command("withdraw", "--yes", "early_0")
     # The two are now needed for every quorum.
     cluster.kill_machines(VOTERS[4:])
-    assert "hidden" in run_on_coordinator(cluster, VOTERS[1], "freeze", "list").stdout
+    assert "hidden" in read_from_coordinator(cluster, VOTERS[1], "freeze", "list")
     assert list_samples(cluster) == ["early_1", "late_0", "late_1"]
 
 
@@ -126,22 +125,24 @@ def test_damaged_membership_files_are_ignored_and_rebuilt(start_cluster):
 
 def test_disk_from_before_a_recovery_does_not_replace_the_new_epoch(start_cluster):
     cluster = start_cluster(machine_count=8)
-    standby = cluster.get_machine_names()[7]
     add_batch(cluster, "early")
-    cluster.run_command("admin", "drain", VOTERS[0])
-    wait_until(lambda: VOTERS[0] not in cluster.get_status()["voter_machines"])
+    cluster.stop_cluster()
+    for machine in VOTERS[:5]:
+        shutil.rmtree(cluster.get_machine_directory(machine) / "etcd")
+    cluster.start_cluster()
+    cluster.run_command("admin", "recover-catalog")
+
+    # Only the standby's disk keeps the membership of that recovery.
     cluster.stop_cluster()
     for machine in VOTERS:
-        shutil.rmtree(cluster.get_machine_directory(machine) / "etcd", ignore_errors=True)
+        shutil.rmtree(cluster.get_machine_directory(machine) / "etcd")
         (cluster.get_machine_directory(machine) / "etcd_membership.pb").unlink()
     start_machines(cluster, VOTERS)
     cluster.run_command("admin", "recover-catalog")
     cluster.run_command("withdraw", "--yes", "early_0")
 
-    cluster.start_cluster("--timeout=90")
     cluster.kill_machines([VOTERS[1]])
-    cluster.start_cluster("--timeout=90")
-    wait_until(lambda: sorted(cluster.get_status()["voter_machines"]) == [*VOTERS[1:], standby])
+    cluster.start_cluster()
     assert list_samples(cluster) == ["early_1"]
 
 
