@@ -73,11 +73,9 @@ FIDELIS_METHOD(RecoverCatalogRequest, kIdempotentWrite, kNormal);
 // Coordinators: liveness and quorum.
 FIDELIS_METHOD(HeartbeatRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(RelayHeartbeatsRequest, kIdempotentWrite, kControl);
-FIDELIS_METHOD(RequireRevisionRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(RequireVersionRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(ReadVersionRequest, kRead, kControl);
 FIDELIS_METHOD(GetCatalogSpaceRequest, kRead, kControl);
-FIDELIS_METHOD(ProbeCatalogRequest, kRead, kControl);
 FIDELIS_METHOD(ProbeLeaderRequest, kRead, kControl);
 FIDELIS_METHOD(GetMembershipRequest, kRead, kControl);
 FIDELIS_METHOD(SupervisorReport, kRead, kControl);

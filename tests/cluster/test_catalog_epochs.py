@@ -67,6 +67,7 @@ def test_voter_whose_database_hides_a_change_gives_no_old_answer(cluster):
     add_batch(cluster, "late")
     hide_last_write(cluster, VOTERS[0], b"head")
     cluster.start_cluster()
+    cluster.run_command("admin", "resume-maintenance")
     assert "late_0" in read_from_coordinator(cluster, VOTERS[0], "samples")
 
     cluster.run_command("freeze", "create", "hidden")
