@@ -37,4 +37,9 @@ foreach(directory IN LISTS program_directories)
   cmake_path(GET directory FILENAME program_name)
   add_directory_executable(fidelis-${program_name} ${directory} ${fidelis_executable_libraries}
                            fidelis_cohort benchmark::benchmark)
+  # The tests run only these two.
+  if(FIDELIS_SANITIZERS AND TARGET fidelis-${program_name}
+     AND NOT program_name MATCHES "^(generate|load)$")
+    set_target_properties(fidelis-${program_name} PROPERTIES EXCLUDE_FROM_ALL ON)
+  endif()
 endforeach()
