@@ -15,6 +15,7 @@
 #include "catalog/node_calls.h"
 #include "catalog/node_list.h"
 #include "catalog/stripe_recovery.h"
+#include "model/format_version.h"
 #include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
 
@@ -79,7 +80,8 @@ class CatalogRecovery {
 
   Status read_history(CatalogPosition watermark) {
     std::vector<proto::EventRecord> records = FIDELIS_TRY(survey_.read_events());
-    for (const auto& record : records) FIDELIS_TRY(check_catalog_format(record.format_version()));
+    for (const auto& record : records)
+      FIDELIS_TRY(check_format_version(kCatalogFormat, record.format_version()));
     history_ =
         merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()));
     for (const std::string& loss : history_.losses) {

@@ -7,13 +7,6 @@
 
 namespace fidelis {
 
-Status check_catalog_format(uint32_t format_version) {
-  if (format_version <= kCatalogFormatVersion) return {};
-  return make_error(ErrorCode::kUnsupported,
-                    "the catalog has format_version={}, and this release reads up to {}",
-                    format_version, kCatalogFormatVersion);
-}
-
 bool is_in_freeze(const proto::BatchRecord& batch, const proto::FreezeRecord& freeze) {
   return batch.commit_sequence() < freeze.sequence() &&
          std::ranges::count(freeze.excluded_attempt_ids(), batch.attempt_id()) == 0;

@@ -13,11 +13,6 @@
 
 namespace fidelis {
 
-inline constexpr uint32_t kCatalogFormatVersion = 1;
-
-/// Errors: kUnsupported for a later version than this release knows.
-Status check_catalog_format(uint32_t format_version);
-
 /// One ingest attempt, in any state.
 struct Batch {
   proto::BatchRecord record;

@@ -3,6 +3,7 @@
 #include "base/digest.h"
 #include "catalog/catalog_keys.h"
 #include "etcd/voter_set.h"
+#include "model/format_version.h"
 
 namespace fidelis {
 
@@ -25,7 +26,7 @@ proto::CatalogEvent make_next_event(const proto::CatalogEvent& previous, uint32_
 
 void add_last_event(const proto::CatalogEvent& event, Transaction& transaction) {
   proto::CatalogHead head;
-  head.set_format_version(kCatalogFormatVersion);
+  head.set_format_version(kCatalogFormat.version);
   head.set_last_sequence(event.sequence());
   transaction.put_value(kHeadKey, head.SerializeAsString())
       .put_value(make_event_key(event.sequence()), event.SerializeAsString());

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
+#include "model/format_version.h"
 
 namespace fidelis {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
                                      const proto::CatalogEvent& event) {
   proto::EventRecord record;
-  record.set_format_version(kCatalogFormatVersion);
+  record.set_format_version(kCatalogFormat.version);
   *record.mutable_event() = event;
   for (const proto::CatalogWrite& write : event.writes()) {
     if (proto::BatchRecord written;

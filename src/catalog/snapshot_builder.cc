@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
+#include "model/format_version.h"
 #include "model/manifest_encoding.h"
 
 namespace fidelis {
@@ -49,8 +50,8 @@ Status SnapshotBuilder::apply_change(WatchEvent change) {
 
 Result<SnapshotPointer> SnapshotBuilder::build_snapshot(int64_t revision, uint64_t content_digest,
                                                         uint64_t epoch) {
-  FIDELIS_TRY(
-      check_catalog_format(snapshot_->parse_value<proto::CatalogHead>(kHeadKey).format_version()));
+  FIDELIS_TRY(check_format_version(
+      kCatalogFormat, snapshot_->parse_value<proto::CatalogHead>(kHeadKey).format_version()));
   for (auto& [attempt_id, batch] : changed_batches_) {
     while (!batch->stripes.empty() && !batch->stripes.back()) batch->stripes.pop_back();
     if (batch->stripes.empty()) batch->stripes.shrink_to_fit();

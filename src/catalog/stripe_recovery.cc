@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "storage/chunk_file.h"
+#include "model/stripe_record.h"
 
 namespace fidelis {
 namespace {
@@ -31,7 +31,7 @@ void clear_locations(proto::Stripe& stripe) {
 }
 
 /// `copies` are ordered primaries first, and then by descending generation.
-RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedChunk>& copies) {
+proto::Stripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedChunk>& copies) {
   clear_locations(stripe);
   std::map<std::string_view, uint32_t> slots_by_primary_machine;
   for (const DescribedChunk& copy : copies) {
@@ -43,32 +43,24 @@ RecoveredStripe locate_chunks(proto::Stripe stripe, const std::vector<DescribedC
         neighbor != slots_by_primary_machine.end() &&
         (!chunk_id.is_secondary() || neighbor->second == chunk_id.slot_index());
     if (chunk.node_id() != 0 || shares_machine) continue;
-    if (!has_digest(chunk)) set_content(get_content(get_described_chunk(copy.descriptor)), chunk);
+    if (!has_digest(chunk)) {
+      const proto::Chunk& described =
+          get_chunk(copy.descriptor.stripe(), chunk_id.slot_index(), chunk_id.is_secondary());
+      set_content(get_content(described), chunk);
+    }
     chunk.set_node_id(copy.node_id);
     chunk.set_generation(copy.descriptor.generation());
     if (!chunk_id.is_secondary()) slots_by_primary_machine[copy.machine] = chunk_id.slot_index();
   }
-  const auto source_count = std::ranges::count_if(stripe.slots(), [](const proto::Slot& slot) {
-    return slot.primary().node_id() != 0 ||
-           (has_complete_secondary(slot) && slot.secondary().node_id() != 0);
-  });
-  const bool is_readable = source_count >= get_data_slot_count(stripe);
-  return {std::move(stripe), is_readable};
+  return stripe;
 }
 
-void add_tombstones(proto::Stripe& stripe, const std::vector<DescribedChunk>& copies) {
-  for (const DescribedChunk& copy : copies) {
-    const proto::ChunkId& chunk_id = copy.descriptor.chunk_id();
-    if (is_chunk_of(stripe, chunk_id) &&
-        get_chunk(stripe, chunk_id.slot_index(), chunk_id.is_secondary()).node_id() ==
-            copy.node_id) {
-      continue;
-    }
-    proto::Tombstone& tombstone = *stripe.add_tombstones();
-    *tombstone.mutable_chunk_id() = chunk_id;
-    tombstone.set_node_id(copy.node_id);
-    tombstone.set_generation(copy.descriptor.generation());
-  }
+/// Counts the slots whose primary can be read, or rebuilt from its secondary.
+uint32_t count_readable_slots(const proto::Stripe& stripe) {
+  return static_cast<uint32_t>(std::ranges::count_if(stripe.slots(), [](const proto::Slot& slot) {
+    return slot.primary().node_id() != 0 ||
+           (has_complete_secondary(slot) && slot.secondary().node_id() != 0);
+  }));
 }
 
 }  // namespace
@@ -87,11 +79,14 @@ RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies) {
   }
   RecoveredStripe recovered;
   for (const auto& [version, record] : records_by_version) {
-    RecoveredStripe candidate = locate_chunks(*record, copies);
-    if (candidate.is_readable || recovered.stripe.slots().empty()) recovered = std::move(candidate);
-    if (recovered.is_readable) break;
+    proto::Stripe candidate = locate_chunks(*record, copies);
+    if (recovered.stripe.slots().empty() ||
+        count_readable_slots(candidate) > count_readable_slots(recovered.stripe)) {
+      recovered.stripe = std::move(candidate);
+    }
   }
-  if (recovered.is_readable) add_tombstones(recovered.stripe, copies);
+  recovered.is_readable =
+      count_readable_slots(recovered.stripe) >= get_data_slot_count(recovered.stripe);
   recovered.stripe.set_generation(generation + kGenerationGap);
   return recovered;
 }

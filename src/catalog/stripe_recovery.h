@@ -22,9 +22,9 @@ struct RecoveredStripe {
 
 /// Rebuilds a stripe record from the valid, non-empty `copies` of its chunks.
 ///
-/// It takes the newest version that can be read, since an erasure may have stopped half way. Each
-/// chunk gets its copy of the highest generation that keeps the machines distinct, or no location.
-/// Copies that a readable stripe does not need get tombstones, so that erased cells do not remain.
+/// An erasure may have stopped half way, so it takes the version with the most readable slots, and
+/// the newest of those. Each chunk gets its copy of the highest generation that keeps the machines
+/// distinct, or no location. Maintenance deletes the other copies once the stripe is complete.
 RecoveredStripe recover_stripe(std::vector<DescribedChunk> copies);
 
 }  // namespace fidelis

@@ -3,11 +3,10 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "model/format_version.h"
 
 namespace fidelis {
 namespace {
-
-constexpr uint32_t kManifestFormatVersion = 2;
 
 using KeyDefinitions = google::protobuf::RepeatedPtrField<proto::KeyDefinition>;
 
@@ -37,7 +36,7 @@ proto::Manifest describe_batch(const BatchReader& reader, const IngestOptions& o
                                uint64_t attempt_id) {
   const BatchHeader& header = reader.get_header();
   proto::Manifest manifest;
-  manifest.set_format_version(kManifestFormatVersion);
+  manifest.set_format_version(kManifestFormat.version);
   manifest.set_batch_name(options.batch_name);
   manifest.set_attempt_id(attempt_id);
   for (const std::string& name : reader.get_sample_names()) manifest.add_sample_names(name);

@@ -1,21 +1,28 @@
 #include "maintenance/attempt_collector.h"
 
 #include <algorithm>
+#include <functional>
 
-#include "base/failpoint.h"
 #include "base/log.h"
 
 namespace fidelis {
 namespace {
 
-constexpr Duration kDeletionTimeout = 10min;
 /// Leaves time for the next inventory.
 constexpr Duration kRetryInterval = 1s;
 
 }  // namespace
 
+void AttemptCollector::update_attempts(const CatalogSnapshot& snapshot) {
+  const std::vector<uint64_t> previous_ids = std::exchange(removed_attempt_ids_, {});
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    if (batch->is_removed()) removed_attempt_ids_.push_back(attempt_id);
+  }
+  has_changed_attempts_ |= removed_attempt_ids_ != previous_ids;
+}
+
 void AttemptCollector::update_remainders(std::span<const uint32_t> changed_node_ids) {
-  if (std::exchange(has_new_attempt_, false)) {
+  if (std::exchange(has_changed_attempts_, false)) {
     for (const auto& [node_id, inventory] : inventories_.get_nodes()) check_node(node_id);
   } else {
     for (const uint32_t node_id : changed_node_ids) check_node(node_id);
@@ -26,7 +33,7 @@ void AttemptCollector::check_node(uint32_t node_id) {
   Remainder remainder;
   for (const uint64_t attempt_id : removed_attempt_ids_) {
     const size_t chunk_count = inventories_.find_node(node_id)->count_attempt_chunks(attempt_id);
-    if (chunk_count != 0) remainder.request.add_removed_attempt_ids(attempt_id);
+    if (chunk_count != 0) remainder.attempt_ids.push_back(attempt_id);
     remainder.chunk_count += chunk_count;
   }
   remainders_.erase(node_id);
@@ -34,26 +41,33 @@ void AttemptCollector::check_node(uint32_t node_id) {
 }
 
 void AttemptCollector::start_deletions(const CatalogSnapshot& snapshot) {
+  std::map<uint64_t, std::set<uint32_t>> node_ids_by_attempt;
   for (const auto& [node_id, remainder] : remainders_) {
-    const proto::NodeRecord* node = snapshot.find_node(node_id);
-    if (node == nullptr || !inventories_.find_node(node_id)->is_reachable() ||
-        Clock::now() < request_times_[node_id]) {
-      continue;
+    if (!inventories_.find_node(node_id)->is_reachable()) continue;
+    for (const uint64_t attempt_id : remainder.attempt_ids) {
+      node_ids_by_attempt[attempt_id].insert(node_id);
     }
-    request_times_[node_id] = TimePoint::max();
-    hit_failpoint("maintenance_before_reclaim");
-    calls_.start_call<proto::Empty>(
-        node->address(), remainder.request, kDeletionTimeout, [this, id = node_id](auto response) {
-          if (!response) {
-            log_warning("cannot delete removed attempts: node_id={}: {}", id,
-                        response.get_error().message);
-          }
-          events_.post_event([this, id] {
-            request_times_[id] = Clock::now() + kRetryInterval;
-            poller_.request_poll(id);
-          });
-        });
   }
+  for (auto& [attempt_id, node_ids] : node_ids_by_attempt) {
+    if (Clock::now() < start_times_[attempt_id]) continue;
+    start_times_[attempt_id] = TimePoint::max();
+    pool_.submit_task(std::bind_front(&AttemptCollector::delete_attempt, this,
+                                      snapshot.find_batch(attempt_id)->record,
+                                      std::move(node_ids)));
+  }
+}
+
+void AttemptCollector::delete_attempt(const proto::BatchRecord& record,
+                                      const std::set<uint32_t>& node_ids) {
+  const Status status = deleter_.delete_attempt(record, node_ids);
+  if (!status && !status.has_code(ErrorCode::kCancelled)) {
+    log_warning("cannot delete attempt_id={:016x}: {}", record.attempt_id(),
+                status.get_error().message);
+  }
+  events_.post_event([this, attempt_id = record.attempt_id(), node_ids] {
+    start_times_[attempt_id] = Clock::now() + kRetryInterval;
+    for (const uint32_t node_id : node_ids) poller_.request_poll(node_id);
+  });
 }
 
 uint64_t AttemptCollector::count_remaining_chunks() const {

@@ -3,24 +3,24 @@
 #include <map>
 #include <set>
 
+#include "base/thread_pool.h"
+#include "maintenance/chunk_deleter.h"
 #include "maintenance/inventory_poller.h"
 
 namespace fidelis {
 
-/// Deletes the chunks of aborted attempts and withdrawn batches from each node that reports one.
-/// Their BatchRecord is the tombstone, and it is final, so these deletions need no fence. Use it on
-/// the thread that runs `events`.
+/// Has the chunks of aborted attempts and withdrawn batches deleted from each node that reports
+/// one. Use it on the thread that runs `events`.
 class AttemptCollector {
  public:
-  AttemptCollector(RpcClient& rpc_client, EventQueue& events, const InventoryIndex& inventories,
+  AttemptCollector(ChunkDeleter& deleter, EventQueue& events, const InventoryIndex& inventories,
                    InventoryPoller& poller)
-      : events_(events), inventories_(inventories), poller_(poller), calls_(rpc_client) {}
+      : deleter_(deleter), events_(events), inventories_(inventories), poller_(poller) {}
 
-  void add_removed_attempt(uint64_t attempt_id) {
-    has_new_attempt_ |= removed_attempt_ids_.insert(attempt_id).second;
-  }
+  void update_attempts(const CatalogSnapshot& snapshot);
   /// Brings the other methods up to date with the attempts and the inventories.
   void update_remainders(std::span<const uint32_t> changed_node_ids);
+  /// `snapshot` is that of the last update_attempts().
   void start_deletions(const CatalogSnapshot& snapshot);
 
   /// Includes unreachable nodes as last seen, unless they are retired.
@@ -28,23 +28,28 @@ class AttemptCollector {
   bool has_due_deletion() const;
 
  private:
+  static constexpr unsigned kMaxConcurrentAttemptCount = 4;
+
   struct Remainder {
-    proto::DeleteChunksRequest request;
+    std::vector<uint64_t> attempt_ids;
     uint64_t chunk_count = 0;
   };
 
   void check_node(uint32_t node_id);
+  /// Runs on `pool_`.
+  void delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids);
 
+  ChunkDeleter& deleter_;
   EventQueue& events_;
   const InventoryIndex& inventories_;
   InventoryPoller& poller_;
-  std::set<uint64_t> removed_attempt_ids_;
+  std::vector<uint64_t> removed_attempt_ids_;
   /// By node; only those with something to delete.
   std::map<uint32_t, Remainder> remainders_;
-  /// By node: when the next request may start.
-  std::map<uint32_t, TimePoint> request_times_;
-  bool has_new_attempt_ = false;
-  CallGroup calls_;
+  /// By attempt: when the next deletion may start.
+  std::map<uint64_t, TimePoint> start_times_;
+  bool has_changed_attempts_ = false;
+  ThreadPool pool_{kMaxConcurrentAttemptCount};
 };
 
 }  // namespace fidelis

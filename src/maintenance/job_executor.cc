@@ -16,12 +16,13 @@ constexpr Duration kTransferTimeout = 1h;
 class JobExecution {
  public:
   JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
-               MemoryBudget& write_budget, const StripeJob& job)
+               ChunkDeleter& deleter, MemoryBudget& write_budget, const StripeJob& job)
       : catalog_(context.catalog),
         quorum_(context.quorum),
         snapshot_(catalog_.get_snapshot()),
         term_(term),
         calls_(calls),
+        deleter_(deleter),
         write_budget_(write_budget),
         job_(job),
         stripe_(make_started_record(job)),
@@ -69,8 +70,7 @@ class JobExecution {
   template <typename Response>
   std::future<Result<Response>> submit_node_call(uint32_t node_id,
                                                  const google::protobuf::MessageLite& request) {
-    const proto::NodeRecord* node = snapshot_->find_node(node_id);
-    return calls_.submit_call<Response>(node != nullptr ? node->address() : "", request,
+    return calls_.submit_call<Response>(find_registered_address(*snapshot_, node_id), request,
                                         kTransferTimeout);
   }
 
@@ -102,6 +102,9 @@ class JobExecution {
   void erase_stripe() {
     const Batch* batch = snapshot_->find_batch(stripe_.attempt_id());
     if (batch == nullptr || !batch->is_committed()) return;
+    if (const Status status = deleter_.confirm_record(batch->record); !status) {
+      return log_failure("cannot erase", status.get_error());
+    }
     proto::EraseStripeRequest request = make_erasure_request(*batch, make_readable_stripe());
     if (!request.slots().empty()) {
       add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
@@ -132,25 +135,15 @@ class JobExecution {
     if (const Status status = quorum_.confirm_revision(revision_); !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
-    hit_failpoint("maintenance_before_delete");
-    std::map<uint32_t, proto::DeleteChunksRequest> requests;
+    // `stripe_` may already have locations that are not published yet.
+    if (const Status status = deleter_.delete_surplus_chunks(job_.stripe, job_.tombstones);
+        !status) {
+      return log_failure("cannot delete chunks", status.get_error());
+    }
     for (const proto::Tombstone& tombstone : job_.tombstones) {
-      *requests[tombstone.node_id()].add_tombstones() = tombstone;
+      remove_covered_tombstones(tombstone, stripe_);
     }
-    std::map<uint32_t, std::future<Result<proto::Empty>>> responses;
-    for (const auto& [node_id, request] : requests) {
-      responses[node_id] = submit_node_call<proto::Empty>(node_id, request);
-    }
-    for (auto& [node_id, future] : responses) {
-      if (const auto response = future.get(); !response) {
-        log_failure(fmt::format("cannot delete chunks: node_id={}", node_id), response.get_error());
-        continue;
-      }
-      for (const proto::Tombstone& tombstone : requests[node_id].tombstones()) {
-        remove_covered_tombstones(tombstone, stripe_);
-        ++report_.deleted_chunk_count;
-      }
-    }
+    report_.deleted_chunk_count = job_.tombstones.size();
     hit_failpoint("maintenance_after_delete");
   }
 
@@ -174,6 +167,7 @@ class JobExecution {
   const SnapshotPointer snapshot_;
   const LeaderTerm term_;
   CallGroup& calls_;
+  ChunkDeleter& deleter_;
   MemoryBudget& write_budget_;
   const StripeJob& job_;
   /// The next record to commit, and the revision that it replaces.
@@ -185,8 +179,13 @@ class JobExecution {
 }  // namespace
 
 JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
-                      MemoryBudget& write_budget, const StripeJob& job) {
-  return JobExecution(context, term, calls, write_budget, job).run_job();
+                      ChunkDeleter& deleter, MemoryBudget& write_budget, const StripeJob& job) {
+  return JobExecution(context, term, calls, deleter, write_budget, job).run_job();
+}
+
+std::string find_registered_address(const CatalogSnapshot& snapshot, uint32_t node_id) {
+  const proto::NodeRecord* node = snapshot.find_node(node_id);
+  return node != nullptr ? node->address() : "";
 }
 
 void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,

@@ -2,7 +2,7 @@
 
 #include "base/memory_budget.h"
 #include "catalog/coordinator_context.h"
-#include "maintenance/call_group.h"
+#include "maintenance/chunk_deleter.h"
 #include "maintenance/maintenance_keys.h"
 #include "maintenance/placement/repair_scheduler.h"
 #include "proto/node.pb.h"
@@ -27,7 +27,10 @@ struct JobReport {
 /// A crash in between leaves unrecorded copies, which a later job adopts or deletes.
 /// Each compare-and-swap takes one unit of `write_budget`.
 JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
-                      MemoryBudget& write_budget, const StripeJob& job);
+                      ChunkDeleter& deleter, MemoryBudget& write_budget, const StripeJob& job);
+
+/// Returns "" for a node that is not registered.
+std::string find_registered_address(const CatalogSnapshot& snapshot, uint32_t node_id);
 
 /// Adds the endpoints of the nodes that hold the stripe's chunks.
 void add_stripe_endpoints(const CatalogSnapshot& snapshot, const proto::Stripe& stripe,

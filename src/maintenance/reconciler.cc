@@ -1,5 +1,6 @@
 #include "maintenance/reconciler.h"
 
+#include "catalog/attempt_evidence.h"
 #include "maintenance/chunk_demand.h"
 #include "maintenance/cluster_placer.h"
 #include "maintenance/status_report.h"
@@ -27,13 +28,20 @@ Reconciler::Reconciler(const CoordinatorContext& context, LeaderTerm term,
     : context_(context),
       term_(term),
       erasure_delay_(config.erasure_delay),
+      job_calls_(context.session.get_rpc_client()),
+      deleter_(
+          job_calls_,
+          [&context](uint32_t node_id) {
+            return find_registered_address(*context.catalog.get_snapshot(), node_id);
+          },
+          [&context](const proto::BatchRecord& record) {
+            return AttemptEvidence(context, record.attempt_id()).confirm_record(record);
+          }),
       scheduler_(config.scheduler),
       poller_(context.session.get_rpc_client(), events_, scheduler_.get_table()),
-      collector_(context.session.get_rpc_client(), events_,
-                 scheduler_.get_table().get_inventories(), poller_),
+      collector_(deleter_, events_, scheduler_.get_table().get_inventories(), poller_),
       grace_suspension_(kGraceSuspensionTime),
       node_list_writer_(context.registry, context.session.get_rpc_client()),
-      job_calls_(context.session.get_rpc_client()),
       write_budget_(kMaxConcurrentWriteCount),
       job_pool_(config.scheduler.get_max_job_count()),
       catalog_subscription_(
@@ -155,9 +163,9 @@ void Reconciler::apply_catalog_changes() {
     withdrawal_revision_ = revision;
     erasure_start_time_ = Clock::now() + erasure_delay_;
   }
+  collector_.update_attempts(*snapshot_);
   StripeTable& table = scheduler_.get_table();
   for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
-    if (batch->is_removed()) collector_.add_removed_attempt(attempt_id);
     table.update_batch(
         attempt_id,
         {.is_committed = batch->is_committed(),
@@ -214,10 +222,9 @@ void Reconciler::start_due_work(bool is_paused) {
 
 void Reconciler::start_job(StripeJob job) {
   job_pool_.submit_task([this, job = std::make_shared<const StripeJob>(std::move(job))] {
-    events_.post_event(
-        [this, job, report = execute_job(context_, term_, job_calls_, write_budget_, *job)] {
-          finish_job(*job, report);
-        });
+    events_.post_event([this, job,
+                        report = execute_job(context_, term_, job_calls_, deleter_, write_budget_,
+                                             *job)] { finish_job(*job, report); });
   });
 }
 

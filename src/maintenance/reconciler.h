@@ -46,6 +46,8 @@ class Reconciler {
   const LeaderTerm term_;
   const Duration erasure_delay_;
   EventQueue events_;
+  CallGroup job_calls_;
+  ChunkDeleter deleter_;
 
   /// Held for a whole round.
   std::mutex mutex_;
@@ -61,7 +63,6 @@ class Reconciler {
   TimePoint erasure_start_time_;
 
   NodeListWriter node_list_writer_;
-  CallGroup job_calls_;
   MemoryBudget write_budget_;
   ThreadPool job_pool_;
   std::shared_ptr<void> catalog_subscription_;

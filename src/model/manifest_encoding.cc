@@ -1,6 +1,7 @@
 #include "model/manifest_encoding.h"
 
 #include "base/compression.h"
+#include "model/format_version.h"
 
 namespace fidelis {
 namespace {
@@ -20,6 +21,7 @@ Result<proto::Manifest> decompress_manifest(std::string_view frame) {
   if (!manifest.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return make_error(ErrorCode::kCorruption, "invalid manifest: size_bytes={}", bytes.size());
   }
+  FIDELIS_TRY(check_format_version(kManifestFormat, manifest.format_version()));
   return manifest;
 }
 

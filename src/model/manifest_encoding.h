@@ -11,7 +11,7 @@ namespace fidelis {
 /// Returns a zstd frame of the serialized manifest.
 std::string compress_manifest(const proto::Manifest& manifest);
 
-/// Errors: kCorruption.
+/// Errors: kCorruption; kUnsupported for a later format version.
 Result<proto::Manifest> decompress_manifest(std::string_view frame);
 
 }  // namespace fidelis

@@ -42,23 +42,6 @@ Result<proto::GetDescriptorsResponse> get_descriptors(const NodeContext& context
   return response;
 }
 
-Result<proto::Empty> delete_chunks(const NodeContext& context,
-                                   const proto::DeleteChunksRequest& request, const ServerCall&) {
-  std::vector<ChunkFileName> tombstones;
-  for (const proto::Tombstone& tombstone : request.tombstones()) {
-    // Another node may be listening at the address that the sender had for the tombstone's node.
-    if (tombstone.node_id() != context.node_id) {
-      return make_error(ErrorCode::kInvalidArgument, "tombstone has node_id={} expected={}",
-                        tombstone.node_id(), context.node_id);
-    }
-    tombstones.push_back({make_chunk_key(tombstone.chunk_id()), tombstone.generation()});
-  }
-  const std::vector<uint64_t> attempt_ids(request.removed_attempt_ids().begin(),
-                                          request.removed_attempt_ids().end());
-  FIDELIS_TRY(context.store.delete_chunks(tombstones, attempt_ids));
-  return proto::Empty();
-}
-
 Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
                                             const proto::ScrubNodeRequest&,
                                             const ServerCall& call) {
@@ -158,8 +141,6 @@ void add_inventory_methods(const NodeContext& context) {
                                                 std::bind_front(get_inventory, context));
   server.add_method<proto::GetNodeStatsRequest>(Access::kAdminOrServer, pool,
                                                 std::bind_front(get_node_stats, context));
-  server.add_method<proto::DeleteChunksRequest>(Access::kServerOnly, pool,
-                                                std::bind_front(delete_chunks, context));
   server.add_method<proto::GetDescriptorsRequest>(Access::kAdminOrServer, pool,
                                                   std::bind_front(get_descriptors, context));
   server.add_method<proto::ScrubNodeRequest>(Access::kAdminOrServer, context.verify_pool,

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "node/build_service.h"
 #include "node/count_service.h"
+#include "node/deletion_service.h"
 #include "node/erasure_service.h"
 #include "node/inventory_service.h"
 #include "node/read_service.h"
@@ -55,7 +56,8 @@ Result<std::unique_ptr<StorageNode>> StorageNode::start_node(NodeConfig config) 
 
 Status StorageNode::start_components() {
   const TlsFiles& tls = config_.session.tls;
-  store_ = FIDELIS_TRY(ChunkStore::open_store(config_.data_directory, config_.store));
+  store_ = FIDELIS_TRY(
+      ChunkStore::open_store(config_.data_directory, config_.store, directory_.get_owner()));
   // A listed record counts as a copy, and a node's start makes the leader top the copies up.
   FIDELIS_TRY(records_.load_records());
   session_ = FIDELIS_TRY(Session::create_session(config_.session));
@@ -89,6 +91,7 @@ Status StorageNode::start_components() {
   add_count_methods(context);
   add_erasure_methods(context, session_);
   add_inventory_methods(context);
+  add_deletion_methods(context);
 
   server_->start_serving();
   log_info("node started: node_id={} address={} chunk_count={}", config_.node_id,

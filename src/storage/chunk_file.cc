@@ -9,11 +9,11 @@
 #include "base/failpoint.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "model/format_version.h"
 
 namespace fidelis {
 namespace {
 
-constexpr uint32_t kChunkFileVersion = 1;
 constexpr uint32_t kChunkFileMagic = 0x4b434446;  // "FDCK"
 constexpr size_t kMaxDescriptorBytes = 1 << 20;
 
@@ -42,7 +42,7 @@ Result<Bytes> encode_trailer(const proto::ChunkDescriptor& descriptor) {
   }
   Bytes trailer(serialized.begin(), serialized.end());
   trailer.resize(get_trailer_page_count(serialized.size()) * kPageBytes - sizeof(Footer));
-  append_fixed(trailer, Footer{kChunkFileMagic, kChunkFileVersion,
+  append_fixed(trailer, Footer{kChunkFileMagic, kChunkFileFormat.version,
                                static_cast<uint32_t>(serialized.size()), 0});
   store_unaligned(&trailer[trailer.size() - sizeof(Footer::checksum)],
                   compute_trailer_checksum(trailer));
@@ -169,10 +169,7 @@ Result<proto::ChunkDescriptor> read_chunk_descriptor(Disk& disk, const File& fil
   if (compute_trailer_checksum(trailer.get_span()) != footer.checksum) {
     return describe_damage("trailer checksum mismatch");
   }
-  if (footer.format_version != kChunkFileVersion) {
-    return make_error(ErrorCode::kUnsupported, "unknown chunk file format: {} format_version={}",
-                      format_chunk_key(key), footer.format_version);
-  }
+  FIDELIS_TRY(check_format_version(kChunkFileFormat, footer.format_version));
 
   proto::ChunkDescriptor descriptor;
   if (!descriptor.ParseFromArray(trailer.data(), static_cast<int>(footer.descriptor_size_bytes)) ||

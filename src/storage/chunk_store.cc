@@ -26,8 +26,10 @@ ChunkStore::ChunkStore(std::filesystem::path directory, const ChunkStoreOptions&
       tombstones_(std::move(tombstones)) {}
 
 Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem::path& directory,
-                                                           const ChunkStoreOptions& options) {
-  TombstoneLog tombstones = FIDELIS_TRY(TombstoneLog::load_log(directory / "tombstones.log"));
+                                                           const ChunkStoreOptions& options,
+                                                           std::string_view owner) {
+  TombstoneLog tombstones =
+      FIDELIS_TRY(TombstoneLog::load_log(directory / "tombstones.log", owner));
   std::unique_ptr<ChunkStore> store(new ChunkStore(directory, options, std::move(tombstones)));
   FIDELIS_TRY(store->load_inventory());
   // The previous process may have ended between a rename and the directory's fsync.
@@ -42,8 +44,7 @@ Status ChunkStore::load_inventory() {
     if (!name) continue;
     // A replacement that was interrupted leaves two generations.
     const auto other = find_chunk(name->key);
-    if (tombstones_.is_deleted(name->key, name->generation) ||
-        (other && (*other)->generation > name->generation)) {
+    if (other && (*other)->generation > name->generation) {
       FIDELIS_TRY(remove_file(path));
       continue;
     }
@@ -210,14 +211,69 @@ void ChunkStore::set_inventory_entry(const ChunkKey& key, const StoredChunkPoint
   reader_.evict_file(previous->file_id);
 }
 
-Status ChunkStore::delete_chunks(std::span<const ChunkFileName> tombstones,
-                                 std::span<const uint64_t> removed_attempt_ids) {
+std::vector<StoredChunkPointer> ChunkStore::find_covered_chunks(
+    std::span<const ChunkFileName> tombstones) const {
+  std::vector<StoredChunkPointer> chunks;
+  for (const auto& [key, generation] : tombstones) {
+    const auto chunk = find_chunk(key);
+    if (chunk && (*chunk)->generation <= generation) chunks.push_back(*chunk);
+  }
+  return chunks;
+}
+
+void ChunkStore::mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id) {
   const std::lock_guard lock(mutation_mutex_);
+  for (const StoredChunkPointer& chunk : find_covered_chunks(tombstones)) {
+    chunk->deletion_id = deletion_id;
+  }
+}
+
+Result<StoredChunkPointer> ChunkStore::retain_chunk(const ChunkKey& key) {
+  const std::lock_guard lock(mutation_mutex_);
+  StoredChunkPointer chunk = FIDELIS_TRY(find_chunk(key));
+  if (chunk->health != ChunkHealth::kIntact) {
+    return make_error(ErrorCode::kCorruption, "damaged chunk: {}", format_chunk_key(key));
+  }
+  chunk->deletion_id.reset();
+  return chunk;
+}
+
+Status ChunkStore::delete_marked_chunks(std::span<const ChunkFileName> tombstones,
+                                        uint64_t deletion_id) {
+  const std::lock_guard lock(mutation_mutex_);
+  const std::vector<StoredChunkPointer> chunks = find_covered_chunks(tombstones);
+  for (const StoredChunkPointer& chunk : chunks) {
+    if (chunk->deletion_id == deletion_id) continue;
+    return make_error(ErrorCode::kConflict, "a stripe may need the unmarked chunk {}",
+                      format_chunk_key(chunk->key));
+  }
   for (const auto& [key, generation] : tombstones) tombstones_.add_tombstone(key, generation);
-  for (const uint64_t attempt_id : removed_attempt_ids) tombstones_.add_removed_attempt(attempt_id);
+  return remove_chunks(chunks);
+}
+
+Status ChunkStore::delete_attempt(uint64_t attempt_id) {
+  const std::lock_guard lock(mutation_mutex_);
+  tombstones_.add_removed_attempt(attempt_id);
+  std::vector<StoredChunkPointer> chunks = list_chunks();
+  std::erase_if(chunks, [&](const auto& chunk) { return chunk->key.attempt_id != attempt_id; });
+  return remove_chunks(chunks);
+}
+
+Status ChunkStore::record_abort(uint64_t attempt_id) {
+  const std::lock_guard lock(mutation_mutex_);
+  tombstones_.add_abort(attempt_id);
+  return tombstones_.sync_entries();
+}
+
+bool ChunkStore::has_abort(uint64_t attempt_id) {
+  const std::lock_guard lock(mutation_mutex_);
+  return tombstones_.has_abort(attempt_id);
+}
+
+Status ChunkStore::remove_chunks(std::span<const StoredChunkPointer> chunks) {
   // The files go first, which makes room for the log on a full disk.
-  for (const StoredChunkPointer& chunk : list_chunks()) {
-    if (!tombstones_.is_deleted(chunk->key, chunk->generation)) continue;
+  for (const StoredChunkPointer& chunk : chunks) {
+    if (chunk->is_removed) continue;
     FIDELIS_TRY(remove_file(chunk->path));
     set_inventory_entry(chunk->key, nullptr);
   }

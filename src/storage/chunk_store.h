@@ -38,9 +38,11 @@ enum class Overwrite : bool {
 /// get_summary() never wait for the disk.
 class ChunkStore {
  public:
-  /// Loads the inventory from the file names, and removes partial and tombstoned files.
+  /// Loads the inventory from the file names, and removes partial files. `owner` is that of the
+  /// tombstone log.
   static Result<std::unique_ptr<ChunkStore>> open_store(const std::filesystem::path& directory,
-                                                        const ChunkStoreOptions& options);
+                                                        const ChunkStoreOptions& options,
+                                                        std::string_view owner = {});
 
   /// Errors: kNotFound.
   Result<StoredChunkPointer> find_chunk(const ChunkKey& key) const;
@@ -59,10 +61,18 @@ class ChunkStore {
   Status store_chunk(const proto::Stripe& stripe, uint32_t slot_index, bool is_secondary,
                      uint64_t generation, const ByteSource& payload);
 
-  /// Deletes the covered chunks and their cached pages, and refuses them from now on. Durable on
-  /// success.
-  Status delete_chunks(std::span<const ChunkFileName> tombstones,
-                       std::span<const uint64_t> removed_attempt_ids);
+  /// Marks the chunks that `tombstones` cover. A restart or a replacement removes a mark.
+  void mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
+  /// Removes the chunk's mark. Errors: kNotFound; kCorruption when it is known to be damaged.
+  Result<StoredChunkPointer> retain_chunk(const ChunkKey& key);
+  /// These delete the covered chunks and their cached pages, and refuse them from now on. Durable
+  /// on success. Errors: kConflict, with no change, when a covered chunk lacks the mark.
+  Status delete_marked_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
+  Status delete_attempt(uint64_t attempt_id);
+
+  /// Durable on success. It has no effect on the attempt's chunks.
+  Status record_abort(uint64_t attempt_id);
+  bool has_abort(uint64_t attempt_id);
 
   /// Returns the trailer's descriptor, with the current generation.
   Result<proto::ChunkDescriptor> read_descriptor(const StoredChunk& chunk);
@@ -91,6 +101,9 @@ class ChunkStore {
   Status install_file(const std::filesystem::path& source, const ChunkFileName& name,
                       const StoredChunkPointer& existing);
   Status add_to_inventory(const ChunkFileName& name);
+  std::vector<StoredChunkPointer> find_covered_chunks(
+      std::span<const ChunkFileName> tombstones) const;
+  Status remove_chunks(std::span<const StoredChunkPointer> chunks);
   /// A null `chunk` removes the entry.
   void set_inventory_entry(const ChunkKey& key, const StoredChunkPointer& chunk);
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "model/stripe_record.h"
 
@@ -30,6 +31,8 @@ struct StoredChunk {
   std::atomic<bool> is_removed = false;
   /// The inode whose trailer was last found valid, or 0.
   std::atomic<uint64_t> checked_inode = 0;
+  /// The only deletion that may remove this file. Guarded by the store's mutation mutex.
+  std::optional<uint64_t> deletion_id;
 };
 
 using StoredChunkPointer = std::shared_ptr<StoredChunk>;

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include <limits>
-
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "base/files.h"
@@ -16,58 +14,82 @@ namespace {
 constexpr size_t kCheckedBytes = kEncodedChunkKeyBytes + sizeof(uint64_t);
 constexpr size_t kEntryBytes = kCheckedBytes + sizeof(uint32_t);
 
-/// No chunk has this slot index.
-ChunkKey make_attempt_key(uint64_t attempt_id) {
-  return {.attempt_id = attempt_id, .slot_index = std::numeric_limits<uint32_t>::max()};
+/// No chunk has these slot indexes.
+constexpr uint32_t kRemovalSlotIndex = 0xffffffff;
+constexpr uint32_t kAbortSlotIndex = 0xfffffffe;
+
+ChunkKey make_attempt_key(uint64_t attempt_id, uint32_t slot_index) {
+  return {.attempt_id = attempt_id, .slot_index = slot_index};
 }
 
 }  // namespace
 
-Result<TombstoneLog> TombstoneLog::load_log(std::filesystem::path path) {
-  TombstoneLog log(std::move(path));
-  auto file_content = read_file(log.path_);
-  if (file_content.has_code(ErrorCode::kNotFound)) return log;
-  const std::string content = FIDELIS_TRY(file_content);
-  // The previous process may have ended between its write and its fsync.
-  FIDELIS_TRY(FIDELIS_TRY(File::open_path(log.path_, O_RDONLY)).sync_to_disk());
-
-  log.durable_size_bytes_ = content.size() / kEntryBytes * kEntryBytes;
-  for (size_t offset = 0; offset < log.durable_size_bytes_; offset += kEntryBytes) {
-    const ByteSpan entry = view_as_bytes(content).subspan(offset, kEntryBytes);
-    if (compute_crc32c(entry.first(kCheckedBytes)) !=
-        load_unaligned<uint32_t>(&entry[kCheckedBytes])) {
-      log_warning("skipping a damaged tombstone: path={} offset={}", log.path_.string(), offset);
-      continue;
+Result<TombstoneLog> TombstoneLog::load_log(std::filesystem::path path, std::string_view owner) {
+  TombstoneLog log(std::move(path), compute_crc32c(view_as_bytes(owner)));
+  const Result<std::string> content = read_file(log.path_);
+  if (!content) {
+    if (!content.has_code(ErrorCode::kNotFound)) {
+      log_warning("ignoring the tombstone log: {}", content.get_error().message);
+    }
+    return log;
+  }
+  const size_t size_bytes = content->size() / kEntryBytes * kEntryBytes;
+  size_t unowned_entry_count = 0;
+  for (size_t offset = 0; offset < size_bytes; offset += kEntryBytes) {
+    const ByteSpan entry = view_as_bytes(*content).subspan(offset, kEntryBytes);
+    const auto checksum = load_unaligned<uint32_t>(&entry[kCheckedBytes]);
+    if (checksum != compute_crc32c(entry.first(kCheckedBytes), log.owner_checksum_)) {
+      ++unowned_entry_count;
+      if (checksum != compute_crc32c(entry.first(kCheckedBytes))) continue;
     }
     log.add_tombstone(decode_chunk_key(entry.first<kEncodedChunkKeyBytes>()),
                       load_unaligned<uint64_t>(&entry[kEncodedChunkKeyBytes]));
   }
+  if (unowned_entry_count != 0) {
+    // After a failure, the next deletion rewrites the file.
+    const Status status = log.sync_entries();
+    log_warning("path={} has entry_count={} damaged, foreign or of format 1: {}",
+                log.path_.string(), unowned_entry_count,
+                status ? "rewritten" : status.get_error().message);
+    return log;
+  }
+  // The previous process may have ended between its write and its fsync.
+  FIDELIS_TRY(FIDELIS_TRY(File::open_path(log.path_, O_RDONLY)).sync_to_disk());
+  log.durable_size_bytes_ = size_bytes;
   log.unsynced_keys_.clear();
   return log;
 }
 
 void TombstoneLog::add_tombstone(const ChunkKey& chunk, uint64_t generation) {
-  if (is_deleted(chunk, generation)) return;
-  generations_[chunk] = generation;
+  const auto [entry, is_new] = generations_.try_emplace(chunk, generation);
+  if (!is_new && generation <= entry->second) return;
+  entry->second = generation;
   unsynced_keys_.insert(chunk);
 }
 
 void TombstoneLog::add_removed_attempt(uint64_t attempt_id) {
-  add_tombstone(make_attempt_key(attempt_id), 0);
+  add_tombstone(make_attempt_key(attempt_id, kRemovalSlotIndex), 0);
+}
+
+void TombstoneLog::add_abort(uint64_t attempt_id) {
+  add_tombstone(make_attempt_key(attempt_id, kAbortSlotIndex), 0);
 }
 
 Status TombstoneLog::sync_entries() {
-  if (unsynced_keys_.empty()) return {};
+  if (unsynced_keys_.empty() && durable_size_bytes_ != 0) return {};
   Bytes entries;
   for (const ChunkKey& key : unsynced_keys_) {
     append_bytes(entries, encode_chunk_key(key));
     append_fixed(entries, generations_.at(key));
-    append_fixed(entries, compute_crc32c(ByteSpan(entries).last(kCheckedBytes)));
+    append_fixed(entries, compute_crc32c(ByteSpan(entries).last(kCheckedBytes), owner_checksum_));
   }
-  const File file = FIDELIS_TRY(File::open_path(path_, O_WRONLY | O_CREAT));
-  FIDELIS_TRY(file.write_at(durable_size_bytes_, entries));
-  FIDELIS_TRY(file.sync_to_disk());
-  if (durable_size_bytes_ == 0) FIDELIS_TRY(sync_directory(path_.parent_path()));
+  if (durable_size_bytes_ == 0) {
+    FIDELIS_TRY(write_file_atomically(path_, view_as_text(entries)));
+  } else {
+    const File file = FIDELIS_TRY(File::open_path(path_, O_WRONLY | O_CREAT));
+    FIDELIS_TRY(file.write_at(durable_size_bytes_, entries));
+    FIDELIS_TRY(file.sync_to_disk());
+  }
   durable_size_bytes_ += entries.size();
   unsynced_keys_.clear();
   return {};
@@ -76,7 +98,11 @@ Status TombstoneLog::sync_entries() {
 bool TombstoneLog::is_deleted(const ChunkKey& chunk, uint64_t generation) const {
   const auto tombstone = generations_.find(chunk);
   return (tombstone != generations_.end() && generation <= tombstone->second) ||
-         generations_.contains(make_attempt_key(chunk.attempt_id));
+         generations_.contains(make_attempt_key(chunk.attempt_id, kRemovalSlotIndex));
+}
+
+bool TombstoneLog::has_abort(uint64_t attempt_id) const {
+  return generations_.contains(make_attempt_key(attempt_id, kAbortSlotIndex));
 }
 
 }  // namespace fidelis

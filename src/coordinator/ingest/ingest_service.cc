@@ -2,13 +2,15 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "catalog/attempt_evidence.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
-#include "catalog/manifest_encoding.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/stripe_confirmation.h"
 #include "maintenance/placement/stripe_placer.h"
+#include "model/format_version.h"
+#include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -212,6 +214,7 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
   }));
   FIDELIS_TRY(reference_check);
   FIDELIS_TRY(context_.event_log.replicate_events());
+  FIDELIS_TRY(AttemptEvidence(context_, request.attempt_id()).check_not_aborted());
   hit_failpoint("commit_after_records");
   return proto::Empty();
 }
@@ -251,6 +254,7 @@ Status IngestService::publish_batch(const CatalogSnapshot& snapshot, const Batch
 }
 
 Result<proto::PagedValue> IngestService::write_manifest(const proto::Manifest& manifest) {
+  FIDELIS_TRY(check_format_version(kManifestFormat, manifest.format_version()));
   const std::string frame = compress_manifest(manifest);
   if (frame.size() > kMaxManifestBytes) {
     return make_error(ErrorCode::kInvalidArgument,

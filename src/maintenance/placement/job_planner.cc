@@ -59,9 +59,7 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
 }
 
 void JobPlanner::add_erasure() {
-  const bool lacks_primary = std::ranges::any_of(
-      assessment_.substitute_node_ids, [](const auto& entry) { return !entry.first.is_secondary; });
-  if (lacks_primary || !job_.transfers.empty()) return;
+  if (assessment_.lacks_primary() || !job_.transfers.empty()) return;
   for (const proto::Slot& slot : job_.stripe.slots()) {
     if (limiter_.is_cluster_busy() || limiter_.is_source_busy(0) ||
         limiter_.is_target_busy(slot.primary().node_id()))

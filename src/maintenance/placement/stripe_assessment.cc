@@ -43,6 +43,8 @@ class StripeAssessor {
     }
     for (const proto::Tombstone& tombstone : stripe_.tombstones()) assess_tombstone(tombstone);
     for (const ChunkCopy& copy : copies_) assess_copy(copy);
+    // ChunkDeleter would refuse them.
+    if (result_.lacks_primary()) result_.tombstones.clear();
     result_.totals[Total::kDueTombstoneCount] = std::ssize(result_.tombstones);
     result_.totals[Total::kUnerasedStripeCount] =
         stripe_.erased_sample_count() < batch.withdrawn_sample_count ||
@@ -142,7 +144,7 @@ class StripeAssessor {
     const auto substitute = result_.substitute_node_ids.find(copy.position);
     if (is_current_version(copy) && substitute != result_.substitute_node_ids.end()) {
       if (!copy.is_corrupt) substitute->second = copy.node_id;
-    } else if (result_.margin >= 0) {
+    } else {
       add_tombstone(copy);
     }
   }

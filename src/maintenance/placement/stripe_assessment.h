@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -88,12 +89,16 @@ struct StripeAssessment {
   /// For each chunk that cannot be read at its recorded location: a node with an unrecorded intact
   /// copy, else 0.
   std::map<ChunkPosition, uint32_t> substitute_node_ids;
-  /// Due on reachable nodes; some may not be in the record yet.
+  /// Due on reachable nodes; some may not be in the record yet. Empty while lacks_primary().
   std::vector<proto::Tombstone> tombstones;
   /// Nodes whose inventory disagrees with the record but is older. Nothing may be done to the
   /// stripe until they have answered again.
   std::vector<uint32_t> unconfirmed_node_ids;
 
+  bool lacks_primary() const {
+    return std::ranges::any_of(substitute_node_ids,
+                               [](const auto& entry) { return !entry.first.is_secondary; });
+  }
   bool needs_erasure() const { return totals[Total::kUnerasedStripeCount] != 0; }
   bool has_work() const { return !needs.empty() || !tombstones.empty() || needs_erasure(); }
 };

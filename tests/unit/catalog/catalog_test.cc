@@ -10,6 +10,7 @@
 
 #include "base/thread_pool.h"
 #include "catalog/request_log.h"
+#include "model/format_version.h"
 #include "proto/request_log.pb.h"
 #include "tests/support/local_etcd.h"
 #include "tests/support/synthetic_batch.h"
@@ -171,7 +172,7 @@ TEST_F(CatalogTest, RecoveryKeyStopsReadsAndWrites) {
 
 TEST_F(CatalogTest, LaterFormatIsRefused) {
   proto::CatalogHead head;
-  head.set_format_version(kCatalogFormatVersion + 1);
+  head.set_format_version(kCatalogFormat.version + 1);
   put_value(kHeadKey, head.SerializeAsString());
   ASSERT_TRUE(wait_until([&] { return !catalog_.get_load_id(); }));
   EXPECT_THAT(catalog_.synchronize_snapshot().get_error().message, HasSubstr("format_version=2"));

@@ -46,8 +46,7 @@ TEST_F(StripeRecoveryTest, LocationsComeFromTheNewestCopies) {
   EXPECT_EQ(recovered.stripe.slots(2).primary().node_id(), 200U);
   EXPECT_EQ(recovered.stripe.slots(6).primary().node_id(), 0U);
   EXPECT_GT(recovered.stripe.generation(), 5U);
-  ASSERT_EQ(recovered.stripe.tombstones_size(), 1);
-  EXPECT_EQ(recovered.stripe.tombstones(0).node_id(), 103U);
+  EXPECT_EQ(recovered.stripe.tombstones_size(), 0);
 }
 
 TEST_F(StripeRecoveryTest, SecondaryTakesItsContentFromItsOwnDescriptor) {
@@ -79,16 +78,16 @@ TEST_F(StripeRecoveryTest, FinishedErasureReplacesTheOldVersion) {
   add_primaries(make_erased_version(), 7, 201);
   const proto::Stripe stripe = recover_stripe(copies_).stripe;
   EXPECT_EQ(stripe.version(), 1U);
-  EXPECT_EQ(stripe.tombstones_size(), 7);
 }
 
 TEST_F(StripeRecoveryTest, UnfinishedErasureIsDiscarded) {
   add_primaries(stripe_, 7, 101);
-  add_primaries(make_erased_version(), 3, 201);
-  const RecoveredStripe recovered = recover_stripe(copies_);
-  EXPECT_TRUE(recovered.is_readable);
-  EXPECT_EQ(recovered.stripe.version(), 0U);
-  EXPECT_EQ(recovered.stripe.tombstones_size(), 3);
+  for (uint32_t slot_index = 0; slot_index < 6; ++slot_index) {
+    add_copy(make_erased_version(), slot_index, false, 201 + slot_index);
+    const RecoveredStripe recovered = recover_stripe(copies_);
+    EXPECT_TRUE(recovered.is_readable);
+    EXPECT_EQ(recovered.stripe.version(), 0U) << "last written slot_index=" << slot_index;
+  }
 }
 
 TEST_F(StripeRecoveryTest, UnreadableStripeDeletesNothing) {

@@ -1,4 +1,5 @@
 #include "base/byte_io.h"
+#include "proto/deletion.pb.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace fidelis {
@@ -76,6 +77,10 @@ TEST_F(StorageNodeTest, TombstoneForAnotherNodeDeletesNothing) {
   proto::Tombstone& tombstone = *request.add_tombstones();
   *tombstone.mutable_chunk_id() = make_chunk_id(stripe_.record, 2, false);
   tombstone.set_generation(1);
+  tombstone.set_node_id(1);
+  proto::MarkChunksRequest mark;
+  *mark.add_tombstones() = tombstone;
+  ASSERT_TRUE(call_node(Role::kServer, mark));
   tombstone.set_node_id(2);
   EXPECT_FALSE(call_node(Role::kServer, request));
   EXPECT_TRUE(read_slot(2));

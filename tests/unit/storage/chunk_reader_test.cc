@@ -138,7 +138,7 @@ TEST_F(ChunkReaderTest, MaintenanceReadsAreNotCached) {
 TEST_F(ChunkReaderTest, DeletionDropsCachedPagesAndTheDescriptor) {
   open_reader();
   read_and_count({{0, 20}});
-  ASSERT_TRUE(store_->delete_chunks({}, {{chunk_->key.attempt_id}}));
+  ASSERT_TRUE(store_->delete_attempt(chunk_->key.attempt_id));
   EXPECT_TRUE(start_read({{0, 20}}).get().has_code(ErrorCode::kNotFound));
 }
 

@@ -19,7 +19,9 @@ class ChunkStoreTest : public StoreFixture {
   }
 
   Status delete_slot(uint32_t slot_index, uint64_t generation) {
-    return store_->delete_chunks({{{get_key(slot_index), generation}}}, {});
+    const std::vector<ChunkFileName> tombstones = {{get_key(slot_index), generation}};
+    store_->mark_chunks(tombstones, 1);
+    return store_->delete_marked_chunks(tombstones, 1);
   }
 
   size_t count_files() const { return list_directory(directory_.get_path())->size(); }
@@ -81,7 +83,7 @@ TEST_F(ChunkStoreTest, TombstoneCoversOnlyGenerationsUpToItsOwn) {
 
 TEST_F(ChunkStoreTest, RemovedAttemptIsDeletedAndRefused) {
   add_chunk(1);
-  ASSERT_TRUE(store_->delete_chunks({}, {{stripe_.record.attempt_id()}}));
+  ASSERT_TRUE(store_->delete_attempt(stripe_.record.attempt_id()));
   EXPECT_EQ(store_->get_summary().used_bytes, 0);
   reopen_store();
   EXPECT_TRUE(store_slot(0, 99).has_code(ErrorCode::kFailedPrecondition));
@@ -100,6 +102,34 @@ TEST_F(ChunkStoreTest, DamagedTombstoneDeletesNothingAndSparesTheOthers) {
   reopen_store();
   EXPECT_FALSE(store_slot(0, 2));
   EXPECT_FALSE(store_slot(2, 1));
+}
+
+TEST_F(ChunkStoreTest, TombstoneLogOfFormat1IsMigratedAndAnotherOwnersIsIgnored) {
+  const auto reopen_with_owner = [&](std::string_view owner) {
+    store_.reset();
+    store_ = ChunkStore::open_store(directory_.get_path(), {}, owner).take_value();
+  };
+  // An empty owner gives the checksums of format 1.
+  ASSERT_TRUE(delete_slot(1, 1));
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    reopen_with_owner("a 1");
+    EXPECT_FALSE(store_slot(1, 1));
+  }
+  reopen_with_owner("b 1");
+  EXPECT_TRUE(store_slot(1, 1));
+}
+
+TEST_F(ChunkStoreTest, TombstoneLogAloneDeletesNothing) {
+  const std::filesystem::path log_path = directory_.get_path() / "tombstones.log";
+  ASSERT_TRUE(delete_slot(1, 1));
+  const std::string log = *read_file(log_path);
+  std::filesystem::remove(log_path);
+  reopen_store();
+  add_chunk(1);
+  ASSERT_TRUE(write_file_atomically(log_path, log));
+  reopen_store();
+  ASSERT_TRUE(delete_slot(0, 1));
+  EXPECT_TRUE(store_->find_chunk(get_key(1)));
 }
 
 TEST_F(ChunkStoreTest, ReserveRefusesChunksButNotDeletion) {
@@ -124,20 +154,30 @@ TEST(DataDirectory, RefusesAnotherOwnerASecondProcessAndANewerFormat) {
     EXPECT_EQ(holder->get_disk_id(), disk_id);
     EXPECT_TRUE(open_directory("a", 1).has_code(ErrorCode::kFailedPrecondition));
   }
-  std::ofstream(directory.get_path() / "identity.toml") << "format_version = 2\n";
+  const std::string lines = "format_version = 3\n";
+  std::ofstream(directory.get_path() / "identity.toml")
+      << lines << "checksum = " << compute_crc32c(view_as_bytes(lines)) << "\n";
   EXPECT_TRUE(open_directory("a", 1).has_code(ErrorCode::kUnsupported));
   std::ofstream(directory.get_path() / "identity.toml") << "\x01\x02";
   EXPECT_NE(open_directory("a", 1)->get_disk_id(), disk_id);
 }
 
-TEST(DataDirectory, ReplacesAnIdentityWithAChangedValue) {
+TEST(DataDirectory, ReplacesAnIdentityWithAnyFlippedBitOrOfAnotherCluster) {
   const ScratchDirectory directory;
-  ASSERT_TRUE(DataDirectory::open_directory(directory.get_path(), "intact", 1));
+  const ScratchDirectory other_directory;
+  ASSERT_TRUE(DataDirectory::open_directory(directory.get_path(), "own", 1));
+  ASSERT_TRUE(DataDirectory::open_directory(other_directory.get_path(), "other", 1));
   const std::filesystem::path path = directory.get_path() / "identity.toml";
-  std::string content = *read_file(path);
-  content[content.find("intact")] ^= 1;
-  std::ofstream(path) << content;
-  EXPECT_TRUE(DataDirectory::open_directory(directory.get_path(), "intact", 1));
+  const std::string intact = *read_file(path);
+  std::vector<std::string> contents = {*read_file(other_directory.get_path() / "identity.toml")};
+  for (size_t bit_index = 0; bit_index < 8 * intact.size(); ++bit_index) {
+    contents.emplace_back(intact)[bit_index / 8] ^= static_cast<char>(1 << bit_index % 8);
+  }
+  for (const std::string& content : contents) {
+    std::ofstream(path) << content;
+    ASSERT_TRUE(DataDirectory::open_directory(directory.get_path(), "own", 1)) << content;
+    EXPECT_NE(*read_file(path), content);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,98 @@
+#include "catalog/attempt_evidence.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "catalog/catalog_guard.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/node_calls.h"
+
+namespace fidelis {
+namespace {
+
+constexpr Duration kEvidenceTimeout = 10s;
+
+}  // namespace
+
+AttemptEvidence::AttemptEvidence(const CoordinatorContext& context, uint64_t attempt_id)
+    : AttemptEvidence(
+          context.session.get_rpc_client(), context.registry.list_live_nodes(),
+          [&context](const NodeList& nodes) {
+            return check_survey_coverage(RecordSurvey(context.session.get_rpc_client(), nodes),
+                                         *context.catalog.get_snapshot(), context.registry);
+          },
+          attempt_id) {}
+
+Status AttemptEvidence::confirm_record(const proto::BatchRecord& record) const {
+  proto::GetAttemptEvidenceRequest request;
+  request.set_batch_key(make_batch_key(attempt_id_));
+  const Responses responses = collect_responses(request);
+  const std::string digest =
+      compute_digest(view_as_bytes(record.SerializeAsString())).serialize_bytes();
+  const std::set<std::string> holders = responses.list_machines([&](const auto& response) {
+    return std::ranges::count(response.record_digests(), digest) != 0;
+  });
+  if (holders.size() > kToleratedLossCount) return {};
+  if (record.state() != proto::BATCH_STATE_ABORTED) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the withdrawal in batch_name={} is on machine_count={}, and needs {}",
+                      record.batch_name(), holders.size(), kToleratedLossCount + 1);
+  }
+  FIDELIS_TRY(check_absence_of_events(responses));
+  request.set_records_abort(true);
+  return check_absence_of_events(collect_responses(request));
+}
+
+Status AttemptEvidence::check_not_aborted() const {
+  const Responses responses = collect_responses({});
+  if (std::ranges::any_of(responses.messages, &proto::GetAttemptEvidenceResponse::has_abort)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the nodes have recorded an abort of attempt_id={:016x}, so its chunks may "
+                      "be deleted; withdraw the batch and ingest it again",
+                      attempt_id_);
+  }
+  // An abort is on all but 3 machines, and so on one of any 4.
+  const size_t machine_count = responses.list_machines([](const auto&) { return true; }).size();
+  if (machine_count > kToleratedLossCount) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "machine_count={} reported no abort of attempt_id={:016x}, expected at least {}",
+      machine_count, attempt_id_, kToleratedLossCount + 1);
+}
+
+std::set<std::string> AttemptEvidence::Responses::list_machines(
+    const std::function<bool(const proto::GetAttemptEvidenceResponse&)>& predicate) const {
+  std::set<std::string> machines;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (predicate(messages[index])) machines.insert(nodes[index].machine());
+  }
+  return machines;
+}
+
+AttemptEvidence::Responses AttemptEvidence::collect_responses(
+    proto::GetAttemptEvidenceRequest request) const {
+  request.set_attempt_id(attempt_id_);
+  auto replies = call_nodes<proto::GetAttemptEvidenceResponse>(rpc_client_, live_nodes_, request,
+                                                               {.timeout = kEvidenceTimeout});
+  Responses responses;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index]) continue;
+    responses.nodes.push_back(live_nodes_[index]);
+    responses.messages.push_back(std::move(replies[index]->message));
+  }
+  return responses;
+}
+
+Status AttemptEvidence::check_absence_of_events(const Responses& responses) const {
+  const std::set<std::string> holders = responses.list_machines(
+      [](const auto& response) { return !response.record_digests().empty(); });
+  if (holders.empty()) return check_coverage_(responses.nodes);
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the catalog lists attempt_id={:016x} as aborted, but its commit record is on "
+                    "machines=[{}]",
+                    attempt_id_, fmt::join(holders, ", "));
+}
+
+}  // namespace fidelis

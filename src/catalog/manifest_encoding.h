@@ -1,3 +1,0 @@
-#pragma once
-
-#include "model/manifest_encoding.h"

@@ -1,0 +1,122 @@
+#include "maintenance/chunk_deleter.h"
+
+#include <future>
+#include <vector>
+
+#include "base/failpoint.h"
+#include "base/random.h"
+#include "model/stripe_record.h"
+#include "proto/deletion.pb.h"
+#include "proto/node.pb.h"
+
+namespace fidelis {
+namespace {
+
+/// A dead or paused node fails a call much sooner.
+constexpr Duration kDeletionTimeout = 10min;
+
+/// A parity chunk's trailer lists the data chunks that it was computed from. That exposes a record
+/// which omits a slot or mixes two versions.
+bool matches_trailer(const proto::Stripe& stripe, uint32_t slot_index,
+                     const proto::ChunkDescriptor& descriptor) {
+  const proto::Stripe& stored = descriptor.stripe();
+  const auto has_same_digest = [&](uint32_t index) {
+    return get_chunk(stored, index, false).digest() == get_chunk(stripe, index, false).digest();
+  };
+  if (get_slot_count(stored) != get_slot_count(stripe) || !has_same_digest(slot_index))
+    return false;
+  if (slot_index < get_data_slot_count(stripe)) return true;
+  for (uint32_t index = 0; index < get_data_slot_count(stripe); ++index) {
+    if (!has_same_digest(index)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+template <typename Request>
+Status ChunkDeleter::send_requests(const std::map<uint32_t, Request>& requests) {
+  std::map<uint32_t, std::future<Result<proto::Empty>>> responses;
+  for (const auto& [node_id, request] : requests) {
+    responses[node_id] =
+        calls_.submit_call<proto::Empty>(find_address_(node_id), request, kDeletionTimeout);
+  }
+  Status status;
+  for (auto& [node_id, future] : responses) {
+    if (const auto response = future.get(); !response && status) {
+      status = response.get_error().add_context(fmt::format("node_id={}", node_id));
+    }
+  }
+  return status;
+}
+
+Status ChunkDeleter::confirm_record(const proto::BatchRecord& record) {
+  std::string serialized_record = record.SerializeAsString();
+  const std::lock_guard lock(mutex_);
+  if (calls_.is_cancelled()) return make_error(ErrorCode::kCancelled, "the term has ended");
+  std::string& confirmed_record = confirmed_records_[record.attempt_id()];
+  if (confirmed_record != serialized_record) FIDELIS_TRY(check_record_(record));
+  confirmed_record = std::move(serialized_record);
+  return {};
+}
+
+Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
+                                    const std::set<uint32_t>& node_ids) {
+  FIDELIS_CHECK(record.state() == proto::BATCH_STATE_ABORTED ||
+                record.state() == proto::BATCH_STATE_WITHDRAWN);
+  FIDELIS_TRY(confirm_record(record));
+  hit_failpoint("maintenance_before_reclaim");
+  std::map<uint32_t, proto::DeleteChunksRequest> requests;
+  for (const uint32_t node_id : node_ids) {
+    requests[node_id].add_removed_attempt_ids(record.attempt_id());
+  }
+  return send_requests(requests);
+}
+
+Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
+                                           std::span<const proto::Tombstone> tombstones) {
+  const uint64_t deletion_id = generate_random_id();
+  std::map<uint32_t, proto::MarkChunksRequest> marks;
+  std::map<uint32_t, proto::DeleteChunksRequest> deletions;
+  for (const proto::Tombstone& tombstone : tombstones) {
+    const ChunkKey key = make_chunk_key(tombstone.chunk_id());
+    if (key.attempt_id != stripe.attempt_id() || key.stripe_index != stripe.stripe_index()) {
+      return make_error(ErrorCode::kCorruption, "a tombstone names another stripe: {}",
+                        format_chunk_key(key));
+    }
+    const auto add_tombstone = [&](auto& request) {
+      request.set_deletion_id(deletion_id);
+      *request.add_tombstones() = tombstone;
+    };
+    add_tombstone(marks[tombstone.node_id()]);
+    add_tombstone(deletions[tombstone.node_id()]);
+  }
+  // Retaining a chunk removes its mark, and only marked chunks are deleted. So of several
+  // deletions, the one that marks last keeps all the primaries that it has seen.
+  FIDELIS_TRY(send_requests(marks));
+  if (const Status status = retain_primaries(stripe); !status) {
+    return status.get_error().add_context("the stripe is not complete");
+  }
+  hit_failpoint("maintenance_before_delete");
+  return send_requests(deletions);
+}
+
+Status ChunkDeleter::retain_primaries(const proto::Stripe& stripe) {
+  FIDELIS_TRY(validate_stripe(stripe));
+  std::vector<std::future<Result<proto::ChunkDescriptor>>> responses;
+  for (uint32_t slot_index = 0; slot_index < get_slot_count(stripe); ++slot_index) {
+    proto::RetainChunkRequest request;
+    request.set_node_id(get_chunk(stripe, slot_index, false).node_id());
+    *request.mutable_chunk_id() = make_chunk_id(stripe, slot_index, false);
+    responses.push_back(calls_.submit_call<proto::ChunkDescriptor>(find_address_(request.node_id()),
+                                                                   request, kDeletionTimeout));
+  }
+  for (uint32_t slot_index = 0; slot_index < responses.size(); ++slot_index) {
+    if (matches_trailer(stripe, slot_index, FIDELIS_TRY(responses[slot_index].get()))) continue;
+    return make_error(ErrorCode::kCorruption, "the record differs from the trailer of {}",
+                      format_chunk_key(make_chunk_key(stripe, slot_index, false)));
+  }
+  return {};
+}
+
+}  // namespace fidelis

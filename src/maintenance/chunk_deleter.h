@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "maintenance/call_group.h"
+#include "proto/catalog.pb.h"
+#include "proto/stripe.pb.h"
+
+namespace fidelis {
+
+/// The only sender of DeleteChunksRequest. Its arguments come from the catalog and may be wrong, so
+/// it deletes only what the nodes themselves show to be unneeded. Thread-safe; the methods block.
+class ChunkDeleter {
+ public:
+  /// Returns "" for an unknown node.
+  using AddressLookup = std::function<std::string(uint32_t node_id)>;
+  /// As AttemptEvidence::confirm_record().
+  using RecordCheck = std::function<Status(const proto::BatchRecord&)>;
+
+  ChunkDeleter(CallGroup& calls, AddressLookup find_address, RecordCheck check_record)
+      : calls_(calls),
+        find_address_(std::move(find_address)),
+        check_record_(std::move(check_record)) {}
+
+  /// Succeeds once the nodes hold the abort or the withdrawals in `record`. An erasure needs this
+  /// before it rewrites a stripe, because a complete new version lets the old one be deleted.
+  Status confirm_record(const proto::BatchRecord& record);
+
+  /// Deletes every chunk of an aborted or withdrawn attempt from `node_ids`, after
+  /// confirm_record().
+  Status delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids);
+
+  /// Deletes the copies that `tombstones` cover if every primary of `stripe` exists without them.
+  /// Concurrent calls with contradictory records, from any processes, leave one complete stripe.
+  /// After an error, some of the copies may have been deleted.
+  Status delete_surplus_chunks(const proto::Stripe& stripe,
+                               std::span<const proto::Tombstone> tombstones);
+
+ private:
+  Status retain_primaries(const proto::Stripe& stripe);
+  /// `requests` is by node ID. Waits for all responses, and returns the first error.
+  template <typename Request>
+  Status send_requests(const std::map<uint32_t, Request>& requests);
+
+  CallGroup& calls_;
+  const AddressLookup find_address_;
+  const RecordCheck check_record_;
+  /// Held during `check_record_`, so that the jobs of one erasure share one check.
+  std::mutex mutex_;
+  /// The last serialized record that passed, by attempt ID.
+  std::map<uint64_t, std::string> confirmed_records_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,100 @@
+#include "node/deletion_service.h"
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/digest.h"
+#include "proto/catalog.pb.h"
+#include "proto/deletion.pb.h"
+
+namespace fidelis {
+namespace {
+
+/// Another node may be listening at the address that the sender had for `node_id`.
+Status check_node_id(const NodeContext& context, uint32_t node_id) {
+  if (node_id == context.node_id) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request has node_id={} expected={}", node_id,
+                    context.node_id);
+}
+
+Result<std::vector<ChunkFileName>> parse_tombstones(
+    const NodeContext& context,
+    const google::protobuf::RepeatedPtrField<proto::Tombstone>& tombstones) {
+  std::vector<ChunkFileName> names;
+  for (const proto::Tombstone& tombstone : tombstones) {
+    FIDELIS_TRY(check_node_id(context, tombstone.node_id()));
+    names.push_back({make_chunk_key(tombstone.chunk_id()), tombstone.generation()});
+  }
+  return names;
+}
+
+/// An unreadable event record fails the request, because it may be the attempt's commit.
+Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
+    const NodeContext& context, const proto::GetAttemptEvidenceRequest& request,
+    const ServerCall&) {
+  if (request.records_abort()) FIDELIS_TRY(context.store.record_abort(request.attempt_id()));
+  proto::GetAttemptEvidenceResponse response;
+  response.set_has_abort(context.store.has_abort(request.attempt_id()));
+  if (request.batch_key().empty()) return response;
+  for (const std::string& name : FIDELIS_TRY(context.records.list_records())) {
+    if (!name.starts_with("event.")) continue;
+    const Buffer content = FIDELIS_TRY(context.records.get_record(name));
+    proto::EventRecord record;
+    if (!record.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+      return make_error(ErrorCode::kCorruption, "invalid event record: name={}", name);
+    }
+    for (const proto::CatalogWrite& write : record.event().writes()) {
+      if (write.key() != request.batch_key()) continue;
+      response.add_record_digests(compute_digest(view_as_bytes(write.value())).serialize_bytes());
+    }
+  }
+  return response;
+}
+
+Result<proto::Empty> mark_chunks(const NodeContext& context,
+                                 const proto::MarkChunksRequest& request, const ServerCall&) {
+  context.store.mark_chunks(FIDELIS_TRY(parse_tombstones(context, request.tombstones())),
+                            request.deletion_id());
+  return proto::Empty();
+}
+
+Result<proto::ChunkDescriptor> retain_chunk(const NodeContext& context,
+                                            const proto::RetainChunkRequest& request,
+                                            const ServerCall&) {
+  FIDELIS_TRY(check_node_id(context, request.node_id()));
+  const StoredChunkPointer chunk =
+      FIDELIS_TRY(context.store.retain_chunk(make_chunk_key(request.chunk_id())));
+  Result<proto::ChunkDescriptor> descriptor = context.store.read_descriptor(*chunk);
+  if (!descriptor) context.scrubber.schedule_verification(chunk);
+  return descriptor;
+}
+
+Result<proto::Empty> delete_chunks(const NodeContext& context,
+                                   const proto::DeleteChunksRequest& request, const ServerCall&) {
+  if (!request.tombstones().empty()) {
+    FIDELIS_TRY(context.store.delete_marked_chunks(
+        FIDELIS_TRY(parse_tombstones(context, request.tombstones())), request.deletion_id()));
+  }
+  for (const uint64_t attempt_id : request.removed_attempt_ids()) {
+    FIDELIS_TRY(context.store.delete_attempt(attempt_id));
+  }
+  return proto::Empty();
+}
+
+}  // namespace
+
+void add_deletion_methods(const NodeContext& context) {
+  RpcServer& server = context.server;
+  ThreadPool& pool = context.control_pool;
+  server.add_method<proto::GetAttemptEvidenceRequest>(
+      Access::kServerOnly, pool, std::bind_front(get_attempt_evidence, context));
+  server.add_method<proto::MarkChunksRequest>(Access::kServerOnly, pool,
+                                              std::bind_front(mark_chunks, context));
+  server.add_method<proto::RetainChunkRequest>(Access::kServerOnly, pool,
+                                               std::bind_front(retain_chunk, context));
+  server.add_method<proto::DeleteChunksRequest>(Access::kServerOnly, pool,
+                                                std::bind_front(delete_chunks, context));
+}
+
+}  // namespace fidelis

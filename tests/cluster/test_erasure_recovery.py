@@ -1,0 +1,67 @@
+"""An erasure that is unfinished when the catalog is lost."""
+
+import shutil
+
+from harness import wait_until
+from harness.small_vcf import write_small_vcf
+
+
+def lose_catalog(cluster):
+    cluster.kill_machines(cluster.get_machine_names())
+    for directory in cluster.directory.glob("machines/*/etcd"):
+        shutil.rmtree(directory)
+
+
+def test_stripe_survives_an_erasure_that_wrote_no_parity(start_cluster, tmp_path):
+    cluster = start_cluster(
+        coordinator_options={"maintenance.erasure_delay_seconds": 0},
+        environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)},
+    )
+    cluster.ingest_batch("only", write_small_vcf(tmp_path / "only.vcf", ["A", "B"]), wait=True)
+    expected = cluster.view_records("-s", "B")
+    # A stripe on 7 machines has one data chunk, which the erasure writes first.
+    (tmp_path / "erasure_after_chunk_write").write_text("pause")
+    cluster.run_command("withdraw", "--yes", "A")
+    wait_until((tmp_path / "erasure_after_chunk_write.hit").exists)
+    lose_catalog(cluster)
+
+    def list_rewritten_chunks(stripe_index, slot_index):
+        pattern = f"machines/*/chunks/*/*-{stripe_index}-{slot_index}-primary-[1-9]*.chunk"
+        return list(cluster.directory.glob(pattern))
+
+    machine = next(
+        path.parts[-4]
+        for path in list_rewritten_chunks("*", 0)
+        if not list_rewritten_chunks(path.name.split("-")[1], 1)
+    )
+    # Full disks keep maintenance from adding parity before that machine's disk is lost.
+    cluster.start_cluster(f"--node-option=reserved_bytes={2**62}")
+    cluster.run_command("admin", "recover-catalog")
+    cluster.stop_cluster()
+    cluster.wipe_machines([machine])
+    cluster.start_cluster("--node-option=reserved_bytes=")
+    assert cluster.view_records() == expected
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    assert cluster.view_records() == expected
+
+
+def test_recovered_erasure_waits_for_a_machine_that_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(machine_count=8)
+    cluster.ingest_batch("only", write_small_vcf(tmp_path / "only.vcf", ["A", "B"]), wait=True)
+    old_chunk_path = next(cluster.directory.glob("machines/*/chunks/*/*-0-primary-0-*.chunk"))
+    machine = old_chunk_path.parts[-4]
+    cluster.kill_machines([machine])
+    cluster.run_command("withdraw", "--yes", "A")
+    cluster.wait_for_chunks()
+    lose_catalog(cluster)
+    cluster.start_cluster("--only", ",".join(set(cluster.get_machine_names()) - {machine}))
+    cluster.run_command("admin", "recover-catalog")
+    cluster.wait_for_chunks()
+    erasure = cluster.get_status()["erasure"]
+    assert old_chunk_path.exists()
+    assert (erasure["is_complete"], erasure["unconfirmed_node_count"]) == (False, 1)
+
+    cluster.start_cluster()
+    wait_until(lambda: cluster.get_status()["erasure"]["is_complete"])
+    assert not old_chunk_path.exists()
