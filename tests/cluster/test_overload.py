@@ -1,10 +1,15 @@
 """Coordinators that are short of CPU delay scans, and fail none."""
 
+import contextlib
 import json
 import os
+import select
+import socket
+import time
 
 from harness import Cohort, get_program_path, run_program
 from harness.affinity import pin_processes
+from harness.client_config import write_client_config
 
 BATCH_COUNT = 25
 SESSION_COUNT = 720
@@ -30,3 +35,15 @@ def test_overloaded_coordinators_fail_no_scan(cluster, tmp_path):
     errors = [json.loads(line)["error"] for line in result.stdout.splitlines()[1:]]
     assert set(errors) == {""}, result.stderr
     assert result.returncode == 0, result.stderr
+
+
+def test_slow_coordinators_get_at_most_three_hedges_in_a_second(cluster):
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(5)]
+        addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+        config_path = write_client_config(cluster, addresses[:1], addresses[1:])
+        start_time = time.monotonic()
+        process = stack.enter_context(cluster.start_command("view", "--config", config_path))
+        stack.callback(process.kill)
+        assert select.select(listeners[-1:], [], [], 60)[0]
+        assert time.monotonic() - start_time >= 1

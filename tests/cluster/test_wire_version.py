@@ -42,10 +42,10 @@ def run_version_1_node(cluster, machine):
 def test_other_wire_version_is_refused_in_both_directions(cluster, tmp_path):
     with open_connection(cluster, "coordinator", cluster.directory / "admin") as connection:
         method = b"fidelis.proto.ListNodesRequest"
-        header = FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(method), 0, 0, 7)
+        header = FRAME_HEADER.pack(b"FD", 1, REQUEST_KIND, 0, len(method), 0, 0, 0, 7)
         connection.sendall(header + method)
         with connection.makefile("rb") as stream:
-            _, version, kind, error_code, _, message_size, _, call_id = FRAME_HEADER.unpack(
+            _, version, kind, error_code, _, _, message_size, _, call_id = FRAME_HEADER.unpack(
                 stream.read(FRAME_HEADER.size)
             )
             message = stream.read(message_size).decode()
