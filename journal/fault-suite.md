@@ -96,3 +96,30 @@ the race for the head, and replaced the rerun on its next try. Nothing was lost,
 rerun to succeed. A reservation now checks that its client is still connected, after the snapshot
 that it would replace attempts in. Ordering the attempts by creation would not do: the delayed
 request can be the one that is created last.
+
+## Faults of single files, and repeated recoveries
+
+The suite damaged only chunks, and rolled back or wiped only whole disks. Release 0.1.0 passed it,
+although one flipped bit in an etcd database could make it delete a batch.
+
+| Need | Chosen | Rejected |
+|---|---|---|
+| Kinds of files | Walk the directories, and replace numbers and digests in the names by `*`. It found `access_state`, `owner` and `epoch.record` when they were added | A list, which omits the next kind |
+| Old files | Pause a machine, copy its disk sparsely, resume it | Stopping it for each image adds an election per voter |
+| Checking a count | Its rows must equal the tallies of some permitted snapshot. Ingests and withdrawals are sequential, so the candidates are pairs of prefixes | `--carriers` names the samples, but each count would then add all their names to the history |
+| A database that hides a change | Flip the top bit of a recent revision's keys | Random damage alone seldom hits those bytes |
+| A compacted Raft log | 10,000 entries that change no key, in long runs only: 16 s at a load average of 35 | A lower `--snapshot-count`, which is not what ships |
+
+A random bit is not flipped in a configuration file, because the result may be valid and name another
+machine's directory.
+
+On 0.1.0, seed 1 failed in all three tests:
+
+| Fault | Violation |
+|---|---|
+| An old disk on a machine that only clients reach | Its node served a revoked user |
+| A flipped revision key after a compaction | Freezes were redefined, among 969 violations, and `cluster up` failed |
+| 4 voters paused during a recovery | Stale scans, counts and freeze lists after they woke |
+
+etcd panics with the words `runtime error: ` when its database is older than its snapshot file, and
+the supervisor then replaces its data. The check of the logs took that for a report of UBSan.

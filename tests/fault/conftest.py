@@ -34,9 +34,14 @@ def has_private_network():
 
 
 @pytest.fixture
-def start_scenario(has_private_network, start_cluster, tmp_path):
+def matrix():
+    return Matrix(SEED)
+
+
+@pytest.fixture
+def start_scenario(has_private_network, start_cluster, matrix, tmp_path):
     """A function that starts a cluster and its workload, once per test."""
-    history = History(Matrix(SEED))
+    history = History(matrix)
     print(f"replay with FIDELIS_FAULT_SEED={SEED}; history: {tmp_path / 'history.jsonl'}")
 
     def start(machine_count=10, nodes_per_machine=1, coordinator_options=None, **workload_options):

@@ -19,9 +19,9 @@ def compute_crc32c(data: bytes) -> int:
     return checksum ^ 0xFFFFFFFF
 
 
-def flip_bit(path: Path, offset: int) -> None:
+def flip_bit(path: Path, offset: int, mask: int = 0x10) -> None:
     with path.open("r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0x10]), offset)
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ mask]), offset)
 
 
 def flip_bit_in_each_page(path: Path, generator: random.Random) -> None:

@@ -1,8 +1,11 @@
 """A local cluster whose machines can fail in each way that the suite covers."""
 
+import contextlib
+import os
 import random
 import re
 import shutil
+import signal
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -10,7 +13,7 @@ from pathlib import Path
 from network import PacketFilter
 from shim_control import MachineShim
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from harness.etcd_gateway import call_etcd, find_etcd_leader, list_voters
 
 FIRST_GROUP_ID = 61000
@@ -35,16 +38,25 @@ class FaultyCluster:
         self.packet_filter = packet_filter
         self.generator = random.Random(seed)
         self.failpoint_directory = Path(cluster.environment["FIDELIS_FAILPOINT_DIRECTORY"])
+        # Read once, because a fault may damage the files.
+        self.config_texts = {
+            machine: {
+                path.stem: path.read_text()
+                for path in self.get_config_directory(machine).glob("*.toml")
+            }
+            for machine in self.machines
+        }
 
     def get_config_directory(self, machine: str) -> Path:
         return self.cluster.directory / "config" / machine
 
-    def get_ports(self, machines: Iterable[str]) -> set[int]:
+    def get_ports(self, machines: Iterable[str], server_prefix: str = "") -> set[int]:
         return {
             int(port)
             for machine in machines
-            for path in self.get_config_directory(machine).glob("*.toml")
-            for port in re.findall(r"^\w+_address = .*:(\d+)\W$", path.read_text(), re.MULTILINE)
+            for server, text in self.config_texts[machine].items()
+            if server.startswith(server_prefix)
+            for port in re.findall(r"^\w+_address = .*:(\d+)\W$", text, re.MULTILINE)
         }
 
     def get_group_ids(self, machines: Iterable[str]) -> set[int]:
@@ -93,6 +105,30 @@ class FaultyCluster:
     def kill_machines(self, machines: list[str]) -> None:
         assert all(self.cluster.get_process_ids(machine) for machine in machines)
         self.cluster.kill_machines(machines)
+
+    def start_machines(self, machines: list[str]) -> None:
+        """Does not wait until they serve."""
+        self.cluster.start_cluster("--no-wait", "--only", ",".join(machines))
+
+    def pause_processes(self, machines: list[str], pattern: str = "*") -> None:
+        """Returns once every thread has stopped. `pattern` selects among the pid files."""
+
+        def stop_running_processes() -> bool:
+            # A coordinator may have started an etcd member meanwhile.
+            process_ids = [
+                pid for name in machines for pid in self.cluster.get_process_ids(name, pattern)
+            ]
+            assert process_ids, f"no process matches pattern={pattern} on machines={machines}"
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for process_id in process_ids:
+                    os.kill(process_id, signal.SIGSTOP)
+                paths = (
+                    path for pid in process_ids for path in Path(f"/proc/{pid}/task").iterdir()
+                )
+                return all("(stopped)" in (path / "status").read_text() for path in paths)
+            return False
+
+        wait_until(stop_running_processes, description=f"the pause of machines={machines}")
 
     def cut_power(self, machines: list[str]) -> int:
         """Kills `machines`, drops what they had not synced, and returns the number of changes."""

@@ -42,7 +42,7 @@ class PacketFilter:
             f"meta skgid {group_id} ct state new ct mark set {group_id};" for group_id in group_ids
         )
         self.run_script(
-            "table inet faults { counter dropped { };"
+            "table inet faults {"
             f" chain output {{ type filter hook output priority 0; {marks} }};"
             " chain input { type filter hook input priority 0; }; }"
         )
@@ -58,11 +58,17 @@ class PacketFilter:
         port_field = "dport" if direction == "original" else "sport"
         self.run_script(
             f"add rule inet faults input ct direction {direction} ct mark {format_set(group_ids)}"
-            f" tcp {port_field} {format_set(ports)} counter name dropped drop"
+            f" tcp {port_field} {format_set(ports)} counter drop"
         )
+
+    def count_drops_by_rule(self) -> list[int]:
+        """Returns the number of packets that each call of drop_packets() has dropped."""
+        result = run_program("nft", "--json", "list", "chain", "inet", "faults", "input")
+        rules = (item["rule"] for item in json.loads(result.stdout)["nftables"] if "rule" in item)
+        return [rule["expr"][-2]["counter"]["packets"] for rule in rules]
 
     def remove_rules(self) -> int:
         """Heals the network, and returns the number of packets dropped since the last call."""
+        dropped_packet_count = sum(self.count_drops_by_rule())
         self.run_script("flush chain inet faults input")
-        result = run_program("nft", "--json", "reset", "counter", "inet", "faults", "dropped")
-        return int(json.loads(result.stdout)["nftables"][-1]["counter"]["packets"])
+        return dropped_packet_count

@@ -1,113 +1,102 @@
 """In each round 3 machines get independent faults at random moments, and then recover."""
 
-import contextlib
 import os
-import signal
 
-import corruption
 import pytest
-from partitions import PARTITIONS
-
-from harness import wait_until
+from disk_images import DiskImages, age_foreign_cluster, fill_foreign_cluster
+from fault_round import FaultRounds
+from file_faults import FILE_FAULTS, FILE_KIND_FAULTS, list_machine_kinds
+from machine_faults import MACHINE_FAULTS, partition_machine
+from recoveries import CATALOG_LOSSES, lose_etcd_data, run_recovery_round
 
 ROUND_COUNT = int(os.environ.get("FIDELIS_FAULT_ROUND_COUNT", "4"))
-DISK_FAULT_VALUES = {"failed_fsync": 1, "full_disk": 1, "disk_delay_milliseconds": 200}
+# Only long runs pay for the 10,000 entries after which etcd compacts its Raft log.
+IS_LONG_RUN = ROUND_COUNT > 4
 
 
-def signal_one_process(faults, machine, signal_number):
-    os.kill(faults.generator.choice(faults.cluster.get_process_ids(machine)), signal_number)
+@pytest.fixture
+def start_rounds(start_scenario, start_cluster, matrix, tmp_path):
+    """A function that starts a scenario with every kind of command, once per test."""
+    scenarios = []
+
+    def start(machine_count, nodes_per_machine=1):
+        foreign_cluster = start_cluster(nodes_per_machine=nodes_per_machine)
+        fill_foreign_cluster(foreign_cluster, matrix)
+        if IS_LONG_RUN:
+            age_foreign_cluster(foreign_cluster)
+        foreign_cluster.stop_cluster()
+        scenario = start_scenario(
+            machine_count, nodes_per_machine, withdraws_samples=True, runs_all_commands=True
+        )
+        scenarios.append(scenario)
+        scenario.faults.generator.seed(f"{matrix.seed}/{machine_count}")
+        images = DiskImages(scenario.faults, tmp_path / "images", foreign_cluster)
+        scenario.wait_for_batches(1)
+        images.save_images(scenario.faults.machines)
+        return FaultRounds(scenario, images, compacts_raft_log=IS_LONG_RUN)
+
+    yield start
+    # A violation often explains why a step of the test has failed.
+    for scenario in scenarios:
+        scenario.assert_promises()
 
 
-def cut_power(faults, machine, _):
-    faults.cut_power([machine])
-
-
-def kill_one_process(faults, machine, _):
-    signal_one_process(faults, machine, signal.SIGKILL)
-
-
-def pause_machine(faults, machine, recovery):
-    recovery.callback(faults.cluster.signal_machines, [machine], signal.SIGCONT)
-    faults.cluster.signal_machines([machine], signal.SIGSTOP)
-
-
-def pause_one_process(faults, machine, recovery):
-    recovery.callback(faults.cluster.signal_machines, [machine], signal.SIGCONT)
-    signal_one_process(faults, machine, signal.SIGSTOP)
-
-
-def partition_machine(faults, machine, recovery):
-    recovery.callback(faults.packet_filter.remove_rules)
-    faults.generator.choice(PARTITIONS)(faults, [machine], faults.get_other_machines([machine]))
-
-
-def fail_disk(faults, machine, recovery):
-    name = faults.generator.choice(list(DISK_FAULT_VALUES))
-    fault = getattr(faults.shims[machine].control, name)
-    fault.value = DISK_FAULT_VALUES[name]
-    recovery.callback(setattr, fault, "value", 0)
-
-
-def wipe_machine(faults, machine, _):
-    faults.wipe_machines([machine])
-
-
-def roll_back_disk(faults, machine, recovery):
-    """The machine runs on during the round, and then returns to the state at its start."""
-    faults.save_disks([machine])
-    faults.cluster.start_cluster("--no-wait", f"--only={machine}")
-    recovery.callback(faults.restore_disks, [machine])
-
-
-def corrupt_chunks(faults, machine, _):
-    for path in faults.get_chunk_files([machine]):
-        # Maintenance may delete a file at any time.
-        with contextlib.suppress(FileNotFoundError):
-            corruption.damage_index(path, faults.generator)
-
-
-TRANSIENT_FAULTS = [cut_power, kill_one_process, pause_machine, pause_one_process, fail_disk]
-# The next 3 failures are safe only once these are repaired.
-DESTRUCTIVE_FAULTS = [wipe_machine, roll_back_disk, corrupt_chunks]
-
-
-def are_all_nodes_writable(cluster):
-    machines = cluster.get_status()["machines"]
-    return all(node["is_writable"] for machine in machines for node in machine["nodes"])
-
-
-def run_round(scenario):
-    faults, generator = scenario.faults, scenario.faults.generator
-    candidates = TRANSIENT_FAULTS + DESTRUCTIVE_FAULTS
-    if faults.packet_filter:
-        candidates += [partition_machine] * 2
-    chosen_faults = generator.choices(candidates, k=3)
-    victims = faults.choose_victims() if generator.random() < 0.5 else []
-    victims = victims or generator.sample(faults.machines, 3)
-    with contextlib.ExitStack() as recovery:
-        for machine, inject_fault in zip(victims, chosen_faults, strict=True):
-            print(f"{inject_fault.__name__} {machine}")
-            inject_fault(faults, machine, recovery)
-            scenario.wait_for_scans(generator.randrange(4))
-        scenario.wait_for_batches(generator.randrange(3))
-        scenario.wait_for_scans(generator.randrange(10))
-    scenario.cluster.start_cluster()
-    if fail_disk in chosen_faults:
-        wait_until(lambda: are_all_nodes_writable(scenario.cluster))
-    if corrupt_chunks in chosen_faults:
-        scenario.cluster.run_command("admin", "scrub")
-    if set(chosen_faults) & set(DESTRUCTIVE_FAULTS):
-        scenario.wait_for_repair()
+def run_random_round(rounds):
+    candidates = MACHINE_FAULTS.copy()
+    if rounds.faults.packet_filter:
+        candidates += [partition_machine] * 2 + FILE_FAULTS
+    rounds.run_round(rounds.generator.choices(candidates, k=3))
 
 
 @pytest.mark.parametrize(("machine_count", "nodes_per_machine"), [(7, 2), (12, 1)])
-def test_random_faults(start_scenario, machine_count, nodes_per_machine):
-    scenario = start_scenario(
-        machine_count, nodes_per_machine, withdraws_samples=True, runs_all_commands=True
-    )
-    scenario.faults.generator.seed(f"{scenario.history.matrix.seed}/{machine_count}")
+def test_random_faults(start_rounds, machine_count, nodes_per_machine):
+    rounds = start_rounds(machine_count, nodes_per_machine)
     for round_index in range(ROUND_COUNT):
-        print(f"round {round_index}")
-        run_round(scenario)
-        scenario.assert_promises()
-    scenario.finish_run()
+        rounds.is_compacting = round_index >= ROUND_COUNT / 2
+        run_random_round(rounds)
+    rounds.scenario.finish_run()
+
+
+def test_repeated_recoveries(start_rounds):
+    """Old disks may be from any earlier epoch."""
+    rounds = start_rounds(machine_count=11)
+    losses = rounds.generator.sample(CATALOG_LOSSES, len(CATALOG_LOSSES))
+    for recovery_index in range(ROUND_COUNT // 2):
+        rounds.is_compacting = recovery_index >= len(losses)
+        if recovery_index > 0:
+            run_random_round(rounds)
+        run_recovery_round(rounds, losses[recovery_index % len(losses)])
+    rounds.scenario.finish_run()
+
+
+def apply_to_every_kind(rounds, inject_fault):
+    # A kind is repeated only when the fault cannot change a file of any other kind.
+    covered_count = -1
+    while covered_count < len(rounds.mutation_counts):
+        covered_count = len(rounds.mutation_counts)
+        rounds.run_round([inject_fault] * 3)
+
+
+@pytest.mark.skipif(not IS_LONG_RUN, reason="needs FIDELIS_FAULT_ROUND_COUNT above 4")
+@pytest.mark.parametrize("is_compacting", [False, True], ids=["uncompacted", "compacted"])
+@pytest.mark.parametrize("inject_fault", FILE_KIND_FAULTS)
+def test_every_kind_of_file(has_private_network, start_rounds, inject_fault, is_compacting):
+    if not has_private_network:
+        pytest.skip("file faults need the right to create a network namespace")
+    rounds = start_rounds(machine_count=7)
+    rounds.is_compacting = is_compacting
+    rounds.scenario.wait_for_progress()
+    apply_to_every_kind(rounds, inject_fault)
+    # Only a recovery creates or changes some kinds.
+    run_recovery_round(rounds, lose_etcd_data)
+    apply_to_every_kind(rounds, inject_fault)
+    covered_kinds = {kind for _, kind in rounds.mutation_counts}
+    assert {
+        "snap/db",
+        "wal/*.wal",
+        "records/epoch.record",
+        "node-*/*-primary-*.chunk",
+    } <= covered_kinds
+    kinds = list_machine_kinds(rounds, rounds.faults.machines[0])
+    rounds.log_step(f"unchanged_kinds={sorted(kinds.keys() - covered_kinds)}")
+    rounds.scenario.finish_run()

@@ -40,10 +40,7 @@ class Matrix:
 
     def parse_sample_name(self, name: str) -> tuple[int, int]:
         """Returns the batch index and the sample's index in it. Raises ValueError for others."""
-        match = re.fullmatch(rf"history{self.seed}-(\d+)-(\d+)", name)
-        if not match or int(match[2]) >= self.samples_per_batch:
-            raise ValueError(f"sample={name} was never ingested")
-        return int(match[1]), int(match[2])
+        return parse_sample_name(self.seed, self.samples_per_batch, name)
 
     def choose_region(self, generator: random.Random, max_site_count: int | None = None) -> Region:
         """`max_site_count` is by default a quarter of the sites."""
@@ -71,6 +68,14 @@ class Matrix:
                 cells = "\t".join([row[batch][sample] for batch, sample in columns])
                 rows.append(f"{CONTIG}\t{position}\tA\tG\t{cells}")
         return rows
+
+
+@functools.cache
+def parse_sample_name(seed: int, samples_per_batch: int, name: str) -> tuple[int, int]:
+    match = re.fullmatch(rf"history{seed}-(\d+)-(\d+)", name)
+    if not match or int(match[2]) >= samples_per_batch:
+        raise ValueError(f"sample={name} was never ingested")
+    return int(match[1]), int(match[2])
 
 
 @functools.lru_cache(maxsize=1024)
