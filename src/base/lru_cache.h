@@ -36,6 +36,13 @@ class LruCache {
     }
   }
 
+  void clear_entries() {
+    const std::lock_guard lock(mutex_);
+    index_.clear();
+    entries_.clear();
+    size_bytes_ = 0;
+  }
+
  private:
   struct Entry {
     Key key;

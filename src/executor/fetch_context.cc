@@ -25,6 +25,10 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       next_check_time_(Clock::now() + kMinCheckInterval) {}
 
 void FetchContext::run_events(bool waits_for_event) {
+  for (; free_task_input_bytes > 0 && !task_memory_waiters_.empty();
+       task_memory_waiters_.pop_front()) {
+    task_memory_waiters_.front()();
+  }
   fetcher.flush_requests();
   directory.flush_requests();
   if (waits_for_event) {
@@ -58,6 +62,13 @@ bool FetchContext::admit_hedge(const HedgeCandidate& candidate) {
   const bool is_admitted = resources.hedge_policy.take_budget(candidate, typical_latency_);
   stats.hedged_read_count += is_admitted;
   return is_admitted;
+}
+
+bool FetchContext::accept_batch_withdrawal(const ScanBatch& batch, bool is_tolerated) {
+  stats.has_withdrawn_batch = true;
+  stats.has_withdrawn_samples |= is_tolerated;
+  if (!is_tolerated) fail_scan(make_batch_withdrawal_error(batch));
+  return is_tolerated;
 }
 
 void FetchContext::fail_scan(const Error& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <memory>
 
@@ -18,11 +19,17 @@ class TimedRead {
 /// What the reads of one scan share. Use it on the scan's control thread.
 class FetchContext {
  public:
-  /// Parity reads wait while those in progress would hold more than `parity_limit_bytes`.
+  /// Parity reads wait while those in progress would hold more than `parity_limit_bytes`, and
+  /// so do the tasks that the client runs.
   FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
                const ScanRequest& request, size_t parity_limit_bytes, ScanStats& scan_stats);
 
   void watch_read(std::weak_ptr<TimedRead> read) { timed_reads_.push_back(std::move(read)); }
+
+  /// Runs `callback` once `free_task_input_bytes` is positive.
+  void wait_for_task_memory(std::function<void()> callback) {
+    task_memory_waiters_.push_back(std::move(callback));
+  }
 
   /// Sends the queued requests, and runs the events and the timers. With `waits_for_event` it first
   /// waits for one.
@@ -32,6 +39,9 @@ class FetchContext {
   bool is_straggler(const HedgeCandidate& candidate) const;
   /// Charges and counts the hedge of a straggler. Returns false when the budget is spent.
   bool admit_hedge(const HedgeCandidate& candidate);
+
+  /// Records the withdrawal of `batch`, and fails the scan unless `is_tolerated`, which it returns.
+  bool accept_batch_withdrawal(const ScanBatch& batch, bool is_tolerated);
 
   /// Makes the scan fail. The first error is kept.
   void fail_scan(const Error& error);
@@ -45,11 +55,14 @@ class FetchContext {
   StripeDirectory directory;
   /// Negative when a single parity read exceeds the limit.
   int64_t free_parity_bytes;
+  /// The same for the pages of the tasks that the client runs.
+  int64_t free_task_input_bytes = free_parity_bytes;
 
  private:
   void check_timed_reads(TimePoint now);
 
   std::list<std::weak_ptr<TimedRead>> timed_reads_;
+  std::deque<std::function<void()>> task_memory_waiters_;
   TimePoint next_check_time_;
   /// As of the latest check.
   Duration typical_latency_{};

@@ -40,12 +40,6 @@ Result<std::vector<Fragment>> extract_part(const RequestPart& part, const Buffer
 
 }  // namespace
 
-uint64_t sum_range_sizes(std::span<const ByteRange> ranges) {
-  uint64_t size_bytes = 0;
-  for (const ByteRange& range : ranges) size_bytes += range.size;
-  return size_bytes;
-}
-
 std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges) {
   std::vector<PageRange> runs(ranges.size());
   std::ranges::transform(ranges, runs.begin(), get_page_range);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "model/page_format.h"
+#include "model/range_sizes.h"
 #include "proto/node.pb.h"
 #include "rpc/message.h"
 
@@ -46,8 +47,6 @@ struct Fragment {
 
 /// One element per part. A whole run's fragment is complete once all its parts have succeeded.
 using PartResults = std::vector<Result<std::vector<Fragment>>>;
-
-uint64_t sum_range_sizes(std::span<const ByteRange> ranges);
 
 /// Returns the runs of pages that hold the sorted, disjoint `ranges`. Gaps are left out: the node
 /// knows its disk, and reads across those that are cheaper than a seek.

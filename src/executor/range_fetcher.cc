@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "proto/tile_task.pb.h"
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
@@ -23,6 +24,30 @@ uint64_t& get_kind_bytes(ChunkKindBytes& bytes, ChunkKind kind) {
       break;
   }
   return bytes.parity;
+}
+
+struct TaskReply {
+  TaskOutcome outcome;
+  uint64_t size_bytes = 0;
+};
+
+TaskOutcome extract_task_result(const Reply<proto::RunTaskResponse>& reply) {
+  const proto::RunTaskResponse& response = reply.message;
+  if (response.error_code() != 0) {
+    return Error{static_cast<ErrorCode>(response.error_code()), response.error_message()};
+  }
+  if (response.is_declined()) return std::nullopt;
+  if (const uint32_t actual = compute_crc32c(reply.attachment.get_span());
+      actual != response.checksum()) {
+    return make_error(ErrorCode::kCorruption,
+                      "checksum mismatch in a task's result: expected={:#010x} actual={:#010x}",
+                      response.checksum(), actual);
+  }
+  return TaskResult{reply.attachment, response.useful_bytes()};
+}
+
+Error make_unknown_node_error(uint32_t node_id) {
+  return make_error(ErrorCode::kUnavailable, "no address for node_id={}", node_id);
 }
 
 }  // namespace
@@ -84,14 +109,72 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
   std::vector<RequestPart> parts = read->plan_parts(
       ranges, resources_.read_sizer.get_request_page_count(), std::move(order.predecessor));
   if (read->is_complete()) return finish_later(std::vector<Fragment>());
-  if (found == nodes_.end()) {
-    return finish_later(
-        make_error(ErrorCode::kUnavailable, "no address for node_id={}", location.node_id));
-  }
+  if (found == nodes_.end()) return finish_later(make_unknown_node_error(location.node_id));
   for (RequestPart& part : parts) {
     part.amplification = order.amplification;
     queue_part(found->second, std::move(part), read, order.output_fraction);
   }
+  return read;
+}
+
+template <typename Response, typename Request, typename Verify, typename Deliver>
+CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Verify verify,
+                                          Deliver deliver) {
+  message.set_traffic_class(traffic_class_);
+  message.set_scan_id(scan_id_);
+  return rpc_client_.start_call<Response>(
+      call->node->endpoint.address(), message, {.timeout = kRequestTimeout},
+      [this, call, verify, deliver, loop = loop_,
+       start_time = call->start_time](const Result<Reply<Response>>& reply) {
+        const Duration latency = Clock::now() - start_time;
+        // Verified here, while the decrypted bytes are still in this core's cache.
+        auto result = reply ? verify(*reply) : reply.get_error();
+        loop->post_event([this, call, deliver, latency, result = std::move(result)]() mutable {
+          const Call finished = finish_call(call, latency, result ? Status() : result.get_error());
+          if (!finished.reads.empty()) deliver(finished, std::move(result));
+        });
+      });
+}
+
+std::shared_ptr<TaskRead> RangeFetcher::start_task(const ChunkLocation& location,
+                                                   uint32_t index_size_bytes,
+                                                   std::shared_ptr<const proto::TileTask> task,
+                                                   uint64_t size_bytes,
+                                                   std::function<void(TaskOutcome)> callback,
+                                                   const ReadOrder& order) {
+  auto read = std::make_shared<TaskRead>(resources_.node_health.get_health(location.node_id));
+  read->callback = std::move(callback);
+  const auto finish_read = [weak_read = std::weak_ptr(read)](TaskOutcome outcome) {
+    if (const auto locked = weak_read.lock()) locked->callback(std::move(outcome));
+  };
+  const auto found = nodes_.find(location.node_id);
+  if (found == nodes_.end()) {
+    loop_->post_event(std::bind_front(finish_read, make_unknown_node_error(location.node_id)));
+    return read;
+  }
+  const auto verify = [](const Reply<proto::RunTaskResponse>& reply) -> Result<TaskReply> {
+    return TaskReply{extract_task_result(reply),
+                     reply.message.ByteSizeLong() + reply.attachment.size()};
+  };
+  const auto deliver = [this, location, finish_read](const Call& call, Result<TaskReply> reply) {
+    TaskOutcome outcome = reply ? std::move(reply->outcome) : reply.get_error();
+    if (!outcome) return finish_read(record_error(*call.node, location.chunk, outcome.get_error()));
+    record_bytes(*call.node, location.kind, reply->size_bytes);
+    stats_.task_result_bytes += reply->size_bytes;
+    ++(outcome->has_value() ? stats_.node_task_count : stats_.declined_task_count);
+    finish_read(std::move(outcome));
+  };
+  auto send_request = [=, this, task = std::move(task),
+                       amplification = order.amplification](CallIterator call) {
+    proto::RunTaskRequest message;
+    *message.mutable_chunk_id() = make_chunk_id(location.chunk);
+    message.set_index_size_bytes(index_size_bytes);
+    *message.mutable_task() = *task;
+    message.set_amplification(amplification);
+    return send_message<proto::RunTaskResponse>(call, std::move(message), verify, deliver);
+  };
+  unsent_calls_.emplace(order.output_fraction,
+                        Call{&found->second, {read}, size_bytes, std::move(send_request)});
   return read;
 }
 
@@ -131,90 +214,94 @@ void RangeFetcher::flush_requests() {
 }
 
 void RangeFetcher::queue_call(Node& node) {
-  auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
+  struct PagesReply {
+    PartResults parts;
+    uint64_t request_cost_bytes;
+  };
+  const auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
+  const auto verify =
+      [request](const Reply<proto::ReadChunksResponse>& reply) -> Result<PagesReply> {
+    return PagesReply{FIDELIS_TRY(extract_parts(*request, reply)),
+                      reply.message.request_cost_bytes()};
+  };
+  const auto deliver = [this, request](const Call& call, Result<PagesReply> reply) {
+    if (!reply) return deliver_pages(call, *request, reply.get_error());
+    resources_.read_sizer.record_request_cost(reply->request_cost_bytes);
+    deliver_pages(call, *request, std::move(reply->parts));
+  };
+  auto send_request = [=, this](CallIterator call) {
+    return send_message<proto::ReadChunksResponse>(call, make_read_message(*request), verify,
+                                                   deliver);
+  };
   unsent_calls_.emplace(node.queued_output_fraction,
-                        Call{&node, std::exchange(node.queued_reads, {}), std::move(request)});
+                        Call{&node, std::exchange(node.queued_reads, {}),
+                             request->page_count * kPageBytes, std::move(send_request)});
 }
 
 void RangeFetcher::send_call(Call unsent_call) {
   const auto call = calls_.insert(calls_.end(), std::move(unsent_call));
   call->start_time = Clock::now();
-  for (const std::weak_ptr<RangeRead>& weak_read : call->reads) {
+  for (const std::weak_ptr<NodeRead>& weak_read : call->reads) {
     if (const auto read = weak_read.lock()) read->record_send(call->start_time);
   }
-  Node& node = *call->node;
-  const std::shared_ptr<const PageRequest> request = call->request;
-  node.pending_bytes += call->get_size_bytes();
-  pending_bytes_ += call->get_size_bytes();
-  proto::ReadChunksRequest message = make_read_message(*request);
-  message.set_traffic_class(traffic_class_);
-  message.set_scan_id(scan_id_);
-  call->cancel = rpc_client_.start_call<proto::ReadChunksResponse>(
-      node.endpoint.address(), message, {.timeout = kRequestTimeout},
-      [this, call, request, loop = loop_,
-       start_time = call->start_time](const Result<Reply<proto::ReadChunksResponse>>& reply) {
-        const Duration latency = Clock::now() - start_time;
-        // Verified here, while the decrypted bytes are still in this core's cache.
-        auto results = reply ? extract_parts(*request, *reply) : reply.get_error();
-        const uint64_t cost_bytes = reply ? reply->message.request_cost_bytes() : 0;
-        loop->post_event([this, call, latency, cost_bytes, results = std::move(results)]() mutable {
-          finish_call(call, latency, cost_bytes, std::move(results));
-        });
-      });
+  call->node->pending_bytes += call->size_bytes;
+  pending_bytes_ += call->size_bytes;
+  call->cancel = std::exchange(call->send_request, {})(call);
 }
 
-void RangeFetcher::finish_call(std::list<Call>::iterator call_iterator, Duration latency,
-                               uint64_t request_cost_bytes, Result<PartResults> results) {
-  const Call call = std::move(*call_iterator);
+RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duration latency,
+                                             const Status& status) {
+  Call call = std::move(*call_iterator);
   calls_.erase(call_iterator);
   Node& node = *call.node;
-  node.pending_bytes -= call.get_size_bytes();
-  pending_bytes_ -= call.get_size_bytes();
-  if (call.reads.empty()) return;
-  // This scan did not cancel the call, so the node is shutting down.
-  if (results.has_code(ErrorCode::kCancelled)) {
-    results = Error{ErrorCode::kUnavailable, results.get_error().message};
-  }
-  record_stats(call, latency, results);
-  if (results) {
+  node.pending_bytes -= call.size_bytes;
+  pending_bytes_ -= call.size_bytes;
+  if (call.reads.empty()) return call;
+  NodeReadStats& node_stats = stats_.nodes[node.endpoint.node_id()];
+  node_stats.machine = node.endpoint.machine();
+  ++node_stats.request_count;
+  node_stats.request_seconds += convert_to_seconds(latency);
+  if (status) {
     node.health->record_response();
-    resources_.hedge_policy.record_response({latency, call.longest_silence}, call.get_size_bytes());
-    resources_.read_sizer.record_request_cost(request_cost_bytes);
-    link_share_.record_response(call.get_size_bytes());
-  } else if (may_be_server_fault(results.get_error())) {
+    resources_.hedge_policy.record_response({latency, call.longest_silence}, call.size_bytes);
+    link_share_.record_response(call.size_bytes);
+    return call;
+  }
+  ++node_stats.failed_request_count;
+  if (status.has_code(ErrorCode::kCancelled) || may_be_server_fault(status.get_error())) {
     node.health->record_failure();
   }
+  return call;
+}
 
+void RangeFetcher::deliver_pages(const Call& call, const PageRequest& request,
+                                 Result<PartResults> results) {
   for (size_t i = 0; i < call.reads.size(); ++i) {
+    const RequestPart& part = request.parts[i];
     auto result = results ? std::move((*results)[i]) : results.get_error();
-    if (result.has_code(ErrorCode::kCorruption)) {
-      ++stats_.corrupt_read_count;
-      report_corruption(rpc_client_, node.endpoint.address(), call.request->parts[i].chunk);
+    if (result) {
+      record_bytes(*call.node, part.kind, part.page_count * kPageBytes);
+    } else {
+      result = record_error(*call.node, part.chunk, result.get_error());
     }
-    if (!result) {
-      result = result.get_error().add_context(
-          fmt::format("node_id={} machine={}", node.endpoint.node_id(), node.endpoint.machine()));
-    }
-    if (const auto read = call.reads[i].lock()) read->finish_part(result);
+    if (const auto read = call.reads[i].lock()) static_cast<RangeRead&>(*read).finish_part(result);
   }
 }
 
-void RangeFetcher::record_stats(const Call& call, Duration latency,
-                                const Result<PartResults>& results) {
-  NodeReadStats& node_stats = stats_.nodes[call.node->endpoint.node_id()];
-  node_stats.machine = call.node->endpoint.machine();
-  ++node_stats.request_count;
-  node_stats.request_seconds += convert_to_seconds(latency);
-  if (!results) {
-    ++node_stats.failed_request_count;
-    return;
+void RangeFetcher::record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes) {
+  stats_.nodes[node.endpoint.node_id()].bytes_read += size_bytes;
+  get_kind_bytes(stats_.bytes_read, kind) += size_bytes;
+}
+
+Error RangeFetcher::record_error(const Node& node, const ChunkKey& chunk, Error error) {
+  // This scan did not cancel the call, so the node is shutting down.
+  if (error.code == ErrorCode::kCancelled) error.code = ErrorCode::kUnavailable;
+  if (error.code == ErrorCode::kCorruption) {
+    ++stats_.corrupt_read_count;
+    report_corruption(rpc_client_, node.endpoint.address(), chunk);
   }
-  for (size_t i = 0; i < results->size(); ++i) {
-    if (!(*results)[i]) continue;
-    const RequestPart& part = call.request->parts[i];
-    node_stats.bytes_read += part.page_count * kPageBytes;
-    get_kind_bytes(stats_.bytes_read, part.kind) += part.page_count * kPageBytes;
-  }
+  return error.add_context(
+      fmt::format("node_id={} machine={}", node.endpoint.node_id(), node.endpoint.machine()));
 }
 
 void RangeFetcher::check_requests(Duration silence_limit) {

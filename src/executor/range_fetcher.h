@@ -25,7 +25,7 @@ struct ReadOrder {
 };
 
 /// Reads verified byte ranges from nodes, with one request per node for all the reads between two
-/// flushes. It never retries. Use it on the scan's control thread.
+/// flushes, and sends them tile tasks. It never retries. Use it on the scan's control thread.
 class RangeFetcher {
  public:
   RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
@@ -44,6 +44,14 @@ class RangeFetcher {
   std::shared_ptr<RangeRead> start_read(const ChunkLocation& location,
                                         std::span<const ByteRange> ranges,
                                         FragmentsCallback callback, ReadOrder order = {});
+
+  /// Queues `task`, whose result is expected to have `size_bytes`. `callback` runs as a later
+  /// event, with a verified result. Errors: those of start_read() and of run_tile_task().
+  std::shared_ptr<TaskRead> start_task(const ChunkLocation& location, uint32_t index_size_bytes,
+                                       std::shared_ptr<const proto::TileTask> task,
+                                       uint64_t size_bytes,
+                                       std::function<void(TaskOutcome)> callback,
+                                       const ReadOrder& order);
 
   /// Keeps later reads out of the requests of the queued ones, which then do not wait for them.
   void close_requests();
@@ -64,7 +72,7 @@ class RangeFetcher {
     std::shared_ptr<NodeHealth> health;
     PageRequest queued_request;
     /// One per part of `queued_request`.
-    std::vector<std::weak_ptr<RangeRead>> queued_reads;
+    std::vector<std::weak_ptr<NodeRead>> queued_reads;
     /// The least of its parts'.
     double queued_output_fraction = 0;
     /// Of the calls that have been sent and not finished.
@@ -74,20 +82,23 @@ class RangeFetcher {
     /// Whether this scan has chosen another source because the node was suspect.
     bool was_avoided = false;
   };
+  struct Call;
+  using CallIterator = std::list<Call>::iterator;
   struct Call {
     Node* node;
     /// Emptied when the call is cancelled.
-    std::vector<std::weak_ptr<RangeRead>> reads;
-    std::shared_ptr<const PageRequest> request;
+    std::vector<std::weak_ptr<NodeRead>> reads;
+    /// Of the response; an estimate for a task.
+    uint64_t size_bytes = 0;
+    std::function<CancelFunction(CallIterator)> send_request;
     /// These are set when the call is sent.
     TimePoint start_time;
     CancelFunction cancel;
     /// Of the node while this call was pending, as far as the checks saw it.
     Duration longest_silence{};
 
-    uint64_t get_size_bytes() const { return request->page_count * kPageBytes; }
     bool has_waiting_read() const {
-      return !std::ranges::all_of(reads, &std::weak_ptr<RangeRead>::expired);
+      return !std::ranges::all_of(reads, &std::weak_ptr<NodeRead>::expired);
     }
   };
 
@@ -95,9 +106,16 @@ class RangeFetcher {
                   double output_fraction);
   void queue_call(Node& node);
   void send_call(Call unsent_call);
-  void finish_call(std::list<Call>::iterator call, Duration latency, uint64_t request_cost_bytes,
-                   Result<PartResults> results);
-  void record_stats(const Call& call, Duration latency, const Result<PartResults>& results);
+  /// Sends `message`. Runs `verify` on the reply on an I/O thread, and then `deliver` with the call
+  /// and the result of `verify` as an event.
+  template <typename Response, typename Request, typename Verify, typename Deliver>
+  CancelFunction send_message(CallIterator call, Request message, Verify verify, Deliver deliver);
+  /// Removes `call`, and records its outcome in the node's health and statistics.
+  Call finish_call(CallIterator call, Duration latency, const Status& status);
+  void deliver_pages(const Call& call, const PageRequest& request, Result<PartResults> results);
+  void record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes);
+  /// Reports a corrupt chunk to its node. Returns `error` with the node's name.
+  Error record_error(const Node& node, const ChunkKey& chunk, Error error);
   void detect_silent_nodes(Duration silence_limit);
 
   ScanResources& resources_;

@@ -30,7 +30,7 @@ std::vector<RequestPart> RangeRead::plan_parts(std::span<const ByteRange> ranges
 }
 
 Duration RangeRead::get_age(TimePoint now) const {
-  return std::max(now - send_time_.value_or(now),
+  return std::max(NodeRead::get_age(now),
                   predecessor_ ? predecessor_->get_age(now) : Duration::zero());
 }
 

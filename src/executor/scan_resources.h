@@ -4,8 +4,6 @@
 #include <tuple>
 
 #include "base/lru_cache.h"
-#include "codec/site_chunk.h"
-#include "codec/tile_reader.h"
 #include "executor/hedge_policy.h"
 #include "executor/manifest_cache.h"
 #include "executor/node_health.h"
@@ -15,14 +13,9 @@
 #include "executor/scan_snapshot.h"
 #include "executor/scan_stats.h"
 #include "executor/session.h"
+#include "operators/opened_index.h"
 
 namespace fidelis {
-
-/// The opened index of a tile chunk or of a site chunk; the other member is null.
-struct OpenedIndex {
-  std::shared_ptr<const TileReader> tile;
-  std::shared_ptr<const SiteChunkReader> site;
-};
 
 /// The chunk's digest, the page index, the decoded columns and the removed INFO keys.
 using SitePageKey = std::tuple<Digest, uint32_t, SiteColumnMask, std::vector<int32_t>>;

@@ -24,8 +24,6 @@ struct ScanBatch {
   bool has_alternate_counts = false;
   /// The site slots that may overlap the regions, and their tiles with selected samples.
   std::vector<proto::LocatedSlot> slots;
-  /// Restricts the scan to one site group. Absent for all that overlap the regions.
-  std::optional<uint32_t> only_site_group_index;
   /// Site chunks may still hold AC, AN and AF that count a withdrawn sample.
   bool has_unerased_samples = false;
   /// The name of each of `sample_indexes`, if ScanRequest::loads_sample_names is set.

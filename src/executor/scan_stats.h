@@ -7,7 +7,8 @@
 namespace fidelis {
 
 /// Bytes received from nodes, by the kind of chunk that held them. They are whole pages with their
-/// checksums, and include indexes, hedged reads and the sources of parity decodes.
+/// checksums or the results of tasks, and include indexes, hedged reads and the sources of parity
+/// decodes.
 struct ChunkKindBytes {
   uint64_t sample_major = 0;
   uint64_t position_major = 0;
@@ -47,6 +48,12 @@ struct ScanStats {
   /// The selected cells' and sites' share of the compressed units that hold them. It excludes
   /// indexes, page rounding, gaps, hedges, parity sources and cached site columns.
   uint64_t useful_bytes = 0;
+
+  /// Tile tasks that nodes ran, and the part of `bytes_read` that their responses took.
+  uint64_t node_task_count = 0;
+  uint64_t task_result_bytes = 0;
+  /// Tasks that a node declined for lack of CPU time or memory, so that its pages were read.
+  uint64_t declined_task_count = 0;
 
   /// Second reads that were started because the first was slow.
   uint64_t hedged_read_count = 0;

@@ -7,8 +7,6 @@ namespace {
 
 uint8_t get_source_bit(Source source) { return 1U << static_cast<unsigned>(source); }
 
-bool is_direct(Source source) { return source == Source::kPrimary || source == Source::kSecondary; }
-
 std::string get_source_name(const proto::Slot& slot, Source source) {
   if (source == Source::kParity) return "parity decode";
   if (source == Source::kRecovery) return "chunk recovery";
@@ -97,7 +95,7 @@ void SlotRead::cancel_needless_attempts() {
   if (attempts_.size() < 2) is_racing_stall_ = false;
   if (!is_racing_stall_) return;
   const SourceRead& first = *attempts_.front();
-  if (!first.get_range_read() || first.is_stalled()) return;
+  if (first.get_node_read() == nullptr || first.is_stalled()) return;
   // The node has answered again, and the other sources cost many times the bytes.
   while (attempts_.size() > 1) {
     tried_source_mask_ &= ~get_source_bit(attempts_.back()->get_source());
@@ -108,7 +106,7 @@ void SlotRead::cancel_needless_attempts() {
 void SlotRead::hedge_straggler(TimePoint now) {
   const SourceRead& attempt = *attempts_.front();
   // A parity read replaces its own stragglers.
-  if (!attempt.get_range_read()) return;
+  if (attempt.get_node_read() == nullptr) return;
   const RankedSource* next = find_next_source(false);
   if (next == nullptr) return;
   const RankedSource& current =
@@ -117,7 +115,7 @@ void SlotRead::hedge_straggler(TimePoint now) {
   const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
   const double index_bytes = has_index ? 0 : chunk.index_size_bytes();
   const HedgeCandidate candidate{
-      attempt.get_range_read()->get_age(now), attempt.get_pending_bytes(),
+      attempt.get_node_read()->get_age(now), attempt.get_pending_bytes(),
       attempt.get_pending_bytes() * std::max(1.0, next->cost_bytes / current.cost_bytes) +
           index_bytes * (is_direct(next->source) ? 1 : kParityCostFactor)};
   if (!context_.is_straggler(candidate)) return;
@@ -130,7 +128,8 @@ void SlotRead::start_source(Source source) {
   if (!is_direct(source) && !state_.record) return request_record(TimePoint::min());
   tried_source_mask_ |= get_source_bit(source);
   const auto attempt = std::make_shared<SourceRead>(
-      context_, state_, source, estimate_amplification(sources_->ranking, source), plan_,
+      context_, state_, *std::ranges::find(sources_->ranking, source, &RankedSource::source),
+      estimate_amplification(sources_->ranking, source), plan_,
       bind_weakly(*this, [source](SlotRead& read, Result<SlotData> data) {
         read.finish_source(source, std::move(data));
       }));
@@ -143,14 +142,12 @@ void SlotRead::finish_source(Source source, Result<SlotData> data) {
   if (data) {
     const auto attempt = std::ranges::find(attempts_, source, &SourceRead::get_source);
     if (attempt != attempts_.end()) range_read_ = (*attempt)->get_range_read();
-    attempts_.clear();
-    if (plan_.plan_ranges) {
+    if (!plan_.reads_only_index()) {
       context_.stats.degraded_read_count += source != sources_->ranking.front().source;
       context_.stats.parity_read_count += !is_direct(source);
     }
     data_ = std::make_shared<const SlotData>(data.take_value());
-    has_ended_ = true;
-    return;
+    return end_read();
   }
   std::erase_if(attempts_, [&](const auto& attempt) { return attempt->get_source() == source; });
   const Error& error = data.get_error();
@@ -229,9 +226,14 @@ void SlotRead::finish_round() {
   fail_scan({is_denied ? ErrorCode::kPermissionDenied : ErrorCode::kCorruption, message});
 }
 
-void SlotRead::fail_scan(const Error& error) {
+void SlotRead::end_read() {
   has_ended_ = true;
   attempts_.clear();
+  if (plan_.end_callback) context_.loop->post_event(plan_.end_callback);
+}
+
+void SlotRead::fail_scan(const Error& error) {
+  end_read();
   // ScanExecution decides whether the scan continues without the batch.
   if (context_.directory.is_batch_withdrawn(*state_.batch)) return;
   context_.fail_scan(

@@ -52,6 +52,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   void request_record(TimePoint min_time);
   void apply_record(Result<std::shared_ptr<const LocatedStripe>> record);
   void finish_round();
+  void end_read();
   void fail_scan(const Error& error);
 
   FetchContext& context_;

@@ -22,6 +22,11 @@ enum class Source : uint8_t {
   kRecovery,
 };
 
+/// Whether one node has the source's chunk.
+constexpr bool is_direct(Source source) {
+  return source == Source::kPrimary || source == Source::kSecondary;
+}
+
 /// The chunks that a parity decode reads at most. A plan does not give a stripe's width.
 inline constexpr double kParityCostFactor = kMaxDataSlotCount + 1;
 
@@ -29,6 +34,8 @@ struct RankedSource {
   Source source = Source::kPrimary;
   /// Estimated bytes to read, with the index and a charge per range.
   double cost_bytes = 0;
+  /// Whether the chunk's node runs the read's task, instead of sending the index and pages.
+  bool runs_on_node = false;
 };
 
 /// An estimate of what a scan selects from one tile.

@@ -2,27 +2,68 @@
 
 namespace fidelis {
 
-SourceRead::SourceRead(FetchContext& context, SlotState& state, Source source,
+std::shared_ptr<SlotState> share_slot_state(const ScanBatch& batch,
+                                            const proto::LocatedSlot& located,
+                                            std::weak_ptr<SlotState>& shared) {
+  if (auto state = shared.lock()) return state;
+  // Not make_shared, whose memory the expired weak pointer would keep.
+  std::shared_ptr<SlotState> state = std::make_unique<SlotState>(
+      SlotState{&batch, located.stripe_index(), located.slot_index(), located.slot()});
+  shared = state;
+  return state;
+}
+
+SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSource& source,
                        uint32_t amplification, const ReadPlan& plan, Callback callback)
     : context_(context),
       state_(state),
+      runs_on_node_(source.runs_on_node),
       amplification_(amplification),
       plan_(plan),
       callback_(std::move(callback)),
       record_(state.record),
-      chunk_(get_chunk(state.slot, source == Source::kSecondary)),
+      chunk_(get_chunk(state.slot, source.source == Source::kSecondary)),
       location_{{state.batch->manifest->attempt_id(), state.stripe_index, state.slot_index,
-                 source == Source::kSecondary, chunk_.version()},
-                get_chunk_kind(state.slot, source == Source::kSecondary),
+                 source.source == Source::kSecondary, chunk_.version()},
+                get_chunk_kind(state.slot, source.source == Source::kSecondary),
                 chunk_.node_id()},
       recovered_chunk_(state.recovered_chunk),
-      data_{source, Digest::parse_bytes(chunk_.digest())} {}
+      data_{source.source, Digest::parse_bytes(chunk_.digest())} {}
+
+SourceRead::~SourceRead() {
+  *is_cancelled_ = true;
+  context_.free_task_input_bytes += reserved_bytes_;
+}
+
+const NodeRead* SourceRead::get_node_read() const {
+  if (task_read_) return task_read_.get();
+  return range_read_.get();
+}
 
 bool SourceRead::is_stalled() const {
-  return (range_read_ && range_read_->is_stalled()) || (parity_read_ && parity_read_->is_stalled());
+  const NodeRead* const read = get_node_read();
+  return (read != nullptr && read->is_stalled()) || (parity_read_ && parity_read_->is_stalled());
 }
 
 void SourceRead::start_read() {
+  if (runs_on_node_ && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
+  if (!runs_on_node_ || !plan_.make_task) return fetch_index();
+  pending_bytes_ = plan_.estimated_result_bytes + 1;
+  task_read_ = context_.fetcher.start_task(
+      location_, chunk_.index_size_bytes(), plan_.make_task(), pending_bytes_,
+      bind_weakly(*this, &SourceRead::finish_node_task),
+      {.output_fraction = plan_.output_fraction, .amplification = amplification_});
+}
+
+void SourceRead::finish_node_task(TaskOutcome outcome) {
+  task_read_.reset();
+  if (!outcome) return callback_(outcome.get_error());
+  std::optional<TaskResult> result = outcome.take_value();
+  if (!result) return fetch_index();
+  finish_task(std::move(*result));
+}
+
+void SourceRead::fetch_index() {
   if (data_.source == Source::kRecovery && recovered_chunk_.empty()) return start_recovery();
   const auto found = state_.indexes.find(data_.digest);
   const std::optional<OpenedIndex> index =
@@ -78,37 +119,32 @@ void SourceRead::finish_recovery(Result<RecoveredChunk> recovered) {
   context_.stats.recovery_bytes_read += recovered->bytes_read;
   recovered_chunk_ = recovered->payload.load_all().take_value();
   if (state_.slot.primary().digest() == chunk_.digest()) state_.recovered_chunk = recovered_chunk_;
-  start_read();
+  fetch_index();
 }
 
 void SourceRead::open_index(Result<ChunkFragments> fragments) {
-  const auto open_reader = [&]() -> Status {
-    if (!fragments) return fragments.get_error();
-    const size_t size_bytes = chunk_.index_size_bytes();
-    const uint8_t* bytes = fragments->find_range({0, size_bytes});
-    if (bytes == nullptr) {
-      return make_error(ErrorCode::kCorruption, "invalid index_size_bytes={}", size_bytes);
-    }
-    // Copied, because a cached slice would keep a whole response alive.
-    const Buffer index = Buffer::copy_from({bytes, size_bytes});
-    if (location_.kind == ChunkKind::kSite) {
-      data_.index.site = FIDELIS_TRY(SiteChunkReader::open_index(index));
-    } else {
-      data_.index.tile = FIDELIS_TRY(TileReader::open_index(index));
-    }
-    return {};
-  };
-  if (const Status status = open_reader(); !status) return callback_(status.get_error());
-  const OpenedIndex& index = data_.index;
-  context_.resources.indexes.insert_value(
-      data_.digest, index,
-      index.site ? index.site->get_memory_size() : index.tile->get_memory_size());
+  if (!fragments) return callback_(fragments.get_error());
+  auto index = OpenedIndex::open_index(location_.kind == ChunkKind::kSite, *fragments,
+                                       chunk_.index_size_bytes());
+  if (!index) return callback_(index.get_error());
+  data_.index = index.take_value();
+  context_.resources.indexes.insert_value(data_.digest, data_.index, data_.index.get_memory_size());
   fetch_planned_ranges();
+}
+
+Result<std::vector<ByteRange>> SourceRead::plan_ranges() const {
+  if (plan_.reads_only_index()) return std::vector<ByteRange>();
+  if (plan_.plan_ranges) return plan_.plan_ranges(data_.index);
+  return FIDELIS_TRY(plan_tile_task(*plan_.make_task(), data_.index)).ranges;
 }
 
 void SourceRead::fetch_planned_ranges() {
   state_.indexes.try_emplace(data_.digest, data_.index);
-  auto ranges = plan_.plan_ranges ? plan_.plan_ranges(data_.index) : std::vector<ByteRange>();
+  range_read_.reset();
+  if (runs_task_on_pages() && context_.free_task_input_bytes <= 0) {
+    return context_.wait_for_task_memory(bind_weakly(*this, &SourceRead::fetch_planned_ranges));
+  }
+  auto ranges = plan_ranges();
   if (ranges && !ranges->empty() && ranges->back().get_end() > chunk_.size_bytes()) {
     ranges =
         make_error(ErrorCode::kCorruption, "the index gives end={} in a chunk of size_bytes={}",
@@ -119,7 +155,10 @@ void SourceRead::fetch_planned_ranges() {
         std::bind_front(bind_weakly(*this, &SourceRead::finish_read), ranges.get_error()));
   }
   std::weak_ptr<RangeRead>& latest_read = state_.latest_reads[location_.chunk.is_secondary];
-  range_read_.reset();
+  if (runs_task_on_pages()) {
+    reserved_bytes_ = static_cast<int64_t>(sum_range_sizes(*ranges));
+    context_.free_task_input_bytes -= reserved_bytes_;
+  }
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
                {plan_.output_fraction, latest_read.lock(), amplification_});
   if (range_read_) latest_read = range_read_;
@@ -127,7 +166,22 @@ void SourceRead::fetch_planned_ranges() {
 
 void SourceRead::finish_read(Result<ChunkFragments> fragments) {
   if (!fragments) return callback_(fragments.get_error());
+  if (runs_task_on_pages()) {
+    range_read_.reset();
+    return context_.loop->offload_task(
+        *context_.resources.options.thread_pool,
+        [task = plan_.make_task(), index = data_.index, input = fragments.take_value()] {
+          return run_tile_task(*task, index, input);
+        },
+        bind_weakly(*this, &SourceRead::finish_task));
+  }
   data_.fragments = fragments.take_value();
+  callback_(std::move(data_));
+}
+
+void SourceRead::finish_task(Result<TaskResult> result) {
+  if (!result) return callback_(result.get_error());
+  data_.task_result = result.take_value();
   callback_(std::move(data_));
 }
 

@@ -33,36 +33,52 @@ struct SlotState {
   uint8_t failed_source_mask = 0;
 };
 
-/// Verified bytes of one of a slot's chunks.
+/// Returns the state that `shared` refers to, which it first creates if that has expired.
+std::shared_ptr<SlotState> share_slot_state(const ScanBatch& batch,
+                                            const proto::LocatedSlot& located,
+                                            std::weak_ptr<SlotState>& shared);
+
+/// Verified bytes of one of a slot's chunks, or the result of a task on it.
 struct SlotData {
   Source source = Source::kPrimary;
   Digest digest;
+  /// Empty if the node has used its own index.
   OpenedIndex index;
   ChunkFragments fragments;
+  /// Replaces `fragments` once the ReadPlan's task has run.
+  std::optional<TaskResult> task_result;
 };
 
 /// Returns the sorted, disjoint ranges to read from the chunk that has the given index.
 using PlanFunction = std::function<Result<std::vector<ByteRange>>(const OpenedIndex&)>;
 
 struct ReadPlan {
-  /// Empty to read only the index.
+  /// With neither this nor `make_task`, only the index is read, unless the source runs tasks.
   PlanFunction plan_ranges;
   /// As in ReadOrder.
   double output_fraction = 0;
+  /// Returns the task for a source that runs on its node. Any other source, and a node that
+  /// declines, gives the ranges of `plan_ranges`; without that function, the client runs the task.
+  std::function<std::shared_ptr<const proto::TileTask>()> make_task;
+  uint64_t estimated_result_bytes = 0;
+  /// If set, it runs as an event once the read has succeeded or failed.
+  std::function<void()> end_callback;
+
+  bool reads_only_index() const { return !plan_ranges && !make_task; }
 };
 
-/// One attempt to read a slot from one source: the index unless it is cached, then the planned
-/// ranges. It keeps the slot's version from its start, so the two always match. Destroying it
-/// cancels it.
+/// One attempt to read a slot from one source: a task on its node, or else the index unless it is
+/// cached, then the planned ranges. It keeps the slot's version from its start, so the two always
+/// match. Destroying it cancels it.
 class SourceRead : public std::enable_shared_from_this<SourceRead> {
  public:
   using Callback = std::function<void(Result<SlotData>)>;
 
   /// Source::kParity and Source::kRecovery need `state.record`. The references must outlive it.
   /// `amplification` is as in proto::ChunkRead.
-  SourceRead(FetchContext& context, SlotState& state, Source source, uint32_t amplification,
-             const ReadPlan& plan, Callback callback);
-  ~SourceRead() { *is_cancelled_ = true; }
+  SourceRead(FetchContext& context, SlotState& state, const RankedSource& source,
+             uint32_t amplification, const ReadPlan& plan, Callback callback);
+  ~SourceRead();
 
   /// The callback runs as a later event.
   void start_read();
@@ -70,7 +86,9 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   Source get_source() const { return data_.source; }
   /// The pending or finished read of a direct source, else null.
   const std::shared_ptr<RangeRead>& get_range_read() const { return range_read_; }
-  /// Of the index or of the planned ranges, whichever is being read.
+  /// The same, or its task.
+  const NodeRead* get_node_read() const;
+  /// Of the task's result, of the index or of the planned ranges, whichever is being read.
   uint64_t get_pending_bytes() const { return pending_bytes_; }
   /// Whether it waits for a node that has failed or gone silent.
   bool is_stalled() const;
@@ -79,14 +97,20 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   using Step = void (SourceRead::*)(Result<ChunkFragments>);
 
   void fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order = {});
+  void finish_node_task(TaskOutcome outcome);
+  void fetch_index();
   void start_recovery();
   void finish_recovery(Result<RecoveredChunk> recovered);
   void open_index(Result<ChunkFragments> fragments);
   void fetch_planned_ranges();
+  Result<std::vector<ByteRange>> plan_ranges() const;
   void finish_read(Result<ChunkFragments> fragments);
+  void finish_task(Result<TaskResult> result);
+  bool runs_task_on_pages() const { return plan_.make_task && !plan_.plan_ranges; }
 
   FetchContext& context_;
   SlotState& state_;
+  const bool runs_on_node_;
   const uint32_t amplification_;
   const ReadPlan& plan_;
   const Callback callback_;
@@ -96,6 +120,9 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   Buffer recovered_chunk_;
   SlotData data_;
   uint64_t pending_bytes_ = 0;
+  /// Of FetchContext::free_task_input_bytes.
+  int64_t reserved_bytes_ = 0;
+  std::shared_ptr<TaskRead> task_read_;
   std::shared_ptr<RangeRead> range_read_;
   std::shared_ptr<ParityRead> parity_read_;
   const std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>();

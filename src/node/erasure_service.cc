@@ -1,17 +1,16 @@
 #include "node/erasure_service.h"
 
-#include <numeric>
-
 #include "base/failpoint.h"
 #include "executor/chunk_recovery.h"
 #include "model/info_keys.h"
 #include "node/info_recount.h"
-#include "query/count/scan_counter.h"
+#include "query/count/node_counter.h"
 
 namespace fidelis {
 namespace {
 
 constexpr unsigned kRecountThreadCount = 2;
+constexpr size_t kRecountMemoryBytes = size_t{128} << 20;
 
 class StripeErasure {
  public:
@@ -101,7 +100,7 @@ class StripeErasure {
     }
     GenotypeCounts counts(allele_counts, false);
     if (request_.count_keys().genotype_field_id() >= 0) {
-      FIDELIS_TRY(count_site_group(site_group_index, erasure, counts));
+      FIDELIS_TRY(count_site_group(site_group_index, erasure, allele_counts, counts));
     }
     const std::vector erased_key_indexes(request_.erased_info_key_indexes().begin(),
                                          request_.erased_info_key_indexes().end());
@@ -115,23 +114,37 @@ class StripeErasure {
   }
 
   Status count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,
-                          GenotypeCounts& counts) const {
-    SiteSegment segment{.site_group_index = site_group_index,
-                        .site_indexes = std::vector<uint32_t>(counts.sites.size())};
-    std::iota(segment.site_indexes.begin(), segment.site_indexes.end(), 0);
+                          std::span<const uint16_t> allele_counts, GenotypeCounts& counts) const {
+    RegionSet::RangesByContig regions;
     for (const proto::Interval& region : erasure.regions()) {
-      segment.regions[region.contig()].push_back(
+      regions[region.contig()].push_back(
           {static_cast<int64_t>(region.start()), static_cast<int64_t>(region.end())});
     }
+    const ScanRequest request{.regions = RegionSet(regions),
+                              .batch_names = {request_.batch_name()},
+                              .field_names = std::vector<std::string>(),
+                              .lists_tile_slots = true,
+                              .loads_sample_names = false,
+                              .memory_limit_bytes = kRecountMemoryBytes,
+                              .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE};
     // Without caches, so that nothing of a withdrawn sample stays in memory.
     ScanClient client(session_, {.thread_pool = std::make_shared<ThreadPool>(kRecountThreadCount),
                                  .index_cache_bytes = 0,
                                  .site_cache_bytes = 0});
-    FIDELIS_TRY(count_segment_by_scan(client,
-                                      {.attempt_id = stripe_.attempt_id(),
-                                       .batch_name = request_.batch_name(),
-                                       .traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE},
-                                      segment, counts));
+    const std::unique_ptr<Scan> scan = FIDELIS_TRY(client.open_scan(request));
+    const ScanSnapshot& snapshot = scan->get_snapshot();
+    // Every sample has been withdrawn.
+    if (snapshot.batches.empty()) return {};
+    if (snapshot.batches[0].manifest->attempt_id() != stripe_.attempt_id()) {
+      return make_error(ErrorCode::kFailedPrecondition, "batch \"{}\" has been withdrawn",
+                        request_.batch_name());
+    }
+    BatchQuery query;
+    for (const uint16_t allele_count : allele_counts) {
+      query.sites.push_back({make_site_key(site_group_index, query.sites.size()), allele_count});
+    }
+    NodeCounter counter(client, request, snapshot, /*lists_carriers=*/false);
+    counts = std::move(FIDELIS_TRY(counter.count_batches({&query, 1})).front().sites);
     return {};
   }
 

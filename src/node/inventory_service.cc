@@ -110,7 +110,10 @@ double convert_timeval(const timeval& time) {
 Result<proto::GetNodeStatsResponse> get_node_stats(const NodeContext& context,
                                                    const proto::GetNodeStatsRequest& request,
                                                    const ServerCall&) {
-  if (request.drops_cache()) context.store.get_reader().clear_cache();
+  if (request.drops_cache()) {
+    context.store.get_reader().clear_cache();
+    context.indexes.clear_entries();
+  }
   proto::GetNodeStatsResponse response;
   for (int index = 0; index < proto::TrafficClass_ARRAYSIZE; ++index) {
     const TrafficCounters& counters = get_traffic_counters(static_cast<proto::TrafficClass>(index));

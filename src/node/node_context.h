@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/lru_cache.h"
+#include "operators/opened_index.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "storage/chunk_scrubber.h"
@@ -22,8 +24,8 @@ struct NodeContext {
   ThreadPool& build_pool;
   /// For scrubs and stripe verifications.
   ThreadPool& verify_pool;
-  /// For scan-class methods that compute; one thread per CPU.
-  ThreadPool& compute_pool;
+  /// The opened indexes of the chunks that tasks have used, by StoredChunk::file_id.
+  LruCache<uint64_t, OpenedIndex>& indexes;
   uint32_t node_id;
   /// Changes when the process starts.
   uint64_t incarnation_id;

@@ -1,6 +1,5 @@
 #include "node/read_service.h"
 
-#include <future>
 #include <numeric>
 
 #include "node/connection_quota.h"
@@ -17,23 +16,6 @@ Histogram& get_scan_latency() {
   static Histogram& histogram =
       get_histogram("fidelis_node_scan_read_seconds", "Time to answer a scan's read request.");
   return histogram;
-}
-
-/// Fills in `request.chunk` and starts the read. A failed read makes the scrubber look at the file.
-void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadRequest request) {
-  const auto chunk = context.store.find_chunk(key);
-  if (!chunk) return request.callback(chunk.get_error());
-  if ((*chunk)->health == ChunkHealth::kWrongContent) {
-    return request.callback(
-        make_error(ErrorCode::kCorruption, "digest mismatch: {}", format_chunk_key(key)));
-  }
-  request.chunk = *chunk;
-  request.callback = [&scrubber = context.scrubber, chunk = *chunk,
-                      callback = std::move(request.callback)](PagesResult pages) {
-    if (!pages && !pages.has_code(ErrorCode::kCancelled)) scrubber.schedule_verification(chunk);
-    callback(std::move(pages));
-  };
-  context.store.get_reader().start_read(std::move(request));
 }
 
 /// Returns the number of pages that the request counts for.
@@ -91,11 +73,7 @@ class ReadResponder {
       }
     }
     if (call_->is_cancelled()) return;
-    get_traffic_counters(traffic_class_).bytes_sent.add_value(static_cast<double>(size_bytes));
-    get_traffic_counters(traffic_class_).read_request_count.add_value();
-    if (traffic_class_ == proto::TRAFFIC_CLASS_SCAN) {
-      get_scan_latency().record_seconds(get_elapsed_seconds(start_time_));
-    }
+    record_read_response(traffic_class_, size_bytes, start_time_);
     call_->send_response(response, std::move(attachment));
   }
 
@@ -191,20 +169,34 @@ void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_read
 
 double get_scan_request_seconds() { return get_scan_latency().sum_seconds.get_value(); }
 
-Result<ChunkFragments> read_local_ranges(const NodeContext& context, const ChunkKey& key,
-                                         std::span<const ByteRange> payload_ranges,
-                                         const ServerCall& call) {
-  std::vector<PageRange> runs;
-  std::ranges::transform(payload_ranges, std::back_inserter(runs), get_page_range);
-  const auto promise = std::make_shared<std::promise<PagesResult>>();
-  start_chunk_read(
-      context, key,
-      {.runs = runs,
-       .flow = FIDELIS_TRY(make_disk_flow(call, proto::TRAFFIC_CLASS_SCAN)),
-       .is_cancelled = [&call] { return call.is_cancelled(); },
-       .callback = [promise](PagesResult pages) { promise->set_value(std::move(pages)); }});
-  const std::vector<Buffer> pages = FIDELIS_TRY(promise->get_future().get());
+void record_read_response(proto::TrafficClass traffic_class, size_t size_bytes,
+                          TimePoint start_time) {
+  get_traffic_counters(traffic_class).bytes_sent.add_value(static_cast<double>(size_bytes));
+  get_traffic_counters(traffic_class).read_request_count.add_value();
+  if (traffic_class == proto::TRAFFIC_CLASS_SCAN) {
+    get_scan_latency().record_seconds(get_elapsed_seconds(start_time));
+  }
+}
 
+void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadRequest request) {
+  const auto chunk = context.store.find_chunk(key);
+  if (!chunk) return request.callback(chunk.get_error());
+  if ((*chunk)->health == ChunkHealth::kWrongContent) {
+    return request.callback(
+        make_error(ErrorCode::kCorruption, "digest mismatch: {}", format_chunk_key(key)));
+  }
+  request.chunk = *chunk;
+  request.callback = [&scrubber = context.scrubber, chunk = *chunk,
+                      callback = std::move(request.callback)](PagesResult pages) {
+    if (!pages && !pages.has_code(ErrorCode::kCancelled)) scrubber.schedule_verification(chunk);
+    callback(std::move(pages));
+  };
+  context.store.get_reader().start_read(std::move(request));
+}
+
+Result<ChunkFragments> extract_local_pages(const NodeContext& context, const ChunkKey& key,
+                                           std::span<const PageRange> runs,
+                                           const std::vector<Buffer>& pages) {
   ChunkFragments fragments;
   auto next_pages = pages.begin();
   for (const PageRange& run : runs) {

@@ -11,11 +11,17 @@ void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_read
 /// Returns the total time between the arrival and the answer of scan-class reads.
 double get_scan_request_seconds();
 
-/// Reads and verifies sorted, disjoint `payload_ranges` of a chunk on this node, through the
-/// scheduler and the cache. Each range lies in one fragment. Blocks.
-/// Errors: kNotFound; kCorruption; kIoError; kCancelled with `call`.
-Result<ChunkFragments> read_local_ranges(const NodeContext& context, const ChunkKey& key,
-                                         std::span<const ByteRange> payload_ranges,
-                                         const ServerCall& call);
+/// Counts the answer to a read or a task that arrived at `start_time`.
+void record_read_response(proto::TrafficClass traffic_class, size_t size_bytes,
+                          TimePoint start_time);
+
+/// Fills in `request.chunk` and starts the read. A failed read makes the scrubber look at the file.
+void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadRequest request);
+
+/// Verifies the `pages` that a read of `runs` gave, and returns one fragment per run.
+/// Errors: kCorruption, which also makes the scrubber look at the file.
+Result<ChunkFragments> extract_local_pages(const NodeContext& context, const ChunkKey& key,
+                                           std::span<const PageRange> runs,
+                                           const std::vector<Buffer>& pages);
 
 }  // namespace fidelis

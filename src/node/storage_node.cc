@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "node/build_service.h"
-#include "node/count_service.h"
 #include "node/deletion_service.h"
 #include "node/erasure_service.h"
 #include "node/inventory_service.h"
@@ -43,8 +42,7 @@ StorageNode::StorageNode(NodeConfig config, DataDirectory directory)
       records_(config_.data_directory / "records", config_.cluster_id),
       control_pool_(kControlThreadCount),
       build_pool_(static_cast<unsigned>(config_.build_thread_count)),
-      verify_pool_(kVerifyThreadCount),
-      compute_pool_(get_cpu_count()) {}
+      verify_pool_(kVerifyThreadCount) {}
 
 Result<std::unique_ptr<StorageNode>> StorageNode::start_node(NodeConfig config) {
   DataDirectory directory = FIDELIS_TRY(
@@ -83,12 +81,12 @@ Status StorageNode::start_components() {
                             *store_,         *scrubber_,
                             records_,        control_pool_,
                             build_pool_,     verify_pool_,
-                            compute_pool_,   config_.node_id,
+                            indexes_,        config_.node_id,
                             incarnation_id_, config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);
-  add_count_methods(context);
+  task_service_ = std::make_unique<TaskService>(context, degraded_reads_);
   add_erasure_methods(context, session_);
   add_inventory_methods(context);
   add_deletion_methods(context);

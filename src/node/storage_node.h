@@ -3,6 +3,7 @@
 #include "node/degraded_read_log.h"
 #include "node/heartbeat_sender.h"
 #include "node/node_config.h"
+#include "node/task_service.h"
 #include "node/write_service.h"
 #include "rpc/metrics_endpoint.h"
 #include "storage/data_directory.h"
@@ -32,6 +33,7 @@ class StorageNode {
   const uint64_t incarnation_id_;
   RecordStore records_;
   DegradedReadLog degraded_reads_;
+  LruCache<uint64_t, OpenedIndex> indexes_{config_.store.reader.cache_size_bytes / 4};
   /// Only the heartbeat thread uses these.
   std::filesystem::file_time_type certificate_file_time_;
   int64_t certificate_expiry_unix_seconds_ = 0;
@@ -46,7 +48,7 @@ class StorageNode {
   ThreadPool control_pool_;
   ThreadPool build_pool_;
   ThreadPool verify_pool_;
-  ThreadPool compute_pool_;
+  std::unique_ptr<TaskService> task_service_;
 };
 
 }  // namespace fidelis

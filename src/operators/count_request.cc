@@ -15,13 +15,13 @@ constexpr int64_t kMaxOffset = int64_t{1} << 48;
 
 }  // namespace
 
-void encode_call_fields(const CallFields& fields, proto::CountTileRequest& request) {
+void encode_call_fields(const CallFields& fields, proto::CountsOperator& request) {
   for (const auto member : kCallFieldMembers) {
     request.add_call_field_ids(fields.*member ? *(fields.*member) : -1);
   }
 }
 
-CallFields decode_call_fields(const proto::CountTileRequest& request) {
+CallFields decode_call_fields(const proto::CountsOperator& request) {
   CallFields fields;
   for (int index = 0;
        index < std::min<int>(request.call_field_ids_size(), kCallFieldMembers.size()); ++index) {
@@ -32,7 +32,7 @@ CallFields decode_call_fields(const proto::CountTileRequest& request) {
 }
 
 std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation> derivations,
-                                                      proto::CountTileRequest& request) {
+                                                      proto::CountsOperator& request) {
   std::vector<const ReferenceCalls*> reference_calls;
   std::map<const ReferenceCalls*, uint32_t> ploidies_indexes;
   proto::DerivationList list;
@@ -60,7 +60,7 @@ std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation
 
 void encode_ploidies(std::span<const ReferenceCalls* const> reference_calls,
                      uint32_t first_sample_index, uint32_t sample_count,
-                     proto::CountTileRequest& request) {
+                     proto::CountsOperator& request) {
   for (const ReferenceCalls* calls : reference_calls) {
     std::string& ploidies = *request.add_ploidies();
     for (const DerivedCall call :
@@ -70,7 +70,7 @@ void encode_ploidies(std::span<const ReferenceCalls* const> reference_calls,
   }
 }
 
-Result<std::vector<Derivation>> decode_derivations(const proto::CountTileRequest& request,
+Result<std::vector<Derivation>> decode_derivations(const proto::CountsOperator& request,
                                                    size_t sample_count) {
   std::vector<std::shared_ptr<const ReferenceCalls>> reference_calls;
   for (const std::string& ploidies : request.ploidies()) {

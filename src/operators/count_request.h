@@ -10,21 +10,21 @@
 /// The wire form of what a node counts in one tile.
 namespace fidelis {
 
-void encode_call_fields(const CallFields& fields, proto::CountTileRequest& request);
-CallFields decode_call_fields(const proto::CountTileRequest& request);
+void encode_call_fields(const CallFields& fields, proto::CountsOperator& request);
+CallFields decode_call_fields(const proto::CountsOperator& request);
 
 /// The low 32 bits of each site key are the index in the tile. Returns the argument of
 /// encode_ploidies().
 std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation> derivations,
-                                                      proto::CountTileRequest& request);
+                                                      proto::CountsOperator& request);
 /// The tile's selected samples are `sample_count` of the calls, from `first_sample_index` on.
 void encode_ploidies(std::span<const ReferenceCalls* const> reference_calls,
                      uint32_t first_sample_index, uint32_t sample_count,
-                     proto::CountTileRequest& request);
+                     proto::CountsOperator& request);
 
 /// Each site key is an index in the tile.
 /// Errors: kInvalidArgument for an unknown rule, or ploidies that do not fit `sample_count`.
-Result<std::vector<Derivation>> decode_derivations(const proto::CountTileRequest& request,
+Result<std::vector<Derivation>> decode_derivations(const proto::CountsOperator& request,
                                                    size_t sample_count);
 
 }  // namespace fidelis

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "codec/alternate_count.h"
 #include "codec/simd/highway_targets.h"
 #include "codec/tile_reader.h"
 #include "codec/typed_value.h"
@@ -275,19 +276,6 @@ HWY_AFTER_NAMESPACE();
 namespace fidelis::codec {
 namespace {
 
-int8_t count_cell_alternates(const TypedValue& cell) {
-  if (!cell.is_integer()) return kMissingAlternateCount;
-  uint32_t count = 0;
-  uint32_t ploidy = 0;
-  for (; ploidy < cell.shape.value_count && cell.get_integer(ploidy) != kEndOfVectorInt32;
-       ++ploidy) {
-    if (cell.get_integer(ploidy) < get_allele_code(0)) return kMissingAlternateCount;
-    count += cell.get_integer(ploidy) >= get_allele_code(1);
-  }
-  return ploidy == 0 ? kMissingAlternateCount
-                     : static_cast<int8_t>(std::min<uint32_t>(count, INT8_MAX));
-}
-
 void store_opaque_counts(const FieldPlanes& field, size_t site, std::span<const uint32_t> samples,
                          int8_t* output) {
   const FieldShape shape = field.get_shape(site);
@@ -301,6 +289,19 @@ void store_opaque_counts(const FieldPlanes& field, size_t site, std::span<const 
 }
 
 }  // namespace
+
+int8_t count_cell_alternates(const TypedValue& cell) {
+  if (!cell.is_integer()) return kMissingAlternateCount;
+  uint32_t count = 0;
+  uint32_t ploidy = 0;
+  for (; ploidy < cell.shape.value_count && cell.get_integer(ploidy) != kEndOfVectorInt32;
+       ++ploidy) {
+    if (cell.get_integer(ploidy) < get_allele_code(0)) return kMissingAlternateCount;
+    count += cell.get_integer(ploidy) >= get_allele_code(1);
+  }
+  return ploidy == 0 ? kMissingAlternateCount
+                     : static_cast<int8_t>(std::min<uint32_t>(count, INT8_MAX));
+}
 
 bool store_genotypes(const Grid& grid, const FieldPlanes& field,
                      const RowDestination& destination) {

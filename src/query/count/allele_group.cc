@@ -46,8 +46,7 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
   const auto request_site = [&](uint32_t batch_index, size_t site_index) {
     const SiteBlock& sites = *block.batches[batch_index].sites;
     const uint64_t key = site_keys[batch_index][site_index];
-    queries_[batch_index].sites.push_back(
-        {key, sites.positions[site_index], block.contig_index, sites.allele_counts[site_index]});
+    queries_[batch_index].sites.push_back({key, sites.allele_counts[site_index]});
     return key;
   };
   AbsenceResolver resolver(plan, block);

@@ -7,28 +7,15 @@
 namespace fidelis {
 namespace {
 
-/// Sites up to this far apart share a region, since a scan reads whole codec units anyway.
-constexpr uint64_t kMaxRegionGapSiteCount = 16;
-
-std::vector<SiteSegment> list_segments(std::span<const CountedSite> sites,
-                                       std::span<const proto::Contig> contigs) {
+std::vector<SiteSegment> list_segments(std::span<const CountedSite> sites) {
   std::vector<SiteSegment> segments;
-  PositionRange* region = nullptr;
   for (uint32_t index = 0; index < sites.size(); ++index) {
     const CountedSite& site = sites[index];
     const auto site_group_index = static_cast<uint32_t>(site.key >> 32);
     if (segments.empty() || segments.back().site_group_index != site_group_index ||
         segments.back().site_indexes.size() == kMaxCountedSiteCount) {
       segments.push_back({.site_group_index = site_group_index, .first_output_index = index});
-      region = nullptr;
     }
-    if (region == nullptr || site.contig_index != sites[index - 1].contig_index ||
-        site.position < sites[index - 1].position ||
-        site.key > sites[index - 1].key + kMaxRegionGapSiteCount) {
-      region = &segments.back().regions[contigs[site.contig_index].name()].emplace_back(
-          PositionRange{.start = site.position});
-    }
-    region->end = site.position + 1;
     segments.back().site_indexes.push_back(static_cast<uint32_t>(site.key));
   }
   return segments;
@@ -42,10 +29,10 @@ void CountTask::add_tallies(std::span<const SiteTally> tallies, BatchCounts& cou
   }
 }
 
-CountTasks divide_query(const BatchQuery& query, std::span<const proto::Contig> contigs) {
+CountTasks divide_query(const BatchQuery& query) {
   CountTasks tasks;
   std::vector<uint64_t> last_keys;
-  for (SiteSegment& segment : list_segments(query.sites, contigs)) {
+  for (SiteSegment& segment : list_segments(query.sites)) {
     last_keys.push_back(make_site_key(segment.site_group_index, segment.site_indexes.back()));
     tasks.tile_tasks.emplace_back().segments.push_back(std::move(segment));
   }
@@ -68,7 +55,7 @@ CountTasks divide_query(const BatchQuery& query, std::span<const proto::Contig> 
   std::vector<CountedSite> sites;
   sites.reserve(spanning_sites.size());
   for (const auto& [key, site] : spanning_sites) sites.push_back(site);
-  tasks.spanning_task.segments = list_segments(sites, contigs);
+  tasks.spanning_task.segments = list_segments(sites);
   return tasks;
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "matrix/derivation.h"
-#include "query/count/scan_counter.h"
+#include "operators/genotype_counts.h"
 
 namespace fidelis {
 
@@ -16,9 +16,6 @@ constexpr uint64_t make_site_key(uint32_t site_group_index, uint32_t site_index)
 
 struct CountedSite {
   uint64_t key = 0;
-  int64_t position = 0;
-  /// Index into ScanSnapshot::contigs.
-  uint32_t contig_index = 0;
   uint16_t allele_count = 0;
 };
 
@@ -41,6 +38,14 @@ struct BatchCounts {
   std::vector<SiteTally> derivations;
 };
 
+/// Ascending sites of one site group.
+struct SiteSegment {
+  uint32_t site_group_index = 0;
+  std::vector<uint32_t> site_indexes;
+  /// The sites are consecutive in a GenotypeCounts, from this index.
+  uint32_t first_output_index = 0;
+};
+
 /// A part of a BatchQuery.
 struct CountTask {
   std::vector<SiteSegment> segments;
@@ -59,6 +64,6 @@ struct CountTasks {
   CountTask spanning_task;
 };
 
-CountTasks divide_query(const BatchQuery& query, std::span<const proto::Contig> contigs);
+CountTasks divide_query(const BatchQuery& query);
 
 }  // namespace fidelis

@@ -120,7 +120,7 @@ class CountPipeline {
 
 }  // namespace
 
-Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanRequest request,
+Result<CountStats> count_alleles(Session& /*session*/, ScanClient& client, ScanRequest request,
                                  const CountOptions& options, const AlleleConsumer& consume,
                                  const ProgressCallback& progress) {
   request.field_names.emplace();
@@ -131,8 +131,7 @@ Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanReque
   const MatrixScan matrix = FIDELIS_TRY(
       open_matrix_scan(client, request, options.matrix, RowForm::kSplit, MatrixUse::kCalls));
   const std::unique_ptr<Scan>& scan = matrix.scan;
-  NodeCounter counter(session.get_rpc_client(), client, request, scan->get_snapshot(),
-                      options.lists_carriers);
+  NodeCounter counter(client, request, scan->get_snapshot(), options.lists_carriers);
   CountPipeline pipeline(matrix, counter, options, request.memory_limit_bytes, consume);
   const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
     std::vector<AlleleRow> rows = split_alleles(*matrix.plan, block);
@@ -142,7 +141,7 @@ Result<CountStats> count_alleles(Session& session, ScanClient& client, ScanReque
       split_block, std::bind_front(&CountPipeline::add_alleles, &pipeline), progress));
   const uint64_t allele_count = FIDELIS_TRY(pipeline.finish_groups());
 
-  CountStats stats = counter.get_stats();
+  CountStats stats = counter.finish_counting();
   stats.site_bytes = scan->get_stats().bytes_read.get_total();
   stats.allele_count = allele_count;
   stats.has_withdrawn_samples |= scan->get_stats().has_withdrawn_samples;

@@ -20,6 +20,8 @@ class ScanClient {
   ~ScanClient();
 
   Session& get_session() const;
+  /// For a TaskExecutor.
+  ScanResources& get_resources() const { return *resources_; }
 
   /// Pins a catalog snapshot, and fetches the manifests that are not cached. Reads no chunk.
   /// Errors: kInvalidArgument or kNotFound, with a suggestion, for an unknown contig, sample,

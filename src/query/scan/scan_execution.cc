@@ -161,12 +161,8 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
 void ScanExecution::advance_batch(FetchContext& fetch, const ScanBatch& batch,
                                   BatchStream& stream) {
   if (!fetch.directory.is_batch_withdrawn(batch)) return stream.advance_stream();
-  stats_.has_withdrawn_batch = true;
-  if (!request_.tolerates_batch_withdrawal(snapshot_.batches.size())) {
-    return fetch.fail_scan(make_batch_withdrawal_error(batch));
-  }
-  stats_.has_withdrawn_samples = true;
-  stream.truncate_stream();
+  const bool is_tolerated = request_.tolerates_batch_withdrawal(snapshot_.batches.size());
+  if (fetch.accept_batch_withdrawal(batch, is_tolerated)) stream.truncate_stream();
 }
 
 void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction& process) {

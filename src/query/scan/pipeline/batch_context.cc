@@ -3,13 +3,7 @@
 namespace fidelis {
 
 std::shared_ptr<SlotState> BatchContext::get_slot_state(const proto::LocatedSlot& located) {
-  std::weak_ptr<SlotState>& weak_state = slot_states_[&located];
-  if (auto state = weak_state.lock()) return state;
-  // Not make_shared, whose memory the expired weak pointer would keep.
-  std::shared_ptr<SlotState> state = std::make_unique<SlotState>(
-      SlotState{plan.batch, located.stripe_index(), located.slot_index(), located.slot()});
-  weak_state = state;
-  return state;
+  return share_slot_state(*plan.batch, located, slot_states_[&located]);
 }
 
 std::shared_ptr<SlotRead> BatchContext::start_index_read(

@@ -10,25 +10,6 @@ namespace {
 
 constexpr PositionRange kWholeContig[] = {{.start = -1}};
 
-Result<std::vector<TileSamples>> plan_tiles(const ScanBatch& batch) {
-  const auto& starts = batch.manifest->sample_group_starts();
-  std::vector<TileSamples> tiles;
-  int group = 0;
-  for (uint32_t output = 0; output < batch.sample_indexes.size(); ++output) {
-    const uint32_t sample = batch.sample_indexes[output];
-    while (group + 1 < starts.size() && starts[group + 1] <= sample) ++group;
-    if (group + 1 >= starts.size() || sample < starts[group]) {
-      return make_error(ErrorCode::kCorruption, "no sample group has sample_index={}", sample);
-    }
-    if (tiles.empty() || tiles.back().sample_group_index != static_cast<uint32_t>(group)) {
-      tiles.push_back(
-          {static_cast<uint32_t>(group), starts[group + 1] - starts[group], {}, output});
-    }
-    tiles.back().sample_indexes.push_back(sample - starts[group]);
-  }
-  return tiles;
-}
-
 void index_slots(BatchPlan& plan) {
   for (const proto::LocatedSlot& located : plan.batch->slots) {
     std::vector<const proto::LocatedSlot*>& slots = plan.slots[located.slot().site_group_index()];
@@ -108,7 +89,7 @@ Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig
   BatchPlan plan;
   plan.batch = &batch;
   plan.has_unknown_ends = lacks_symbolic_spans(manifest);
-  if (!batch.field_ids.empty()) plan.tiles = FIDELIS_TRY(plan_tiles(batch));
+  if (!batch.field_ids.empty()) plan.tiles = FIDELIS_TRY(list_tile_samples(batch));
   for (const FieldId field_id : batch.field_ids) {
     (manifest.format_keys(field_id).is_position_major() ? plan.position_major_field_ids
                                                         : plan.sample_major_field_ids)
@@ -116,8 +97,6 @@ Result<BatchPlan> plan_batch(const ScanBatch& batch, const ContigIndexes& contig
   }
   index_slots(plan);
   for (int group = 0; group < manifest.site_groups_size(); ++group) {
-    if (batch.only_site_group_index && std::cmp_not_equal(group, *batch.only_site_group_index))
-      continue;
     for (const proto::SiteSpan& span : manifest.site_groups(group).spans()) {
       FIDELIS_TRY(add_span(plan, group, span, contig_indexes, regions));
     }

@@ -8,21 +8,11 @@
 #include <vector>
 
 #include "base/result.h"
-#include "executor/scan_snapshot.h"
+#include "executor/batch_tiles.h"
 #include "model/region_set.h"
 
 /// What a scan reads from one batch, as far as the manifest tells. No I/O.
 namespace fidelis {
-
-/// The selected samples of one sample group.
-struct TileSamples {
-  uint32_t sample_group_index = 0;
-  uint32_t tile_sample_count = 0;
-  /// Relative to the tile.
-  std::vector<uint32_t> sample_indexes;
-  /// Where they go in the batch's CellBlocks.
-  uint32_t first_output_sample = 0;
-};
 
 /// A span of the manifest that overlaps the regions.
 struct SelectedSpan {

@@ -1,0 +1,206 @@
+#include "executor/task_executor.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+#include <mutex>
+#include <numeric>
+#include <tuple>
+
+#include "base/allocation_failure.h"
+#include "executor/slot_read.h"
+#include "operators/task_selection.h"
+
+namespace fidelis {
+namespace {
+
+struct PendingTask {
+  /// The indexes of the batch, the site group and the sample group.
+  std::tuple<size_t, uint32_t, uint32_t> tile_key;
+  std::shared_ptr<const proto::TileTask> task;
+  TileReadShape shape;
+  std::promise<Result<std::optional<Buffer>>> promise;
+};
+
+TileReadShape make_read_shape(const proto::Manifest& manifest, uint32_t site_group_index,
+                              const TileSamples& samples, const proto::TileTask& task) {
+  return {.tile_site_count = manifest.site_groups(static_cast<int>(site_group_index)).site_count(),
+          .tile_sample_count = samples.tile_sample_count,
+          .selected_site_count = std::reduce(task.site_counts().begin(), task.site_counts().end()),
+          .site_run_count = static_cast<uint32_t>(task.site_counts_size()),
+          .selected_sample_count = static_cast<uint32_t>(samples.sample_indexes.size()),
+          .has_position_major_fields = std::ranges::all_of(task.field_ids(), [&](uint32_t id) {
+            return manifest.format_keys(static_cast<int>(id)).is_position_major();
+          })};
+}
+
+/// Tallies take about 2 bytes a site, and other results grow with the cells.
+uint64_t estimate_result_size(const PendingTask& pending) {
+  const uint64_t site_count = pending.shape.selected_site_count;
+  if (pending.task->has_counts()) return 2 * site_count;
+  return site_count * pending.shape.selected_sample_count * pending.task->field_ids_size() / 16;
+}
+
+}  // namespace
+
+class TaskExecutor::State {
+ public:
+  State(ScanResources& resources, const ScanRequest& request, const ScanSnapshot& scan_snapshot)
+      : snapshot(scan_snapshot), resources_(resources), request_(request) {
+    for (size_t batch_index = 0; batch_index < snapshot.batches.size(); ++batch_index) {
+      for (const proto::LocatedSlot& located : snapshot.batches[batch_index].slots) {
+        const proto::Slot& slot = located.slot();
+        if (slot.kind() != proto::SLOT_KIND_TILE) continue;
+        tiles_[{batch_index, slot.site_group_index(), slot.sample_group_index()}].located =
+            &located;
+      }
+    }
+    const auto promise = std::make_shared<std::promise<void>>();
+    control_end_ = promise->get_future();
+    resources.control_pool.submit_task([this, promise] {
+      const Status status = catch_allocation_failure([this] { return run_control_thread(); });
+      loop_->close_queue();
+      fail_tasks(status.get_error());
+      promise->set_value();
+    });
+  }
+
+  TaskFuture queue_task(PendingTask task) {
+    TaskFuture future = task.promise.get_future();
+    const std::lock_guard lock(mutex_);
+    if (error_) {
+      task.promise.set_value(*error_);
+    } else {
+      queued_tasks_.push_back(std::move(task));
+      loop_->wake_thread();
+    }
+    return future;
+  }
+
+  const TaskStats& stop_control_thread() {
+    is_stopping_ = true;
+    loop_->wake_thread();
+    control_end_.wait();
+    return stats_;
+  }
+
+  const ScanSnapshot& snapshot;
+
+ private:
+  using TaskIterator = std::list<PendingTask>::iterator;
+  using TaskReads = std::map<const PendingTask*, std::shared_ptr<SlotRead>>;
+
+  struct Tile {
+    const proto::LocatedSlot* located = nullptr;
+    std::weak_ptr<SlotState> state;
+  };
+
+  /// Returns the error that ends the tasks.
+  Status run_control_thread() {
+    FetchContext fetch(resources_, loop_, request_, request_.memory_limit_bytes / 16, stats_.reads);
+    fetch.fetcher.update_nodes(snapshot.nodes);
+    TaskReads reads;
+    while (!is_stopping_) {
+      while (const std::optional<TaskIterator> task = take_queued_task()) {
+        FIDELIS_TRY(start_task(fetch, reads, *task));
+      }
+      fetch.run_events(/*waits_for_event=*/true);
+      FIDELIS_TRY(fetch.get_status());
+    }
+    return make_error(ErrorCode::kCancelled, "the query has ended");
+  }
+
+  std::optional<TaskIterator> take_queued_task() {
+    const std::lock_guard lock(mutex_);
+    if (queued_tasks_.empty()) return std::nullopt;
+    started_tasks_.splice(started_tasks_.begin(), queued_tasks_, queued_tasks_.begin());
+    return started_tasks_.begin();
+  }
+
+  Status start_task(FetchContext& fetch, TaskReads& reads, TaskIterator pending) {
+    const auto [batch_index, site_group_index, sample_group_index] = pending->tile_key;
+    const ScanBatch& batch = snapshot.batches[batch_index];
+    auto description = std::make_shared<const std::string>(fmt::format(
+        "batch \"{}\" site_group_index={}", batch.manifest->batch_name(), site_group_index));
+    const auto tile = tiles_.find(pending->tile_key);
+    if (tile == tiles_.end()) {
+      return make_error(ErrorCode::kCorruption, "{}: the scan plan lacks sample_group_index={}",
+                        *description, sample_group_index);
+    }
+    const proto::LocatedSlot& located = *tile->second.located;
+    SlotSources sources{share_slot_state(batch, located, tile->second.state),
+                        rank_tile_sources(located.slot(), pending->shape, request_.layout),
+                        std::move(description)};
+    for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = is_direct(ranked.source);
+    auto read = SlotRead::start_read(
+        fetch, std::make_shared<const SlotSources>(std::move(sources)),
+        {.make_task = [task = pending->task] { return task; },
+         .estimated_result_bytes = estimate_result_size(*pending),
+         .end_callback =
+             [this, &fetch, &reads, pending] {
+               finish_task(fetch, pending, reads.extract(&*pending).mapped()->get_data().get());
+             }});
+    read->mark_urgent();
+    reads.emplace(&*pending, std::move(read));
+    return {};
+  }
+
+  /// `data` is null after a failure or the withdrawal of the batch.
+  void finish_task(FetchContext& fetch, TaskIterator pending, const SlotData* data) {
+    if (!fetch.get_status()) return;
+    if (data != nullptr && data->task_result) {
+      stats_.client_task_count += data->index.tile != nullptr;
+      stats_.reads.useful_bytes += data->task_result->useful_bytes;
+      pending->promise.set_value(data->task_result->bytes);
+    } else if (fetch.accept_batch_withdrawal(
+                   snapshot.batches[std::get<0>(pending->tile_key)],
+                   request_.tolerates_batch_withdrawal(snapshot.batches.size()))) {
+      pending->promise.set_value(std::nullopt);
+    } else {
+      return;
+    }
+    started_tasks_.erase(pending);
+  }
+
+  void fail_tasks(const Error& error) {
+    const std::lock_guard lock(mutex_);
+    error_ = error;
+    started_tasks_.splice(started_tasks_.end(), queued_tasks_);
+    for (PendingTask& task : started_tasks_) task.promise.set_value(error);
+  }
+
+  ScanResources& resources_;
+  const ScanRequest& request_;
+  const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
+  std::atomic<bool> is_stopping_ = false;
+  std::future<void> control_end_;
+
+  /// These belong to the control thread.
+  std::map<decltype(PendingTask::tile_key), Tile> tiles_;
+  std::list<PendingTask> started_tasks_;
+  TaskStats stats_;
+
+  std::mutex mutex_;
+  std::list<PendingTask> queued_tasks_;
+  std::optional<Error> error_;
+};
+
+TaskExecutor::TaskExecutor(ScanResources& resources, const ScanRequest& request,
+                           const ScanSnapshot& snapshot)
+    : state_(std::make_unique<State>(resources, request, snapshot)) {}
+
+TaskExecutor::~TaskExecutor() { state_->stop_control_thread(); }
+
+TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_index,
+                                     const TileSamples& samples, proto::TileTask task) {
+  set_task_samples(samples.sample_indexes, samples.tile_sample_count, task);
+  const TileReadShape shape = make_read_shape(*state_->snapshot.batches[batch_index].manifest,
+                                              site_group_index, samples, task);
+  return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
+                             std::make_shared<const proto::TileTask>(std::move(task)),
+                             shape});
+}
+
+const TaskStats& TaskExecutor::finish_tasks() { return state_->stop_control_thread(); }
+
+}  // namespace fidelis

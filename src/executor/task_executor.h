@@ -1,0 +1,48 @@
+#pragma once
+
+#include <future>
+#include <memory>
+#include <optional>
+
+#include "executor/batch_tiles.h"
+#include "executor/scan_request.h"
+#include "executor/scan_stats.h"
+#include "proto/tile_task.pb.h"
+
+namespace fidelis {
+
+struct ScanResources;
+
+struct TaskStats {
+  ScanStats reads;
+  /// Tasks that ran in the client, on pages or after a parity decode.
+  uint64_t client_task_count = 0;
+};
+
+/// The operator's result. It has no value when the batch has been withdrawn and the request
+/// tolerates that. Errors: those of Scan::run_scan(). After one, all later tasks fail too.
+using TaskFuture = std::future<Result<std::optional<Buffer>>>;
+
+/// Runs tile tasks outside a scan, with a scan's choice of source, failover and hedging. A task
+/// runs on the node of either of its tile's chunks, or else in the client. Thread-safe.
+class TaskExecutor {
+ public:
+  /// `snapshot` is that of `request`, and lists the tile slots. All must outlive the executor.
+  TaskExecutor(ScanResources& resources, const ScanRequest& request, const ScanSnapshot& snapshot);
+  /// Pending tasks fail with kCancelled.
+  ~TaskExecutor();
+
+  /// Runs `task` on `samples`, an element of list_tile_samples(), which the task need not list.
+  /// Tasks are sent in the order of the calls. The caller bounds the results that it has not taken.
+  TaskFuture submit_task(size_t batch_index, uint32_t site_group_index, const TileSamples& samples,
+                         proto::TileTask task);
+
+  /// Fails the pending and all later tasks with kCancelled, and returns the figures of the others.
+  const TaskStats& finish_tasks();
+
+ private:
+  class State;
+  const std::unique_ptr<State> state_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <future>
+#include <memory>
+
+#include "node/compute_queue.h"
+#include "node/connection_quota.h"
+#include "node/degraded_read_log.h"
+#include "node/node_context.h"
+
+namespace fidelis {
+
+/// Serves RunTaskRequest, for every role. No thread waits for the disk. Stop the server before
+/// destroying the service, which waits for its tasks.
+class TaskService {
+ public:
+  TaskService(const NodeContext& context, DegradedReadLog& degraded_reads);
+  ~TaskService();
+
+ private:
+  class TaskRun;
+
+  const NodeContext context_;
+  DegradedReadLog& degraded_reads_;
+  /// Bounds the pages of the tasks that wait for the disk or the CPU.
+  const std::shared_ptr<ConnectionQuota> quota_;
+  /// Each task shares it, so its future is ready once all have released it.
+  std::shared_ptr<std::promise<void>> lifetime_ = std::make_shared<std::promise<void>>();
+  ComputeQueue compute_queue_{get_cpu_count()};
+};
+
+}  // namespace fidelis

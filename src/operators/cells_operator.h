@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "operators/task_selection.h"
+
+namespace fidelis {
+
+inline constexpr uint32_t kMaxFrameSiteCount = 4096;
+
+/// Returns the selected cells as frames (operators/cell_frame.h), each after its size as a varint.
+Result<Bytes> run_cells_operator(const proto::CellsOperator& request, const SelectedTile& tile);
+
+/// Decodes the result of run_cells_operator(). Immutable and thread-safe.
+class CellsResult {
+ public:
+  /// The first two arguments are those of the task. Errors: kCorruption.
+  static Result<CellsResult> open_result(std::span<const uint32_t> site_indexes,
+                                         uint32_t frame_site_count, Buffer bytes);
+
+  /// As TileReader's. `selection` has some of the task's sites, and all of its samples and fields.
+  /// Each frame with such a site is decoded whole.
+  Status decode_cells(const TileSelection& selection, const CellBlock& output,
+                      uint32_t first_output_sample) const;
+  Result<CellBlock> decode_block(const TileSelection& selection) const;
+  Status decode_alternate_counts(const TileSelection& selection, int8_t* output,
+                                 size_t row_stride) const;
+
+ private:
+  struct Frame {
+    std::vector<uint32_t> site_indexes;
+    ByteSpan bytes;
+  };
+
+  /// Calls `visit_site` with each site's index in `selection`, its frame and its row in that.
+  template <typename Visitor>
+  Status visit_sites(const TileSelection& selection, const Visitor& visit_site) const;
+
+  uint32_t frame_site_count_ = 1;
+  Buffer bytes_;
+  std::vector<Frame> frames_;
+};
+
+}  // namespace fidelis

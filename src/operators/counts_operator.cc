@@ -1,0 +1,51 @@
+#include "operators/counts_operator.h"
+
+#include <algorithm>
+
+#include "base/compression.h"
+#include "operators/count_request.h"
+#include "operators/derivation_counter.h"
+#include "operators/tile_counts.h"
+
+namespace fidelis {
+
+Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const SelectedTile& tile) {
+  const auto sample_count = static_cast<uint32_t>(tile.selection.sample_indexes.size());
+  const CallFields fields = decode_call_fields(request);
+  if (!std::ranges::equal(fields.list_field_ids(), tile.selection.field_ids)) {
+    return make_error(ErrorCode::kInvalidArgument, "field_ids differs from call_field_ids");
+  }
+  const std::vector<Derivation> derivations =
+      FIDELIS_TRY(decode_derivations(request, sample_count));
+  DerivationCounter derivation_counter(derivations, fields);
+  if (derivation_counter.get_site_count() * sample_count > kMaxEvidenceCellCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the evidence has site_count={} and sample_count={}; the limit is {} cells",
+                      derivation_counter.get_site_count(), sample_count, kMaxEvidenceCellCount);
+  }
+  proto::TileCounts encoded;
+  FIDELIS_TRY(
+      tile.decode_slices([&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
+        GenotypeCounts counts(cells.allele_counts, request.lists_carriers());
+        for (uint32_t site = 0; site < cells.site_count; ++site) {
+          counts.add_genotypes(site, cells, site, fields, 0);
+          derivation_counter.add_site(site_indexes[site], cells, site);
+        }
+        append_tile_counts(counts, sample_count, encoded);
+        return Status();
+      }));
+  std::vector<SiteTally> tallies(derivations.size());
+  derivation_counter.add_tallies(0, sample_count, tallies);
+  append_derived_counts(tallies, sample_count, encoded);
+  return compress_zstd(view_as_bytes(encoded.SerializeAsString()), 1);
+}
+
+Result<proto::TileCounts> parse_counts_result(ByteSpan result) {
+  constexpr size_t kMaxSizeBytes = size_t{1} << 30;
+  const Buffer serialized = FIDELIS_TRY(decompress_zstd(result, kMaxSizeBytes));
+  proto::TileCounts counts;
+  if (counts.ParseFromArray(serialized.data(), static_cast<int>(serialized.size()))) return counts;
+  return make_error(ErrorCode::kCorruption, "invalid TileCounts: size_bytes={}", serialized.size());
+}
+
+}  // namespace fidelis

@@ -1,0 +1,109 @@
+#include "operators/task_selection.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+#include "model/range_sizes.h"
+
+namespace fidelis {
+
+void set_task_sites(std::span<const uint32_t> site_indexes, proto::TileTask& task) {
+  for (size_t first = 0, end = 0; first < site_indexes.size(); first = end) {
+    while (end < site_indexes.size() && site_indexes[end] - site_indexes[first] == end - first)
+      ++end;
+    task.add_first_site_indexes(site_indexes[first]);
+    task.add_site_counts(end - first);
+  }
+}
+
+void set_task_samples(std::span<const uint32_t> sample_indexes, uint32_t tile_sample_count,
+                      proto::TileTask& task) {
+  if (sample_indexes.size() == tile_sample_count) return;
+  task.mutable_sample_indexes()->Assign(sample_indexes.begin(), sample_indexes.end());
+}
+
+Result<TaskSelection> TaskSelection::expand_task(const proto::TileTask& task,
+                                                 uint32_t tile_sample_count) {
+  const uint64_t site_count =
+      std::accumulate(task.site_counts().begin(), task.site_counts().end(), uint64_t{0});
+  if (task.first_site_indexes_size() != task.site_counts_size() || site_count == 0 ||
+      site_count > kMaxTaskSiteCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid site runs: first_site_indexes_size={} site_counts_size={} "
+                      "site_count={} limit={}",
+                      task.first_site_indexes_size(), task.site_counts_size(), site_count,
+                      kMaxTaskSiteCount);
+  }
+  TaskSelection selection{std::vector<uint32_t>(site_count),
+                          {task.sample_indexes().begin(), task.sample_indexes().end()}};
+  auto next = selection.site_indexes.begin();
+  for (int run = 0; run < task.site_counts_size(); next += task.site_counts(run++)) {
+    std::iota(next, next + task.site_counts(run), task.first_site_indexes(run));
+  }
+  if (selection.sample_indexes.empty()) {
+    selection.sample_indexes.resize(tile_sample_count);
+    std::iota(selection.sample_indexes.begin(), selection.sample_indexes.end(), 0);
+  }
+  for (const uint32_t field_id : task.field_ids()) {
+    if (field_id > std::numeric_limits<FieldId>::max() ||
+        (!selection.field_ids.empty() && field_id <= selection.field_ids.back())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "field_ids must ascend and fit in 16 bits: field_id={}", field_id);
+    }
+    selection.field_ids.push_back(static_cast<FieldId>(field_id));
+  }
+  return selection;
+}
+
+std::span<const uint32_t> take_unit_sites(std::span<const uint32_t>& site_indexes,
+                                          uint32_t unit_site_count) {
+  const uint64_t end_site =
+      (uint64_t{site_indexes.front()} / unit_site_count + 1) * unit_site_count;
+  const std::span taken(site_indexes.begin(), std::ranges::lower_bound(site_indexes, end_site));
+  site_indexes = site_indexes.subspan(taken.size());
+  return taken;
+}
+
+uint64_t count_unit_sites(const TileReader& reader, std::span<const uint32_t> site_indexes,
+                          uint32_t unit_site_count) {
+  uint64_t site_count = 0;
+  while (!site_indexes.empty()) {
+    const uint32_t unit_start =
+        take_unit_sites(site_indexes, unit_site_count).front() / unit_site_count * unit_site_count;
+    site_count += std::min(unit_site_count, reader.get_site_count() - unit_start);
+  }
+  return site_count;
+}
+
+uint64_t count_useful_bytes(const TileReader& reader, const TileSelection& selection,
+                            uint32_t site_count, uint32_t unit_site_count) {
+  const auto ranges = reader.plan_ranges(selection);
+  if (!ranges) return 0;
+  double fraction =
+      1.0 * site_count / count_unit_sites(reader, selection.site_indexes, unit_site_count);
+  if (reader.get_layout() == Layout::kPositionMajor) {
+    fraction *= 1.0 * selection.sample_indexes.size() / reader.get_sample_count();
+  }
+  return std::llround(sum_range_sizes(*ranges) * fraction);
+}
+
+Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
+                                   uint32_t alignment_site_count) const {
+  constexpr uint32_t kSliceCellCount = 1U << 17;
+  const auto sample_count = static_cast<uint32_t>(selection.sample_indexes.size());
+  const uint32_t slice_site_count =
+      std::max({alignment_site_count, reader.get_aligned_site_count(),
+                std::bit_floor(kSliceCellCount / std::max(1U, sample_count))});
+  TileSelection slice = selection;
+  for (std::span<const uint32_t> remaining = selection.site_indexes; !remaining.empty();) {
+    slice.site_indexes = take_unit_sites(remaining, slice_site_count);
+    const CellBlock cells = FIDELIS_TRY(reader.decode_block(slice, fragments));
+    FIDELIS_TRY(visit_slice(slice.site_indexes, cells));
+  }
+  return {};
+}
+
+}  // namespace fidelis

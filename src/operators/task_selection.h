@@ -1,0 +1,62 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "codec/tile_reader.h"
+#include "proto/tile_task.pb.h"
+
+/// The cells that a tile task selects.
+namespace fidelis {
+
+inline constexpr uint32_t kMaxTaskSiteCount = 1U << 20;
+
+/// These take ascending indexes, relative to the tile.
+void set_task_sites(std::span<const uint32_t> site_indexes, proto::TileTask& task);
+void set_task_samples(std::span<const uint32_t> sample_indexes, uint32_t tile_sample_count,
+                      proto::TileTask& task);
+
+/// Owns the lists of a TileSelection.
+struct TaskSelection {
+  /// Errors: kInvalidArgument for malformed runs or field IDs, or too many sites.
+  static Result<TaskSelection> expand_task(const proto::TileTask& task, uint32_t tile_sample_count);
+
+  TileSelection get_view() const { return {site_indexes, sample_indexes, field_ids}; }
+
+  std::vector<uint32_t> site_indexes;
+  std::vector<uint32_t> sample_indexes;
+  std::vector<FieldId> field_ids;
+};
+
+/// Removes and returns the leading `site_indexes` that are below the next multiple of
+/// `unit_site_count`.
+std::span<const uint32_t> take_unit_sites(std::span<const uint32_t>& site_indexes,
+                                          uint32_t unit_site_count);
+
+/// Returns the number of sites in the codec units that hold `site_indexes`.
+uint64_t count_unit_sites(const TileReader& reader, std::span<const uint32_t> site_indexes,
+                          uint32_t unit_site_count);
+
+/// Returns the share of the compressed units of `selection` that belongs to its samples and to
+/// `site_count` sites. `selection` needs only one site of each unit.
+uint64_t count_useful_bytes(const TileReader& reader, const TileSelection& selection,
+                            uint32_t site_count, uint32_t unit_site_count);
+
+/// The input of an operator on cells.
+struct SelectedTile {
+  /// `site_indexes` are those of `cells` in the tile.
+  using SliceVisitor =
+      std::function<Status(std::span<const uint32_t> site_indexes, const CellBlock& cells)>;
+
+  /// Decodes the selection in site order, in slices of whole codec units that fit the CPU's cache.
+  /// The slices depend on the layout, but end only at multiples of `alignment_site_count`, which is
+  /// a power of two.
+  Status decode_slices(const SliceVisitor& visit_slice, uint32_t alignment_site_count = 1) const;
+
+  const TileReader& reader;
+  TileSelection selection;
+  const ChunkFragments& fragments;
+};
+
+}  // namespace fidelis

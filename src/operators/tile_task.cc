@@ -1,0 +1,52 @@
+#include "operators/tile_task.h"
+
+#include "operators/cells_operator.h"
+#include "operators/counts_operator.h"
+
+namespace fidelis {
+namespace {
+
+/// Per field of a cell: to decode it, and for an operator to process it.
+constexpr Duration kDecodeTime = 1ns;
+constexpr Duration kOperatorTime = 1ns;
+
+Result<Bytes> run_operator(const proto::TileTask& task, const SelectedTile& tile) {
+  switch (task.operation_case()) {
+    case proto::TileTask::kCells:
+      return run_cells_operator(task.cells(), tile);
+    case proto::TileTask::kCounts:
+      return run_counts_operator(task.counts(), tile);
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "the task has no operator");
+  }
+}
+
+}  // namespace
+
+Result<TaskPlan> plan_tile_task(const proto::TileTask& task, const OpenedIndex& index) {
+  const TileReader& reader = *index.tile;
+  const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
+  TaskPlan plan{FIDELIS_TRY(reader.plan_ranges(selection.get_view()))};
+  const uint64_t decoded_cell_count =
+      count_unit_sites(reader, selection.site_indexes, reader.get_unit_site_count()) *
+      (reader.get_layout() == Layout::kPositionMajor ? reader.get_sample_count()
+                                                     : selection.sample_indexes.size());
+  const uint64_t cell_count = selection.site_indexes.size() * selection.sample_indexes.size();
+  plan.cpu_time =
+      selection.field_ids.size() * (decoded_cell_count * kDecodeTime + cell_count * kOperatorTime);
+  return plan;
+}
+
+Result<TaskResult> run_tile_task(const proto::TileTask& task, const OpenedIndex& index,
+                                 const ChunkFragments& fragments) {
+  const TileReader& reader = *index.tile;
+  const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
+  const Bytes bytes = FIDELIS_TRY(run_operator(task, {reader, selection.get_view(), fragments}));
+  return TaskResult{
+      Buffer::copy_from(bytes),
+      count_useful_bytes(reader, selection.get_view(), selection.site_indexes.size(),
+                         task.cells().has_only_genotypes() ? reader.get_aligned_site_count()
+                                                           : reader.get_unit_site_count())};
+}
+
+}  // namespace fidelis

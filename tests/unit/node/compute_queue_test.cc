@@ -1,0 +1,55 @@
+#include "node/compute_queue.h"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+#include <optional>
+
+namespace fidelis {
+namespace {
+
+/// Its one thread is blocked until run_work().
+class ComputeQueueTest : public testing::Test {
+ protected:
+  ComputeQueueTest() {
+    EXPECT_TRUE(queue_->submit_work("blocker", {}, [this] {
+      started_.count_down();
+      released_.wait();
+    }));
+    started_.wait();
+  }
+
+  bool submit_work(const std::string& user_name, Duration cpu_time, char label) {
+    return queue_->submit_work(user_name, cpu_time, [this, label] { labels_ += label; });
+  }
+
+  /// Returns the labels in the order in which the work ran.
+  std::string run_work() {
+    released_.count_down();
+    queue_.reset();
+    return labels_;
+  }
+
+ private:
+  std::latch started_{1};
+  std::latch released_{1};
+  std::string labels_;
+  std::optional<ComputeQueue> queue_{1};
+};
+
+TEST_F(ComputeQueueTest, UsersGetEqualShares) {
+  for (int index = 0; index < 4; ++index) EXPECT_TRUE(submit_work("a", 10ms, 'a'));
+  for (int index = 0; index < 2; ++index) EXPECT_TRUE(submit_work("b", 19ms, 'b'));
+  EXPECT_EQ(run_work(), "abaaba");
+}
+
+TEST_F(ComputeQueueTest, BacklogRefusesOnlyItsUsersLongWorkAndShortWorkRunsFirst) {
+  EXPECT_TRUE(submit_work("a", 1s, 'L'));
+  EXPECT_FALSE(submit_work("a", 100ms, '-'));
+  EXPECT_TRUE(submit_work("b", 100ms, 'b'));
+  EXPECT_TRUE(submit_work("a", 100us, 's'));
+  EXPECT_EQ(run_work(), "sbL");
+}
+
+}  // namespace
+}  // namespace fidelis
