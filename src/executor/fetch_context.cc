@@ -40,7 +40,9 @@ void FetchContext::run_events(bool waits_for_event) {
   typical_latency_ = resources.hedge_policy.get_typical_latency();
   next_check_time_ = now + std::clamp(typical_latency_ / kChecksPerTypicalLatency,
                                       kMinCheckInterval, kMaxCheckInterval);
-  fetcher.check_requests(resources.hedge_policy.get_silence_limit());
+  link_queue_delay_ = ClientLink::get_process_link().get_queue_delay(now);
+  // Keepalives wait in the link's queue too.
+  fetcher.check_requests(resources.hedge_policy.get_silence_limit() + (2 * link_queue_delay_));
   check_timed_reads(now);
 }
 
@@ -53,7 +55,9 @@ void FetchContext::check_timed_reads(TimePoint now) {
 }
 
 bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
+  // A hedge would share a congested link with the read that it is to overtake.
   return resources.options.hedges_slow_reads &&
+         link_queue_delay_ < ClientLink::kTargetQueueDelay / 2 &&
          HedgePolicy::is_overdue(candidate, typical_latency_) &&
          !fetcher.has_many_late_machines(Clock::now() - candidate.age / 2);
 }

@@ -66,6 +66,7 @@ class FetchContext {
   TimePoint next_check_time_;
   /// As of the latest check.
   Duration typical_latency_{};
+  Duration link_queue_delay_{};
   Status status_;
 };
 

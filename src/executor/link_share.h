@@ -1,63 +1,95 @@
 #pragma once
 
-#include <algorithm>
-#include <atomic>
 #include <cstdint>
-#include <utility>
+#include <functional>
+#include <mutex>
+#include <vector>
 
 #include "base/time.h"
 
 namespace fidelis {
 
-/// Bounds the bytes that one scan has requested and not yet received.
+class LinkShare;
+
+/// Bounds the bytes that all the scans of a process have requested and not yet received.
 ///
-/// Hundreds of nodes can send far faster than one client receives. Without a bound, the excess
-/// queues in the network: a lookup waits behind it, and connections starve until healthy nodes look
-/// dead (journal/scale-runs.md). The scans that are waiting for bytes get equal shares.
-///
-/// Requests that share a bottleneck also finish together, so a short scan that sent all of its
-/// requests at once would decode nothing until the end (journal/single-scan.md). A scan therefore
-/// starts below its share, and takes more as it gets longer or when its nodes prove slow.
-class LinkShare {
+/// Hundreds of nodes can send far faster than one client receives. The excess queues in the
+/// network: a lookup waits behind it, and connections starve until healthy nodes look dead. The
+/// limit therefore follows the link delay, which is a request's latency without its time on the
+/// node, so a slow disk does not lower it (journal/client-link.md). Thread-safe.
+class ClientLink {
  public:
-  /// Enough to keep a hundred disks busy with large reads.
-  static constexpr uint64_t kProcessLimitBytes = uint64_t{128} << 20;
   static constexpr uint64_t kMinLimitBytes = uint64_t{2} << 20;
-  /// The first limit of a scan. It doubles with each round trip, up to kShortScanLimitBytes.
-  static constexpr uint64_t kInitialLimitBytes = uint64_t{4} << 20;
-  static constexpr uint64_t kShortScanLimitBytes = uint64_t{16} << 20;
+  static constexpr uint64_t kInitialLimitBytes = uint64_t{64} << 20;
+  /// Enough to keep a hundred disks busy with large reads.
+  static constexpr uint64_t kMaxLimitBytes = uint64_t{128} << 20;
+  /// The limit settles where half of the bytes queue for longer than this.
+  static constexpr Duration kTargetQueueDelay = 80ms;
 
-  LinkShare() = default;
-  LinkShare(const LinkShare&) = delete;
-  LinkShare& operator=(const LinkShare&) = delete;
-  ~LinkShare() { set_active(false); }
+  static ClientLink& get_process_link();
 
-  void set_active(bool is_active) {
-    if (std::exchange(is_active_, is_active) != is_active) active_count_ += is_active ? 1 : -1;
-  }
-
-  void record_response(uint64_t size_bytes) { received_bytes_ += size_bytes; }
-
-  /// `longest_wait` is the age of the scan's oldest pending request.
-  uint64_t get_limit_bytes(Duration longest_wait) const {
-    const int other_count = active_count_ - (is_active_ ? 1 : 0);
-    const auto waiting_bytes =
-        static_cast<uint64_t>(convert_to_seconds(longest_wait) * kMinBytesPerSecond);
-    const uint64_t starting_bytes =
-        std::min(kInitialLimitBytes + received_bytes_, kShortScanLimitBytes);
-    return std::min(
-        std::max(kMinLimitBytes, kProcessLimitBytes / (other_count + 1)),
-        std::max({starting_bytes, received_bytes_ / kReceivedBytesDivisor, waiting_bytes}));
-  }
+  /// Returns the link delay of the recent bytes beyond the round trip; zero once the link is idle.
+  Duration get_queue_delay(TimePoint now) const;
 
  private:
-  /// Starting below the share never holds a scan under this rate.
-  static constexpr double kMinBytesPerSecond = 1e9;
-  static constexpr uint64_t kReceivedBytesDivisor = 4;
+  friend class LinkShare;
 
-  static inline std::atomic<int> active_count_ = 0;
-  bool is_active_ = false;
+  /// These need the lock.
+  bool has_room(uint64_t size_bytes) const;
+  LinkShare* find_first_waiter() const;
+  void wake_first_waiter() const;
+
+  mutable std::mutex mutex_;
+  uint64_t limit_bytes_ = kInitialLimitBytes;
+  uint64_t pending_bytes_ = 0;
+  std::vector<LinkShare*> waiters_;
+  Duration min_link_delay_ = Duration::max();
+  Duration queue_delay_{};
+  TimePoint response_time_;
+};
+
+/// One scan's use of a ClientLink. Scans that have requested little go first, and long ones get
+/// equal shares. Use it on one thread.
+class LinkShare {
+ public:
+  /// A scan may have this much in flight whatever the others have, so a lookup never waits.
+  static constexpr uint64_t kReservedBytes = 256 << 10;
+  /// The first limit of a scan. It doubles with each round trip, up to kShortScanBytes.
+  static constexpr uint64_t kInitialLimitBytes = uint64_t{4} << 20;
+  static constexpr uint64_t kShortScanBytes = uint64_t{16} << 20;
+
+  /// `wake_scan` runs on any thread, and must not use the link.
+  LinkShare(ClientLink& link, std::function<void()> wake_scan)
+      : link_(link), wake_scan_(std::move(wake_scan)) {}
+  LinkShare(const LinkShare&) = delete;
+  LinkShare& operator=(const LinkShare&) = delete;
+  ~LinkShare() { update_state(0, false); }
+
+  /// Counts a request as pending, or refuses it; `wake_scan` then runs when the link has room.
+  /// `longest_wait` is the age of the scan's oldest pending request.
+  bool admit_request(uint64_t size_bytes, Duration longest_wait);
+
+  /// Sets the bytes that live nodes have yet to send. Without `has_requests`, it stops waiting.
+  void update_state(uint64_t pending_bytes, bool has_requests);
+
+  void record_response(uint64_t size_bytes, Duration link_delay, TimePoint now);
+
+ private:
+  friend class ClientLink;
+
+  /// Requests that share a bottleneck finish together, so a short scan that sent all of them at
+  /// once would decode nothing until the end (journal/single-scan.md). A scan therefore starts with
+  /// little, and takes more as it gets longer or when its nodes prove slow.
+  uint64_t get_scan_limit(Duration longest_wait) const;
+  /// The lowest is admitted first.
+  uint64_t get_rank() const;
+
+  ClientLink& link_;
+  const std::function<void()> wake_scan_;
+  /// The link's mutex guards these.
+  uint64_t pending_bytes_ = 0;
   uint64_t received_bytes_ = 0;
+  uint64_t refused_bytes_ = 0;
 };
 
 }  // namespace fidelis

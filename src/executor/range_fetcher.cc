@@ -59,7 +59,8 @@ RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> 
       loop_(std::move(loop)),
       traffic_class_(traffic_class),
       scan_id_(resources.next_scan_id++),
-      stats_(stats) {}
+      stats_(stats),
+      link_share_(ClientLink::get_process_link(), [this] { loop_->wake_thread(); }) {}
 
 RangeFetcher::~RangeFetcher() {
   for (const Call& call : calls_) call.cancel();
@@ -127,12 +128,16 @@ CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Ve
       [this, call, verify, deliver, loop = loop_,
        start_time = call->start_time](const Result<Reply<Response>>& reply) {
         const Duration latency = Clock::now() - start_time;
+        const Duration node_time = std::chrono::microseconds(
+            reply ? std::min<uint64_t>(reply->message.node_microseconds(), latency / 1us) : 0);
         // Verified here, while the decrypted bytes are still in this core's cache.
         auto result = reply ? verify(*reply) : reply.get_error();
-        loop->post_event([this, call, deliver, latency, result = std::move(result)]() mutable {
-          const Call finished = finish_call(call, latency, result ? Status() : result.get_error());
-          if (!finished.reads.empty()) deliver(finished, std::move(result));
-        });
+        loop->post_event(
+            [this, call, deliver, latency, node_time, result = std::move(result)]() mutable {
+              const Call finished =
+                  finish_call(call, latency, node_time, result ? Status() : result.get_error());
+              if (!finished.reads.empty()) deliver(finished, std::move(result));
+            });
       });
 }
 
@@ -203,13 +208,17 @@ void RangeFetcher::close_requests() {
 
 void RangeFetcher::flush_requests() {
   close_requests();
-  link_share_.set_active(!calls_.empty() || !unsent_calls_.empty());
-  if (unsent_calls_.empty()) return;
-  const uint64_t limit_bytes = link_share_.get_limit_bytes(
-      calls_.empty() ? Duration::zero() : Clock::now() - calls_.front().start_time);
-  while (!unsent_calls_.empty() && pending_bytes_ < limit_bytes + stalled_bytes_) {
-    Call call = std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped());
-    if (call.has_waiting_read()) send_call(std::move(call));
+  while (true) {
+    while (!unsent_calls_.empty() && !unsent_calls_.begin()->second.has_waiting_read()) {
+      unsent_calls_.erase(unsent_calls_.begin());
+    }
+    link_share_.update_state(pending_bytes_ - std::min(stalled_bytes_, pending_bytes_),
+                             !unsent_calls_.empty());
+    if (unsent_calls_.empty()) return;
+    const Duration longest_wait =
+        calls_.empty() ? Duration::zero() : Clock::now() - calls_.front().start_time;
+    if (!link_share_.admit_request(unsent_calls_.begin()->second.size_bytes, longest_wait)) return;
+    send_call(std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped()));
   }
 }
 
@@ -250,7 +259,7 @@ void RangeFetcher::send_call(Call unsent_call) {
 }
 
 RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duration latency,
-                                             const Status& status) {
+                                             Duration node_time, const Status& status) {
   Call call = std::move(*call_iterator);
   calls_.erase(call_iterator);
   Node& node = *call.node;
@@ -264,7 +273,7 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
   if (status) {
     node.health->record_response();
     resources_.hedge_policy.record_response({latency, call.longest_silence}, call.size_bytes);
-    link_share_.record_response(call.size_bytes);
+    link_share_.record_response(call.size_bytes, latency - node_time, call.start_time + latency);
     return call;
   }
   ++node_stats.failed_request_count;

@@ -111,7 +111,7 @@ class RangeFetcher {
   template <typename Response, typename Request, typename Verify, typename Deliver>
   CancelFunction send_message(CallIterator call, Request message, Verify verify, Deliver deliver);
   /// Removes `call`, and records its outcome in the node's health and statistics.
-  Call finish_call(CallIterator call, Duration latency, const Status& status);
+  Call finish_call(CallIterator call, Duration latency, Duration node_time, const Status& status);
   void deliver_pages(const Call& call, const PageRequest& request, Result<PartResults> results);
   void record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes);
   /// Reports a corrupt chunk to its node. Returns `error` with the node's name.

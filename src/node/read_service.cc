@@ -58,6 +58,7 @@ class ReadResponder {
   ~ReadResponder() {
     proto::ReadChunksResponse response;
     response.set_request_cost_bytes(request_cost_bytes_);
+    response.set_node_microseconds((Clock::now() - start_time_) / 1us);
     Attachment attachment;
     size_t size_bytes = 0;
     for (PagesResult& result : results_) {

@@ -105,8 +105,13 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     response.set_useful_bytes(result.useful_bytes);
     counter.add_value();
     record_read_response(request_.traffic_class(), result.bytes.size(), start_time_);
-    call_->send_response(response, {result.bytes});
+    send_response(response, {result.bytes});
     return {};
+  }
+
+  void send_response(proto::RunTaskResponse& response, Attachment attachment = {}) {
+    response.set_node_microseconds((Clock::now() - start_time_) / 1us);
+    call_->send_response(response, std::move(attachment));
   }
 
   void decline_task() {
@@ -114,14 +119,14 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     counter.add_value();
     proto::RunTaskResponse response;
     response.set_is_declined(true);
-    call_->send_response(response);
+    send_response(response);
   }
 
   void fail_task(const Error& error) {
     proto::RunTaskResponse response;
     response.set_error_code(static_cast<uint32_t>(error.code));
     response.set_error_message(error.message);
-    call_->send_response(response);
+    send_response(response);
   }
 
   const std::shared_ptr<void> service_lifetime_;
