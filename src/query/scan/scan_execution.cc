@@ -8,6 +8,7 @@
 #include "base/allocation_failure.h"
 #include "query/scan/pipeline/batch_stream.h"
 #include "query/scan/pipeline/block_builder.h"
+#include "query/scan/pipeline/merged_rows.h"
 
 namespace fidelis {
 namespace {
@@ -144,10 +145,10 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
     } else {
-      auto slices =
-          window_.can_add_block()
-              ? cut_block(queues, window_.get_target_block_size(thread_count), includes_context_)
-              : std::nullopt;
+      const auto target_bytes =
+          static_cast<uint64_t>(window_.get_target_block_size(thread_count) / row_expansion_);
+      auto slices = window_.can_add_block() ? cut_block(queues, target_bytes, includes_context_)
+                                            : std::nullopt;
       const bool has_block = slices.has_value();
       if (has_block) submit_block(std::move(*slices), process);
       // Also between blocks, because each response makes room for another request.
@@ -181,7 +182,8 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
     max_merged_bytes = std::max(max_merged_bytes, merged_bytes);
   }
   // A formatter also writes the missing cells of the batches that lack a row.
-  size_bytes = std::max(size_bytes, max_merged_bytes);
+  row_expansion_ = estimate_row_expansion(slices);
+  size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion_));
   window_.add_block(size_bytes, std::reduce(segment_sizes_.begin(), segment_sizes_.end()));
   const uint64_t sequence_number = results_.begin_block();
   auto task = [this, &process, size_bytes, sequence_number, slices = std::move(slices)]() mutable {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "query/scan/pipeline/merged_rows.h"
 #include "tests/unit/scan/test_sites.h"
 
 namespace fidelis {
@@ -43,6 +44,31 @@ std::vector<Positions> cut_positions(const std::vector<RowQueue*>& queues, uint6
     }
   }
   return positions;
+}
+
+TEST(RowExpansion, CountsTheRowsThatOnlyOtherBatchesList) {
+  const auto estimate_expansion = [](int site_count, const auto& make_site) {
+    std::deque<RowQueue> queues;
+    std::vector<RowQueue*> pointers;
+    for (int batch = 0; batch < 10; ++batch) {
+      std::vector<TestSite> sites(site_count);
+      for (int index = 0; index < site_count; ++index) sites[index] = make_site(batch, index);
+      pointers.push_back(&queues.emplace_back(kModel));
+      push_sites(queues.back(), sites);
+      queues.back().raise_frontier(kEndPosition);
+    }
+    return estimate_row_expansion(cut_block(pointers, 1 << 30).value_or(BlockSlices()));
+  };
+  for (const int count : {3, 5000}) {
+    EXPECT_NEAR(estimate_expansion(count, [](int, int index) { return TestSite{index}; }), 1, 0.01);
+    EXPECT_NEAR(estimate_expansion(
+                    count, [](int batch, int index) { return TestSite{(16 * index) + batch}; }),
+                10, 0.01);
+    EXPECT_NEAR(
+        estimate_expansion(
+            count, [](int batch, int index) { return TestSite{index, batch < 5 ? "A,C" : "A,G"}; }),
+        2, 0.01);
+  }
 }
 
 TEST(RowQueue, PositionThatContinuesInTheNextSegmentIsNotSplit) {
