@@ -21,4 +21,27 @@ Result<std::vector<TileSamples>> list_tile_samples(const ScanBatch& batch) {
   return tiles;
 }
 
+TileReadShape make_read_shape(const proto::Manifest& manifest, uint32_t site_group_index,
+                              const TileSamples& samples, std::span<const FieldId> field_ids) {
+  // Headers often define keys that no record has, so only this many are taken to have bytes.
+  constexpr int kMaxStoredFieldCount = 5;
+  // GT's size over that of another field.
+  constexpr double kGenotypeWeight = 0.1;
+  TileReadShape shape{
+      .tile_site_count = manifest.site_groups(static_cast<int>(site_group_index)).site_count(),
+      .tile_sample_count = samples.tile_sample_count,
+      .selected_sample_count = static_cast<uint32_t>(samples.sample_indexes.size()),
+      .selected_field_count = static_cast<uint32_t>(field_ids.size())};
+  double weight = 0;
+  for (const FieldId field_id : field_ids) {
+    const proto::KeyDefinition& key = manifest.format_keys(field_id);
+    shape.has_position_major_fields &= key.is_position_major();
+    weight += key.name() == "GT" ? kGenotypeWeight : 1;
+  }
+  const int other_field_count =
+      std::clamp(manifest.format_keys_size(), 1, kMaxStoredFieldCount) - 1;
+  shape.field_fraction = std::min(1.0, weight / (kGenotypeWeight + other_field_count));
+  return shape;
+}
+
 }  // namespace fidelis

@@ -4,6 +4,7 @@
 
 #include "base/result.h"
 #include "executor/scan_snapshot.h"
+#include "executor/source_choice.h"
 
 namespace fidelis {
 
@@ -20,5 +21,9 @@ struct TileSamples {
 /// Returns the sample groups of `batch` that have a selected sample.
 /// Errors: kCorruption for a sample that the manifest lacks.
 Result<std::vector<TileSamples>> list_tile_samples(const ScanBatch& batch);
+
+/// Returns the shape of a read of `field_ids` of `samples`. The caller sets the selected sites.
+TileReadShape make_read_shape(const proto::Manifest& manifest, uint32_t site_group_index,
+                              const TileSamples& samples, std::span<const FieldId> field_ids);
 
 }  // namespace fidelis

@@ -113,7 +113,7 @@ void SlotRead::hedge_straggler(TimePoint now) {
       *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
   const proto::Chunk& chunk = get_chunk(state_.slot, next->source == Source::kSecondary);
   const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
-  const double index_bytes = has_index ? 0 : chunk.index_size_bytes();
+  const double index_bytes = has_index || next->runs_on_node ? 0 : chunk.index_size_bytes();
   const HedgeCandidate candidate{
       attempt.get_node_read()->get_age(now), attempt.get_pending_bytes(),
       attempt.get_pending_bytes() * std::max(1.0, next->cost_bytes / current.cost_bytes) +

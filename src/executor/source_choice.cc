@@ -1,6 +1,7 @@
 #include "executor/source_choice.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace fidelis {
@@ -9,8 +10,19 @@ namespace {
 /// What a separate range costs a disk, in bytes of sequential reading.
 constexpr double kRangeCostBytes = 16 << 10;
 /// Nominal units of the codec; the real ones are in the indexes, which are read after the choice.
-constexpr double kPositionMajorUnitCellCount = 16 << 10;
-constexpr double kSampleMajorUnitSiteCount = 4096;
+constexpr uint32_t kMinUnitSiteCount = 32;
+constexpr uint32_t kPositionMajorUnitCellCount = 16 << 10;
+constexpr uint32_t kSampleMajorUnitSiteCount = 4096;
+
+/// What rounding to records and pages adds to a range on the network.
+constexpr double kRangeRoundingBytes = 8 << 10;
+/// The client caches an index, so one read is charged only this share of it.
+constexpr double kIndexShare = 0.25;
+/// A Cells result over the stored bytes of its cells.
+constexpr double kResultExpansion = 2;
+/// The CPU time of the Cells operator, in network bytes: per byte of its result, and per row.
+constexpr double kResultByteCost = 1;
+constexpr double kResultRowCostBytes = 2;
 
 /// Returns the share of the tile's sites that the units around the selected ones hold.
 double estimate_site_fraction(const TileReadShape& shape, double unit_site_count) {
@@ -28,33 +40,64 @@ double estimate_cost(const proto::Chunk& chunk, double chunk_size_bytes, double 
          std::min(range_count * kRangeCostBytes, kRangeCostBytes + skipped_bytes / 2);
 }
 
+/// Whether the Cells operator costs less than sending `fraction` of the selected fields of `chunk`
+/// in `range_count` ranges. Both read the same from the disk, and decode the same.
+bool prefers_cells(const proto::Slot& slot, const proto::Chunk& chunk, const TileReadShape& shape,
+                   double fraction, double range_count) {
+  const double field_bytes = slot.primary().size_bytes() * shape.field_fraction;
+  const double page_bytes =
+      (chunk.index_size_bytes() * kIndexShare) +
+      std::min(field_bytes, (field_bytes * fraction) + (range_count * kRangeRoundingBytes));
+  const double site_cost_bytes = (estimate_result_site_bytes(slot, shape) * (1 + kResultByteCost)) +
+                                 (shape.selected_field_count * kResultRowCostBytes);
+  return shape.selected_site_count * site_cost_bytes < page_bytes;
+}
+
 }  // namespace
+
+uint32_t estimate_unit_site_count(Source source, uint32_t tile_sample_count) {
+  if (source != Source::kSecondary) return kSampleMajorUnitSiteCount;
+  return std::bit_floor(std::clamp(kPositionMajorUnitCellCount / tile_sample_count,
+                                   kMinUnitSiteCount, kSampleMajorUnitSiteCount));
+}
+
+double estimate_result_site_bytes(const proto::Slot& slot, const TileReadShape& shape) {
+  return kResultExpansion * slot.primary().size_bytes() * shape.field_fraction *
+         shape.selected_sample_count / shape.tile_sample_count /
+         std::max(shape.tile_site_count, 1U);
+}
 
 std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileReadShape& shape,
                                             std::optional<Layout> forced_layout) {
   // Both layouts are costed from one size, so that the selection decides and not the compression.
   const auto chunk_size_bytes = static_cast<double>(slot.primary().size_bytes());
   std::vector<RankedSource> sources;
+  const auto add_layout = [&](Source source, double sample_fraction, double range_count,
+                              double extent_count) {
+    const proto::Chunk& chunk = source == Source::kSecondary ? slot.secondary() : slot.primary();
+    const double unit_site_count = estimate_unit_site_count(source, shape.tile_sample_count);
+    const double site_fraction = estimate_site_fraction(shape, unit_site_count);
+    const double fraction = site_fraction * sample_fraction;
+    const double decode_count =
+        std::min(unit_site_count, 1.0 * shape.selected_site_count) / shape.max_decoded_site_count;
+    sources.push_back({source, estimate_cost(chunk, chunk_size_bytes, fraction, range_count),
+                       prefers_cells(slot, chunk, shape, fraction, range_count * extent_count),
+                       chunk_size_bytes * fraction * std::max(0.0, decode_count - 1)});
+  };
   if (forced_layout != Layout::kSampleMajor && shape.has_position_major_fields) {
-    const double unit_site_count =
-        std::min(kSampleMajorUnitSiteCount, kPositionMajorUnitCellCount / shape.tile_sample_count);
-    sources.push_back(
-        {Source::kSecondary,
-         estimate_cost(slot.secondary(), chunk_size_bytes,
-                       estimate_site_fraction(shape, unit_site_count), shape.site_run_count)});
+    add_layout(Source::kSecondary, 1, shape.site_run_count, shape.selected_field_count);
   }
   if (forced_layout != Layout::kPositionMajor) {
-    const double fraction = estimate_site_fraction(shape, kSampleMajorUnitSiteCount) *
-                            (1.0 * shape.selected_sample_count / shape.tile_sample_count);
-    const double cost_bytes =
-        estimate_cost(slot.primary(), chunk_size_bytes, fraction,
-                      1.0 * shape.site_run_count * shape.selected_sample_count);
-    sources.push_back({Source::kPrimary, cost_bytes});
-    sources.push_back({Source::kParity, kParityCostFactor * cost_bytes});
+    add_layout(Source::kPrimary, 1.0 * shape.selected_sample_count / shape.tile_sample_count,
+               1.0 * shape.site_run_count * shape.selected_sample_count, 1);
+    const RankedSource primary = sources.back();
+    sources.push_back({Source::kParity, kParityCostFactor * primary.cost_bytes, false,
+                       primary.repeated_decode_bytes});
   }
   // A tie goes to the position-major chunk, whose order is that of the output.
   std::ranges::sort(sources, {}, [](const RankedSource& ranked) {
-    return std::pair(ranked.cost_bytes, ranked.source != Source::kSecondary);
+    return std::pair(ranked.cost_bytes + (ranked.runs_on_node ? 0 : ranked.repeated_decode_bytes),
+                     ranked.source != Source::kSecondary);
   });
   if (forced_layout != Layout::kPositionMajor) {
     sources.push_back({Source::kRecovery, kParityCostFactor * chunk_size_bytes});

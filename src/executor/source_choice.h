@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <span>
 #include <vector>
@@ -36,6 +37,8 @@ struct RankedSource {
   double cost_bytes = 0;
   /// Whether the chunk's node runs the read's task, instead of sending the index and pages.
   bool runs_on_node = false;
+  /// The bytes that the client would decode again, because a unit exceeds its memory.
+  double repeated_decode_bytes = 0;
 };
 
 /// An estimate of what a scan selects from one tile.
@@ -48,10 +51,22 @@ struct TileReadShape {
   uint32_t selected_sample_count = 0;
   /// Whether the position-major chunk holds the selected fields.
   bool has_position_major_fields = true;
+  uint32_t selected_field_count = 1;
+  /// The selected fields' share of the tile's bytes.
+  double field_fraction = 1;
+  /// The most sites of all the batch's selected samples that the client holds decoded. It decodes a
+  /// longer unit several times.
+  double max_decoded_site_count = std::numeric_limits<double>::infinity();
 };
 
+/// Returns about the sites per codec unit of `source`, a power of two, without its index.
+uint32_t estimate_unit_site_count(Source source, uint32_t tile_sample_count);
+
+/// Returns about the size of the Cells operator's result, per selected site.
+double estimate_result_site_bytes(const proto::Slot& slot, const TileReadShape& shape);
+
 /// Returns the sources that can serve `shape`, the cheapest first. Empty when `forced_layout`
-/// cannot.
+/// cannot. A source runs on its node where the Cells operator costs less than its pages.
 std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileReadShape& shape,
                                             std::optional<Layout> forced_layout);
 

@@ -22,18 +22,6 @@ struct PendingTask {
   std::promise<Result<std::optional<Buffer>>> promise;
 };
 
-TileReadShape make_read_shape(const proto::Manifest& manifest, uint32_t site_group_index,
-                              const TileSamples& samples, const proto::TileTask& task) {
-  return {.tile_site_count = manifest.site_groups(static_cast<int>(site_group_index)).site_count(),
-          .tile_sample_count = samples.tile_sample_count,
-          .selected_site_count = std::reduce(task.site_counts().begin(), task.site_counts().end()),
-          .site_run_count = static_cast<uint32_t>(task.site_counts_size()),
-          .selected_sample_count = static_cast<uint32_t>(samples.sample_indexes.size()),
-          .has_position_major_fields = std::ranges::all_of(task.field_ids(), [&](uint32_t id) {
-            return manifest.format_keys(static_cast<int>(id)).is_position_major();
-          })};
-}
-
 /// Tallies take about 2 bytes a site, and other results grow with the cells.
 uint64_t estimate_result_size(const PendingTask& pending) {
   const uint64_t site_count = pending.shape.selected_site_count;
@@ -194,8 +182,11 @@ TaskExecutor::~TaskExecutor() { state_->stop_control_thread(); }
 TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_index,
                                      const TileSamples& samples, proto::TileTask task) {
   set_task_samples(samples.sample_indexes, samples.tile_sample_count, task);
-  const TileReadShape shape = make_read_shape(*state_->snapshot.batches[batch_index].manifest,
-                                              site_group_index, samples, task);
+  TileReadShape shape =
+      make_read_shape(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
+                      std::vector<FieldId>(task.field_ids().begin(), task.field_ids().end()));
+  shape.selected_site_count = std::reduce(task.site_counts().begin(), task.site_counts().end());
+  shape.site_run_count = task.site_counts_size();
   return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
                              std::make_shared<const proto::TileTask>(std::move(task)),
                              shape});

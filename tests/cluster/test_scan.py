@@ -231,6 +231,38 @@ def test_corrupt_chunks_are_bypassed_or_refused(start_cluster, reference):
     assert set(refusal.stdout.splitlines()) <= set(store.expected["matrix"])
 
 
+def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
+    store = start_store(start_cluster, reference, is_lagging=False)
+    rows = [line.split("\t", 2) for line in store.expected["matrix"][5::3001]]
+    regions = ",".join(f"{row[0]}:{row[1]}" for row in rows)
+    expected = read_bcftools_records("-r", regions, store.path)
+    expected_counts = store.cluster.run_command("count", "-r", regions).stdout
+
+    def check_queries():
+        options = ("-r", regions, "--stats", store.stats_path)
+        assert store.cluster.run_command("count", *options).stdout == expected_counts
+        client_task_count = json.loads(store.stats_path.read_text())["fallback_tile_count"]
+        assert_same_records(store.cluster.view_records(*options), expected)
+        return json.loads(store.stats_path.read_text()) | {"client_task_count": client_task_count}
+
+    # Neither an index nor a page of a tile crosses the network.
+    stats = wait_for_unhedged_scan(check_queries)
+    assert 0 < stats["bytes_read"]["position_major"] <= stats["task_result_bytes"]
+    assert stats["bytes_read"]["position_major"] < 10 * stats["useful_bytes"]
+
+    for path in store.list_chunk_files("*-secondary-*"):
+        damage_every_page(path)
+    stats = check_queries()
+    assert stats["corrupt_read_count"] > 0
+    assert stats["bytes_read"]["position_major"] == 0 < stats["node_task_count"]
+
+    for path in store.list_chunk_files("*-[0-1]-primary-*"):
+        damage_every_page(path)
+    stats = check_queries()
+    assert stats["parity_read_count"] > 0
+    assert stats["client_task_count"] > 0
+
+
 def test_fields_without_a_position_major_copy(start_cluster, reference):
     options = ("--position-fields=GT,DP",)
     store = start_store(start_cluster, reference, is_lagging=False, ingest_options=options)

@@ -36,6 +36,32 @@ TEST(SourceChoice, SampleScanFallsBackToParity) {
   EXPECT_THAT(rank_sources(1 << 20, 1), ElementsAre(kPrimary, kParity, kSecondary, kRecovery));
 }
 
+/// Returns the first source of a tile of 256 samples and 2 bytes a cell, with all 5 fields.
+RankedSource choose_source(uint32_t site_count, uint32_t run_count, uint32_t sample_count,
+                           double max_decoded_site_count = 1e9) {
+  proto::Slot slot;
+  slot.mutable_primary()->set_size_bytes(512 << 20);
+  return rank_tile_sources(slot,
+                           {1 << 20, 256, site_count, run_count, sample_count, true, 5, 1,
+                            max_decoded_site_count},
+                           {})
+      .front();
+}
+
+TEST(SourceChoice, NodesDecodeOnlySparseSelections) {
+  EXPECT_TRUE(choose_source(1, 1, 256).runs_on_node);
+  EXPECT_TRUE(choose_source(300, 10, 256).runs_on_node);
+  EXPECT_TRUE(choose_source(500, 1, 8).runs_on_node);
+  EXPECT_FALSE(choose_source(4000, 1, 256).runs_on_node);
+  EXPECT_FALSE(choose_source(1 << 20, 1, 1).runs_on_node);
+}
+
+TEST(SourceChoice, HalfOfTheSamplesAvoidUnitsThatWouldBeDecodedRepeatedly) {
+  EXPECT_EQ(choose_source(40'000, 1, 128).source, kPrimary);
+  // 250,000 samples under the default memory limit.
+  EXPECT_EQ(choose_source(40'000, 1, 128, 170).source, kSecondary);
+}
+
 TEST(SourceChoice, AmplificationIsRelativeToTheFirstSource) {
   const std::vector<RankedSource> ranking = {{kSecondary, 100}, {kPrimary, 1750}};
   EXPECT_EQ(estimate_amplification(ranking, kSecondary), 1);

@@ -8,6 +8,8 @@ namespace {
 
 /// Planning a few tiles is enough to size the windows.
 constexpr size_t kMeasuredTileCount = 4;
+/// The usual size of one field of a cell, in BCF's layout.
+constexpr double kDecodedFieldBytes = 2.5;
 
 std::string describe_span(const proto::Manifest& manifest, const SelectedSpan& span) {
   const int64_t start = std::max(span.regions.front().start, span.span->first_position());
@@ -40,33 +42,36 @@ GroupReader::GroupReader(BatchContext& context, const GroupPlan& group, SitePage
 
 void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located) {
   const BatchPlan& plan = context_.plan;
-  const auto rank_sources = [&](bool has_position_major_fields) {
-    const TileReadShape shape{
-        .tile_site_count =
-            plan.batch->manifest->site_groups(static_cast<int>(located.slot().site_group_index()))
-                .site_count(),
-        .tile_sample_count = samples.tile_sample_count,
-        .selected_site_count = group_.estimated_site_count,
-        .site_run_count = group_.region_count,
-        .selected_sample_count = static_cast<uint32_t>(samples.sample_indexes.size()),
-        .has_position_major_fields = has_position_major_fields};
-    return rank_tile_sources(located.slot(), shape, context_.request.layout);
+  const auto make_shape = [&](std::span<const FieldId> field_ids) {
+    TileReadShape shape = make_read_shape(*plan.batch->manifest, located.slot().site_group_index(),
+                                          samples, field_ids);
+    shape.selected_site_count = group_.estimated_site_count;
+    shape.site_run_count = group_.region_count;
+    shape.max_decoded_site_count = std::max(
+        1.0,
+        std::max(context_.limits.max_segment_size_bytes, context_.limits.max_stage_size_bytes) /
+            (kDecodedFieldBytes * plan.batch->field_ids.size() *
+             plan.batch->sample_indexes.size()));
+    return shape;
   };
-  const auto add_stream = [&](std::span<const FieldId> field_ids,
-                              std::vector<RankedSource> ranking) {
+  const auto add_stream = [&](std::span<const FieldId> field_ids) {
+    const TileReadShape shape = make_shape(field_ids);
     tiles_.emplace_back(
-        context_, SlotSources{context_.get_slot_state(located), std::move(ranking), description_},
-        samples, field_ids, selection_);
+        context_,
+        SlotSources{context_.get_slot_state(located),
+                    rank_tile_sources(located.slot(), shape, context_.request.layout),
+                    description_},
+        samples, field_ids, selection_, estimate_result_site_bytes(located.slot(), shape));
   };
 
-  std::vector<RankedSource> ranking = rank_sources(true);
-  if (plan.sample_major_field_ids.empty())
-    return add_stream(plan.batch->field_ids, std::move(ranking));
-  if (plan.position_major_field_ids.empty() || ranking.front().source != Source::kSecondary) {
-    return add_stream(plan.batch->field_ids, rank_sources(false));
+  if (plan.sample_major_field_ids.empty() || plan.position_major_field_ids.empty()) {
+    return add_stream(plan.batch->field_ids);
   }
-  add_stream(plan.position_major_field_ids, std::move(ranking));
-  add_stream(plan.sample_major_field_ids, rank_sources(false));
+  const std::vector<RankedSource> ranking = rank_tile_sources(
+      located.slot(), make_shape(plan.position_major_field_ids), context_.request.layout);
+  if (ranking.front().source != Source::kSecondary) return add_stream(plan.batch->field_ids);
+  add_stream(plan.position_major_field_ids);
+  add_stream(plan.sample_major_field_ids);
 }
 
 bool GroupReader::advance_opening(bool is_urgent) {
@@ -86,6 +91,7 @@ void GroupReader::finish_opening() {
     }
   }
   if (get_site_count() == 0) return;
+  for (TileStream& tile : tiles_) tile.choose_frame_size();
   update_unit_site_count();
   site_size_bytes_ = estimate_site_size();
 }

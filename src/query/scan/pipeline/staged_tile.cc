@@ -10,20 +10,25 @@ namespace fidelis {
 Status TileInput::decode_cells(std::span<const uint32_t> site_indexes,
                                std::span<const uint32_t> sample_indexes, const CellBlock& output,
                                uint32_t first_output_sample) const {
-  const TileReader& reader = *data->index.tile;
+  const TileReader* const reader = data->index.tile.get();
   const TileSelection selection{site_indexes, sample_indexes, field_ids};
-  if (!has_alternate_counts)
-    return reader.decode_cells(selection, data->fragments, output, 0, first_output_sample);
-  auto* const counts = reinterpret_cast<int8_t*>(output.columns[0].rows[0]);
-  return reader.decode_alternate_counts(selection, data->fragments, counts + first_output_sample,
-                                        output.sample_count);
+  if (!has_alternate_counts) {
+    return cells ? cells->decode_cells(selection, output, first_output_sample)
+                 : reader->decode_cells(selection, data->fragments, output, 0, first_output_sample);
+  }
+  auto* const counts = reinterpret_cast<int8_t*>(output.columns[0].rows[0]) + first_output_sample;
+  return cells ? cells->decode_alternate_counts(selection, counts, output.sample_count)
+               : reader->decode_alternate_counts(selection, data->fragments, counts,
+                                                 output.sample_count);
 }
 
 Result<CellBlock> TileInput::decode_block(std::span<const uint32_t> site_indexes,
                                           std::span<const uint32_t> sample_indexes) const {
-  if (!has_alternate_counts)
-    return data->index.tile->decode_block({site_indexes, sample_indexes, field_ids},
-                                          data->fragments);
+  if (!has_alternate_counts) {
+    const TileSelection selection{site_indexes, sample_indexes, field_ids};
+    return cells ? cells->decode_block(selection)
+                 : data->index.tile->decode_block(selection, data->fragments);
+  }
   CellBlock block{
       .site_count = static_cast<uint32_t>(site_indexes.size()),
       .sample_count = static_cast<uint32_t>(sample_indexes.size()),
@@ -37,7 +42,7 @@ size_t choose_samples_per_job(const TileInput& input, size_t site_count) {
   constexpr size_t kJobCellCount = 256 << 10;
   // Jobs then write whole cache lines of a row.
   constexpr size_t kSampleAlignment = 64;
-  if (input.data->index.tile->get_layout() == Layout::kPositionMajor) {
+  if (input.cells || input.data->index.tile->get_layout() == Layout::kPositionMajor) {
     return input.samples->sample_indexes.size();
   }
   return std::max<size_t>(1, kJobCellCount / site_count / kSampleAlignment) * kSampleAlignment;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "executor/source_read.h"
+#include "operators/cells_operator.h"
 #include "query/scan/pipeline/batch_plan.h"
 #include "query/scan/pipeline/shared_jobs.h"
 
@@ -16,6 +17,8 @@ struct TileInput {
   const TileSamples* samples = nullptr;
   std::span<const FieldId> field_ids;
   bool has_alternate_counts = false;
+  /// When set, it replaces the bytes of `data`, and is decoded only for all the samples at once.
+  std::shared_ptr<const CellsResult> cells;
 
   /// As TileReader::decode_cells(), into all sites of `output`, whose rows are adjacent.
   Status decode_cells(std::span<const uint32_t> site_indexes,

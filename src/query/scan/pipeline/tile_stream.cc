@@ -6,20 +6,49 @@
 namespace fidelis {
 
 TileStream::TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
-                       std::span<const FieldId> field_ids, const SiteSelection& selection)
+                       std::span<const FieldId> field_ids, const SiteSelection& selection,
+                       double result_site_bytes)
     : context_(context),
       sources_(std::make_shared<const SlotSources>(std::move(sources))),
       samples_(samples),
       field_ids_(field_ids),
       selection_(selection),
-      index_read_(context.start_index_read(sources_)) {}
+      index_read_(context.start_index_read(sources_)),
+      result_site_bytes_(result_site_bytes) {}
 
 bool TileStream::is_open(bool is_urgent) {
-  if (reader_) return true;
+  if (!index_read_) return true;
   if (is_urgent) index_read_->mark_urgent();
   if (!index_read_->get_data()) return false;
-  reader_ = std::exchange(index_read_, {})->get_data()->index.tile;
+  record_source(*std::exchange(index_read_, {})->get_data());
   return true;
+}
+
+void TileStream::record_source(const SlotData& data) {
+  source_ = data.source;
+  reader_ = data.index.tile;
+}
+
+void TileStream::choose_frame_size() {
+  // On average, a frame has as many selected sites as a position-major unit has sites.
+  const uint32_t site_count = selection_.get_site_count();
+  const uint64_t span =
+      selection_.get_site_index(site_count - 1) - selection_.get_site_index(0) + 1;
+  const uint64_t unit_site_count = estimate_unit_site_count(Source::kSecondary, get_sample_count());
+  frame_site_count_ = site_count <= unit_site_count
+                          ? kMaxFrameSiteCount
+                          : std::min<uint64_t>(kMaxFrameSiteCount,
+                                               std::bit_floor(unit_site_count * span / site_count));
+}
+
+std::shared_ptr<const proto::TileTask> TileStream::make_task(RankRange ranks) const {
+  auto task = std::make_shared<proto::TileTask>();
+  set_task_sites(selection_.list_sites(ranks.first, ranks.end), *task);
+  set_task_samples(samples_.sample_indexes, samples_.tile_sample_count, *task);
+  task->mutable_field_ids()->Assign(field_ids_.begin(), field_ids_.end());
+  task->mutable_cells()->set_frame_site_count(frame_site_count_);
+  task->mutable_cells()->set_has_only_genotypes(reads_only_genotypes_);
+  return task;
 }
 
 Result<std::vector<ByteRange>> TileStream::plan_ranges(const TileReader& reader,
@@ -30,6 +59,7 @@ Result<std::vector<ByteRange>> TileStream::plan_ranges(const TileReader& reader,
 }
 
 uint64_t TileStream::measure_selection() const {
+  if (!reader_) return std::llround(result_site_bytes_ * selection_.get_site_count());
   // An error shows again when the ranges are read, where another source can take over.
   const auto ranges = plan_ranges(*reader_, {0, selection_.get_site_count()});
   return ranges ? sum_range_sizes(*ranges) : 0;
@@ -37,45 +67,58 @@ uint64_t TileStream::measure_selection() const {
 
 std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks, double output_fraction) {
   if (ranks.end <= get_requested_end()) return latest_read_;
-  ranks.end = selection_.find_unit_end(ranks.end - 1, get_unit_site_count());
-  latest_read_ = std::make_shared<TileRead>(TileRead{
-      SlotRead::start_read(
-          context_.fetch, sources_,
-          {[this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); },
-           output_fraction}),
-      ranks});
+  const uint32_t node_unit_site_count =
+      reader_ ? 0 : estimate_unit_site_count(source_, samples_.tile_sample_count);
+  ranks.end = selection_.find_unit_end(ranks.end - 1,
+                                       std::max(get_unit_site_count(), node_unit_site_count));
+  const uint32_t site_count = ranks.end - ranks.first;
+  ReadPlan plan{[this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); },
+                output_fraction};
+  if (site_count <= kMaxTaskSiteCount) {
+    plan.make_task = [this, ranks] { return make_task(ranks); };
+    plan.estimated_result_bytes = std::llround(result_site_bytes_ * site_count);
+  }
+  latest_read_ = std::make_shared<TileRead>(
+      TileRead{SlotRead::start_read(context_.fetch, sources_, std::move(plan)), ranks});
   return latest_read_;
 }
 
-bool TileStream::check_arrival(const TileRead& read) {
+bool TileStream::check_arrival(TileRead& read) {
+  if (read.has_arrived) return true;
   const std::shared_ptr<const SlotData>& data = read.slot_read->get_data();
   if (!data) {
     read.slot_read->mark_urgent();
     return false;
   }
-  reader_ = data->index.tile;
+  record_source(*data);
+  if (const std::optional<TaskResult>& result = data->task_result) {
+    auto cells = CellsResult::open_result(selection_.list_sites(read.ranks.first, read.ranks.end),
+                                          frame_site_count_, result->bytes);
+    if (!cells) {
+      context_.fetch.fail_scan(cells.get_error().add_context(*sources_->description));
+      return false;
+    }
+    read.cells = std::make_shared<const CellsResult>(cells.take_value());
+    result_useful_bytes_ += result->useful_bytes;
+    result_site_count_ += read.ranks.end - read.ranks.first;
+  }
+  read.has_arrived = true;
   return true;
 }
 
 uint64_t TileStream::count_useful_bytes() const {
   const uint32_t site_count = selection_.get_site_count();
-  const uint32_t unit_site_count = get_unit_site_count();
-  uint64_t read_site_count = 0;
-  for (const uint32_t site : selection_.list_unit_sites(0, site_count, unit_site_count)) {
-    const uint32_t unit_start = site / unit_site_count * unit_site_count;
-    read_site_count += std::min(unit_site_count, reader_->get_site_count() - unit_start);
-  }
-  double fraction = 1.0 * site_count / read_site_count;
-  if (reader_->get_layout() == Layout::kPositionMajor) {
-    fraction *= 1.0 * get_sample_count() / samples_.tile_sample_count;
-  }
-  return std::llround(measure_selection() * fraction);
+  if (!reader_) return result_useful_bytes_ * site_count / result_site_count_;
+  const std::vector<uint32_t> unit_sites =
+      selection_.list_unit_sites(0, site_count, reader_->get_unit_site_count());
+  return fidelis::count_useful_bytes(*reader_, {unit_sites, samples_.sample_indexes, field_ids_},
+                                     site_count, get_unit_site_count());
 }
 
 SegmentTile TileStream::make_segment_tile(const TileRead& read, RankRange ranks,
                                           uint32_t max_stage_site_count) {
   SegmentTile tile{{read.slot_read->get_data(), &samples_, field_ids_,
-                    context_.plan.batch->has_alternate_counts}};
+                    context_.plan.batch->has_alternate_counts, read.cells}};
   if (ranks.end > stage_end_rank_) {
     stage_.reset();
     // A stage holds whole segments of this length, so that none has to be decoded again.

@@ -19,24 +19,30 @@ struct RankRange {
 struct TileRead {
   std::shared_ptr<SlotRead> slot_read;
   RankRange ranks;
+  /// Set on arrival, if the node has run the Cells operator.
+  std::shared_ptr<const CellsResult> cells;
+  bool has_arrived = false;
 };
 
 /// Reads some fields of one tile along one GroupPlan. Its reads follow the units of the layout that
 /// serves it, so that a long unit is fetched and decoded once however short the windows are.
 class TileStream {
  public:
-  /// Starts reading the index. `selection` is filled in before any other method than is_open().
+  /// Starts reading the index, unless the node decodes. Before any other method than is_open(),
+  /// `selection` is filled in and choose_frame_size() is called. `result_site_bytes` is
+  /// estimate_result_site_bytes().
   TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
-             std::span<const FieldId> field_ids, const SiteSelection& selection);
+             std::span<const FieldId> field_ids, const SiteSelection& selection,
+             double result_site_bytes);
 
-  /// Whether the index has arrived.
+  /// Whether the index has arrived, or is not needed.
   bool is_open(bool is_urgent);
-  /// These two describe the layout that last served the tile.
+  void choose_frame_size();
+  /// These two describe the layout or the Cells result that last served the tile.
   uint32_t get_unit_site_count() const {
-    return reads_only_genotypes_ ? reader_->get_aligned_site_count()
-                                 : reader_->get_unit_site_count();
+    return reader_ ? get_unit_site_count(*reader_) : frame_site_count_;
   }
-  bool is_sample_major() const { return reader_->get_layout() == Layout::kSampleMajor; }
+  bool is_sample_major() const { return reader_ && reader_->get_layout() == Layout::kSampleMajor; }
   double get_estimated_cost() const { return sources_->ranking.front().cost_bytes; }
   /// Returns the compressed bytes of the whole selection.
   uint64_t measure_selection() const;
@@ -49,7 +55,7 @@ class TileStream {
   std::shared_ptr<TileRead> request_sites(RankRange ranks, double output_fraction);
 
   /// Returns whether `read` has arrived; if not, the scan is waiting for it.
-  bool check_arrival(const TileRead& read);
+  bool check_arrival(TileRead& read);
 
   /// Returns the tile's part of a segment of `ranks`, which `read` covers. A unit that continues
   /// past them is staged, up to `max_stage_site_count` sites.
@@ -59,6 +65,11 @@ class TileStream {
   size_t get_sample_count() const { return samples_.sample_indexes.size(); }
 
  private:
+  uint32_t get_unit_site_count(const TileReader& reader) const {
+    return reads_only_genotypes_ ? reader.get_aligned_site_count() : reader.get_unit_site_count();
+  }
+  void record_source(const SlotData& data);
+  std::shared_ptr<const proto::TileTask> make_task(RankRange ranks) const;
   Result<std::vector<ByteRange>> plan_ranges(const TileReader& reader, RankRange ranks) const;
 
   BatchContext& context_;
@@ -68,7 +79,14 @@ class TileStream {
   const bool reads_only_genotypes_ = context_.plan.batch->selects_only_genotypes();
   const SiteSelection& selection_;
   std::shared_ptr<SlotRead> index_read_;
+  const double result_site_bytes_;
+  uint32_t frame_site_count_ = 1;
+  /// Of the latest read. The reader is null if the node decoded it.
+  Source source_ = Source::kSecondary;
   std::shared_ptr<const TileReader> reader_;
+  /// Of the Cells results so far.
+  uint64_t result_useful_bytes_ = 0;
+  uint32_t result_site_count_ = 0;
   std::shared_ptr<TileRead> latest_read_;
   std::shared_ptr<StagedTile> stage_;
   uint32_t stage_end_rank_ = 0;
