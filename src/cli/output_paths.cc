@@ -36,9 +36,10 @@ Status check_stats_path(const std::string& path) {
 }  // namespace
 
 Status check_output_path(const std::string& output_path, const std::string& stats_path,
-                         const Selection& selection) {
-  const std::array<std::pair<const char*, std::string>, 3> other_files = {
+                         const Selection& selection, const std::string& groups_path) {
+  const std::array<std::pair<const char*, std::string>, 4> other_files = {
       {{"--stats", stats_path},
+       {"--groups", groups_path},
        {"--samples-file", selection.samples_file.value_or("")},
        {"--regions-file", selection.regions_file.value_or("")}}};
   for (const auto& [option, path] : other_files) {

@@ -9,6 +9,16 @@ std::string take_exclusion_prefix(const std::string& text, Selection& selection)
   return text.substr(selection.excludes_samples ? 1 : 0);
 }
 
+/// The validator refuses an empty argument, which CLI11 would convert to 0.
+template <typename Number>
+void add_number_option(CLI::App& command, const std::string& name, std::optional<Number>& value,
+                       const std::string& description) {
+  command.add_option_function<Number>(
+             name, [&](Number parsed) { value = parsed; }, description)
+      ->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; })
+      ->group("Selection");
+}
+
 }  // namespace
 
 void add_selection_options(CLI::App& command, Selection& selection) {
@@ -67,6 +77,12 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
           "Use only the records whose FILTER has one of these names, such as PASS,.")
       ->type_name("LIST")
       ->group("Selection");
+  add_number_option(command, "--min-gq", options.mask.min_quality,
+                    "Make a call missing if its GQ is lower or missing");
+  add_number_option(command, "--min-dp", options.mask.min_depth,
+                    "Make a call missing if its DP is lower or missing");
+  add_number_option(command, "--max-af", options.max_frequency,
+                    "Keep the rows with at most this AF in the selected samples");
 }
 
 void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {

@@ -15,7 +15,7 @@ void add_selection_options(CLI::App& command, Selection& selection);
 CLI::Option* add_unlisted_option(CLI::App& command, std::optional<Unlisted>& unlisted,
                                  const std::string& description);
 
-/// Adds --unlisted and -f for a query. `options` must outlive the parsing.
+/// Adds --unlisted, -f, --min-gq, --min-dp and --max-af. `options` must outlive the parsing.
 void add_matrix_options(CLI::App& command, MatrixOptions& options);
 
 /// Adds --memory-limit for a query.

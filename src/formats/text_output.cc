@@ -13,8 +13,12 @@ Result<TextOutput> TextOutput::create_output(const std::filesystem::path& path) 
 Status TextOutput::write_text(std::string_view text) {
   OutputBuffer buffer;
   buffer.append_reference(view_as_bytes(text));
-  if (!has_gzip_suffix(path_)) return write_buffer(buffer);
-  return write_buffer(compress_bgzf(buffer, kDefaultCompressionLevel));
+  return write_buffer(encode_text(std::move(buffer)));
+}
+
+OutputBuffer TextOutput::encode_text(OutputBuffer text) const {
+  if (!has_gzip_suffix(path_)) return text;
+  return compress_bgzf(text, kDefaultCompressionLevel);
 }
 
 Status TextOutput::finish_output() {

@@ -19,9 +19,12 @@ class TextOutput {
   Status write_text(std::string_view text);
   Status finish_output();
 
+  /// The two steps of write_text(). The first is thread-safe.
+  OutputBuffer encode_text(OutputBuffer text) const;
+  Status write_buffer(const OutputBuffer& buffer);
+
  private:
   explicit TextOutput(std::filesystem::path path) : path_(std::move(path)) {}
-  Status write_buffer(const OutputBuffer& buffer);
 
   std::filesystem::path path_;
   std::optional<OutputFile> file_;

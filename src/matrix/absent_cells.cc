@@ -8,6 +8,8 @@ void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally 
   const bool biases_frequency = absence == Absence::kOtherRow || absence == Absence::kUndeclared ||
                                 absence == Absence::kUnknownPloidy;
   defines_frequency &= !biases_frequency;
+  has_undeclared_batch |= absence == Absence::kUndeclared;
+  has_unknown_ploidy |= absence == Absence::kUnknownPloidy;
   if (biases_frequency || absence == Absence::kUnlisted) {
     unlisted_count += sample_count;
     return;

@@ -37,6 +37,9 @@ struct AbsentSamples {
   uint32_t unlisted_count = 0;
   /// False when AC / AN leaves out samples for a reason that depends on their genotypes.
   bool defines_frequency = true;
+  /// Whether Absence::kUndeclared and kUnknownPloidy are among those reasons.
+  bool has_undeclared_batch = false;
+  bool has_unknown_ploidy = false;
 
   /// `calls` is the result of the Derivation, if `absence` has one.
   void add_batch(Absence absence, uint32_t sample_count, SiteTally calls = {});

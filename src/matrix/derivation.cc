@@ -30,6 +30,14 @@ StoredCall read_call(const FieldCells& genotypes, size_t sample_index) {
   return call;
 }
 
+StoredCall read_call(const EvidenceCells& cells, size_t sample_index) {
+  StoredCall call = read_call(cells.genotypes, sample_index);
+  if (call.counts.called_count == 0) {
+    call.allele_bits = read_call(cells.unmasked_genotypes, sample_index).allele_bits;
+  }
+  return call;
+}
+
 int64_t get_sample_end(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
   if (!evidence.uses_length || !cells.lengths.has_integers()) return evidence.end;
   const int32_t length = cells.lengths.get_cell(sample_index).get_integer(0);
@@ -39,7 +47,7 @@ int64_t get_sample_end(const Evidence& evidence, const EvidenceCells& cells, siz
 DerivedCall derive_from_records(std::span<const EvidenceCells> cells, size_t sample_index) {
   DerivedCall result;
   for (size_t index = 0; index < cells.size(); ++index) {
-    const DerivedCall call = read_call(cells[index].genotypes, sample_index).counts;
+    const DerivedCall call = read_call(cells[index], sample_index).counts;
     if (index == 0 || call.called_count < result.called_count) result = call;
   }
   return result;
@@ -51,7 +59,7 @@ DerivedCall derive_from_blocks(const Derivation& derivation, std::span<const Evi
   uint8_t ploidy = UINT8_MAX;
   for (size_t index = 0; index < cells.size(); ++index) {
     const Evidence& evidence = derivation.evidence[index];
-    const StoredCall call = read_call(cells[index].genotypes, sample_index);
+    const StoredCall call = read_call(cells[index], sample_index);
     if ((call.allele_bits & evidence.overlapping_alleles) != 0) return {};
     const int64_t end = get_sample_end(evidence, cells[index], sample_index);
     if (!call.is_complete() || evidence.start > covered_end || end <= 0) continue;
@@ -74,6 +82,13 @@ SiteTally tally_calls(std::span<const DerivedCall> calls) {
   for (const DerivedCall call : calls) {
     tally.add_tally({call.called_count > 0 ? 1U : 0U, call.called_count});
   }
+  return tally;
+}
+
+SiteTally tally_calls(std::span<const DerivedCall> calls,
+                      std::span<const uint32_t> sample_indexes) {
+  SiteTally tally;
+  for (const uint32_t index : sample_indexes) tally.add_tally(tally_calls(calls.subspan(index, 1)));
   return tally;
 }
 
@@ -115,7 +130,7 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
       case DerivationRule::kAssumedReference:
         call = derivation.reference_calls->calls[first_sample_index + sample];
         for (size_t index = 0; index < cells.size(); ++index) {
-          const StoredCall stored = read_call(cells[index].genotypes, sample);
+          const StoredCall stored = read_call(cells[index], sample);
           if (contradicts_reference(derivation.evidence[index], stored)) call.called_count = 0;
         }
         break;
@@ -125,7 +140,7 @@ void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> c
 
 bool covers_sample(const Evidence& evidence, const EvidenceCells& cells, size_t sample_index) {
   return get_sample_end(evidence, cells, sample_index) > 0 &&
-         read_call(cells.genotypes, sample_index).is_complete();
+         read_call(cells, sample_index).is_complete();
 }
 
 }  // namespace fidelis

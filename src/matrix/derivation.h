@@ -22,6 +22,7 @@ struct DerivedCall {
 };
 
 SiteTally tally_calls(std::span<const DerivedCall> calls);
+SiteTally tally_calls(std::span<const DerivedCall> calls, std::span<const uint32_t> sample_indexes);
 
 /// The result has no value when no ploidy is known.
 FieldShape choose_genotype_shape(std::span<const DerivedCall> calls);
@@ -83,12 +84,16 @@ struct Derivation {
 struct EvidenceCells {
   FieldCells genotypes;
   FieldCells lengths;
+  /// Set if there is a mask. A masked carrier is still not known to be reference.
+  FieldCells unmasked_genotypes;
 };
 
 inline EvidenceCells read_evidence_cells(const CellBlock& cells, uint32_t site_index,
                                          const CallFields& fields, ScratchArena& arena) {
-  return {read_genotypes(cells, site_index, fields, arena),
-          find_field_cells(cells, site_index, fields.block_length)};
+  const FieldCells genotypes = read_unmasked_genotypes(cells, site_index, fields, arena);
+  return {mask_genotypes(genotypes, cells, site_index, fields, arena),
+          find_field_cells(cells, site_index, fields.block_length),
+          fields.mask.has_minimum() ? genotypes : FieldCells()};
 }
 
 /// Sets the call of each sample. `cells` has one element per element of the evidence. The samples

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 
 #include "codec/typed_value.h"
@@ -15,6 +16,15 @@ struct FieldCells {
   bool has_integers() const { return shape.value_count > 0 && TypedValue{shape}.is_integer(); }
   TypedValue get_cell(size_t sample_index) const {
     return {shape, {data + (sample_index * shape.get_cell_size()), shape.get_cell_size()}};
+  }
+  /// Returns the first value of the cell, or NaN when it has no number.
+  double read_number(size_t sample_index) const {
+    if (has_integers()) {
+      const int32_t value = get_cell(sample_index).get_integer(0);
+      return value > kEndOfVectorInt32 ? value : std::nan("");
+    }
+    if (shape.type != ValueType::kFloat || shape.value_count == 0) return std::nan("");
+    return load_unaligned<float>(get_cell(sample_index).data.data());
   }
   /// The values of the first `sample_count` cells.
   TypedValue get_cells(size_t sample_count) const {

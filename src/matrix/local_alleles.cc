@@ -48,8 +48,8 @@ std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text) {
   }
 }
 
-FieldCells read_genotypes(const CellBlock& cells, uint32_t site_index, const CallFields& fields,
-                          ScratchArena& arena) {
+FieldCells read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
+                                   const CallFields& fields, ScratchArena& arena) {
   const FieldCells genotypes = find_field_cells(cells, site_index, fields.genotype);
   if (genotypes.has_integers() || !fields.local_genotype) return genotypes;
   const FieldCells local_genotypes = find_field_cells(cells, site_index, fields.local_genotype);

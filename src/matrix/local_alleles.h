@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "matrix/call_mask.h"
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
 #include "matrix/scratch_arena.h"
@@ -27,7 +28,14 @@ std::optional<std::vector<int32_t>> parse_genotype_text(std::string_view text);
 
 /// Returns the GT of a record; without GT, what its LGT says, in `arena`. An LGT cell that its
 /// local alleles do not explain is missing. Without either, the result has no integers.
-FieldCells read_genotypes(const CellBlock& cells, uint32_t site_index, const CallFields& fields,
-                          ScratchArena& arena);
+FieldCells read_unmasked_genotypes(const CellBlock& cells, uint32_t site_index,
+                                   const CallFields& fields, ScratchArena& arena);
+
+/// As read_unmasked_genotypes(), after `fields.mask`.
+inline FieldCells read_genotypes(const CellBlock& cells, uint32_t site_index,
+                                 const CallFields& fields, ScratchArena& arena) {
+  return mask_genotypes(read_unmasked_genotypes(cells, site_index, fields, arena), cells,
+                        site_index, fields, arena);
+}
 
 }  // namespace fidelis

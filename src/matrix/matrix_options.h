@@ -31,6 +31,16 @@ enum class RowForm : uint8_t {
   kSplit,
 };
 
+/// A stored call is missing if its value of a field with a minimum is lower or missing.
+struct CallMask {
+  /// Of GQ.
+  std::optional<uint32_t> min_quality;
+  /// Of MIN_DP where the call has it, and otherwise of DP.
+  std::optional<uint32_t> min_depth;
+
+  bool has_minimum() const { return min_quality || min_depth; }
+};
+
 /// The options that define the matrix for every kind of query.
 struct MatrixOptions {
   /// Overrides the declarations of all batches.
@@ -38,6 +48,12 @@ struct MatrixOptions {
   /// A record counts only if its FILTER has one of these names, of which "." matches an empty
   /// FILTER. Absent for all records.
   std::optional<std::vector<std::string>> filter_names;
+  CallMask mask;
+  /// Keeps the rows whose ALT alleles together have at most this AF, after the mask.
+  std::optional<double> max_frequency;
+
+  /// Whether the stored rows or their GT change with the values of the cells.
+  bool depends_on_calls() const { return mask.has_minimum() || max_frequency; }
 };
 
 /// For a query in which the unlisted samples of an undeclared batch left AF undefined.

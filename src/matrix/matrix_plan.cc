@@ -23,7 +23,7 @@ std::optional<Unlisted> get_declaration(const proto::Manifest& manifest) {
 
 BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
                        const std::vector<uint32_t>& sample_indexes, const MatrixOptions& options)
-    : schema(make_record_schema(*manifest)),
+    : schema(make_record_schema(*manifest, options.mask)),
       sample_count(static_cast<uint32_t>(sample_indexes.size())),
       unlisted(options.unlisted ? options.unlisted : get_declaration(*manifest)),
       has_reference_blocks(manifest->has_reference_blocks()),

@@ -54,6 +54,8 @@ struct MatrixPlan {
   std::span<const proto::Contig> contigs;
   /// Set when the blocks may have rows or alleles outside these requested regions.
   std::optional<RegionSet> regions;
+  /// As in MatrixOptions.
+  std::optional<double> max_frequency;
   /// Whether the blocks have their context. Without it, every absent cell is unlisted.
   bool has_context = false;
   /// Set once a row has left AF undefined for lack of a declaration.

@@ -18,6 +18,15 @@ constexpr uint32_t map_called_allele(uint32_t mapped_index) {
   return mapped_index == kDroppedAllele ? 0 : mapped_index;
 }
 
+/// Returns the SiteSource::allele_map of the split row of ALT allele `allele_index`.
+inline std::vector<uint32_t> make_split_allele_map(uint32_t allele_count, uint32_t allele_index) {
+  if (allele_count == 2) return {};
+  std::vector<uint32_t> allele_map(allele_count, kDroppedAllele);
+  allele_map[0] = 0;
+  allele_map[allele_index] = 1;
+  return allele_map;
+}
+
 /// A batch's record in a RowBlock.
 struct SiteSource {
   uint32_t batch_index = 0;

@@ -86,10 +86,7 @@ Status visit_split_rows(const MatrixPlan& plan, const RowBlock& block,
     for (const auto& [batch_index, site_index, allele_index] : sources) {
       SiteSource& source = row.sources.emplace_back(batch_index, site_index);
       const uint32_t allele_count = get_sites(block, source).allele_counts[site_index];
-      if (allele_count == 2) continue;
-      source.allele_map.assign(allele_count, kDroppedAllele);
-      source.allele_map[0] = 0;
-      source.allele_map[allele_index] = 1;
+      source.allele_map = make_split_allele_map(allele_count, allele_index);
     }
     FIDELIS_TRY(visit_row(row));
   }

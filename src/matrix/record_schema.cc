@@ -11,8 +11,8 @@ namespace fidelis {
 
 std::vector<FieldId> CallFields::list_field_ids() const {
   std::vector<FieldId> field_ids;
-  for (const auto field_id :
-       {genotype, local_genotype, local_alleles, local_alternates, block_length}) {
+  for (const auto field_id : {genotype, local_genotype, local_alleles, local_alternates,
+                              block_length, quality, depth, block_depth}) {
     if (field_id) field_ids.push_back(*field_id);
   }
   std::ranges::sort(field_ids);
@@ -41,9 +41,15 @@ std::optional<int32_t> find_dictionary_index(const proto::Manifest& manifest, st
   return index;
 }
 
-RecordSchema make_record_schema(const proto::Manifest& manifest) {
+RecordSchema make_record_schema(const proto::Manifest& manifest, const CallMask& mask) {
   RecordSchema schema{.fields = {.genotype = find_field_id(manifest, kGenotypeFieldName),
-                                 .block_length = find_field_id(manifest, "LEN")}};
+                                 .block_length = find_field_id(manifest, "LEN"),
+                                 .mask = mask}};
+  if (mask.min_quality) schema.fields.quality = find_field_id(manifest, "GQ");
+  if (mask.min_depth) {
+    schema.fields.depth = find_field_id(manifest, "DP");
+    schema.fields.block_depth = find_field_id(manifest, kMinDepthFieldName);
+  }
   if (!schema.fields.genotype) {
     schema.fields.local_genotype = find_field_id(manifest, "LGT");
     schema.fields.local_alleles = find_field_id(manifest, "LA");

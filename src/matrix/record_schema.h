@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "codec/cell_block.h"
+#include "matrix/matrix_options.h"
 
 namespace fidelis {
 
@@ -26,8 +27,15 @@ struct CallFields {
   std::optional<FieldId> local_alternates;
   /// LEN.
   std::optional<FieldId> block_length;
+  /// GQ, DP and MIN_DP, as far as `mask` needs them.
+  std::optional<FieldId> quality;
+  std::optional<FieldId> depth;
+  std::optional<FieldId> block_depth;
+  CallMask mask;
 
   bool has_genotypes() const { return genotype || local_genotype; }
+  /// Whether the calls may differ from a stored GT.
+  bool computes_genotypes() const { return local_genotype || mask.has_minimum(); }
   /// Ascending.
   std::vector<FieldId> list_field_ids() const;
 };
@@ -39,7 +47,7 @@ struct RecordSchema {
   std::vector<int32_t> partner_key_indexes;
 };
 
-RecordSchema make_record_schema(const proto::Manifest& manifest);
+RecordSchema make_record_schema(const proto::Manifest& manifest, const CallMask& mask = {});
 
 std::optional<FieldId> find_field_id(const proto::Manifest& manifest, std::string_view name);
 

@@ -2,33 +2,62 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <map>
 
 namespace fidelis {
 namespace {
 
-constexpr std::array kCallFieldMembers = {&CallFields::genotype, &CallFields::local_genotype,
+constexpr std::array kCallFieldMembers = {&CallFields::genotype,      &CallFields::local_genotype,
                                           &CallFields::local_alleles, &CallFields::local_alternates,
-                                          &CallFields::block_length};
+                                          &CallFields::block_length,  &CallFields::quality,
+                                          &CallFields::depth,         &CallFields::block_depth};
 /// Far beyond any contig, and far from an overflow.
 constexpr int64_t kMaxOffset = int64_t{1} << 48;
 
 }  // namespace
 
-void encode_call_fields(const CallFields& fields, proto::CountsOperator& request) {
+proto::CallFields encode_call_fields(const CallFields& fields) {
+  proto::CallFields encoded;
   for (const auto member : kCallFieldMembers) {
-    request.add_call_field_ids(fields.*member ? *(fields.*member) : -1);
+    encoded.add_field_ids(fields.*member ? *(fields.*member) : -1);
+  }
+  if (fields.mask.min_quality) encoded.set_min_quality(*fields.mask.min_quality);
+  if (fields.mask.min_depth) encoded.set_min_depth(*fields.mask.min_depth);
+  return encoded;
+}
+
+CallFields decode_call_fields(const proto::CallFields& encoded) {
+  CallFields fields;
+  for (int index = 0; index < std::min<int>(encoded.field_ids_size(), kCallFieldMembers.size());
+       ++index) {
+    const int32_t field_id = encoded.field_ids(index);
+    if (field_id >= 0) fields.*kCallFieldMembers[index] = static_cast<FieldId>(field_id);
+  }
+  if (encoded.has_min_quality()) fields.mask.min_quality = encoded.min_quality();
+  if (encoded.has_min_depth()) fields.mask.min_depth = encoded.min_depth();
+  return fields;
+}
+
+void encode_groups(const SampleSubsets& groups, proto::CountsOperator& request) {
+  for (const std::vector<uint32_t>& samples : groups) {
+    request.add_groups()->mutable_sample_indexes()->Assign(samples.begin(), samples.end());
   }
 }
 
-CallFields decode_call_fields(const proto::CountsOperator& request) {
-  CallFields fields;
-  for (int index = 0;
-       index < std::min<int>(request.call_field_ids_size(), kCallFieldMembers.size()); ++index) {
-    const int32_t field_id = request.call_field_ids(index);
-    if (field_id >= 0) fields.*kCallFieldMembers[index] = static_cast<FieldId>(field_id);
+Result<SampleSubsets> decode_groups(const proto::CountsOperator& request, size_t sample_count) {
+  SampleSubsets groups;
+  for (const proto::SampleSubset& group : request.groups()) {
+    const auto& samples =
+        groups.emplace_back(group.sample_indexes().begin(), group.sample_indexes().end());
+    if (groups.size() > kMaxGroupCount || samples.empty() || samples.back() >= sample_count ||
+        std::ranges::adjacent_find(samples, std::greater_equal()) != samples.end()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "groups[{}] must be among the first {}, and ascend below sample_count={}",
+                        groups.size() - 1, kMaxGroupCount, sample_count);
+    }
   }
-  return fields;
+  return groups;
 }
 
 std::vector<const ReferenceCalls*> encode_derivations(std::span<const Derivation> derivations,

@@ -5,13 +5,19 @@
 
 #include "base/result.h"
 #include "matrix/derivation.h"
+#include "operators/genotype_counts.h"
 #include "proto/count.pb.h"
 
 /// The wire form of what a node counts in one tile.
 namespace fidelis {
 
-void encode_call_fields(const CallFields& fields, proto::CountsOperator& request);
-CallFields decode_call_fields(const proto::CountsOperator& request);
+proto::CallFields encode_call_fields(const CallFields& fields);
+CallFields decode_call_fields(const proto::CallFields& encoded);
+
+void encode_groups(const SampleSubsets& groups, proto::CountsOperator& request);
+/// Errors: kInvalidArgument for too many groups, or indexes that do not ascend below
+/// `sample_count`.
+Result<SampleSubsets> decode_groups(const proto::CountsOperator& request, size_t sample_count);
 
 /// The low 32 bits of each site key are the index in the tile. Returns the argument of
 /// encode_ploidies().

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/compression.h"
+#include "matrix/cell_selection.h"
 #include "operators/count_request.h"
 #include "operators/derivation_counter.h"
 #include "operators/tile_counts.h"
@@ -11,7 +12,7 @@ namespace fidelis {
 
 Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const SelectedTile& tile) {
   const auto sample_count = static_cast<uint32_t>(tile.selection.sample_indexes.size());
-  const CallFields fields = decode_call_fields(request);
+  const CallFields fields = decode_call_fields(request.call_fields());
   if (!std::ranges::equal(fields.list_field_ids(), tile.selection.field_ids)) {
     return make_error(ErrorCode::kInvalidArgument, "field_ids differs from call_field_ids");
   }
@@ -23,20 +24,36 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
                       "the evidence has site_count={} and sample_count={}; the limit is {} cells",
                       derivation_counter.get_site_count(), sample_count, kMaxEvidenceCellCount);
   }
+  const SampleSubsets groups = FIDELIS_TRY(decode_groups(request, sample_count));
   proto::TileCounts encoded;
-  FIDELIS_TRY(
-      tile.decode_slices([&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
-        GenotypeCounts counts(cells.allele_counts, request.lists_carriers());
-        for (uint32_t site = 0; site < cells.site_count; ++site) {
-          counts.add_genotypes(site, cells, site, fields, 0);
-          derivation_counter.add_site(site_indexes[site], cells, site);
-        }
-        append_tile_counts(counts, sample_count, encoded);
-        return Status();
-      }));
-  std::vector<SiteTally> tallies(derivations.size());
-  derivation_counter.add_tallies(0, sample_count, tallies);
-  append_derived_counts(tallies, sample_count, encoded);
+  while (encoded.groups_size() < request.groups_size()) encoded.add_groups();
+  ScratchArena arena;
+  const auto count_slice = [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
+    GenotypeCounts counts(cells.allele_counts, request.lists_carriers());
+    std::vector<GenotypeCounts> group_counts(groups.size(), counts);
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      arena.release_bytes();
+      const FieldCells genotypes = read_genotypes(cells, site, fields, arena);
+      counts.add_genotypes(site, genotypes, sample_count, 0);
+      for (size_t index = 0; index < groups.size(); ++index) {
+        group_counts[index].add_genotypes(site, select_cells(genotypes, groups[index], arena),
+                                          groups[index].size(), 0);
+      }
+      derivation_counter.add_site(site_indexes[site], cells, site);
+    }
+    append_tile_counts(counts, sample_count, encoded);
+    for (int index = 0; index < encoded.groups_size(); ++index) {
+      append_tile_counts(group_counts[index], groups[index].size(), *encoded.mutable_groups(index));
+    }
+    return Status();
+  };
+  FIDELIS_TRY(tile.decode_slices(count_slice));
+  const auto tallies = derivation_counter.compute_tallies(0, sample_count, groups);
+  append_derived_counts(tallies.total, sample_count, encoded);
+  for (int index = 0; index < encoded.groups_size(); ++index) {
+    append_derived_counts(tallies.groups[index], groups[index].size(),
+                          *encoded.mutable_groups(index));
+  }
   return compress_zstd(view_as_bytes(encoded.SerializeAsString()), 1);
 }
 

@@ -17,7 +17,8 @@ void DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint
   const auto found = cells_by_key_.find(site_key);
   if (found == cells_by_key_.end()) return;
   found->second = read_evidence_cells(cells, site_index, fields_, arena_);
-  for (FieldCells* field : {&found->second.genotypes, &found->second.lengths}) {
+  for (FieldCells* field :
+       {&found->second.genotypes, &found->second.lengths, &found->second.unmasked_genotypes}) {
     const ByteSpan bytes = field->get_cells(cells.sample_count).data;
     uint8_t* const copy = arena_.allocate_bytes(bytes.size());
     std::ranges::copy(bytes, copy);
@@ -25,18 +26,25 @@ void DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint
   }
 }
 
-void DerivationCounter::add_tallies(uint32_t first_sample_index, uint32_t sample_count,
-                                    std::span<SiteTally> tallies) const {
+DerivationCounter::Tallies DerivationCounter::compute_tallies(uint32_t first_sample_index,
+                                                              uint32_t sample_count,
+                                                              const SampleSubsets& groups) const {
+  Tallies tallies;
+  tallies.groups.resize(groups.size());
   std::vector<DerivedCall> calls(sample_count);
   std::vector<EvidenceCells> cells;
-  for (size_t index = 0; index < derivations_.size(); ++index) {
+  for (const Derivation& derivation : derivations_) {
     cells.clear();
-    for (const Evidence& evidence : derivations_[index].evidence) {
+    for (const Evidence& evidence : derivation.evidence) {
       cells.push_back(cells_by_key_.at(evidence.site_key));
     }
-    derive_calls(derivations_[index], cells, first_sample_index, calls);
-    tallies[index].add_tally(tally_calls(calls));
+    derive_calls(derivation, cells, first_sample_index, calls);
+    tallies.total.push_back(tally_calls(calls));
+    for (size_t index = 0; index < groups.size(); ++index) {
+      tallies.groups[index].push_back(tally_calls(calls, groups[index]));
+    }
   }
+  return tallies;
 }
 
 }  // namespace fidelis

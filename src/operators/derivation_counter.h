@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "matrix/derivation.h"
+#include "operators/genotype_counts.h"
 
 namespace fidelis {
 
@@ -20,10 +21,15 @@ class DerivationCounter {
   /// Copies site `site_index` of `cells` if `site_key` is that of an Evidence.
   void add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
 
-  /// Adds to one tally per derivation. A record that was not added counts as not called. The first
-  /// argument is as for derive_calls().
-  void add_tallies(uint32_t first_sample_index, uint32_t sample_count,
-                   std::span<SiteTally> tallies) const;
+  /// One element per derivation.
+  struct Tallies {
+    std::vector<SiteTally> total;
+    std::vector<std::vector<SiteTally>> groups;
+  };
+  /// A record that was not added counts as not called. The first argument is as for derive_calls(),
+  /// and `groups` index the added cells.
+  Tallies compute_tallies(uint32_t first_sample_index, uint32_t sample_count,
+                          const SampleSubsets& groups) const;
 
  private:
   std::span<const Derivation> derivations_;

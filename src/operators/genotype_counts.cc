@@ -118,17 +118,22 @@ void GenotypeCounts::add_genotypes(uint32_t site_index, const CellBlock& cells,
                                    uint32_t cell_site_index, const CallFields& fields,
                                    uint32_t first_sample_index) {
   ScratchArena arena;
-  const FieldCells genotypes = read_genotypes(cells, cell_site_index, fields, arena);
+  add_genotypes(site_index, read_genotypes(cells, cell_site_index, fields, arena),
+                cells.sample_count, first_sample_index);
+}
+
+void GenotypeCounts::add_genotypes(uint32_t site_index, const FieldCells& genotypes,
+                                   uint32_t sample_count, uint32_t first_sample_index) {
   if (!genotypes.has_integers()) return;
   const uint32_t first_allele = allele_offsets[site_index];
   std::vector<uint32_t> copy_counts(1 + allele_offsets[site_index + 1] - first_allele);
-  add_calls(genotypes.get_cells(cells.sample_count), copy_counts);
+  add_calls(genotypes.get_cells(sample_count), copy_counts);
   for (size_t index = 0; index < copy_counts.size(); ++index) {
     sites[site_index].called_allele_count += copy_counts[index];
     if (index > 0) alleles[first_allele + index - 1].copy_count += copy_counts[index];
   }
-  sites[site_index].called_sample_count += SampleClassifier(*this, site_index, first_sample_index)
-                                               .add_samples(genotypes, cells.sample_count);
+  sites[site_index].called_sample_count +=
+      SampleClassifier(*this, site_index, first_sample_index).add_samples(genotypes, sample_count);
 }
 
 }  // namespace fidelis

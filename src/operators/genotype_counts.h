@@ -4,9 +4,14 @@
 #include <vector>
 
 #include "matrix/allele_counts.h"
+#include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
 
 namespace fidelis {
+
+/// Lists of ascending sample indexes, which are counted separately.
+using SampleSubsets = std::vector<std::vector<uint32_t>>;
+inline constexpr size_t kMaxGroupCount = 1024;
 
 /// A carrier is hemizygous with one called allele, homozygous with several that are all this one,
 /// and otherwise heterozygous.
@@ -38,6 +43,9 @@ struct GenotypeCounts {
   /// numbered from `first_sample_index`.
   void add_genotypes(uint32_t site_index, const CellBlock& cells, uint32_t cell_site_index,
                      const CallFields& fields, uint32_t first_sample_index);
+  /// The same for `sample_count` cells from read_genotypes().
+  void add_genotypes(uint32_t site_index, const FieldCells& genotypes, uint32_t sample_count,
+                     uint32_t first_sample_index);
 
   bool operator==(const GenotypeCounts&) const = default;
 

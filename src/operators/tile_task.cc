@@ -1,5 +1,6 @@
 #include "operators/tile_task.h"
 
+#include "operators/calls_operator.h"
 #include "operators/cells_operator.h"
 #include "operators/counts_operator.h"
 
@@ -16,6 +17,8 @@ Result<Bytes> run_operator(const proto::TileTask& task, const SelectedTile& tile
       return run_cells_operator(task.cells(), tile);
     case proto::TileTask::kCounts:
       return run_counts_operator(task.counts(), tile);
+    case proto::TileTask::kCalls:
+      return run_calls_operator(task.calls(), tile);
     default:
       return make_error(ErrorCode::kInvalidArgument, "the task has no operator");
   }

@@ -10,6 +10,19 @@
 
 namespace fidelis {
 
+/// A batch's record in which an allele has carriers.
+struct CarrierRecord {
+  uint32_t batch_index = 0;
+  /// From make_site_key().
+  uint64_t site_key = 0;
+  /// Both count REF.
+  uint32_t allele_index = 0;
+  uint32_t allele_count = 0;
+  uint32_t carrier_count = 0;
+  /// Of all fields of one sample.
+  uint64_t cell_size_bytes = 0;
+};
+
 /// One ALT allele's counts over the selected samples. Each of them is a carrier, a non-carrier,
 /// missing or unlisted. The views are valid only during the callback that receives this.
 struct AlleleCount {
@@ -29,6 +42,10 @@ struct AlleleCount {
   AbsentSamples absent_samples;
   /// In the order of batch and input; empty unless requested.
   std::vector<std::string_view> carriers;
+  /// The group whose samples these are; empty without groups.
+  std::string_view group;
+  /// By batch; empty unless CountOptions::locates_calls is set.
+  std::vector<CarrierRecord> records;
 
   /// Absent when AN is 0, and when it leaves out samples that may be reference, so that AC / AN
   /// would be too high.

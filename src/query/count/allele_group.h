@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "matrix/allele_split.h"
@@ -20,13 +21,17 @@ struct BlockAlleles {
 class AlleleGroup {
  public:
   /// Errors: those of NodeCounter::count_batches().
-  static Result<AlleleGroup> count_alleles(const MatrixPlan& plan, NodeCounter& counter,
+  static Result<AlleleGroup> count_alleles(const MatrixPlan& plan, const CountedGroups& groups,
+                                           NodeCounter& counter, bool counts_absent_samples,
                                            std::vector<BlockAlleles> parts);
 
   bool has_alleles() const { return next_allele_index_ < rows_.size(); }
-  /// Moves the next allele into an empty `count`. Its carriers get their names only now, since
-  /// those are large.
-  void take_allele(const ScanSnapshot& snapshot, AlleleCount& count);
+  /// Advances to the next allele, which the following functions describe.
+  void advance_allele();
+  /// Returns the counts of one group, or of all samples. The carriers get their names only now,
+  /// since those are large.
+  AlleleCount make_count(const ScanSnapshot& snapshot, std::optional<size_t> group_index) const;
+  std::vector<CarrierRecord> list_carrier_records() const;
 
  private:
   struct Row {
@@ -34,6 +39,12 @@ class AlleleGroup {
     /// In `parts_`.
     AlleleRow* listed;
     AbsentSamples absent_samples;
+  };
+  struct Source {
+    /// Without its carrier count.
+    CarrierRecord record;
+    /// Into BatchQuery::sites; set by advance_allele().
+    size_t site_index = 0;
   };
   /// A batch whose calls of an allele come from a Derivation.
   struct DerivedTerm {
@@ -46,11 +57,24 @@ class AlleleGroup {
 
   void add_alleles(const MatrixPlan& plan, BlockAlleles& part);
   void finish_queries();
+  /// `group_calls` has one element per group, or none if `absence` has no derivation.
+  void add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
+                          uint32_t sample_count, SiteTally calls = {},
+                          std::span<const SiteTally> group_calls = {});
+  std::span<const SiteTally> tally_reference_groups(
+      uint32_t batch_index, const std::shared_ptr<const ReferenceCalls>& calls);
 
+  const CountedGroups* groups_ = nullptr;
+  bool counts_absent_samples_ = true;
   std::vector<BlockAlleles> parts_;
   std::vector<Row> rows_;
   /// One per source of each row.
-  std::vector<uint64_t> source_keys_;
+  std::vector<Source> sources_;
+  /// Those of the current allele.
+  std::span<Source> current_sources_;
+  /// One per group of each row.
+  std::vector<AbsentSamples> group_absent_samples_;
+  std::map<std::shared_ptr<const ReferenceCalls>, std::vector<SiteTally>> reference_group_tallies_;
   std::vector<DerivedTerm> derived_terms_;
   /// These four are by batch.
   std::vector<BatchQuery> queries_;

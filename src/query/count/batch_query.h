@@ -36,6 +36,8 @@ struct BatchQuery {
 struct BatchCounts {
   GenotypeCounts sites;
   std::vector<SiteTally> derivations;
+  /// The same for each group, whose carriers index its own samples.
+  std::vector<BatchCounts> groups;
 };
 
 /// Ascending sites of one site group.

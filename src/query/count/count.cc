@@ -5,6 +5,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/task_future.h"
+#include "matrix/frequency_filter.h"
 #include "query/count/allele_group.h"
 #include "query/scan/matrix_scan.h"
 
@@ -22,9 +23,16 @@ constexpr uint64_t kMaxGroupTileSiteCount = 1U << 23;
 /// which get half of the limit, and with its name when it is delivered.
 constexpr uint64_t kPendingCarrierBytes = uint64_t{2} * 8 * kMaxPendingGroupCount;
 constexpr uint64_t kDeliveredCarrierBytes = 1024;
+/// The same for the tallies of one row in one batch's part of a sample group. A tile's compressed
+/// result takes less than a sixteenth of it.
+constexpr uint64_t kPendingSubsetBytes = uint64_t{2} * 64 * kMaxPendingGroupCount;
 
-uint64_t choose_group_row_count(const ScanSnapshot& snapshot, bool lists_carriers,
-                                uint64_t memory_limit_bytes) {
+bool needs_exact_counts(const CountOptions& options) {
+  return !options.locates_calls || options.matrix.max_frequency;
+}
+
+uint64_t choose_group_row_count(const ScanSnapshot& snapshot, const CountedGroups& groups,
+                                bool lists_carriers, uint64_t memory_limit_bytes) {
   uint64_t sample_count = 1;
   uint64_t sample_group_count = 1;
   for (const ScanBatch& batch : snapshot.batches) {
@@ -32,6 +40,16 @@ uint64_t choose_group_row_count(const ScanSnapshot& snapshot, bool lists_carrier
     sample_group_count += batch.manifest->sample_group_starts_size();
   }
   uint64_t row_count = kMaxGroupTileSiteCount / sample_group_count;
+  uint64_t subset_count = 0;
+  for (const SampleSubsets& subsets : groups.batches) {
+    subset_count += subsets.size();
+    for (const std::vector<uint32_t>& samples : subsets) sample_count += samples.size();
+  }
+  if (subset_count > 0) {
+    row_count =
+        std::min(row_count, memory_limit_bytes / kPendingSubsetBytes /
+                                (subset_count + (groups.names.size() * sample_group_count / 16)));
+  }
   if (lists_carriers) {
     row_count = std::min(row_count, memory_limit_bytes / kPendingCarrierBytes / sample_count);
   }
@@ -40,14 +58,16 @@ uint64_t choose_group_row_count(const ScanSnapshot& snapshot, bool lists_carrier
 
 class CountPipeline {
  public:
-  CountPipeline(const MatrixScan& matrix, NodeCounter& counter, const CountOptions& options,
-                uint64_t memory_limit_bytes, const AlleleConsumer& consume)
+  CountPipeline(const MatrixScan& matrix, const CountedGroups& sample_groups, NodeCounter& counter,
+                const CountOptions& options, uint64_t memory_limit_bytes,
+                const AlleleConsumer& consume)
       : plan_(*matrix.plan),
         snapshot_(matrix.scan->get_snapshot()),
         counter_(counter),
-        is_non_reference_only_(options.is_non_reference_only),
-        group_row_count_(
-            choose_group_row_count(snapshot_, options.lists_carriers, memory_limit_bytes)),
+        sample_groups_(sample_groups),
+        options_(options),
+        group_row_count_(choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
+                                                memory_limit_bytes)),
         max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
         consume_(consume),
         pool_(kMaxPendingGroupCount) {}
@@ -80,8 +100,10 @@ class CountPipeline {
     open_row_count_ = 0;
     groups_.push_back(start_task<Result<AlleleGroup>>(
         pool_, [this, parts = std::exchange(open_parts_, {})]() mutable {
-          return catch_allocation_failure(
-              [&] { return AlleleGroup::count_alleles(plan_, counter_, std::move(parts)); });
+          return catch_allocation_failure([&] {
+            return AlleleGroup::count_alleles(plan_, sample_groups_, counter_,
+                                              needs_exact_counts(options_), std::move(parts));
+          });
         }));
   }
 
@@ -93,20 +115,38 @@ class CountPipeline {
       uint64_t carrier_count = 0;
       while (group.has_alleles() && alleles_.size() < kMaxDeliveredRowCount &&
              carrier_count <= max_delivered_carrier_count_) {
-        group.take_allele(snapshot_, alleles_.emplace_back());
-        carrier_count += alleles_.back().carriers.size();
-        if (is_non_reference_only_ && alleles_.back().tally.copy_count == 0) alleles_.pop_back();
+        const size_t first_index = alleles_.size();
+        FIDELIS_TRY(take_allele(group));
+        for (const AlleleCount& count : std::span(alleles_).subspan(first_index)) {
+          carrier_count += count.carriers.size();
+        }
       }
-      allele_count_ += alleles_.size();
       FIDELIS_TRY(consume_(alleles_));
     } while (group.has_alleles());
+    return {};
+  }
+
+  Status take_allele(AlleleGroup& group) {
+    group.advance_allele();
+    AlleleCount total = group.make_count(snapshot_, std::nullopt);
+    if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
+    const RowFrequency frequency{total.contig, total.allele.position, total.tally.copy_count,
+                                 total.called_allele_count, total.absent_samples};
+    if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) return {};
+    ++allele_count_;
+    if (options_.locates_calls) total.records = group.list_carrier_records();
+    if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));
+    for (size_t index = 0; index < sample_groups_.names.size(); ++index) {
+      alleles_.push_back(group.make_count(snapshot_, index));
+    }
     return {};
   }
 
   const MatrixPlan& plan_;
   const ScanSnapshot& snapshot_;
   NodeCounter& counter_;
-  const bool is_non_reference_only_;
+  const CountedGroups& sample_groups_;
+  const CountOptions& options_;
   const uint64_t group_row_count_;
   const uint64_t max_delivered_carrier_count_;
   const AlleleConsumer& consume_;
@@ -120,21 +160,36 @@ class CountPipeline {
 
 }  // namespace
 
-Result<CountStats> count_alleles(Session& /*session*/, ScanClient& client, ScanRequest request,
-                                 const CountOptions& options, const AlleleConsumer& consume,
-                                 const ProgressCallback& progress) {
+Result<CountScan> CountScan::open_scan(ScanClient& client, ScanRequest request,
+                                       CountOptions options) {
   request.field_names.emplace();
   request.site_columns = kSiteCore;
   request.lists_tile_slots = true;
-  request.loads_sample_names = options.lists_carriers;
+  request.loads_sample_names = options.lists_carriers || options.groups || options.locates_calls;
   request.is_ordered = true;
-  const MatrixScan matrix = FIDELIS_TRY(
-      open_matrix_scan(client, request, options.matrix, RowForm::kSplit, MatrixUse::kCalls));
-  const std::unique_ptr<Scan>& scan = matrix.scan;
-  NodeCounter counter(client, request, scan->get_snapshot(), options.lists_carriers);
-  CountPipeline pipeline(matrix, counter, options, request.memory_limit_bytes, consume);
+  CountScan scan;
+  scan.client_ = &client;
+  scan.matrix_ = FIDELIS_TRY(
+      open_matrix_scan(client, request, options.matrix, RowForm::kSplit,
+                       needs_exact_counts(options) ? MatrixUse::kCalls : MatrixUse::kSites));
+  for (size_t index = 0; index < scan.get_plan().batches.size(); ++index) {
+    FIDELIS_TRY(check_field_layout(request, *scan.get_snapshot().batches[index].manifest,
+                                   scan.get_plan().batches[index].schema.fields.list_field_ids()));
+  }
+  scan.groups_ = FIDELIS_TRY(locate_groups(scan.get_snapshot(), options.groups));
+  scan.request_ = std::move(request);
+  scan.options_ = std::move(options);
+  return scan;
+}
+
+Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
+                                       const ProgressCallback& progress) {
+  const std::unique_ptr<Scan>& scan = matrix_.scan;
+  NodeCounter counter(*client_, request_, get_snapshot(), options_.lists_carriers,
+                      needs_exact_counts(options_) ? options_.matrix.mask : CallMask(), groups_);
+  CountPipeline pipeline(matrix_, groups_, counter, options_, request_.memory_limit_bytes, consume);
   const auto split_block = [&](RowBlock& block) -> Result<BlockAlleles> {
-    std::vector<AlleleRow> rows = split_alleles(*matrix.plan, block);
+    std::vector<AlleleRow> rows = split_alleles(get_plan(), block);
     return BlockAlleles{std::make_shared<RowBlock>(std::move(block)), std::move(rows)};
   };
   FIDELIS_TRY(scan->run_scan<BlockAlleles>(
@@ -145,8 +200,15 @@ Result<CountStats> count_alleles(Session& /*session*/, ScanClient& client, ScanR
   stats.site_bytes = scan->get_stats().bytes_read.get_total();
   stats.allele_count = allele_count;
   stats.has_withdrawn_samples |= scan->get_stats().has_withdrawn_samples;
-  stats.has_undeclared_cells = matrix.plan->has_undeclared_cells;
+  stats.has_undeclared_cells = get_plan().has_undeclared_cells;
   return stats;
+}
+
+Result<CountStats> count_alleles(Session& /*session*/, ScanClient& client, ScanRequest request,
+                                 const CountOptions& options, const AlleleConsumer& consume,
+                                 const ProgressCallback& progress) {
+  return FIDELIS_TRY(CountScan::open_scan(client, std::move(request), options))
+      .run_scan(consume, progress);
 }
 
 }  // namespace fidelis

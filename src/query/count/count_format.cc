@@ -20,11 +20,11 @@ void append_carrier(std::string_view name, std::string& text) {
 
 }  // namespace
 
-std::string format_count_header(bool lists_carriers) {
+std::string format_count_header(bool lists_carriers, bool has_groups) {
   return fmt::format(
       "#CHROM\tPOS\tREF\tALT\tAC\tAN\tAF\tN_HET\tN_HOM\tN_HEMI\tN_NONCARRIER\tN_MISSING\t"
-      "N_UNLISTED\tEND{}\tN_DERIVED\tN_ASSUMED\n",
-      lists_carriers ? "\tCARRIERS" : "");
+      "N_UNLISTED\tEND{}\tN_DERIVED\tN_ASSUMED{}\n",
+      lists_carriers ? "\tCARRIERS" : "", has_groups ? "\tGROUP" : "");
 }
 
 void append_count_row(const AlleleCount& count, bool lists_carriers, std::string& text) {
@@ -50,9 +50,11 @@ void append_count_row(const AlleleCount& count, bool lists_carriers, std::string
   }
   if (lists_carriers && count.carriers.empty()) text += "\t.";
   row.clear();
-  fmt::format_to(output, FMT_COMPILE("\t{}\t{}\n"), count.absent_samples.derived_count,
+  fmt::format_to(output, FMT_COMPILE("\t{}\t{}"), count.absent_samples.derived_count,
                  count.absent_samples.assumed_count);
   text.append(row.data(), row.size());
+  if (!count.group.empty()) text.append(1, '\t').append(count.group);
+  text += '\n';
 }
 
 std::string format_count_stats_json(const CountStats& stats) {

@@ -30,6 +30,14 @@ std::vector<TileSamples> split_for_evidence(std::span<const TileSamples> tiles,
   return parts;
 }
 
+Status add_task_counts(const CountTask& task, const proto::TileCounts& encoded,
+                       CountedRectangle rectangle, BatchCounts& counts) {
+  FIDELIS_TRY(add_tile_counts(encoded, rectangle, counts.sites));
+  task.add_tallies(FIDELIS_TRY(read_derived_counts(encoded, rectangle, task.derivations.size())),
+                   counts);
+  return {};
+}
+
 }  // namespace
 
 struct NodeCounter::TileCall {
@@ -37,14 +45,18 @@ struct NodeCounter::TileCall {
   const CountTask* task = nullptr;
   CountedRectangle rectangle;
   TaskFuture result;
+  /// The index and the rectangle of each group of the task.
+  std::vector<std::pair<uint32_t, CountedRectangle>> groups;
 };
 
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
-                         const ScanSnapshot& snapshot, bool lists_carriers)
+                         const ScanSnapshot& snapshot, bool lists_carriers, const CallMask& mask,
+                         const CountedGroups& groups)
     : lists_carriers_(lists_carriers), executor_(scan_client.get_resources(), request, snapshot) {
   for (const ScanBatch& batch : snapshot.batches) {
-    const CallFields fields = make_record_schema(*batch.manifest).fields;
+    const CallFields fields = make_record_schema(*batch.manifest, mask).fields;
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
+    if (!groups.names.empty()) batches_.back().groups = groups.batches[batches_.size() - 1];
   }
 }
 
@@ -58,6 +70,7 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     std::ranges::transform(query.sites, allele_counts.begin(), &CountedSite::allele_count);
     counts.push_back({GenotypeCounts(allele_counts, lists_carriers_),
                       std::vector<SiteTally>(query.derivations.size())});
+    counts.back().groups = std::vector(batches_[batch_index].groups.size(), counts.back());
     const BatchTiles& tiles = batches_[batch_index];
     if (!tiles.samples) return tiles.samples.get_error();
     if (!tiles.fields.has_genotypes()) continue;
@@ -75,10 +88,17 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     // The samples of a withdrawn batch count as missing.
     if (!result) continue;
     const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result->get_span()));
-    FIDELIS_TRY(add_tile_counts(encoded, call.rectangle, counts[call.batch_index].sites));
-    call.task->add_tallies(
-        FIDELIS_TRY(read_derived_counts(encoded, call.rectangle, call.task->derivations.size())),
-        counts[call.batch_index]);
+    BatchCounts& batch = counts[call.batch_index];
+    FIDELIS_TRY(add_task_counts(*call.task, encoded, call.rectangle, batch));
+    if (encoded.groups_size() != std::ssize(call.groups)) {
+      return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
+                        encoded.groups_size(), call.groups.size());
+    }
+    for (int index = 0; index < encoded.groups_size(); ++index) {
+      const auto [group_index, rectangle] = call.groups[index];
+      FIDELIS_TRY(
+          add_task_counts(*call.task, encoded.groups(index), rectangle, batch.groups[group_index]));
+    }
   }
   return counts;
 }
@@ -109,7 +129,7 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
   const auto site_count = static_cast<uint32_t>(segment.site_indexes.size());
   proto::TileTask common_task = make_task(batch_index, segment);
   proto::CountsOperator& request = *common_task.mutable_counts();
-  encode_call_fields(tiles.fields, request);
+  *request.mutable_call_fields() = encode_call_fields(tiles.fields);
   const auto reference_calls = encode_derivations(task.derivations, request);
   request.set_lists_carriers(lists_carriers_);
   for (const TileSamples& samples :
@@ -118,12 +138,20 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
     proto::TileTask tile_task = common_task;
     encode_ploidies(reference_calls, samples.first_output_sample, sample_count,
                     *tile_task.mutable_counts());
+    const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
+    encode_groups(groups.samples, *tile_task.mutable_counts());
     calls.push_back(
         {batch_index,
          &task,
          {segment.first_output_index, site_count, samples.first_output_sample, sample_count},
          executor_.submit_task(batch_index, segment.site_group_index, samples,
                                std::move(tile_task))});
+    for (size_t index = 0; index < groups.samples.size(); ++index) {
+      CountedRectangle rectangle = calls.back().rectangle;
+      rectangle.first_sample_index = groups.preceding_sample_counts[index];
+      rectangle.sample_count = groups.samples[index].size();
+      calls.back().groups.emplace_back(groups.group_indexes[index], rectangle);
+    }
   }
 }
 
@@ -143,7 +171,6 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
                                               std::move(tile_task)));
     }
   }
-  std::vector<SiteTally> tallies(task.derivations.size());
   auto next_result = results.begin();
   for (const TileSamples& samples : parts) {
     DerivationCounter counter(task.derivations, tiles.fields);
@@ -159,9 +186,15 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
         counter.add_site(make_site_key(site_group_index, site_indexes[site]), cells, site);
       }
     }
-    counter.add_tallies(samples.first_output_sample, samples.sample_indexes.size(), tallies);
+    const auto sample_count = static_cast<uint32_t>(samples.sample_indexes.size());
+    const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
+    const auto tallies =
+        counter.compute_tallies(samples.first_output_sample, sample_count, groups.samples);
+    task.add_tallies(tallies.total, counts);
+    for (size_t index = 0; index < tallies.groups.size(); ++index) {
+      task.add_tallies(tallies.groups[index], counts.groups[groups.group_indexes[index]]);
+    }
   }
-  task.add_tallies(tallies, counts);
   return {};
 }
 

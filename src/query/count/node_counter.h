@@ -6,6 +6,7 @@
 #include "executor/task_executor.h"
 #include "query/count/allele_count.h"
 #include "query/count/batch_query.h"
+#include "query/count/sample_groups.h"
 #include "query/scan/scan_client.h"
 
 namespace fidelis {
@@ -14,9 +15,9 @@ namespace fidelis {
 class NodeCounter {
  public:
   /// `snapshot` is that of `request`, and lists the tile slots.
-  /// All arguments must outlive the counter.
+  /// The first three arguments must outlive the counter.
   NodeCounter(ScanClient& scan_client, const ScanRequest& request, const ScanSnapshot& snapshot,
-              bool lists_carriers);
+              bool lists_carriers, const CallMask& mask = {}, const CountedGroups& groups = {});
 
   /// Takes and returns one element per batch. Blocks.
   Result<std::vector<BatchCounts>> count_batches(std::span<const BatchQuery> queries);
@@ -29,6 +30,7 @@ class NodeCounter {
     CallFields fields;
     std::vector<FieldId> field_ids;
     Result<std::vector<TileSamples>> samples;
+    SampleSubsets groups;
   };
   struct TileCall;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "query/scan/region_context.h"
 
@@ -48,16 +49,34 @@ bool needs_context(const MatrixPlan& plan, const MatrixOptions& options, MatrixU
   if (plan.batches.size() < 2) return plan.row_form == RowForm::kSplit;
   if (plan.row_form != RowForm::kStored) return true;
   const auto resolves_absent_cells = [&](const BatchRules& batch) {
-    return options.filter_names || batch.unlisted || batch.may_have_reference_blocks;
+    return options.filter_names || options.max_frequency || batch.unlisted ||
+           batch.may_have_reference_blocks;
   };
   return use == MatrixUse::kCalls && std::ranges::any_of(plan.batches, resolves_absent_cells);
+}
+
+/// Refuses a minimum that would make every call missing.
+Status check_mask_fields(const MatrixPlan& plan, const CallMask& mask) {
+  bool has_quality = !mask.min_quality;
+  bool has_depth = !mask.min_depth;
+  for (const BatchRules& batch : plan.batches) {
+    has_quality |= batch.schema.fields.quality.has_value();
+    has_depth |= batch.schema.fields.depth || batch.schema.fields.block_depth;
+  }
+  if (plan.batches.empty() || (has_quality && has_depth)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} needs FORMAT/{}, which no selected batch defines",
+                    has_quality ? "--min-dp" : "--min-gq", has_quality ? "DP" : "GQ");
 }
 
 Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(const ScanSnapshot& snapshot,
                                                      const MatrixOptions& options, RowForm row_form,
                                                      MatrixUse use) {
   auto plan = std::make_shared<MatrixPlan>();
-  plan->row_form = row_form;
+  // Only the records of different batches are merged.
+  plan->row_form =
+      row_form == RowForm::kMerged && snapshot.batches.size() < 2 ? RowForm::kStored : row_form;
+  plan->max_frequency = options.max_frequency;
   for (const ScanBatch& batch : snapshot.batches) {
     plan->batches.emplace_back(batch.manifest, batch.sample_indexes, options);
   }
@@ -68,6 +87,7 @@ Result<std::shared_ptr<MatrixPlan>> make_matrix_plan(const ScanSnapshot& snapsho
                       "case-sensitive, as in \"PASS,.\"",
                       fmt::join(*options.filter_names, ","));
   }
+  FIDELIS_TRY(check_mask_fields(*plan, options.mask));
   plan->has_context = needs_context(*plan, options, use);
   return plan;
 }
@@ -81,7 +101,7 @@ std::vector<FieldId> list_needed_fields(const ScanBatch& batch, const BatchRules
   std::vector<FieldId> field_ids = batch.field_ids;
   const bool reads_blocks = derives_cells && rules.may_have_reference_blocks;
   if ((reads_blocks && (is_requested("GT") || is_requested("GQ") || is_requested("DP"))) ||
-      (rules.schema.fields.local_genotype && is_requested("GT"))) {
+      (rules.schema.fields.computes_genotypes() && is_requested("GT"))) {
     std::ranges::copy(rules.schema.fields.list_field_ids(), std::back_inserter(field_ids));
   }
   if (const auto min_depth = find_field_id(*batch.manifest, kMinDepthFieldName);
@@ -140,6 +160,7 @@ class MatrixScanOpener {
     for (size_t index = 0; index < batches.size(); ++index) {
       field_ids.push_back(
           list_needed_fields(batches[index], plan_->batches[index], request_, derives_cells()));
+      FIDELIS_TRY(check_field_layout(request_, *batches[index].manifest, field_ids.back()));
     }
     if (!has_context_ranges() &&
         std::ranges::equal(batches, field_ids, {}, &ScanBatch::field_ids)) {
@@ -180,8 +201,14 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   if (options.filter_names && options.filter_names->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the filter list is empty");
   }
+  if (const double frequency = options.max_frequency.value_or(0);
+      std::isnan(frequency) || frequency < 0 || frequency > 1) {
+    return make_error(ErrorCode::kInvalidArgument, "--max-af={} is not from 0 to 1", frequency);
+  }
   if (options.filter_names) request.site_columns |= kSiteFilters;
-  if (row_form == RowForm::kSplit) request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+  if (row_form == RowForm::kSplit || options.max_frequency) {
+    request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+  }
   return MatrixScanOpener(client, std::move(request)).open_scan(options, row_form, use);
 }
 

@@ -33,37 +33,15 @@ Result<proto::PlanScanRequest> make_plan_request(Session& session, const ScanReq
   return message;
 }
 
-Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys) {
-  if (request.returns_alternate_counts && request.field_names != std::vector<std::string>{"GT"}) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "returns_alternate_counts needs field_names to be only GT");
-  }
-  if (!request.field_names) return {};
-  std::vector<std::string> known_names;
-  for (const proto::KeyDefinition& key : keys) known_names.push_back(key.name());
-  for (const std::string& name : *request.field_names) {
-    if (std::ranges::count(known_names, name) == 0) {
-      return make_error(ErrorCode::kInvalidArgument, "unknown FORMAT field \"{}\"{}", name,
-                        suggest_near_match(name, known_names));
-    }
-  }
-  return {};
-}
-
 Result<std::vector<FieldId>> select_fields(const ScanRequest& request,
                                            const proto::Manifest& manifest) {
   std::vector<FieldId> field_ids;
   for (int field_id = 0; field_id < manifest.format_keys_size(); ++field_id) {
     const proto::KeyDefinition& key = manifest.format_keys(field_id);
     if (request.field_names && std::ranges::count(*request.field_names, key.name()) == 0) continue;
-    if (request.layout == Layout::kPositionMajor && !key.is_position_major()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "batch \"{}\" has no position-major copy of field \"{}\"; select other "
-                        "fields, or use layout auto",
-                        manifest.batch_name(), key.name());
-    }
     field_ids.push_back(static_cast<FieldId>(field_id));
   }
+  FIDELIS_TRY(check_field_layout(request, manifest, field_ids));
   return field_ids;
 }
 
@@ -145,6 +123,37 @@ Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest 
 }
 
 }  // namespace
+
+Status check_field_layout(const ScanRequest& request, const proto::Manifest& manifest,
+                          std::span<const FieldId> field_ids) {
+  for (const FieldId field_id : field_ids) {
+    const proto::KeyDefinition& key = manifest.format_keys(field_id);
+    if (request.layout == Layout::kPositionMajor && !key.is_position_major()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batch \"{}\" has no position-major copy of field \"{}\"; select other "
+                        "fields, or use layout auto",
+                        manifest.batch_name(), key.name());
+    }
+  }
+  return {};
+}
+
+Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys) {
+  if (request.returns_alternate_counts && request.field_names != std::vector<std::string>{"GT"}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "returns_alternate_counts needs field_names to be only GT");
+  }
+  if (!request.field_names) return {};
+  std::vector<std::string> known_names;
+  for (const proto::KeyDefinition& key : keys) known_names.push_back(key.name());
+  for (const std::string& name : *request.field_names) {
+    if (std::ranges::count(known_names, name) == 0) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown FORMAT field \"{}\"{}", name,
+                        suggest_near_match(name, known_names));
+    }
+  }
+  return {};
+}
 
 ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions options) {
   if (!options.thread_pool) options.thread_pool = std::make_shared<ThreadPool>(get_cpu_count());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 
 #include "executor/scan_client_options.h"
 #include "executor/scan_request.h"
@@ -36,5 +37,12 @@ class ScanClient {
  private:
   std::unique_ptr<ScanResources> resources_;
 };
+
+/// Errors: kInvalidArgument, with a suggestion, for a requested field that is not among `keys`.
+Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys);
+
+/// Errors: kFailedPrecondition when the request's forced layout lacks one of `field_ids`.
+Status check_field_layout(const ScanRequest& request, const proto::Manifest& manifest,
+                          std::span<const FieldId> field_ids);
 
 }  // namespace fidelis

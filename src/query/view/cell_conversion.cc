@@ -104,16 +104,6 @@ void clear_after_vector_ends(const FieldCells& cells, FieldShape shape, size_t s
   }
 }
 
-/// A copy of a fixed size needs no call; the next cell overwrites the excess.
-template <size_t kCopySize>
-void gather_small_cells(const uint8_t* input, size_t cell_size,
-                        std::span<const uint32_t> sample_order, uint8_t* output) {
-  for (const uint32_t sample_index : sample_order) {
-    std::memcpy(output, input + (sample_index * cell_size), kCopySize);
-    output += cell_size;
-  }
-}
-
 }  // namespace
 
 void fill_missing_values(ValueType type, size_t value_count, uint8_t* output) {
@@ -175,17 +165,6 @@ void clear_stale_values(const FieldCells& cells, FieldShape shape, size_t sample
   if (value_size == 1) clear_after_vector_ends<uint8_t>(cells, shape, sample_count, output);
   if (value_size == 2) clear_after_vector_ends<uint16_t>(cells, shape, sample_count, output);
   if (value_size == 4) clear_after_vector_ends<uint32_t>(cells, shape, sample_count, output);
-}
-
-void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,
-                  uint8_t* output) {
-  if (cell_size == 1) return gather_small_cells<1>(input, cell_size, sample_order, output);
-  if (cell_size == 2) return gather_small_cells<2>(input, cell_size, sample_order, output);
-  if (cell_size <= 8) return gather_small_cells<8>(input, cell_size, sample_order, output);
-  if (cell_size <= 32) return gather_small_cells<32>(input, cell_size, sample_order, output);
-  for (const uint32_t sample_index : sample_order) {
-    output = std::copy_n(input + (sample_index * cell_size), cell_size, output);
-  }
 }
 
 }  // namespace fidelis

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "matrix/cell_selection.h"
 #include "matrix/matrix_row.h"
 
 /// Copies of BCF cells between shapes and sample orders. No output overlaps its input.
@@ -21,10 +22,5 @@ void widen_cells(const FieldCells& cells, FieldShape shape, size_t sample_count,
 /// a vector. `bcftools view --trim-alt-alleles` leaves such values, and htslib ignores them.
 void clear_stale_values(const FieldCells& cells, FieldShape shape, size_t sample_count,
                         uint8_t* output);
-
-/// Copies cell sample_order[i] of `input` to cell i of `output`. Both are followed by
-/// Buffer::kPaddingBytes, which may be read and overwritten.
-void gather_cells(const uint8_t* input, size_t cell_size, std::span<const uint32_t> sample_order,
-                  uint8_t* output);
 
 }  // namespace fidelis

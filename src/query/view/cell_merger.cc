@@ -53,13 +53,14 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
     entry.cells = *remapped;
   }
   const CallFields& call_fields = plan_.matrix->batches[source.batch_index].schema.fields;
-  if (call_fields.local_genotype && plan_.genotype_key_index != kNoKey) {
+  if (call_fields.computes_genotypes() && plan_.genotype_key_index != kNoKey) {
     FieldCells genotypes = read_genotypes(block_.batches[source.batch_index].cells,
                                           source.site_index, call_fields, arena_);
     if (!genotypes.has_integers()) return {};
     if (!source.allele_map.empty()) {
       genotypes = FIDELIS_TRY(remap_field(row, source, genotypes, AlleleDependence::kGenotype));
     }
+    // It follows a stored GT, and so replaces it.
     source_fields_.push_back({source.batch_index, plan_.genotype_key_index, genotypes, true});
   }
   return {};

@@ -9,16 +9,6 @@
 namespace fidelis {
 namespace {
 
-/// Returns the first value of the cell, or NaN when it has no number.
-double read_number(const FieldCells& cells, size_t sample_index) {
-  if (cells.has_integers()) {
-    const int32_t value = cells.get_cell(sample_index).get_integer(0);
-    return value > kEndOfVectorInt32 ? value : std::nan("");
-  }
-  if (cells.shape.type != ValueType::kFloat || cells.shape.value_count == 0) return std::nan("");
-  return load_unaligned<float>(cells.get_cell(sample_index).data.data());
-}
-
 /// `value` fits the numeric `type`. Only the low bytes of the result are the BCF value.
 uint32_t encode_number(double value, ValueType type) {
   if (type == ValueType::kFloat) {
@@ -110,9 +100,9 @@ void DerivedCells::add_least_values(uint32_t batch_index, const Derivation& deri
           !covers_sample(evidence, evidence_cells_[index], sample)) {
         continue;
       }
-      const double value = read_number(candidates.front(), sample);
+      const double value = candidates.front().read_number(sample);
       least_values[sample] = std::fmin(
-          least_values[sample], std::isnan(value) ? read_number(candidates.back(), sample) : value);
+          least_values[sample], std::isnan(value) ? candidates.back().read_number(sample) : value);
     }
   }
   if (type == ValueType::kAbsent) return;

@@ -1,8 +1,10 @@
 #include "query/view/record_builder.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "matrix/allele_counts.h"
+#include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
 #include "query/view/cell_merger.h"
 #include "query/view/info_merger.h"
@@ -56,7 +58,9 @@ class RecordBuilder {
         reads_cells_(plan.options.reads_cells()) {}
 
   Status visit_row(const MatrixRow& row) {
-    if (plan_.counts_alleles || plan_.options.is_non_reference_only) {
+    const bool filters_frequency = plan_.matrix->max_frequency.has_value();
+    const bool needs_counts = plan_.counts_alleles || filters_frequency;
+    if (needs_counts || plan_.options.is_non_reference_only) {
       arena_.release_bytes();
       const bool has_all_genotypes =
           count_row_alleles(*plan_.matrix, block_, row, allele_counts_, arena_);
@@ -67,10 +71,11 @@ class RecordBuilder {
     }
     if (reads_cells_) derived_cells_.derive_cells(row);
     const AbsentSamples& absent_samples = derived_cells_.get_samples();
-    if (plan_.counts_alleles && absent_samples.called_allele_count > 0) {
+    if (needs_counts && absent_samples.called_allele_count > 0) {
       allele_counts_.resize(row.allele_count);
       allele_counts_[0] += absent_samples.called_allele_count;
     }
+    if (filters_frequency && !FIDELIS_TRY(is_rare_row(row, absent_samples))) return {};
     site_merger_.merge_site(row, record_.site);
     info_merger_.merge_info(row, allele_counts_, absent_samples, record_.site);
     if (const Status status = cell_merger_.merge_cells(row, derived_cells_.get_fields(), record_);
@@ -79,6 +84,20 @@ class RecordBuilder {
           "{}:{}", plan_.header.contig_names[record_.site.contig_index], row.position + 1));
     }
     return visit_record_(record_);
+  }
+
+ private:
+  Result<bool> is_rare_row(const MatrixRow& row, const AbsentSamples& absent_samples) const {
+    const SiteSource& source = row.sources[0];
+    if (allele_counts_.empty() || row.allele_count < 2 ||
+        plan_.matrix->get_record(block_, source.batch_index, source.site_index)
+            .is_reference_block()) {
+      return false;
+    }
+    const uint32_t total = std::reduce(allele_counts_.begin(), allele_counts_.end());
+    return passes_frequency_filter(*plan_.matrix,
+                                   {plan_.matrix->contigs[block_.contig_index].name(), row.position,
+                                    total - allele_counts_[0], total, absent_samples});
   }
 
   const ViewPlan& plan_;

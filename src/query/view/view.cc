@@ -56,6 +56,10 @@ OutputBuffer make_trailer(const OutputFormat& format, bool is_complete) {
 }  // namespace
 
 Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOptions& options) {
+  if (options.matrix.mask.has_minimum() && !options.reads_genotypes()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--min-gq and --min-dp change only GT, which is not among the fields");
+  }
   options.configure_request(request);
   const std::vector<std::string> sample_order =
       request.excludes_samples ? std::vector<std::string>() : request.sample_names;

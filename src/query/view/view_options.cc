@@ -11,7 +11,7 @@ bool ViewOptions::includes_field(std::string_view name) const {
 void ViewOptions::configure_request(ScanRequest& request) const {
   request.field_names = field_names;
   request.returns_alternate_counts = false;
-  if (is_non_reference_only && !includes_field("GT")) request.field_names->emplace_back("GT");
+  if (reads_genotypes() && !includes_field("GT")) request.field_names->emplace_back("GT");
   // The names of listed samples give the column order.
   request.loads_sample_names = (request.loads_sample_names || request.names_samples()) &&
                                (!field_names || !field_names->empty());

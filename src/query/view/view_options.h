@@ -23,7 +23,9 @@ struct ViewOptions {
   bool reads_records = true;
 
   bool includes_field(std::string_view name) const;
-  bool reads_genotypes() const { return is_non_reference_only || includes_field("GT"); }
+  bool reads_genotypes() const {
+    return is_non_reference_only || matrix.max_frequency || includes_field("GT");
+  }
   bool reads_cells() const { return reads_genotypes() || !field_names->empty(); }
   const InfoColumn& get_info_column(const SiteBlock& sites) const {
     return includes_info ? sites.info : sites.structural_info;

@@ -30,7 +30,10 @@ BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
 }
 
 SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& options) {
-  if (snapshot.batches.size() > 1 || options.row_form == RowForm::kSplit) return SiteMode::kMerged;
+  if (snapshot.batches.size() > 1 || options.row_form == RowForm::kSplit ||
+      options.matrix.depends_on_calls()) {
+    return SiteMode::kMerged;
+  }
   if (snapshot.batches.empty() || !options.includes_info) return SiteMode::kUnchanged;
   const ScanBatch& batch = snapshot.batches[0];
   const bool is_whole = batch.selects_all_samples() && !batch.has_unerased_samples;

@@ -18,7 +18,7 @@ enum class SiteMode : uint8_t {
   kUnchanged,
   /// Some samples of one batch: the allele counts are recomputed.
   kSubset,
-  /// Several batches, or split rows.
+  /// Several batches, split rows, or MatrixOptions::depends_on_calls().
   kMerged,
 };
 

@@ -3,6 +3,8 @@
 #include <random>
 #include <string>
 
+#include "matrix/genotype_code.h"
+#include "operators/calls_operator.h"
 #include "operators/cells_operator.h"
 #include "operators/count_request.h"
 #include "operators/tile_task.h"
@@ -96,9 +98,81 @@ TEST(TileOperators, GenotypeResultsDoNotDependOnTheLayout) {
   expect_value(result.decode_alternate_counts(selection.get_view(), actual.data(), stride));
   EXPECT_EQ(actual, expected);
 
-  encode_call_fields({.genotype = selection.field_ids[0]}, *task.mutable_counts());
+  *task.mutable_counts()->mutable_call_fields() =
+      encode_call_fields({.genotype = selection.field_ids[0]});
+  encode_groups({{0}, {0, 1}}, *task.mutable_counts());
   task.mutable_counts()->set_lists_carriers(true);
   EXPECT_EQ(expect_value(stored.run_task(task, 0)), expect_value(stored.run_task(task, 1)));
+}
+
+/// Asks for the first ALT allele of every site.
+proto::TileTask make_calls_task(const StoredTestTile& stored, const OwnedSelection& selection) {
+  proto::TileTask task = make_cells_task(selection, stored.tile.cells);
+  proto::CallsOperator& calls = *task.mutable_calls();
+  *calls.mutable_call_fields() = encode_call_fields({.genotype = stored.find_genotype_field()});
+  *calls.mutable_returned_field_ids() = task.field_ids();
+  calls.mutable_allele_counts()->Resize(static_cast<int>(selection.site_indexes.size()), 1);
+  *calls.mutable_allele_indexes() = calls.allele_counts();
+  return task;
+}
+
+TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
+  const StoredTestTile stored(generate_realistic_tile(1, 4500, 40));
+  const OwnedSelection selection = draw_sparse_selection(stored.tile.cells, 2);
+  const proto::TileTask task = make_calls_task(stored, selection);
+  const std::string bytes = expect_value(stored.run_task(task, 0));
+  EXPECT_EQ(bytes, expect_value(stored.run_task(task, 1)));
+
+  const CellBlock cells = select_cells(stored.tile.cells, selection);
+  CallsReader reader = expect_value(
+      CallsReader::open_result(view_as_bytes(bytes), 1 + cells.columns.size(), cells.sample_count));
+  size_t carrier_count = 0;
+  for (uint32_t site = 0; site < cells.site_count; ++site) {
+    const FieldCells genotypes = find_field_cells(cells, site, stored.find_genotype_field());
+    std::vector<uint32_t> expected;
+    for (uint32_t sample = 0; sample < cells.sample_count; ++sample) {
+      for (size_t index = 0; index < genotypes.shape.value_count; ++index) {
+        if (decode_allele(genotypes.get_cell(sample).get_integer(index)) != 1) continue;
+        expected.push_back(sample);
+        break;
+      }
+    }
+    std::vector<uint32_t> carriers;
+    expect_value(reader.read_allele(0, carriers));
+    ASSERT_EQ(carriers, expected) << site;
+    carrier_count += carriers.size();
+    for (size_t column = 0; column < cells.columns.size() && !carriers.empty(); ++column) {
+      const FieldCells field = find_field_cells(cells, site, selection.field_ids[column]);
+      std::string expected_bytes;
+      for (const uint32_t sample : carriers)
+        expected_bytes += view_as_text(field.get_cell(sample).data);
+      ASSERT_EQ(view_as_text(reader.get_cells(1 + column).data), expected_bytes) << site;
+    }
+  }
+  EXPECT_GT(carrier_count, 50U);
+  std::vector<uint32_t> carriers;
+  EXPECT_TRUE(reader.read_allele(0, carriers).has_code(ErrorCode::kCorruption));
+  EXPECT_TRUE(CallsReader::open_result(view_as_bytes(bytes).first(bytes.size() - 1),
+                                       1 + cells.columns.size(), cells.sample_count)
+                  .has_code(ErrorCode::kCorruption));
+}
+
+TEST(TileOperators, InvalidAllelesAndGroupsAreRefused) {
+  const StoredTestTile stored(generate_realistic_tile(1, 100, 8));
+  std::vector tasks(4, make_calls_task(stored, select_all(stored.tile.cells)));
+  tasks[0].mutable_calls()->set_allele_counts(0, 2);
+  tasks[1].mutable_calls()->set_allele_indexes(0, 0);
+  tasks[2].mutable_calls()->set_allele_indexes(0, 1000);
+  tasks[3].mutable_calls()->add_returned_field_ids(77);
+  for (const proto::TileTask& task : tasks) {
+    EXPECT_TRUE(stored.run_task(task, 1).has_code(ErrorCode::kInvalidArgument));
+  }
+  for (const SampleSubsets& groups :
+       {SampleSubsets{{0, 8}}, SampleSubsets{{9, 1}}, SampleSubsets(1)}) {
+    proto::CountsOperator request;
+    encode_groups(groups, request);
+    EXPECT_TRUE(decode_groups(request, 8).has_code(ErrorCode::kInvalidArgument));
+  }
 }
 
 TEST(TileOperators, InvalidTasksAndResultsAreRefused) {
@@ -113,7 +187,7 @@ TEST(TileOperators, InvalidTasksAndResultsAreRefused) {
   tasks[4].add_sample_indexes(8);
   tasks[5].add_field_ids(0);
   tasks[6].mutable_cells()->set_frame_site_count(0);
-  encode_call_fields({.genotype = 77}, *tasks[7].mutable_counts());
+  *tasks[7].mutable_counts()->mutable_call_fields() = encode_call_fields({.genotype = 77});
   for (const proto::TileTask& task : tasks) {
     EXPECT_TRUE(stored.run_task(task, 1).has_code(ErrorCode::kInvalidArgument))
         << &task - tasks.data();

@@ -1,0 +1,62 @@
+#include <utility>
+
+#include "cli/command.h"
+#include "cli/output_paths.h"
+#include "cli/table_arguments.h"
+#include "formats/text_output.h"
+#include "query/calls/call_format.h"
+
+namespace fidelis {
+namespace {
+
+struct CallsArguments : TableArguments {
+  CallScanOptions options;
+};
+
+Status run_calls(const CommandLine& command_line, const CallsArguments& arguments) {
+  FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
+  TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
+  const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
+  const auto session = FIDELIS_TRY(command_line.open_session(get_cpu_count()));
+  ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
+  FIDELIS_TRY(arguments.configure_request(request));
+  ScanClient client(session, {.site_cache_bytes = 0});
+  CallScan scan = FIDELIS_TRY(CallScan::open_scan(client, std::move(request), arguments.options));
+  // The header waits for the first calls, so that a refused --max-af leaves the file as it was.
+  std::string header = arguments.omits_header ? "" : format_calls_header(scan.get_columns());
+  const auto write_header = [&] {
+    return header.empty() ? Status() : output.write_text(std::exchange(header, ""));
+  };
+  const auto format_block = [&](std::span<const CallRun> runs) -> Result<Scan::ConsumeFunction> {
+    return Scan::ConsumeFunction(
+        [&, buffer = output.encode_text(format_calls(scan.get_columns(), runs))]() -> Status {
+          FIDELIS_TRY(write_header());
+          return output.write_buffer(buffer);
+        });
+  };
+  const CallScanStats stats =
+      FIDELIS_TRY(scan.run_scan(format_block, arguments.make_progress_callback("calls")));
+  FIDELIS_TRY(write_header());
+  FIDELIS_TRY(output.finish_output());
+  print_count_warnings(stats.counts);
+  return stats_file.write_json(format_calls_stats_json(stats));
+}
+
+void add_calls_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<CallsArguments>();
+  CLI::App& command =
+      command_line.add_command("calls", "List each carrier of each allele with its fields, as TSV",
+                               [&, arguments] { return run_calls(command_line, *arguments); });
+  arguments->add_options(command, arguments->options.matrix);
+  command.add_option_function<std::string>(
+      "--fields",
+      [arguments](const std::string& text) {
+        arguments->options.field_names = split_name_list(text);
+      },
+      "Comma-separated FORMAT fields, such as GT,DP; default: all");
+}
+
+const CommandRegistration kRegistration(add_calls_command);
+
+}  // namespace
+}  // namespace fidelis

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+
+#include "base/progress.h"
+#include "query/count/allele_count.h"
+#include "query/selection/selection.h"
+
+namespace fidelis {
+
+/// The arguments that `count` and `calls` share.
+struct TableArguments {
+  Selection selection;
+  bool omits_header = false;
+  std::string output_path = "-";
+  std::string stats_path;
+  std::string layout = "auto";
+  size_t memory_limit_bytes = ScanRequest().memory_limit_bytes;
+
+  /// Both this and `matrix` must outlive the parsing. Later options join the group "Output".
+  void add_options(CLI::App& command, MatrixOptions& matrix);
+  /// Sets the layout and the memory limit.
+  Status configure_request(ScanRequest& request) const;
+  /// There is none when the table goes to the terminal.
+  ProgressCallback make_progress_callback(const char* command_name) const;
+};
+
+void print_count_warnings(const CountStats& stats);
+
+}  // namespace fidelis

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "matrix/field_cells.h"
+#include "matrix/record_schema.h"
+#include "matrix/scratch_arena.h"
+
+namespace fidelis {
+
+/// Returns `genotypes`, those of site `site_index` of `cells`, in which the calls that fail
+/// `fields.mask` are missing and keep their ploidy. The result may be in `arena`.
+FieldCells mask_genotypes(const FieldCells& genotypes, const CellBlock& cells, uint32_t site_index,
+                          const CallFields& fields, ScratchArena& arena);
+
+}  // namespace fidelis

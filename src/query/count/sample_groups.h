@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "executor/scan_snapshot.h"
+#include "operators/genotype_counts.h"
+#include "query/selection/selection.h"
+
+/// The groups of `fidelis count --groups`. A sample may be in several.
+namespace fidelis {
+
+/// As resolve_selection(), for the samples of `groups`; the selection's samples narrow those.
+/// Errors: also kInvalidArgument for a selected sample without a group.
+Result<ScanRequest> resolve_grouped_selection(Session& session, const Selection& selection,
+                                              const std::optional<SampleList>& groups);
+
+struct CountedGroups {
+  /// In the order of their first rows.
+  std::vector<std::string> names;
+  /// By batch and group, indexes into ScanBatch::sample_indexes.
+  std::vector<SampleSubsets> batches;
+};
+
+/// `snapshot` has its sample names. Errors: kInvalidArgument for more than kMaxGroupCount groups.
+Result<CountedGroups> locate_groups(const ScanSnapshot& snapshot,
+                                    const std::optional<SampleList>& groups);
+
+/// The groups that have a sample in one tile.
+struct TileGroups {
+  std::vector<uint32_t> group_indexes;
+  /// For each, the number of its samples in the batch's earlier tiles.
+  std::vector<uint32_t> preceding_sample_counts;
+  /// Indexes among the tile's selected samples.
+  SampleSubsets samples;
+};
+
+/// The tile has `sample_count` of the batch's selected samples, from `first_sample_index` on.
+TileGroups slice_groups(const SampleSubsets& batch_groups, uint32_t first_sample_index,
+                        uint32_t sample_count);
+
+}  // namespace fidelis
