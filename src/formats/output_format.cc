@@ -26,7 +26,8 @@ Result<OutputFormat> choose_output_format(std::string_view type,
   if (suffix == ".vcf" || (letters.empty() && suffix != ".bcf"))
     letters = has_gzip_suffix(path) ? "z" : "v";
   if (suffix == ".bcf" && letters != "u") letters = "b";
-  OutputFormat format{.is_bcf = letters == "b" || letters == "u"};
+  OutputFormat format{.is_bcf = letters == "b" || letters == "u",
+                      .has_explicit_level = type.size() == 2};
   if (letters == "b" || letters == "z") format.compression_level = level;
   return format;
 }

@@ -13,6 +13,8 @@ struct OutputFormat {
   bool is_bcf = false;
   /// The BGZF level; absent for uncompressed output.
   std::optional<int> compression_level;
+  /// False leaves the choice of the encoder for BCF records to compress_bcf_records().
+  bool has_explicit_level = false;
 
   bool operator==(const OutputFormat&) const = default;
 };

@@ -5,9 +5,14 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <utility>
+
+#include "formats/vcf/bcf_sections.h"
 
 namespace fidelis {
 namespace {
+
+using cell_deflate::Section;
 
 /// Incompressible input of this size still fits in kMaxBlockBytes.
 constexpr size_t kMaxInputBytes = 0xff00;
@@ -15,6 +20,16 @@ constexpr size_t kMaxBlockBytes = 0x10000;
 /// The gzip header with the BC subfield, whose last two bytes are the block size minus 1.
 constexpr size_t kHeaderBytes = 18;
 constexpr size_t kTrailerBytes = 8;
+constexpr size_t kMaxPayloadBytes = kMaxBlockBytes - kHeaderBytes - kTrailerBytes;
+
+/// With fewer samples, code tables for each field cost more than they save.
+constexpr size_t kMinCellDeflateSampleCount = 400;
+/// libdeflate finds matches in the previous record if records are smaller than DEFLATE's window.
+/// One of kComparisonInterval blocks is then compressed by both encoders, and CellDeflater serves
+/// the next ones if its result has at most kMaxSizePercent of the other's size.
+constexpr size_t kComparisonInterval = 32;
+constexpr size_t kMaxSizePercent = 105;
+constexpr size_t kMinComparedInputBytes = 3 * kMaxInputBytes;
 
 constexpr std::array<uint8_t, 28> kEofBlock = {0x1f, 0x8b, 8,   4,   0, 0, 0,  0, 0, 0xff,
                                                6,    0,    'B', 'C', 2, 0, 27, 0, 3, 0,
@@ -33,11 +48,13 @@ libdeflate_compressor* get_thread_compressor(int level) {
   return compressor.get();
 }
 
-void append_block(ByteSpan input, int level, OutputBuffer& output) {
+/// Appends a block whose payload `write_payload` writes to the given bytes; it returns their
+/// number.
+template <typename PayloadWriter>
+void append_block(ByteSpan input, OutputBuffer& output, const PayloadWriter& write_payload) {
   uint8_t* const block = output.reserve_bytes(kMaxBlockBytes);
-  const size_t deflated_size = libdeflate_deflate_compress(
-      get_thread_compressor(level), input.data(), input.size(), block + kHeaderBytes,
-      kMaxBlockBytes - kHeaderBytes - kTrailerBytes);
+  const size_t deflated_size =
+      write_payload(MutableByteSpan(block + kHeaderBytes, kMaxPayloadBytes));
   FIDELIS_CHECK(deflated_size > 0);
   std::memcpy(block, kEofBlock.data(), kHeaderBytes);
   store_unaligned<uint16_t>(block + kHeaderBytes - 2,
@@ -48,24 +65,100 @@ void append_block(ByteSpan input, int level, OutputBuffer& output) {
   output.commit_bytes(trailer + kTrailerBytes);
 }
 
+void append_libdeflate_block(ByteSpan input, int level, OutputBuffer& output) {
+  append_block(input, output, [&](MutableByteSpan payload) {
+    return libdeflate_deflate_compress(get_thread_compressor(level), input.data(), input.size(),
+                                       payload.data(), payload.size());
+  });
+}
+
+void append_deflated_block(ByteSpan input, ByteSpan deflated, OutputBuffer& output) {
+  append_block(input, output, [&](MutableByteSpan payload) {
+    std::ranges::copy(deflated, payload.data());
+    return deflated.size();
+  });
+}
+
+/// Calls `visit_input` with the input of each block, which has the padding that CellDeflater needs.
+template <typename Visitor>
+void visit_block_inputs(std::span<const ByteSpan> segments, const Visitor& visit_input) {
+  thread_local Bytes pending(kMaxInputBytes + cell_deflate::kInputPaddingBytes);
+  size_t pending_size = 0;
+  for (ByteSpan segment : segments) {
+    while (!segment.empty()) {
+      const size_t size_bytes = std::min(segment.size(), kMaxInputBytes - pending_size);
+      std::memcpy(pending.data() + pending_size, segment.data(), size_bytes);
+      pending_size += size_bytes;
+      segment = segment.subspan(size_bytes);
+      if (pending_size == kMaxInputBytes)
+        visit_input(ByteSpan(pending.data(), std::exchange(pending_size, 0)));
+    }
+  }
+  if (pending_size > 0) visit_input(ByteSpan(pending.data(), pending_size));
+}
+
+/// Removes the first `size_bytes` from `sections`, and returns them.
+std::vector<Section> take_sections(std::span<Section>& sections, size_t size_bytes) {
+  std::vector<Section> taken;
+  for (; size_bytes > 0 && sections[0].size_bytes <= size_bytes; sections = sections.subspan(1)) {
+    taken.push_back(sections[0]);
+    size_bytes -= sections[0].size_bytes;
+  }
+  if (size_bytes == 0) return taken;
+  auto& [remaining_size, prefix_size, cell_size] = sections[0];
+  taken.push_back({size_bytes, std::min(size_bytes, prefix_size), cell_size});
+  remaining_size -= size_bytes;
+  prefix_size = cell_size == 0 ? 0 : remaining_size % cell_size;
+  return taken;
+}
+
+size_t sum_section_sizes(std::span<const Section> sections) {
+  size_t size_bytes = 0;
+  for (const Section& section : sections) size_bytes += section.size_bytes;
+  return size_bytes;
+}
+
+/// Also true without sections.
+bool has_small_records(std::span<const Section> sections) {
+  const size_t record_count = std::ranges::count(sections, size_t{0}, &Section::cell_size);
+  return sum_section_sizes(sections) <= record_count * cell_deflate::kMaxDistance;
+}
+
 }  // namespace
 
 OutputBuffer compress_bgzf(const OutputBuffer& input, int level) {
   OutputBuffer output;
-  Bytes pending;
-  pending.reserve(kMaxInputBytes);
-  for (ByteSpan segment : input.list_segments()) {
-    while (!segment.empty()) {
-      const size_t size_bytes = std::min(segment.size(), kMaxInputBytes - pending.size());
-      append_bytes(pending, segment.first(size_bytes));
-      segment = segment.subspan(size_bytes);
-      if (pending.size() == kMaxInputBytes) {
-        append_block(pending, level, output);
-        pending.clear();
-      }
+  visit_block_inputs(input.list_segments(),
+                     [&](ByteSpan bytes) { append_libdeflate_block(bytes, level, output); });
+  return output;
+}
+
+OutputBuffer compress_bcf_records(const OutputBuffer& records) {
+  const std::vector<ByteSpan> segments = records.list_segments();
+  std::vector<Section> sections = list_bcf_sections(segments, kMinCellDeflateSampleCount);
+  const bool compares_encoders = has_small_records(sections);
+  if (compares_encoders && sum_section_sizes(sections) < kMinComparedInputBytes)
+    return compress_bgzf(records, kDefaultCompressionLevel);
+  thread_local cell_deflate::CellDeflater deflater;
+  OutputBuffer output;
+  std::span<Section> remaining = sections;
+  bool deflates_cells = true;
+  size_t block_index = 0;
+  visit_block_inputs(segments, [&](ByteSpan input) {
+    const std::vector<Section> block_sections = take_sections(remaining, input.size());
+    const bool is_compared = compares_encoders && block_index++ % kComparisonInterval == 0;
+    ByteSpan deflated;
+    if (is_compared || deflates_cells) {
+      deflated = deflater.deflate_sections(input.data(), block_sections);
+      if (!is_compared && deflated.size() <= kMaxPayloadBytes)
+        return append_deflated_block(input, deflated, output);
     }
-  }
-  if (!pending.empty()) append_block(pending, level, output);
+    const size_t start = output.get_copied_size();
+    append_libdeflate_block(input, kDefaultCompressionLevel, output);
+    if (is_compared)
+      deflates_cells =
+          deflated.size() * 100 <= (output.get_copied_size() - start) * kMaxSizePercent;
+  });
   return output;
 }
 

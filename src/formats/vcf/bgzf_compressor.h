@@ -4,12 +4,16 @@
 
 namespace fidelis {
 
-/// The default of bgzip and bcftools.
-inline constexpr int kDefaultCompressionLevel = 6;
+/// Up to twice as fast as the level 6 of bgzip, for 2 to 8% more bytes (journal/bgzf.md).
+inline constexpr int kDefaultCompressionLevel = 4;
 
 /// Returns `input` as whole BGZF blocks, so results can be concatenated. `level` is from 0 to 9.
 /// Thread-safe.
 OutputBuffer compress_bgzf(const OutputBuffer& input, int level);
+
+/// As compress_bgzf() for whole, valid BCF records, with the encoder that suits their samples and
+/// fields. Thread-safe.
+OutputBuffer compress_bcf_records(const OutputBuffer& records);
 
 /// Returns the empty block that marks a BGZF file as complete.
 ByteSpan get_bgzf_eof_block();

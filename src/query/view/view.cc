@@ -39,6 +39,8 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
         plan, block, [&](const OutputRecord& record) { return formatter.append_record(record); }));
   }
   row_size_estimate = buffer.get_copied_size() / block.row_count;
+  if (format.is_bcf && format.compression_level && !format.has_explicit_level)
+    return compress_bcf_records(buffer);
   return compress_output(std::move(buffer), format);
 }
 

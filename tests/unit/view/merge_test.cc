@@ -78,9 +78,10 @@ TEST_F(AlleleRemap, WrongVectorLengthIsRefused) {
 TEST(OutputFormat, SuffixTakesPrecedence) {
   EXPECT_EQ(*choose_output_format("", "-"), OutputFormat());
   EXPECT_EQ(*choose_output_format("b", "x.vcf"), OutputFormat());
-  EXPECT_EQ(*choose_output_format("", "x.gz"), OutputFormat(false, 6));
-  EXPECT_EQ(*choose_output_format("z1", "x.VCF.bgz"), OutputFormat(false, 1));
-  EXPECT_EQ(*choose_output_format("v", "x.bcf"), OutputFormat(true, 6));
+  EXPECT_EQ(*choose_output_format("", "x.gz"), OutputFormat(false, 4));
+  EXPECT_EQ(*choose_output_format("z1", "x.VCF.bgz"), OutputFormat(false, 1, true));
+  EXPECT_EQ(*choose_output_format("v", "x.bcf"), OutputFormat(true, 4));
+  EXPECT_EQ(*choose_output_format("b6", "-"), OutputFormat(true, 6, true));
   EXPECT_EQ(*choose_output_format("u", "x.bcf"), OutputFormat(true, std::nullopt));
   EXPECT_FALSE(choose_output_format("u1", "-"));
 }

@@ -1,0 +1,71 @@
+# Cheaper BGZF
+
+## Problem
+
+libdeflate at level 6 takes about 21 ns per byte of BCF, or 220 per cell, and the rest of a scan about 10. The
+goal was 6 times the speed at no more than 1.12 times the size, in standard BGZF.
+
+## Decision
+
+`-Ob` writes one DEFLATE block per FORMAT field of a record. Huffman codes that see only one field make up for
+a match search that looks at little more than whole cells:
+
+| Cells | Search |
+|---|---|
+| 3 to 8 bytes (PL, DS) | The latest equal cell, without a branch; longer matches and runs behind a rare branch |
+| Others (GT, AD, DP, GQ, GP) | Runs, and hashes of 8 and 16 bytes; the step grows while nothing matches |
+
+The code is scalar and compiled for x86-64-v2, so every CPU runs the same encoder. It keeps no trained tables:
+codes are built per block, which costs a counting pass (a third of its time) but cannot mismatch the data.
+
+libdeflate serves VCF text, rows of fewer than 400 samples, and explicit levels. Its default level is now 4,
+the lowest that stayed within 1.12 on every file. Records under 32 KiB can match their predecessor, which the
+field encoder does not see. For them, one block in 32 is compressed both ways, and decides for the next 31.
+
+## Measurements
+
+`fidelis-bgzf FILE...` at -O3: CPU time of compression alone, three alternating runs, on a 32-core EPYC with a
+load of 80 to 110. Speed is the ratio of the medians to level 6, and size the ratio to level 6.
+
+| BCF | Level 6, ns per byte | Default | Speed | Size |
+|---|---|---|---|---|
+| Generated, 5 fields, 100,000 samples | 18.4-24.0 | 2.3-3.5 | 8.2 | 1.04 |
+| 4,000 samples | 15.5-27.4 | 3.5-4.2 | 5.0 | 0.99 |
+| 1,000 samples | 18.0-22.5 | 5.2-7.6 | 3.7 | 0.95 |
+| 1 sample | 17.8-19.0 | 11.7-11.8 | 1.6 | 1.05 |
+| Phased GT, 100,000 samples | 4.1 | 0.7 | 6.1 | 1.11 |
+| Unphased GT, 20,000 samples | 3.0-3.8 | 0.6-0.8 | 4.2 | 1.10 |
+| GT and DS, 20,000 samples | 3.9-4.1 | 1.0-1.3 | 3.8 | 1.12 |
+
+The real files have few samples. "Widened" joins 8 to 100 of their rows into one, to see real values in records
+over 32 KiB.
+
+| Real BCF | Speed | Size | Widened: speed | Size |
+|---|---|---|---|---|
+| Glow, joint calls, 2,535 samples | 2.9 | 0.96 | 8.2 | 0.99 |
+| Hail, joint calls, 100 | 1.3 | 1.03 | 7.0 | 1.04 |
+| cyvcf2, joint calls, 189 | 1.2 | 1.03 | 4.5 | 1.10 |
+| 1000 Genomes, phased GT, 2,504 | 1.1 | 1.04 | 5.8 | 1.10 |
+| gwasurvivr, imputed, 500 | 1.2 | 1.06 | 4.1 | **1.20** |
+
+Imputed dosages miss the size goal: their floats repeat in parts, which a search for whole cells does not find.
+
+| VCF text: speed, size | Level 1 | 2 | 4 | 5 |
+|---|---|---|---|---|
+| Generated, 4,000 samples | 3.6, 1.26 | 2.2, 1.17 | 1.6, 1.06 | 1.4, 1.05 |
+| Generated, 1 sample | 3.2, 1.18 | 2.0, 1.15 | 2.0, 1.08 | 1.3, 1.02 |
+| Glow | 3.5, 1.28 | 2.2, 1.17 | 1.6, 1.08 | 1.3, 1.05 |
+| Hail | 3.3, 1.19 | 2.1, 1.14 | 1.4, 1.08 | 1.0, 1.03 |
+| cyvcf2 | 2.7, 1.15 | 1.8, 1.10 | 1.4, 1.05 | 1.2, 1.02 |
+| 1000 Genomes | 2.2, 1.14 | 1.2, 1.10 | 1.1, 1.06 | 1.1, 1.03 |
+| gwasurvivr | 1.8, 1.19 | 1.1, 1.15 | 1.1, 1.05 | 1.1, 1.04 |
+
+## Rejected, and wrong guesses
+
+| Option | Result |
+|---|---|
+| libdeflate at level 1 for BCF | Only 2.4 to 3.2 times the speed on generated rows, at 1.02 to 1.08 |
+| The field encoder for small records too | Sizes of 1.83 on 1000 Genomes and 1.54 on gwasurvivr |
+| Matches of any length, cut into parts of 258 bytes | GT grew from 1.11 to 1.24: each part repeats up to 13 bits of distance. Only runs are now unlimited |
+| Runs taken without a search from 12 or 64 bytes on, in place of 24 | Sizes within 0.003 |
+| A step that grows four times as slowly | Widened Hail 1.00 in place of 1.04, at 4.6 times the speed in place of 6.4 |

@@ -1,0 +1,149 @@
+#include "formats/deflate/cell_matcher.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "base/byte_io.h"
+
+namespace fidelis::cell_deflate {
+namespace {
+
+constexpr size_t kWordBytes = sizeof(uint64_t);
+constexpr uint32_t kMaxHashBits = 13;
+constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+
+uint64_t load_word(const uint8_t* bytes) { return load_unaligned<uint64_t>(bytes); }
+
+size_t count_equal_bytes(const uint8_t* first, const uint8_t* second, size_t max_count) {
+  for (size_t count = 0; count < max_count; count += kWordBytes) {
+    if (const uint64_t difference = load_word(first + count) ^ load_word(second + count))
+      return std::min(max_count, count + (std::countr_zero(difference) / 8));
+  }
+  return max_count;
+}
+
+/// The latest offset of each hash value.
+class OffsetTable {
+ public:
+  explicit OffsetTable(size_t cell_count)
+      : hash_bits_(std::min<uint32_t>(std::bit_width(cell_count) + 1, kMaxHashBits)) {
+    std::fill_n(offsets_.begin(), size_t{1} << hash_bits_, 0);
+  }
+
+  size_t exchange_offset(uint64_t key, size_t offset) {
+    return std::exchange(offsets_[(key * kHashMultiplier) >> (64 - hash_bits_)], offset);
+  }
+
+ private:
+  const uint32_t hash_bits_;
+  std::array<uint16_t, 1U << kMaxHashBits> offsets_;
+};
+
+Match make_match(size_t offset, size_t length, size_t distance) {
+  return {static_cast<uint16_t>(offset), static_cast<uint16_t>(length),
+          static_cast<uint16_t>(distance)};
+}
+
+/// Writes `match`, which may be longer than kMaxMatchBytes, as valid ones. Returns their end.
+Match* split_match(Match match, Match* matches) {
+  while (match.length > kMaxMatchBytes) {
+    const size_t length = std::min(kMaxMatchBytes, match.length - kMinMatchBytes);
+    *matches++ = make_match(match.offset, length, match.distance);
+    match = make_match(match.offset + length, match.length - length, match.distance);
+  }
+  *matches = match;
+  return matches + 1;
+}
+
+/// Only a run should exceed kMaxMatchBytes, since each part repeats the bits of the distance.
+Match measure_match(ByteSpan cells, size_t source, size_t offset,
+                    size_t max_length = kMaxMatchBytes) {
+  max_length = std::min(max_length, cells.size() - offset);
+  return make_match(offset, count_equal_bytes(&cells[source], &cells[offset], max_length),
+                    offset - source);
+}
+
+/// For cells of at most kWordBytes that are worth a match each, such as those of PL.
+Match* match_single_cells(ByteSpan cells, size_t cell_size, Match* matches) {
+  OffsetTable table(cells.size() / cell_size);
+  const auto load_cell = [bytes = cells.data(),
+                          mask = ~uint64_t{0} >> (8 * (kWordBytes - cell_size))](size_t offset) {
+    return load_word(bytes + offset) & mask;
+  };
+  for (size_t offset = cell_size; offset + cell_size <= cells.size();) {
+    const uint64_t cell = load_cell(offset);
+    const size_t source = table.exchange_offset(cell, offset);
+    // Whether one cell matches is unpredictable, so only a longer match takes a branch.
+    const uint64_t difference = (load_cell(source) ^ cell) | ((offset - source - 1) / kMaxDistance);
+    if ((difference | (load_word(cells.data() + source + cell_size) ^
+                       load_word(cells.data() + offset + cell_size))) != 0) {
+      *matches = make_match(offset, cell_size, offset - source);
+      matches += difference == 0 ? 1 : 0;
+      offset += cell_size;
+      continue;
+    }
+    Match match = measure_match(cells, source, offset);
+    const Match run = measure_match(cells, offset - cell_size, offset, cells.size());
+    if (run.length >= match.length) match = run;
+    match.length -= match.length % static_cast<uint16_t>(cell_size);
+    matches = split_match(match, matches);
+    offset += match.length;
+  }
+  return matches;
+}
+
+/// For other cells: finds runs, and repeated sequences of at least kWordBytes.
+Match* match_sequences(ByteSpan cells, size_t cell_size, Match* matches) {
+  // A run of this length is taken without a search.
+  constexpr size_t kLongRunBytes = 24;
+  // What a longer distance costs, in bytes of a match.
+  constexpr size_t kMinGainBytes = 4;
+  const uint8_t* const bytes = cells.data();
+  const size_t step = cell_size % 2 == 0 ? 2 : 1;
+  OffsetTable word_table(cells.size() / step);
+  OffsetTable pair_table(cells.size() / step);
+  size_t literals_start = 0;
+  for (size_t offset = cell_size; offset + kWordBytes <= cells.size();) {
+    const uint64_t word = load_word(bytes + offset);
+    Match match{};
+    const auto try_source = [&](size_t source, size_t max_length = kMaxMatchBytes) {
+      if (load_word(bytes + source) != word || offset - source > kMaxDistance) return;
+      const Match candidate = measure_match(cells, source, offset, max_length);
+      if (candidate.length >= match.length + kMinGainBytes) match = candidate;
+    };
+    try_source(offset - cell_size, cells.size());
+    const bool starts_run = match.length == 0 && cell_size < kMinMatchBytes &&
+                            count_equal_bytes(bytes + offset, bytes + offset + cell_size,
+                                              kLongRunBytes) == kLongRunBytes;
+    if (match.length < kLongRunBytes && !starts_run) {
+      const uint64_t pair = word + (load_word(bytes + offset + kWordBytes) * kHashMultiplier);
+      try_source(word_table.exchange_offset(word, offset));
+      try_source(pair_table.exchange_offset(pair, offset));
+    }
+    if (match.length == 0) {
+      // Cells without repeats, such as those of DP, are searched ever more sparsely.
+      offset += step * (1 + ((offset - literals_start) / 32));
+      continue;
+    }
+    const size_t end = offset + match.length;
+    while (offset > std::max<size_t>(literals_start, match.distance) &&
+           bytes[offset - 1] == bytes[offset - 1 - match.distance]) {
+      --offset;
+    }
+    matches = split_match(make_match(offset, end - offset, match.distance), matches);
+    offset = literals_start = end;
+  }
+  return matches;
+}
+
+}  // namespace
+
+Match* find_cell_matches(ByteSpan cells, size_t cell_size, Match* matches) {
+  return cell_size >= kMinMatchBytes && cell_size <= kWordBytes
+             ? match_single_cells(cells, cell_size, matches)
+             : match_sequences(cells, cell_size, matches);
+}
+
+}  // namespace fidelis::cell_deflate

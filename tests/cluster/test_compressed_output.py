@@ -1,0 +1,23 @@
+"""The default BGZF encoders of `fidelis view`, on rows of many samples."""
+
+import gzip
+
+from harness import run_program
+from harness.cohort import Cohort
+
+REGION = "chr17:43050000-43100000"
+
+
+def test_htslib_reads_and_indexes_compressed_output(cluster, tmp_path):
+    cluster.ingest_batch("wide", Cohort(3200, site_count=24).write_batch(tmp_path, index=False))
+    expected = cluster.run_command("view", "-H", "-r", REGION).stdout
+    assert expected
+    for name, output_type in [("u.bcf", "u"), ("b.bcf", "b"), ("b4.bcf", "b4"), ("z.vcf.gz", "z")]:
+        cluster.run_command("view", "-O", output_type, "-o", tmp_path / name)
+    default, explicit = (tmp_path / "b.bcf").read_bytes(), (tmp_path / "b4.bcf").read_bytes()
+    assert gzip.decompress(default) == (tmp_path / "u.bcf").read_bytes()
+    assert default != explicit and len(default) < 1.1 * len(explicit)
+    run_program("bcftools", "index", tmp_path / "b.bcf")
+    assert run_program("bcftools", "view", "-H", tmp_path / "b.bcf", REGION).stdout == expected
+    run_program("tabix", tmp_path / "z.vcf.gz")
+    assert run_program("tabix", tmp_path / "z.vcf.gz", REGION).stdout == expected

@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <random>
+#include <vector>
+
+#include "formats/deflate/cell_deflater.h"
+#include "formats/deflate/huffman_code.h"
+#include "formats/vcf/bcf_encoder.h"
+#include "formats/vcf/bgzf_compressor.h"
+
+namespace fidelis {
+namespace {
+
+using cell_deflate::CellDeflater;
+using cell_deflate::Section;
+
+constexpr int kRawWindowBits = -15;
+constexpr int kGzipWindowBits = 31;
+
+/// Expects one whole stream of at most 64 KiB.
+Bytes inflate_with_zlib(ByteSpan input, int window_bits) {
+  Bytes output(1 << 16);
+  z_stream stream{.next_in = const_cast<uint8_t*>(input.data()),
+                  .avail_in = static_cast<uInt>(input.size()),
+                  .next_out = output.data(),
+                  .avail_out = static_cast<uInt>(output.size())};
+  EXPECT_EQ(inflateInit2(&stream, window_bits), Z_OK);
+  EXPECT_EQ(inflate(&stream, Z_FINISH), Z_STREAM_END);
+  EXPECT_EQ(stream.avail_in, 0U);
+  output.resize(stream.total_out);
+  inflateEnd(&stream);
+  return output;
+}
+
+Bytes join_segments(const OutputBuffer& buffer) {
+  Bytes bytes;
+  for (const ByteSpan segment : buffer.list_segments()) append_bytes(bytes, segment);
+  return bytes;
+}
+
+Bytes inflate_bgzf(const OutputBuffer& buffer) {
+  const Bytes compressed = join_segments(buffer);
+  Bytes bytes;
+  for (ByteSpan blocks = compressed; !blocks.empty();) {
+    const size_t block_size = load_unaligned<uint16_t>(&blocks[16]) + 1;
+    append_bytes(bytes, inflate_with_zlib(blocks.first(block_size), kGzipWindowBits));
+    blocks = blocks.subspan(block_size);
+  }
+  return bytes;
+}
+
+/// Returns a number below 2^`max_bit_count`, with a uniform magnitude.
+size_t draw_size(std::mt19937& random, unsigned max_bit_count) {
+  const size_t limit = size_t{1} << (random() % (max_bit_count + 1));
+  return random() % limit;
+}
+
+/// Mixes noise, runs and copies from any distance.
+Bytes draw_cells(std::mt19937& random, size_t size_bytes, size_t cell_size) {
+  Bytes bytes;
+  const unsigned value_bit_count = random() % 12;
+  const unsigned length_bit_count = 1 + (random() % 15);
+  while (bytes.size() < size_bytes) {
+    const size_t distance = draw_size(random, 15) * cell_size;
+    for (size_t count = 1 + draw_size(random, length_bit_count); count > 0; --count) {
+      const bool is_copy = distance > 0 && distance <= bytes.size();
+      bytes.push_back(is_copy ? bytes[bytes.size() - distance]
+                              : draw_size(random, value_bit_count));
+    }
+  }
+  bytes.resize(size_bytes);
+  return bytes;
+}
+
+void append_test_record(uint32_t sample_count, const std::vector<Bytes>& fields, Bytes& output) {
+  OutputHeader header;
+  header.sample_names.resize(sample_count);
+  OutputRecord record{.segment_sample_counts = {sample_count}};
+  for (const Bytes& cells : fields) {
+    const auto value_count = static_cast<uint32_t>(cells.size() / sample_count);
+    record.fields.push_back(
+        {static_cast<int32_t>(value_count * 20), {ValueType::kInt8, value_count}});
+    record.segments.push_back({cells.data()});
+  }
+  OutputBuffer buffer;
+  ASSERT_TRUE(append_bcf_record(header, record, buffer));
+  append_bytes(output, join_segments(buffer));
+}
+
+TEST(CellDeflater, ZlibRestoresRandomSections) {
+  CellDeflater deflater;
+  for (unsigned seed = 0; seed < 600; ++seed) {
+    std::mt19937 random(seed);
+    Bytes input;
+    std::vector<Section> sections(1 + draw_size(random, 4));
+    for (auto& [size_bytes, prefix_size, cell_size] : sections) {
+      size_bytes = std::min(draw_size(random, 20), CellDeflater::kMaxInputBytes - input.size());
+      prefix_size = std::min(draw_size(random, 3), size_bytes);
+      cell_size = random() % 8 == 0 ? draw_size(random, 17) : random() % 13;
+      append_bytes(input, draw_cells(random, size_bytes, cell_size));
+    }
+    Bytes padded = input;
+    padded.resize(input.size() + cell_deflate::kInputPaddingBytes);
+    padded.shrink_to_fit();
+    const ByteSpan deflated = deflater.deflate_sections(padded.data(), sections);
+    ASSERT_EQ(inflate_with_zlib(deflated, kRawWindowBits), input) << "seed=" << seed;
+  }
+}
+
+TEST(CellDeflater, SkewedCountsGetCompleteCodesWithinTheLimit) {
+  for (unsigned seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random(seed);
+    const uint32_t max_bit_count = seed % 2 == 0 ? 7 : 14;
+    std::vector<uint32_t> counts(2 + (random() % (seed % 2 == 0 ? 18 : 285)));
+    for (uint32_t& count : counts) count = draw_size(random, 16);
+    std::vector<cell_deflate::Codeword> codewords(counts.size());
+    cell_deflate::build_huffman_code(counts, max_bit_count, codewords);
+    uint32_t kraft_sum = 0;
+    for (size_t symbol = 0; symbol < counts.size(); ++symbol) {
+      const uint32_t bit_count = codewords[symbol].bit_count;
+      ASSERT_LE(bit_count, max_bit_count) << "seed=" << seed;
+      ASSERT_TRUE(bit_count > 0 || counts[symbol] == 0) << "seed=" << seed;
+      if (bit_count > 0) kraft_sum += 1U << (max_bit_count - bit_count);
+    }
+    ASSERT_EQ(kraft_sum, 1U << max_bit_count) << "seed=" << seed;
+  }
+}
+
+TEST(BcfCompression, ZlibRestoresRecordsFromAnySegments) {
+  for (unsigned seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    const uint32_t sample_count = 390 + draw_size(random, 15);
+    Bytes records;
+    while (records.size() < 250'000) {
+      std::vector<Bytes> fields(random() % 5);
+      for (Bytes& cells : fields) {
+        const size_t cell_size = draw_size(random, 5);
+        cells = draw_cells(random, cell_size * sample_count, cell_size);
+        if (seed % 8 == 0) std::ranges::generate(cells, std::ref(random));
+      }
+      append_test_record(sample_count, fields, records);
+    }
+    OutputBuffer input;
+    for (ByteSpan remaining = records; !remaining.empty();) {
+      const size_t size_bytes = std::min(draw_size(random, 12), remaining.size());
+      input.append_reference(remaining.first(size_bytes));
+      remaining = remaining.subspan(size_bytes);
+    }
+    ASSERT_EQ(inflate_bgzf(compress_bcf_records(input)), records) << "seed=" << seed;
+  }
+}
+
+TEST(BcfCompression, SmallRecordsThatRepeatKeepTheirMatches) {
+  std::mt19937 random(1);
+  Bytes cells(4000);
+  for (uint8_t& code : cells) code = 2 + (random() % 4);
+  Bytes records;
+  for (int index = 0; index < 200; ++index) append_test_record(2000, {cells}, records);
+  OutputBuffer input;
+  input.append_reference(records);
+  EXPECT_EQ(compress_bcf_records(input).get_copied_size(),
+            compress_bgzf(input, kDefaultCompressionLevel).get_copied_size());
+}
+
+}  // namespace
+}  // namespace fidelis
