@@ -37,7 +37,12 @@ Status complete_arguments(ViewArguments& arguments) {
   if (arguments.thread_count == 0) arguments.thread_count = get_cpu_count();
   arguments.output.format =
       FIDELIS_TRY(choose_output_format(arguments.output_type, arguments.output.path));
-  return check_output_path(arguments.output.path, arguments.stats_path, arguments.selection);
+  arguments.view.field_names =
+      FIDELIS_TRY(choose_output_fields(arguments.output.format, arguments.view.field_names));
+  for (const auto& path : list_output_paths(arguments.output.format, arguments.output.path)) {
+    FIDELIS_TRY(check_output_path(path, arguments.stats_path, arguments.selection));
+  }
+  return {};
 }
 
 void configure_memory(const ViewArguments& arguments) {
@@ -102,7 +107,7 @@ void add_content_options(CLI::App& command, ViewArguments& arguments) {
   ViewOptions& view = arguments.view;
   CLI::Option* const fields = command.add_option_function<std::string>(
       "--fields", [&](const std::string& text) { view.field_names = split_name_list(text); },
-      "Comma-separated FORMAT fields, such as GT,DP; default: all");
+      "Comma-separated FORMAT fields, such as GT,DP; default: all, or GT for PGEN");
   command.add_flag("-G,--drop-genotypes", arguments.drops_genotypes, "Omit the sample columns")
       ->excludes(fields);
   command.add_flag_callback(
@@ -133,14 +138,14 @@ void add_output_options(CLI::App& command, ViewArguments& arguments) {
       "v: VCF, z: compressed VCF, b: BCF, u: uncompressed BCF; z1 or b1 sets a level");
   command.add_option_function<std::string>(
       "-o,--output", [&](const std::string& text) { output.path = text; },
-      "Output file, whose suffix selects the type; default: stdout");
+      "Output file, whose suffix (.vcf, .vcf.gz, .bcf, .pgen) selects the type; default: stdout");
   command.add_option("--stats", arguments.stats_path, "Write times and bytes read to a JSON file");
 }
 
 void add_view_command(CommandLine& command_line) {
   const auto arguments = std::make_shared<ViewArguments>();
   CLI::App& command =
-      command_line.add_command("view", "Write regions and samples as VCF or BCF",
+      command_line.add_command("view", "Write regions and samples as VCF, BCF or PGEN",
                                [&, arguments] { return run_view(command_line, *arguments); });
   command.set_help_flag("--help", "Print this help message and exit");
   add_selection_options(command, arguments->selection);

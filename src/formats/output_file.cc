@@ -66,10 +66,12 @@ Status OutputFile::write_text(std::string_view text) const {
   return write_buffer(buffer);
 }
 
-Status OutputFile::finish_output() const {
+Status OutputFile::finish_output() const { return report_deferred_errors(get_descriptor(), name_); }
+
+Status report_deferred_errors(int descriptor, const std::filesystem::path& name) {
   // Closing any descriptor of a file flushes it, so stdout can stay open.
-  const int duplicate = fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0);
-  if (duplicate < 0 || close(duplicate) != 0) return make_errno_error("close", name_);
+  const int duplicate = fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+  if (duplicate < 0 || close(duplicate) != 0) return make_errno_error("close", name);
   return {};
 }
 

@@ -8,6 +8,9 @@
 
 namespace fidelis {
 
+/// Reports the write errors that a network file system defers to close(2), such as a full quota.
+Status report_deferred_errors(int descriptor, const std::filesystem::path& name);
+
 /// A file, pipe or terminal that is written sequentially.
 class OutputFile {
  public:
@@ -19,7 +22,7 @@ class OutputFile {
   Status write_buffer(const OutputBuffer& buffer) const;
   Status write_text(std::string_view text) const;
 
-  /// Reports the write errors that a network file system defers to close(2), such as a full quota.
+  /// Calls report_deferred_errors().
   Status finish_output() const;
 
  private:

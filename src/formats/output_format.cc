@@ -21,8 +21,13 @@ Result<OutputFormat> choose_output_format(std::string_view type,
     return make_error(ErrorCode::kInvalidArgument,
                       "output type \"{}\" is not v, z, b, u, z0-z9 or b0-b9", type);
   }
-  if (type.empty()) FIDELIS_TRY(check_output_suffix(path, {".vcf", ".bcf"}));
   const std::string suffix = get_format_suffix(path);
+  if (suffix == ".pgen") {
+    if (type.empty() && !has_gzip_suffix(path)) return OutputFormat{.is_pgen = true};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "output={}: PGEN takes no output type and no compression", path.string());
+  }
+  if (type.empty()) FIDELIS_TRY(check_output_suffix(path, {".vcf", ".bcf"}));
   if (suffix == ".vcf" || (letters.empty() && suffix != ".bcf"))
     letters = has_gzip_suffix(path) ? "z" : "v";
   if (suffix == ".bcf" && letters != "u") letters = "b";
@@ -30,6 +35,24 @@ Result<OutputFormat> choose_output_format(std::string_view type,
                       .has_explicit_level = type.size() == 2};
   if (letters == "b" || letters == "z") format.compression_level = level;
   return format;
+}
+
+std::vector<std::filesystem::path> list_output_paths(const OutputFormat& format,
+                                                     const std::filesystem::path& path) {
+  if (!format.is_pgen) return {path};
+  return {path, std::filesystem::path(path).replace_extension(".pvar"),
+          std::filesystem::path(path).replace_extension(".psam")};
+}
+
+Result<std::optional<std::vector<std::string>>> choose_output_fields(
+    const OutputFormat& format, std::optional<std::vector<std::string>> field_names) {
+  if (!format.is_pgen) return field_names;
+  if (!field_names) field_names.emplace(1, "GT");
+  const auto is_supported = [](const std::string& name) { return name == "GT" || name == "DS"; };
+  if (!field_names->empty() && std::ranges::all_of(*field_names, is_supported)) return field_names;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "fields=\"{}\": PGEN holds only the fields GT and DS, and needs one of them",
+                    fmt::join(*field_names, ","));
 }
 
 Status check_output_suffix(const std::filesystem::path& path,

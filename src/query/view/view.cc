@@ -7,6 +7,7 @@
 #include "formats/vcf/vcf_formatter.h"
 #include "query/scan/matrix_scan.h"
 #include "query/view/bcf_block.h"
+#include "query/view/pgen_output.h"
 #include "query/view/record_builder.h"
 
 namespace fidelis {
@@ -75,6 +76,7 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
 
 Status write_view(const View& view, const OutputOptions& options,
                   const ProgressCallback& progress) {
+  if (options.format.is_pgen) return write_pgen_files(view, options, progress);
   if (options.format.is_bcf && !options.includes_header) {
     return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
   }

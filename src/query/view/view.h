@@ -28,10 +28,10 @@ struct OutputOptions {
   bool includes_records = true;
 };
 
-/// Runs the scan and writes VCF or BCF. The scan's workers format and compress; the calling thread
-/// only writes. After an error, compressed output has no EOF block and uncompressed BCF ends inside
-/// a record, so that a reader of the output notices too.
-/// Errors: kCancelled when the output is a pipe that its reader closed; those of Scan::run_scan().
+/// Runs the scan and writes VCF, BCF or PGEN. The scan's workers format and compress; the calling
+/// thread only writes. After an error, compressed output has no EOF block, PGEN has no magic number
+/// and uncompressed BCF ends inside a record, so that a reader of the output notices too. Errors:
+/// kCancelled when the output is a pipe that its reader closed; those of Scan::run_scan().
 Status write_view(const View& view, const OutputOptions& options,
                   const ProgressCallback& progress = {});
 

@@ -1,0 +1,82 @@
+#include "formats/pgen/dosages.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+namespace fidelis::pgen {
+namespace {
+
+constexpr int kOneCopy = 1 << 14;
+/// The default of plink2's --hard-call-threshold.
+constexpr int kMaxHardCallDistance = kOneCopy / 10;
+
+/// Returns NaN for a missing value.
+double read_first_value(const TypedValue& cells, size_t sample_index) {
+  const size_t value_index = sample_index * cells.shape.value_count;
+  if (!cells.is_integer()) return load_unaligned<float>(&cells.data[value_index * sizeof(float)]);
+  const int32_t value = cells.get_integer(value_index);
+  return value <= kEndOfVectorInt32 ? std::nan("") : value;
+}
+
+/// Gives `calls` one element of `heterozygotes` per word.
+void expand_heterozygotes(HardCalls& calls) {
+  std::vector<Heterozygotes> expanded(calls.words.size());
+  for (size_t index = 0; index < expanded.size(); ++index) expanded[index].word_index = index;
+  for (const Heterozygotes& masks : calls.heterozygotes) expanded[masks.word_index] = masks;
+  calls.heterozygotes = std::move(expanded);
+}
+
+void apply_dosage(uint32_t sample_index, int value, HardCalls& calls,
+                  std::vector<Dosage>& dosages) {
+  const uint64_t bit = get_sample_bit(sample_index);
+  uint64_t& word = calls.words[sample_index / kSamplesPerWord];
+  Heterozygotes& masks = calls.heterozygotes[sample_index / kSamplesPerWord];
+  const int copy_count = (value + (kOneCopy / 2)) / kOneCopy;
+  const int distance = std::abs(value - (copy_count * kOneCopy));
+  const int category = distance <= kMaxHardCallDistance ? copy_count : kMissingCall;
+  word = (word & ~(bit * kMissingCall)) | (bit * category);
+  int phase_difference = 0;
+  if (category == kOneAlternate) {
+    masks.all |= bit;
+  } else {
+    if ((masks.phased & bit) != 0) phase_difference = std::min(value, (2 * kOneCopy) - value);
+    if ((masks.swapped & bit) == 0) phase_difference = -phase_difference;
+    for (uint64_t* mask : {&masks.all, &masks.phased, &masks.swapped}) *mask &= ~bit;
+  }
+  if (distance == 0) return;
+  dosages.push_back(
+      {sample_index, static_cast<uint16_t>(value), static_cast<int16_t>(phase_difference)});
+}
+
+}  // namespace
+
+Status load_dosages(const TypedValue& cells, const TypedValue& genotypes, uint32_t allele_count,
+                    HardCalls& calls, std::vector<Dosage>& dosages) {
+  dosages.clear();
+  if (cells.data.empty()) return {};
+  if (cells.shape.type == ValueType::kChar) {
+    return make_error(ErrorCode::kUnsupported, "PGEN needs a numeric DS, not Type=String");
+  }
+  expand_heterozygotes(calls);
+  for (uint32_t sample_index = 0; sample_index < calls.sample_count; ++sample_index) {
+    const double dosage = read_first_value(cells, sample_index);
+    if (std::isnan(dosage)) continue;
+    if (allele_count > 2) {
+      return make_error(ErrorCode::kUnsupported,
+                        "PGEN has no dosages for allele_count={}; use --split-alleles",
+                        allele_count);
+    }
+    const int ploidy = count_call_alleles(genotypes, sample_index) == 1 ? 1 : 2;
+    const double value = std::floor((dosage * 2 * kOneCopy / ploidy) + 0.5);
+    if (dosage < 0 || value > 2 * kOneCopy) {
+      return make_error(ErrorCode::kUnsupported,
+                        "PGEN cannot hold DS={:g} at ploidy={}: sample_index={}", dosage, ploidy,
+                        sample_index);
+    }
+    apply_dosage(sample_index, static_cast<int>(value), calls, dosages);
+  }
+  return {};
+}
+
+}  // namespace fidelis::pgen

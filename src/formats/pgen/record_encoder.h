@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "formats/pgen/dosages.h"
+#include "formats/vcf/output_header.h"
+#include "formats/vcf/output_record.h"
+
+namespace fidelis::pgen {
+
+/// Consecutive variant records, none of which depends on another.
+struct EncodedRecords {
+  Bytes bytes;
+  /// One element per record.
+  std::vector<uint8_t> types;
+  std::vector<uint32_t> sizes;
+};
+
+/// Encodes GT, and DS where a record has it. Not thread-safe.
+class RecordEncoder {
+ public:
+  explicit RecordEncoder(const OutputHeader& header);
+
+  /// Errors: kUnsupported for more alleles than PLINK 2 reads; those of load_dosages().
+  Status append_record(const OutputRecord& record, EncodedRecords& output);
+
+ private:
+  /// Each returns its bits of the record type.
+  uint8_t append_main_track(Bytes& output);
+  uint8_t append_dosage_tracks(Bytes& output);
+
+  const int32_t genotype_key_index_;
+  const int32_t dosage_key_index_;
+  HardCalls calls_;
+  std::vector<Dosage> dosages_;
+  /// Scratch storage.
+  Bytes genotype_cells_;
+  Bytes dosage_cells_;
+  Bytes packed_categories_;
+  std::vector<uint32_t> sample_indexes_;
+};
+
+}  // namespace fidelis::pgen
