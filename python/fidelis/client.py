@@ -86,7 +86,8 @@ class Client:
         output_type: str = "",
         **options: Unpack[QueryOptions],
     ) -> None:
-        """Writes VCF or BCF, as `fidelis view -o path -O output_type` does."""
+        """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does."""
+        fields = _native.choose_output_fields(os.fspath(path), output_type, convert_names(fields))
         cursor = self._open_cursor(regions, samples, fields, options)
         cursor.write_file(os.fspath(path), output_type)
         _finish_scan(cursor)

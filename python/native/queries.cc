@@ -122,6 +122,14 @@ void bind_queries(nb::module_& module) {
   module.attr("WITHDRAWAL_WARNING") = kWithdrawalWarning;
   module.attr("UNDECLARED_BATCH_WARNING") = kUndeclaredBatchWarning;
   module.def("open_cursor", open_cursor);
+  module.def(
+      "choose_output_fields",
+      [](const std::string& path, const std::string& output_type,
+         const std::optional<std::vector<std::string>>& field_names) {
+        return take_value(
+            choose_output_fields(take_value(choose_output_format(output_type, path)), field_names));
+      },
+      nb::arg("path"), nb::arg("output_type"), nb::arg("field_names").none());
   module.def("split_name_list", split_name_list);
 }
 

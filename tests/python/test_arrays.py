@@ -148,6 +148,16 @@ def test_export_equals_view(store, client, tmp_path):
     )
 
 
+def test_export_writes_the_pgen_of_view(store, client, tmp_path):
+    client.export(tmp_path / "actual.pgen", "chr2")
+    store.run_command("view", "-rchr2", "-o", tmp_path / "expected.pgen")
+    for suffix in ("pgen", "pvar", "psam"):
+        expected = (tmp_path / f"expected.{suffix}").read_bytes()
+        assert (tmp_path / f"actual.{suffix}").read_bytes() == expected
+    with pytest.raises(fidelis.InvalidArgumentError, match="only the fields GT and DS"):
+        client.export(tmp_path / "actual.pgen", fields="DP")
+
+
 def test_values_after_the_end_of_a_vector_are_padding(cluster, tmp_path):
     # Trimming leaves such values in a PL that is ".".
     path = Cohort(samples_per_batch=60, site_count=3000).write_batch(tmp_path)
