@@ -29,6 +29,7 @@ void add_record_change(const Batch& batch, const proto::BatchRecord& record,
 void add_attempt_deletions(uint64_t attempt_id, Transaction& transaction) {
   transaction.delete_key(make_lease_key(attempt_id))
       .delete_prefix(make_manifest_prefix(attempt_id))
+      .delete_prefix(PartKeys(attempt_id).prefix)
       .delete_prefix(make_stripe_prefix(attempt_id));
 }
 

@@ -19,6 +19,8 @@ inline const std::string kFreezePrefix = "freezes/";
 inline const std::string kHeadKey = "head";
 inline const std::string kLeasePrefix = "leases/";
 inline const std::string kNodePrefix = "nodes/";
+inline const std::string kPartPrefix = "parts/";
+inline const std::string kPartPlanSuffix = "plan";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
 inline const std::string kRecoveryKey = "recovery";
 inline const std::string kRevocationPrefix = "revocations/";
@@ -50,5 +52,25 @@ inline std::string make_stripe_prefix(uint64_t attempt_id) {
 inline std::string make_stripe_key(uint64_t attempt_id, uint32_t stripe_index) {
   return fmt::format("{}{:08}", make_stripe_prefix(attempt_id), stripe_index);
 }
+
+/// The keys of an attempt that is ingested in parts. They exist until its commit or abort.
+struct PartKeys {
+  explicit PartKeys(uint64_t attempt_id)
+      : prefix(fmt::format("{}{:016x}/", kPartPrefix, attempt_id)) {}
+
+  std::string make_finished_key(uint32_t part_index) const {
+    return fmt::format("{}{:04}", finished_prefix, part_index);
+  }
+  /// Exists until the writer finishes or is fenced; each renewal rewrites it.
+  std::string make_lease_key(uint64_t writer_id) const {
+    return fmt::format("{}leases/{:016x}", prefix, writer_id);
+  }
+
+  std::string prefix;
+  std::string allocation = prefix + "allocation";
+  std::string finished_prefix = prefix + "finished/";
+  std::string page_prefix = prefix + "pages/";
+  std::string plan = prefix + kPartPlanSuffix;
+};
 
 }  // namespace fidelis

@@ -7,6 +7,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "catalog/attempt_evidence.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_keys.h"
@@ -14,6 +15,8 @@
 #include "catalog/history_merge.h"
 #include "catalog/node_calls.h"
 #include "catalog/node_list.h"
+#include "catalog/part_recovery.h"
+#include "catalog/part_set.h"
 #include "catalog/stripe_recovery.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
@@ -59,6 +62,7 @@ class CatalogRecovery {
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
     for (const auto& [key, value] : history_.values) FIDELIS_TRY(restore_value(key, value));
+    for (const auto& plan : list_uncommitted_plans(history_)) FIDELIS_TRY(restore_parts(plan));
     for (const auto& event : std::span(history_.events).first(history_.events.size() - 1)) {
       FIDELIS_TRY(put_value(make_event_key(event.sequence()), event.SerializeAsString()));
     }
@@ -94,7 +98,18 @@ class CatalogRecovery {
 
   Status restore_value(const std::string& key, const std::string& value) {
     if (key.starts_with(kBatchPrefix)) return restore_batch(key, value);
+    if (key.starts_with(kPartPrefix)) return {};
     return key == kAnnotationKey ? restore_annotation(value) : put_value(key, value);
+  }
+
+  Status restore_parts(const proto::PartPlan& plan) {
+    const uint64_t attempt_id = plan.reservation().attempt_id();
+    Status evidence = AttemptEvidence(context_, attempt_id).check_not_aborted();
+    if (evidence.has_code(ErrorCode::kFailedPrecondition)) return {};
+    FIDELIS_TRY(evidence);
+    RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(collect_copies(attempt_id)));
+    for (const std::string& warning : parts.warnings) response_.add_warnings(warning);
+    return put_values(std::move(parts.writes));
   }
 
   Status restore_annotation(const std::string& value) {
@@ -106,9 +121,7 @@ class CatalogRecovery {
       response_.add_warnings("no live node holds the gene annotation; repeat `genes import`");
       return {};
     }
-    for (Transaction::Put& page : pages) {
-      FIDELIS_TRY(put_value(std::move(page.key), std::move(page.value)));
-    }
+    FIDELIS_TRY(put_values(std::move(pages)));
     return put_value(kAnnotationKey, value);
   }
 
@@ -141,7 +154,10 @@ class CatalogRecovery {
     }
     const proto::Manifest manifest = FIDELIS_TRY(decompress_manifest(frame));
     auto copies = FIDELIS_TRY(collect_copies(attempt_id));
+    size_t stripe_count = 0;
     for (uint32_t index = 0; index < manifest.stripe_count(); ++index) {
+      if (is_stripe_abandoned(record, index)) continue;
+      ++stripe_count;
       if (copies[index].empty()) {
         return make_error(ErrorCode::kNotFound, "no live node holds stripe_index={}", index);
       }
@@ -157,11 +173,9 @@ class CatalogRecovery {
       }
       writes.push_back({make_stripe_key(attempt_id, index), recovered.stripe.SerializeAsString()});
     }
-    for (Transaction::Put& write : writes) {
-      FIDELIS_TRY(put_value(std::move(write.key), std::move(write.value)));
-    }
+    FIDELIS_TRY(put_values(std::move(writes)));
     response_.set_batch_count(response_.batch_count() + 1);
-    response_.set_stripe_count(response_.stripe_count() + manifest.stripe_count());
+    response_.set_stripe_count(response_.stripe_count() + stripe_count);
     return put_value(make_batch_key(attempt_id), record.SerializeAsString());
   }
 
@@ -199,6 +213,13 @@ class CatalogRecovery {
     }
     pending_bytes_ += value.size();
     pending_.put_value(std::move(key), std::move(value));
+    return {};
+  }
+
+  Status put_values(std::vector<Transaction::Put> writes) {
+    for (Transaction::Put& write : writes) {
+      FIDELIS_TRY(put_value(std::move(write.key), std::move(write.value)));
+    }
     return {};
   }
 

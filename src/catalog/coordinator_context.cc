@@ -4,7 +4,7 @@ namespace fidelis {
 namespace {
 
 Status read_timeout(const ConfigFile& file, std::string_view key, Duration& timeout) {
-  constexpr double kMaxSeconds = 1e6;
+  constexpr double kMaxSeconds = 1e8;
   const double seconds = FIDELIS_TRY(file.get_number(key, convert_to_seconds(timeout)));
   if (!(seconds > 0 && seconds <= kMaxSeconds)) {
     return make_error(ErrorCode::kInvalidArgument, "{}={} must be above 0 and at most {}", key,
@@ -28,6 +28,7 @@ Result<CoordinatorConfig> CoordinatorConfig::parse_config(const ConfigFile& file
   config.metrics_address = FIDELIS_TRY(file.get_string("metrics_address", ""));
   FIDELIS_TRY(read_timeout(file, "node_timeout_seconds", config.node_timeout));
   FIDELIS_TRY(read_timeout(file, "ingest_timeout_seconds", config.ingest_timeout));
+  FIDELIS_TRY(read_timeout(file, "part_retention_seconds", config.part_retention));
   return config;
 }
 

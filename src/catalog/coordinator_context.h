@@ -30,6 +30,8 @@ struct CoordinatorConfig {
   Duration node_timeout = 5s;
   /// `ingest_timeout_seconds`: an attempt is aborted after this long without a renewal.
   Duration ingest_timeout = 60s;
+  /// `part_retention_seconds`: finished parts are kept for this long after the last writer.
+  Duration part_retention = 7 * 24h;
 
   static Result<CoordinatorConfig> parse_config(const ConfigFile& file);
 };

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
+#include "catalog/part_set.h"
 #include "model/format_version.h"
 
 namespace fidelis {
@@ -21,8 +22,12 @@ proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
       }
     }
     proto::PagedValue reference;
-    if (write.key() != kAnnotationKey || !reference.ParseFromString(write.value())) continue;
-    // An annotation that has been replaced has no pages, and no recovery needs it.
+    if (write.key().starts_with(kPartPrefix)) {
+      reference = find_part_reference(write);
+    } else if (write.key() != kAnnotationKey || !reference.ParseFromString(write.value())) {
+      continue;
+    }
+    // A replaced annotation or a part of an ended attempt has no pages, and no recovery needs it.
     if (auto frame = snapshot.read_paged_value(reference))
       record.set_paged_content(frame.take_value());
   }

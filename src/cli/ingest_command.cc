@@ -1,4 +1,5 @@
 #include <atomic>
+#include <charconv>
 #include <csignal>
 #include <cstdlib>
 #include <nlohmann/json.hpp>
@@ -12,6 +13,7 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
+#include "ingest/batch_commit.h"
 #include "ingest/ingester.h"
 
 namespace fidelis {
@@ -25,7 +27,25 @@ struct IngestArguments {
   IngestOptions options;
   std::vector<std::string> position_fields;
   std::string stats_path;
+  std::optional<std::string> part;
+  bool commits_parts = false;
+  bool aborts_parts = false;
 };
+
+Result<IngestPart> parse_part(const std::string& text) {
+  IngestPart part;
+  const auto parse_number = [](std::string_view digits, int64_t& number) {
+    return std::from_chars(digits.begin(), digits.end(), number) ==
+           std::from_chars_result{digits.end(), std::errc()};
+  };
+  const std::vector<std::string_view> numbers = split_text(text, '/');
+  if (numbers.size() == 2 && parse_number(numbers[0], part.number) &&
+      parse_number(numbers[1], part.count)) {
+    return part;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "invalid part \"{}\": expected I/N, such as 3/24",
+                    text);
+}
 
 /// Frees the batch's names on SIGINT or SIGTERM, and then ends the process, whose main thread may
 /// be blocked on stdin. The signals must be blocked in all threads.
@@ -73,12 +93,17 @@ nlohmann::ordered_json convert_to_json(const IngestStats& stats) {
           {"total_seconds", stats.total_seconds}};
 }
 
-void print_summary(const std::string& batch_name, const IngestStats& stats) {
+void print_summary(const IngestOptions& options, const IngestStats& stats) {
+  std::string subject = "batch " + options.batch_name;
+  if (options.part) {
+    subject = fmt::format("part {}/{} of {}", options.part->number, options.part->count, subject);
+  }
   if (stats.was_already_stored) {
-    print_diagnostic("batch {} is already saved with the same content\n", batch_name);
+    print_diagnostic("{} is already saved{}\n", subject,
+                     options.paths.empty() ? "" : " with the same content");
     return;
   }
-  print_diagnostic("saved batch {}: {} samples, {} sites, {} of input in {:.1f} s\n", batch_name,
+  print_diagnostic("saved {}: {} samples, {} sites, {} of input in {:.1f} s\n", subject,
                    stats.sample_count, stats.site_count,
                    format_byte_count(static_cast<double>(stats.input_bytes)), stats.total_seconds);
 }
@@ -92,15 +117,33 @@ Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
   return ingester.ingest_batch();
 }
 
+Status run_abort(const CommandLine& command_line, const std::string& batch_name) {
+  const std::shared_ptr<Session> session = FIDELIS_TRY(command_line.open_session());
+  if (FIDELIS_TRY(abort_parts(*session, batch_name))) {
+    print_diagnostic("aborted batch {}\n", batch_name);
+  } else {
+    print_diagnostic("batch {} has no parts to abort\n", batch_name);
+  }
+  return {};
+}
+
+Result<IngestStats> run_commit(const CommandLine& command_line, const IngestOptions& options) {
+  return commit_parts(FIDELIS_TRY(command_line.open_session()), options);
+}
+
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
+  if (arguments.aborts_parts) return run_abort(command_line, arguments.options.batch_name);
+  if (arguments.part) arguments.options.part = FIDELIS_TRY(parse_part(*arguments.part));
   const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
   if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   if (!arguments.position_fields.empty()) {
     arguments.options.position_fields = std::move(arguments.position_fields);
   }
-  const IngestStats stats = FIDELIS_TRY(ingest_until_interrupted(command_line, arguments.options));
-  print_summary(arguments.options.batch_name, stats);
+  const IngestStats stats = FIDELIS_TRY(
+      arguments.commits_parts ? run_commit(command_line, arguments.options)
+                              : ingest_until_interrupted(command_line, arguments.options));
+  print_summary(arguments.options, stats);
   // The exit code is the acknowledgment, so nothing may fail the command any more.
   if (const Status status = stats_file.write_json(convert_to_json(stats).dump(2) + '\n'); !status) {
     print_diagnostic("warning: {}\n", status.get_error().message);
@@ -126,8 +169,30 @@ void add_tuning_options(CLI::App& command, IngestOptions& options) {
                   "disks use 4M with --samples-per-tile 128")
       ->transform(parse_size)
       ->option_text("SIZE");
-  command.add_option("--write-window", options.write_window,
-                     "Stripes that are written at one time; default 2");
+  command.add_option(
+      "--write-window", options.write_window,
+      "Stripes that are written at one time; default 2, or 4 for all parts together");
+}
+
+void add_part_options(CLI::App& command, IngestArguments& arguments) {
+  command
+      .add_option_function<std::string>(
+          "--part", [&arguments](const std::string& text) { arguments.part = text; },
+          "Store the files as part I of N, counted from 1; it is invisible until --commit")
+      ->type_name("I/N");
+  CLI::Option* commit = command.add_flag("--commit", arguments.commits_parts,
+                                         "Make the batch visible once all parts are finished");
+  CLI::Option* abort = command.add_flag("--abort", arguments.aborts_parts,
+                                        "Discard the parts of an uncommitted batch");
+  commit->excludes(abort);
+  for (const char* name : {"FILE", "--part", "--position-fields", "--unlisted", "--callable"}) {
+    command.get_option(name)->excludes(commit)->excludes(abort);
+  }
+  command.parse_complete_callback([&command, commit, abort] {
+    if (command.count("FILE") + commit->count() + abort->count() == 0) {
+      throw CLI::RequiredError("FILE");
+    }
+  });
 }
 
 void add_ingest_command(CommandLine& command_line) {
@@ -136,9 +201,9 @@ void add_ingest_command(CommandLine& command_line) {
       "ingest", "Add a batch of samples from VCF or BCF files",
       [&command_line, arguments] { return run_ingest(command_line, *arguments); });
   command.add_option("--batch", arguments->options.batch_name, "Name of the new batch")->required();
-  add_literal_arguments(command, "FILE", arguments->options.paths,
-                        "Files with the same samples and disjoint regions, each sorted; - is stdin")
-      ->required();
+  add_literal_arguments(
+      command, "FILE", arguments->options.paths,
+      "Files with the same samples and disjoint regions, each sorted; - is stdin");
   command
       .add_option("--position-fields", arguments->position_fields,
                   "Keep the position-major copy of these FORMAT keys only, such as GT,DP")
@@ -156,6 +221,7 @@ void add_ingest_command(CommandLine& command_line) {
   command.add_flag("--allow-reused-names", arguments->options.allows_reused_names,
                    "Accept the names of withdrawn samples");
   command.add_option("--stats", arguments->stats_path, "Write sizes and times to this JSON file");
+  add_part_options(command, *arguments);
   add_tuning_options(command, arguments->options);
 }
 

@@ -19,9 +19,10 @@ uint32_t fit_block_site_count(const GeometryParameters& geometry, const MemoryPl
 
 }  // namespace
 
-BatchEncoder::BatchEncoder(const GeometryParameters& geometry, const MemoryPlan& memory,
-                           TileConsumer consumer, SpillStore& store, SpillStore& cell_store)
-    : sample_group_starts_(choose_sample_groups(geometry)),
+BatchEncoder::BatchEncoder(const GeometryParameters& geometry, uint32_t sample_group_count,
+                           const MemoryPlan& memory, TileConsumer consumer, SpillStore& store,
+                           SpillStore& cell_store)
+    : sample_group_starts_(make_sample_groups(geometry.sample_count, sample_group_count)),
       max_segment_memory_bytes_(memory.segment_bytes),
       max_task_bytes_(2 * memory.segment_bytes / memory.thread_count),
       cell_store_(cell_store),

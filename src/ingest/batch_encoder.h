@@ -15,8 +15,9 @@ class BatchEncoder {
  public:
   /// `store` holds the encoded segments and the tiles, and `cell_store` the cells that exceed the
   /// memory plan. Both must outlive the encoder.
-  BatchEncoder(const GeometryParameters& geometry, const MemoryPlan& memory, TileConsumer consumer,
-               SpillStore& store, SpillStore& cell_store);
+  BatchEncoder(const GeometryParameters& geometry, uint32_t sample_group_count,
+               const MemoryPlan& memory, TileConsumer consumer, SpillStore& store,
+               SpillStore& cell_store);
 
   const std::vector<uint32_t>& get_sample_group_starts() const { return sample_group_starts_; }
 

@@ -34,27 +34,34 @@ std::vector<HeaderKey> convert_keys(const KeyDefinitions& definitions) {
 
 proto::Manifest describe_batch(const BatchReader& reader, const IngestOptions& options,
                                uint64_t attempt_id) {
-  const BatchHeader& header = reader.get_header();
   proto::Manifest manifest;
   manifest.set_format_version(kManifestFormat.version);
   manifest.set_batch_name(options.batch_name);
   manifest.set_attempt_id(attempt_id);
   for (const std::string& name : reader.get_sample_names()) manifest.add_sample_names(name);
-  manifest.set_has_phase_prefixes(reader.has_phase_prefixes());
   manifest.set_has_complete_spans(true);
+  describe_header(reader.get_header(), options, manifest);
+  for (const uint32_t index : reader.get_contig_order()) manifest.add_contig_order(index);
+  return manifest;
+}
+
+void describe_header(const BatchHeader& header, const IngestOptions& options,
+                     proto::Manifest& manifest) {
+  manifest.clear_contigs();
+  manifest.clear_contig_order();
+  manifest.clear_info_keys();
+  manifest.clear_format_keys();
   manifest.set_header_text(header.format_text());
   for (const HeaderContig& contig : header.get_contigs()) {
     proto::Contig& added = *manifest.add_contigs();
     added.set_name(contig.name);
     added.set_length(contig.length);
   }
-  for (const uint32_t index : reader.get_contig_order()) manifest.add_contig_order(index);
   for (const HeaderKey& key : header.get_info_keys()) add_key(key, *manifest.mutable_info_keys());
   for (const HeaderKey& key : header.get_format_keys()) {
     add_key(key, *manifest.mutable_format_keys())
         .set_is_position_major(is_position_field(key.name, options));
   }
-  return manifest;
 }
 
 void adopt_store_keys(const proto::BeginIngestResponse& response, BatchHeader& header) {

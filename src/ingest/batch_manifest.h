@@ -12,6 +12,10 @@ namespace fidelis {
 proto::Manifest describe_batch(const BatchReader& reader, const IngestOptions& options,
                                uint64_t attempt_id);
 
+/// Replaces the header, the contigs and the keys of `manifest`, and clears its contig order.
+void describe_header(const BatchHeader& header, const IngestOptions& options,
+                     proto::Manifest& manifest);
+
 /// Makes undeclared keys take the store's definitions.
 void adopt_store_keys(const proto::BeginIngestResponse& response, BatchHeader& header);
 

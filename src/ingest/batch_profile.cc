@@ -113,11 +113,11 @@ Status BatchProfile::check_left_alignment(const Record& record) {
   return {};
 }
 
-Digest BatchProfile::compute_content_digest(const Digest& input_digest) const {
-  if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return input_digest;
+Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manifest& declaration) {
+  if (declaration.unlisted_policy() == proto::UNLISTED_POLICY_UNDECLARED) return input_digest;
   Bytes bytes(input_digest.bytes.begin(), input_digest.bytes.end());
-  bytes.push_back(declaration_.unlisted_policy());
-  for (const proto::ContigRanges& ranges : declaration_.callable_ranges()) {
+  bytes.push_back(declaration.unlisted_policy());
+  for (const proto::ContigRanges& ranges : declaration.callable_ranges()) {
     append_bytes(bytes, view_as_bytes(ranges.contig()));
     bytes.push_back(0);
     for (const int64_t bound : ranges.bounds()) append_fixed(bytes, bound);
@@ -125,13 +125,32 @@ Digest BatchProfile::compute_content_digest(const Digest& input_digest) const {
   return compute_digest(bytes);
 }
 
-void BatchProfile::complete_manifest(proto::Manifest& manifest) const {
-  manifest.MergeFrom(declaration_);
-  manifest.set_has_reference_blocks(has_reference_blocks_);
+void BatchProfile::describe_part(proto::PartDescription& part) const {
+  part.set_has_reference_blocks(has_reference_blocks_);
   for (const auto& [key, tracker] : trackers_) {
+    proto::PloidyCounts& counts = *part.add_ploidy_counts();
+    counts = tracker.export_counts();
+    counts.set_contig_index(key.first);
+  }
+}
+
+void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::Manifest& manifest) {
+  std::map<std::pair<int, int64_t>, std::vector<const proto::PloidyCounts*>> counts_by_zone;
+  for (const proto::PartDescription& part : parts) {
+    if (part.has_reference_blocks()) manifest.set_has_reference_blocks(true);
+    for (const proto::PloidyCounts& counts : part.ploidy_counts()) {
+      counts_by_zone[{counts.contig_index(), counts.zone_start()}].push_back(&counts);
+    }
+  }
+  for (auto& [key, zone_counts] : counts_by_zone) {
+    const proto::Contig& contig = manifest.contigs().at(key.first);
+    const PloidyZones zones(contig.name(), contig.length());
+    PloidyTracker tracker(zones, zones.find_zone(key.second), manifest.sample_names_size());
+    std::ranges::sort(zone_counts, {}, &proto::PloidyCounts::first_position);
+    for (const proto::PloidyCounts* counts : zone_counts) tracker.add_counts(*counts);
     std::optional<proto::PloidyZone> zone = tracker.describe_zone();
     if (!zone) continue;
-    zone->set_contig(contigs_[key.first].name);
+    zone->set_contig(contig.name());
     *manifest.add_ploidy_zones() = std::move(*zone);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <vector>
 
 #include "ingest/ingest_options.h"
@@ -24,17 +25,15 @@ class BatchProfile {
   /// Errors: kInvalidArgument for an indel that is not left-aligned, where unlisted is reference.
   Status add_records(const PrefetchedRecords& records);
 
-  /// Returns the content digest of a batch whose input has `input_digest`. A declaration changes
-  /// the answers, so it is part of the content.
-  Digest compute_content_digest(const Digest& input_digest) const;
+  /// Has only the unlisted policy and the callable ranges.
+  const proto::Manifest& get_declaration() const { return declaration_; }
 
-  void complete_manifest(proto::Manifest& manifest) const;
+  void describe_part(proto::PartDescription& part) const;
 
  private:
   Status add_block(const RecordBlock& block);
   Status check_left_alignment(const Record& record);
 
-  /// Has only the unlisted policy and the callable ranges.
   proto::Manifest declaration_;
   bool has_reference_blocks_ = false;
   std::vector<HeaderContig> contigs_;
@@ -44,5 +43,12 @@ class BatchProfile {
   ScratchArena arena_;
   std::vector<NormalizedAllele> alleles_;
 };
+
+/// Returns the content digest of a batch whose input has `input_digest`. A declaration changes the
+/// answers, so it is part of the content.
+Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manifest& declaration);
+
+/// Adds the profile of all of the parts' records to `manifest`, which has the samples and contigs.
+void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::Manifest& manifest);
 
 }  // namespace fidelis

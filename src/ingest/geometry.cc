@@ -107,8 +107,12 @@ uint32_t choose_group_count(const GeometryParameters& parameters) {
 }  // namespace
 
 std::vector<uint32_t> choose_sample_groups(const GeometryParameters& parameters) {
-  const uint32_t sample_count = parameters.sample_count;
-  const uint32_t group_count = choose_group_count(parameters);
+  GeometryParameters batch = parameters;
+  if (batch.input_size_bytes) *batch.input_size_bytes *= batch.part_count;
+  return make_sample_groups(batch.sample_count, choose_group_count(batch));
+}
+
+std::vector<uint32_t> make_sample_groups(uint32_t sample_count, uint32_t group_count) {
   std::vector<uint32_t> starts;
   for (uint64_t group = 0; group <= group_count; ++group) {
     starts.push_back(static_cast<uint32_t>(group * sample_count / group_count));
@@ -125,10 +129,12 @@ double SiteGroupCutter::choose_group_size(double batch_size_bytes) const {
       std::min(kMaxDefaultExtentBytes * sample_count,
                static_cast<double>(parameters_.max_tile_size_bytes) * sample_group_count_);
   const double min_count = std::ceil(batch_size_bytes / max_group_bytes);
-  const double spread_count = std::min<double>(
-      parameters_.machine_count, batch_size_bytes / (kMinSpreadExtentBytes * sample_count));
+  const double machine_count =
+      divide_rounding_up(parameters_.machine_count, parameters_.part_count);
+  const double spread_count =
+      std::min(machine_count, batch_size_bytes / (kMinSpreadExtentBytes * sample_count));
   const double covering_count =
-      std::min({parameters_.machine_count / sample_group_count_,
+      std::min({machine_count / sample_group_count_,
                 batch_size_bytes / (kMinCoveringExtentBytes * sample_count),
                 batch_size_bytes / (kMinCoveringTileBytes * sample_group_count_)});
   const double stripe_filling_count =

@@ -16,7 +16,9 @@ struct GeometryParameters {
   uint32_t machine_count = 0;
   /// Data chunks per stripe.
   uint32_t data_slot_count = 0;
-  /// Absent for a pipe.
+  /// Of the batch, whose parts are taken to be of equal size.
+  uint32_t part_count = 1;
+  /// Of one part; absent for a pipe.
   std::optional<uint64_t> input_size_bytes;
   /// The mean size of a cell in uncompressed BCF, from the first records.
   double cell_size_bytes = 0;
@@ -29,6 +31,7 @@ struct GeometryParameters {
 
 /// Returns Manifest.sample_group_starts. The sizes of the groups differ by at most 1.
 std::vector<uint32_t> choose_sample_groups(const GeometryParameters& parameters);
+std::vector<uint32_t> make_sample_groups(uint32_t sample_count, uint32_t group_count);
 
 /// Decides where site groups end, from the encoded sizes seen so far. When the input size is
 /// known, the last group is as large as the others.

@@ -16,24 +16,25 @@ constexpr Duration kMaxRetryTimeout = 15min;
 
 }  // namespace
 
-IngestAttempt::IngestAttempt(Session& session)
-    : session_(session), attempt_id_(generate_random_id()) {}
+IngestAttempt::IngestAttempt(Session& session, bool is_part)
+    : session_(session),
+      attempt_id_(generate_random_id()),
+      writer_id_(is_part ? attempt_id_.load() : 0) {}
 
 Duration IngestAttempt::get_retry_timeout() const {
   return std::clamp(Clock::now() - start_time_, kMinRetryTimeout, kMaxRetryTimeout);
 }
 
-Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(const proto::Manifest& manifest,
-                                                                bool allows_reused_names) {
-  proto::BeginIngestRequest request;
-  *request.mutable_manifest() = manifest;
-  request.set_allows_reused_names(allows_reused_names);
+Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(
+    const proto::BeginIngestRequest& request) {
   FIDELIS_TRY(check_active());
   may_hold_reservation_ = true;
   auto response = session_.call_coordinator<proto::BeginIngestResponse>(request);
-  may_hold_reservation_ =
-      response ? response->committed_content_digest().empty() : response.get_error().is_retryable();
+  may_hold_reservation_ = response ? response->committed_content_digest().empty() &&
+                                         response->finished_part_digest().empty()
+                                   : response.get_error().is_retryable();
   if (response && may_hold_reservation_) {
+    attempt_id_ = response->attempt_id();
     renewal_task_.emplace(kRenewalInterval, [this] { renew_reservation(); });
   }
   return response;
@@ -41,21 +42,17 @@ Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(const proto::Man
 
 void IngestAttempt::renew_reservation() {
   if (!check_active()) return;
-  proto::RenewIngestRequest request;
-  request.set_attempt_id(attempt_id_);
-  const auto response = session_.call_coordinator<proto::Empty>(request, kRenewalTimeout);
+  const auto response = call_as_writer<proto::Empty>(proto::RenewIngestRequest(), kRenewalTimeout);
   if (response.has_code(ErrorCode::kFailedPrecondition)) record_failure(response.get_error());
 }
 
 void IngestAttempt::abort_attempt(const Error& reason) {
   record_failure(reason);
   if (!may_hold_reservation_) return;
-  proto::AbortIngestRequest request;
-  request.set_attempt_id(attempt_id_);
-  const auto response = session_.call_coordinator<proto::Empty>(request, kAbortTimeout);
+  const auto response = call_as_writer<proto::Empty>(proto::AbortIngestRequest(), kAbortTimeout);
   if (response) return;
-  log_warning("the sample names stay reserved until attempt_id={:016x} expires: {}", attempt_id_,
-              response.get_error().message);
+  log_warning("the sample names stay reserved until attempt_id={:016x} expires: {}",
+              get_attempt_id(), response.get_error().message);
 }
 
 void IngestAttempt::record_failure(const Error& reason) {

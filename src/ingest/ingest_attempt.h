@@ -10,24 +10,36 @@
 
 namespace fidelis {
 
-/// The reservation of a batch's names under one attempt ID. Thread-safe.
+/// The reservation of a batch's names under one attempt ID, or a part's share in it. Thread-safe.
 class IngestAttempt {
  public:
-  explicit IngestAttempt(Session& session);
+  IngestAttempt(Session& session, bool is_part);
 
+  /// For a part, begin_attempt() may change it to the attempt of the other parts.
   uint64_t get_attempt_id() const { return attempt_id_; }
+  /// Zero unless is_part().
+  uint64_t get_writer_id() const { return writer_id_; }
+  bool is_part() const { return writer_id_ != 0; }
   Session& get_session() const { return session_; }
 
   /// Returns how long a step retries while the cluster is unavailable. It grows with the work that
   /// a failure would discard.
   Duration get_retry_timeout() const;
 
-  /// Reserves the names and keeps renewing them, unless a batch of this name is committed.
-  Result<proto::BeginIngestResponse> begin_attempt(const proto::Manifest& manifest,
-                                                   bool allows_reused_names);
+  /// Reserves the names and keeps renewing them, unless the batch or the part is stored already.
+  Result<proto::BeginIngestResponse> begin_attempt(const proto::BeginIngestRequest& request);
 
-  /// Makes check_active() fail with `reason`, and frees the names unless the batch is committed.
-  /// If no coordinator answers, the names are freed when the reservation expires.
+  /// Sends `request` with the attempt ID and the writer ID.
+  template <typename Response, typename Request>
+  Result<Response> call_as_writer(Request request, std::optional<Duration> timeout = {}) const {
+    request.set_attempt_id(attempt_id_);
+    request.set_writer_id(writer_id_);
+    return session_.call_coordinator<Response>(request, timeout.value_or(get_retry_timeout()));
+  }
+
+  /// Makes check_active() fail with `reason`, and frees the names unless the batch is committed
+  /// or has other parts. If no coordinator answers, the names are freed when the reservation
+  /// expires.
   void abort_attempt(const Error& reason);
 
   /// Makes check_active() fail with `reason`, unless it fails already.
@@ -39,7 +51,8 @@ class IngestAttempt {
   void renew_reservation();
 
   Session& session_;
-  const uint64_t attempt_id_;
+  std::atomic<uint64_t> attempt_id_;
+  const uint64_t writer_id_;
   const TimePoint start_time_ = Clock::now();
   mutable std::mutex mutex_;
   std::optional<Error> failure_;

@@ -8,6 +8,7 @@
 #include "base/thread_pool.h"
 #include "codec/tile_encoder.h"
 #include "ingest/geometry.h"
+#include "model/part_limits.h"
 
 namespace fidelis {
 namespace {
@@ -23,6 +24,8 @@ constexpr uint64_t kThreadBytes = 96 * kMebibyte;
 /// What each sample of an explicit tile width adds to that: its cells of one segment.
 constexpr uint64_t kSampleSegmentBytes = 16 * kSegmentSiteCount;
 constexpr unsigned kDefaultWriteWindow = 2;
+/// At most 80 machines.
+constexpr unsigned kDefaultPartWriteWindow = 4;
 constexpr unsigned kMaxWriteWindow = 64;
 constexpr unsigned kMaxThreadCount = 1024;
 
@@ -36,7 +39,10 @@ Status check_range(std::string_view name, uint64_t value, uint64_t min_value, ui
 
 Result<IngestOptions> complete_options(IngestOptions options) {
   if (options.thread_count == 0) options.thread_count = get_cpu_count();
-  if (options.write_window == 0) options.write_window = kDefaultWriteWindow;
+  if (options.part) FIDELIS_TRY(check_part_number(options.part->number, options.part->count));
+  if (options.write_window == 0) {
+    options.write_window = options.part ? kDefaultPartWriteWindow : kDefaultWriteWindow;
+  }
   if (options.memory_limit_bytes == 0) {
     options.memory_limit_bytes =
         std::clamp(get_memory_limit() / 2, kMinMemoryLimitBytes, kMaxDefaultMemoryLimitBytes);

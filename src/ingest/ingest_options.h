@@ -11,10 +11,18 @@
 
 namespace fidelis {
 
+struct IngestPart {
+  /// From 1 to `count`.
+  int64_t number = 1;
+  int64_t count = 1;
+};
+
 struct IngestOptions {
   std::string batch_name;
   /// VCF or BCF files with the same samples and disjoint regions; "-" is stdin.
   std::vector<std::string> paths;
+  /// Stores `paths` as one part of the batch, which stays invisible until commit_parts().
+  std::optional<IngestPart> part;
   /// The FORMAT keys that the position-major layout holds; absent for all of them. Listing only GT
   /// stores about 45% fewer bytes. It is off by default because region scans of the other fields
   /// then read sample-major chunks, and repair reads a whole stripe for one chunk. Use it for data
@@ -33,7 +41,7 @@ struct IngestOptions {
   uint64_t extent_size_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   unsigned thread_count = 0;
-  /// The most stripes that are written at one time.
+  /// The most stripes that are written at one time, by all parts together.
   unsigned write_window = 0;
   std::filesystem::path spill_directory;
 

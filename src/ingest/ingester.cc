@@ -2,17 +2,20 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/allocation_failure.h"
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "ingest/batch_commit.h"
 #include "ingest/batch_manifest.h"
 #include "ingest/batch_profile.h"
 #include "ingest/batch_writer.h"
+#include "ingest/part_merge.h"
 
 namespace fidelis {
 namespace {
 
-constexpr Duration kMinCommitTimeout = 120s;
 constexpr size_t kMaxListedNameCount = 100;
 
 void warn_about_added_names(std::span<const std::string> names) {
@@ -33,6 +36,7 @@ class Ingester::Execution {
   Execution(const std::shared_ptr<Session>& session, IngestOptions options, IngestAttempt& attempt)
       : options_(std::move(options)),
         attempt_(attempt),
+        allocator_(attempt, options_.write_window),
         read_pool_(std::make_shared<ThreadPool>(options_.thread_count)),
         scan_client_(session, {.thread_pool = read_pool_, .site_cache_bytes = 0}) {}
 
@@ -40,23 +44,68 @@ class Ingester::Execution {
     profile_ = FIDELIS_TRY(BatchProfile::create_profile(options_));
     reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *read_pool_));
     FIDELIS_TRY(profile_.check_callable_contigs(reader_->get_header().get_contigs()));
-    const proto::BeginIngestResponse cluster = FIDELIS_TRY(
-        attempt_.begin_attempt(describe_batch(*reader_, options_, attempt_.get_attempt_id()),
-                               options_.allows_reused_names));
+    if (options_.part) reader_->start_raw_digest();
+    const proto::BeginIngestResponse cluster =
+        FIDELIS_TRY(attempt_.begin_attempt(make_begin_request()));
     hit_failpoint("ingest.reserved");
     adopt_store_keys(cluster, reader_->get_header());
-    stats_.was_already_stored = !cluster.committed_content_digest().empty();
+    stats_.was_already_stored =
+        !cluster.committed_content_digest().empty() || !cluster.finished_part_digest().empty();
     if (!stats_.was_already_stored) {
-      writer_.emplace(options_, *reader_, cluster, attempt_, scan_client_);
+      if (options_.part) FIDELIS_TRY(join_batch());
+      writer_.emplace(options_, *reader_, cluster, attempt_, allocator_, scan_client_);
     }
     FIDELIS_TRY(read_input());
-    FIDELIS_TRY(writer_ ? commit_new_batch() : confirm_stored_batch(cluster));
+    if (writer_) {
+      describe_part();
+      FIDELIS_TRY(options_.part ? finish_part() : commit_only_part());
+    } else {
+      FIDELIS_TRY(confirm_stored_content(cluster));
+    }
     hit_failpoint("ingest.committed");
     stats_.total_seconds = get_elapsed_seconds(start_time_);
     return stats_;
   }
 
  private:
+  proto::Manifest make_manifest() const {
+    proto::Manifest manifest = describe_batch(*reader_, options_, attempt_.get_attempt_id());
+    manifest.MergeFrom(profile_.get_declaration());
+    return manifest;
+  }
+
+  proto::BeginIngestRequest make_begin_request() const {
+    proto::BeginIngestRequest request;
+    *request.mutable_manifest() = make_manifest();
+    request.set_allows_reused_names(options_.allows_reused_names);
+    if (!options_.part) return request;
+    request.set_part_index(options_.part->number - 1);
+    request.set_part_count(options_.part->count);
+    std::string fields;
+    if (const auto& names = options_.position_fields) {
+      fields = fmt::format("[{}]", fmt::join(std::set(names->begin(), names->end()), ","));
+    }
+    request.set_options_digest(add_declaration(compute_digest(view_as_bytes(fields))));
+    return request;
+  }
+
+  Status join_batch() {
+    proto::GetPartsRequest request;
+    request.set_batch_name(options_.batch_name);
+    request.set_includes_reservation(true);
+    const auto response =
+        FIDELIS_TRY(attempt_.get_session().call_coordinator<proto::GetPartsResponse>(request));
+    if (response.reservation().attempt_id() != attempt_.get_attempt_id()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "this writer was fenced: a later ingest of batch \"{}\" replaced it",
+                        options_.batch_name);
+    }
+    part_.set_header_text(reader_->get_header().format_text());
+    const auto& names = response.reservation().sample_names();
+    return reader_->join_batch({names.begin(), names.end()},
+                               std::bind_front(&PartAllocator::extend_dictionary, &allocator_));
+  }
+
   Status read_input() {
     const auto input_size = static_cast<double>(reader_->get_input_size().value_or(0));
     stats_.sample_count = reader_->get_sample_names().size();
@@ -78,52 +127,108 @@ class Ingester::Execution {
     return {};
   }
 
-  Digest compute_content_digest() const {
-    return profile_.compute_content_digest(reader_->compute_content_digest());
+  std::string add_declaration(const Digest& digest) const {
+    return add_declaration_to_digest(digest, profile_.get_declaration()).serialize_bytes();
   }
 
-  Status commit_new_batch() {
-    proto::Manifest manifest = describe_batch(*reader_, options_, attempt_.get_attempt_id());
-    profile_.complete_manifest(manifest);
-    manifest.set_content_digest(compute_content_digest().serialize_bytes());
-    manifest.set_input_size_bytes(stats_.input_bytes);
-    // Waiting for a repair is worthwhile for as long as repeating the ingest would take.
-    FIDELIS_TRY(
-        writer_->commit_batch(manifest, std::max(kMinCommitTimeout, Clock::now() - start_time_)));
-    stats_.sample_group_count = manifest.sample_group_starts_size() - 1;
-    stats_.site_group_count = manifest.site_groups_size();
+  std::string compute_content_digest() const {
+    return add_declaration(options_.part ? reader_->compute_raw_digest()
+                                         : reader_->compute_content_digest());
+  }
+
+  /// Waiting for a repair is worthwhile for as long as repeating the ingest would take.
+  Duration get_repair_timeout() const {
+    return std::max(kMinCommitTimeout, Clock::now() - start_time_);
+  }
+
+  void describe_part() {
+    writer_->describe_part(part_);
+    profile_.describe_part(part_);
+    part_.set_content_digest(compute_content_digest());
+    part_.set_input_size_bytes(stats_.input_bytes);
+    part_.set_has_phase_prefixes(reader_->has_phase_prefixes());
+    part_.set_phase_conflict_file_name(reader_->find_phase_conflict());
+    stats_.sample_group_count = part_.sample_group_starts_size() - 1;
+    stats_.site_group_count = part_.site_groups_size();
     stats_.stripes = writer_->get_stripe_totals();
     stats_.spilled_bytes = writer_->get_spilled_bytes();
+  }
+
+  Status commit_only_part() {
+    proto::Manifest manifest = make_manifest();
+    manifest.set_content_digest(part_.content_digest());
+    FIDELIS_TRY(merge_part_records({&part_, 1}, manifest));
+    return commit_manifest(
+        attempt_.get_session(), manifest, [this] { return writer_->check_references(); },
+        get_repair_timeout());
+  }
+
+  /// Adds what a commit in another process cannot take from the reader and the options.
+  Status finish_part() {
+    part_.set_dictionary_text(reader_->get_header().format_dictionary());
+    part_.set_dictionary_version(allocator_.get_dictionary_version());
+    for (const Digest& digest : reader_->list_file_digests()) {
+      part_.add_file_digests(digest.serialize_bytes());
+    }
+    if (const auto& names = options_.position_fields) {
+      part_.set_limits_position_fields(true);
+      part_.mutable_position_fields()->Assign(names->begin(), names->end());
+    }
+    const std::vector<uint64_t> checked_ids = FIDELIS_TRY(writer_->check_references());
+    part_.mutable_checked_attempt_ids()->Assign(checked_ids.begin(), checked_ids.end());
+    hit_failpoint("ingest.before_commit");
+    return send_finish(attempt_.get_attempt_id(), attempt_.get_writer_id());
+  }
+
+  Status send_finish(uint64_t attempt_id, uint64_t writer_id) {
+    proto::FinishPartRequest request;
+    request.set_attempt_id(attempt_id);
+    request.set_writer_id(writer_id);
+    *request.mutable_description() = part_;
+    FIDELIS_TRY(
+        attempt_.get_session().call_coordinator<proto::Empty>(request, get_repair_timeout()));
     return {};
   }
 
-  Status confirm_stored_batch(const proto::BeginIngestResponse& cluster) {
-    if (compute_content_digest() != Digest::parse_bytes(cluster.committed_content_digest())) {
+  Status confirm_stored_content(const proto::BeginIngestResponse& cluster) {
+    part_.set_content_digest(compute_content_digest());
+    // The earlier ingest may have ended before its records were written to the nodes.
+    if (part_.content_digest() == cluster.committed_content_digest()) {
+      return confirm_commit(attempt_.get_session(), cluster.committed_attempt_id());
+    }
+    if (part_.content_digest() == cluster.finished_part_digest()) {
+      return send_finish(cluster.attempt_id(), cluster.finished_writer_id());
+    }
+    if (cluster.finished_part_digest().empty()) {
       return make_error(
           ErrorCode::kAlreadyExists,
           "batch \"{}\" already exists with different content, --unlisted or --callable",
           options_.batch_name);
     }
-    // The earlier ingest may have ended before its commit records were written.
-    proto::CommitBatchRequest request;
-    request.set_attempt_id(cluster.committed_attempt_id());
-    return send_commit(attempt_.get_session(), request, kMinCommitTimeout);
+    return make_error(ErrorCode::kAlreadyExists,
+                      "part {}/{} of batch \"{}\" is finished with different content; `fidelis "
+                      "ingest --abort` discards all parts",
+                      options_.part->number, options_.part->count, options_.batch_name);
   }
 
   const TimePoint start_time_ = Clock::now();
   const IngestOptions options_;
   IngestAttempt& attempt_;
+  PartAllocator allocator_;
   IngestStats stats_;
   const std::shared_ptr<ThreadPool> read_pool_;
   ScanClient scan_client_;
   std::unique_ptr<BatchReader> reader_;
   BatchProfile profile_;
+  proto::PartDescription part_;
   std::optional<BatchWriter> writer_;
   std::optional<RecordPrefetcher> prefetcher_;
 };
 
 Ingester::Ingester(std::shared_ptr<Session> session, IngestOptions options)
-    : session_(std::move(session)), options_(std::move(options)), attempt_(*session_) {}
+    : session_(std::move(session)),
+      options_(std::move(options)),
+      attempt_(*session_, options_.part.has_value()) {}
 
 Result<IngestStats> Ingester::ingest_batch() {
   Execution execution(session_, FIDELIS_TRY(complete_options(options_)), attempt_);

@@ -9,7 +9,7 @@
 namespace fidelis {
 
 struct IngestStats {
-  /// The batch was committed before with the same content, and nothing was written.
+  /// The batch or the part was stored before with the same content, and nothing was written.
   bool was_already_stored = false;
   uint64_t sample_count = 0;
   uint64_t site_count = 0;
@@ -23,7 +23,7 @@ struct IngestStats {
   double total_seconds = 0;
 };
 
-/// Ingests one batch.
+/// Ingests one part of a batch. Without IngestOptions::part it is the only one, and is committed.
 class Ingester {
  public:
   Ingester(std::shared_ptr<Session> session, IngestOptions options);
@@ -31,7 +31,8 @@ class Ingester {
   /// Call it once. Success is the acknowledgment: the batch is visible, and survives the loss of
   /// any 3 machines. Repeating an ingest with the same name and content succeeds and stores
   /// nothing. After an error the names are free, and nothing is visible unless the message says
-  /// that the commit was not acknowledged.
+  /// that the commit was not acknowledged. With IngestOptions::part, success means the same for the
+  /// part, except that it is invisible; an error leaves the other parts as they are.
   /// Errors: kInvalidArgument for invalid input; kAlreadyExists or kFailedPrecondition for a
   /// conflict with the store; kUnavailable or kResourceExhausted when the cluster cannot take the
   /// batch; kCancelled.

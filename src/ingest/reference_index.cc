@@ -109,6 +109,13 @@ RegionSet::RangesByContig ReferenceIndex::list_ranges(
 
 Status ReferenceIndex::compare_batches(ScanClient& scan_client,
                                        std::vector<uint64_t>& checked_attempt_ids) const {
+  // A batch that is withdrawn during the comparison fails it once.
+  if (scan_batches(scan_client, checked_attempt_ids)) return {};
+  return scan_batches(scan_client, checked_attempt_ids);
+}
+
+Status ReferenceIndex::scan_batches(ScanClient& scan_client,
+                                    std::vector<uint64_t>& checked_attempt_ids) const {
   ScanRequest request = make_site_request();
   std::vector<uint64_t> attempt_ids;
   for (const proto::BatchSummary& batch : FIDELIS_TRY(list_batches(scan_client.get_session()))) {

@@ -41,6 +41,7 @@ class ReferenceIndex {
   static constexpr size_t kDecodedPageCacheBytes = 16 << 20;
 
   Result<std::shared_ptr<const SiteBlock>> load_page(const Page& page) const;
+  Status scan_batches(ScanClient& scan_client, std::vector<uint64_t>& checked_attempt_ids) const;
   RegionSet::RangesByContig list_ranges(const std::vector<proto::Contig>& known_contigs) const;
 
   SpillStore& store_;

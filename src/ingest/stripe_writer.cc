@@ -29,9 +29,11 @@ struct StripeWriter::PreparedStripe {
   std::vector<uint32_t> failed_node_ids;
 };
 
-StripeWriter::StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
+StripeWriter::StripeWriter(IngestAttempt& attempt, PartAllocator& allocator,
+                           uint32_t data_slot_count, unsigned write_window,
                            const MemoryPlan& memory, SpillStore& store)
     : attempt_(attempt),
+      allocator_(allocator),
       store_(store),
       packer_(data_slot_count),
       transfer_budget_(memory.transfer_bytes),
@@ -59,20 +61,18 @@ Result<StripeTotals> StripeWriter::finish_stripes() {
 }
 
 Status StripeWriter::submit_stripe(PendingStripe chunks) {
-  return stripe_tasks_.submit_task(
-      1, [this, stripe_index = next_stripe_index_++, chunks = std::move(chunks)] {
-        Result<proto::Stripe> record = store_stripe(stripe_index, chunks);
-        if (!record) attempt_.record_failure(record.get_error());
-        return record;
-      });
+  return stripe_tasks_.submit_task(1, [this, chunks = std::move(chunks)] {
+    Result<proto::Stripe> record = store_stripe(chunks);
+    if (!record) attempt_.record_failure(record.get_error());
+    return record;
+  });
 }
 
-Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
-                                                 const PendingStripe& chunks) {
+Result<proto::Stripe> StripeWriter::store_stripe(const PendingStripe& chunks) {
   FIDELIS_TRY(attempt_.check_active());
   auto [record, parity_chunks] = FIDELIS_TRY(add_verified_parity(chunks, store_, parity_pool_));
   record.set_attempt_id(attempt_.get_attempt_id());
-  record.set_stripe_index(stripe_index);
+  record.set_stripe_index(FIDELIS_TRY(allocator_.allocate_stripe()));
   PreparedStripe stripe{.chunks = chunks,
                         .parity_chunks = std::move(parity_chunks),
                         .durable_node_ids = std::vector<uint32_t>(get_slot_count(record))};
@@ -81,6 +81,7 @@ Result<proto::Stripe> StripeWriter::store_stripe(uint32_t stripe_index,
 
   hit_failpoint("ingest.stripe_written");
   proto::RecordStripeRequest request;
+  request.set_writer_id(attempt_.get_writer_id());
   *request.mutable_stripe() = stripe.placement.stripe();
   FIDELIS_TRY(
       attempt_.get_session().call_coordinator<proto::Empty>(request, attempt_.get_retry_timeout()));

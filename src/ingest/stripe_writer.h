@@ -7,6 +7,7 @@
 #include "base/memory_budget.h"
 #include "ingest/ingest_attempt.h"
 #include "ingest/ingest_options.h"
+#include "ingest/part_allocator.h"
 #include "ingest/stripe_parity.h"
 #include "ingest/task_window.h"
 #include "model/stripe_record.h"
@@ -31,8 +32,8 @@ class StripeWriter {
  public:
   /// At most `write_window` stripes are being written at any time. `store` holds the parity, and
   /// must outlive the writer.
-  StripeWriter(IngestAttempt& attempt, uint32_t data_slot_count, unsigned write_window,
-               const MemoryPlan& memory, SpillStore& store);
+  StripeWriter(IngestAttempt& attempt, PartAllocator& allocator, uint32_t data_slot_count,
+               unsigned write_window, const MemoryPlan& memory, SpillStore& store);
 
   /// Blocks while too many stripes are waiting.
   Status add_chunk(PendingChunk chunk);
@@ -43,7 +44,7 @@ class StripeWriter {
   struct PreparedStripe;
 
   Status submit_stripe(PendingStripe chunks);
-  Result<proto::Stripe> store_stripe(uint32_t stripe_index, const PendingStripe& chunks);
+  Result<proto::Stripe> store_stripe(const PendingStripe& chunks);
   Status place_stripe(PreparedStripe& stripe);
   Status write_stripe(PreparedStripe& stripe);
   /// In these two, the outer error ends the ingest; the inner one is that of a node.
@@ -52,10 +53,10 @@ class StripeWriter {
   void add_to_totals(const proto::Stripe& record);
 
   IngestAttempt& attempt_;
+  PartAllocator& allocator_;
   SpillStore& store_;
   StripePacker packer_;
   StripeTotals totals_;
-  uint32_t next_stripe_index_ = 0;
   std::atomic<uint64_t> written_bytes_ = 0;
   MemoryBudget transfer_budget_;
   /// One unit per stripe that is being written.

@@ -9,8 +9,8 @@
 
 namespace fidelis {
 
-/// Has the chunks of aborted attempts and withdrawn batches deleted from each node that reports
-/// one. Use it on the thread that runs `events`.
+/// Has the chunks of aborted attempts, withdrawn batches and abandoned stripes deleted from each
+/// node that reports one. Use it on the thread that runs `events`.
 class AttemptCollector {
  public:
   AttemptCollector(ChunkDeleter& deleter, EventQueue& events, const InventoryIndex& inventories,
@@ -36,14 +36,19 @@ class AttemptCollector {
   };
 
   void check_node(uint32_t node_id);
-  /// Runs on `pool_`.
-  void delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids);
+  std::vector<proto::Tombstone> list_abandoned_chunks(const proto::BatchRecord& record,
+                                                      const std::set<uint32_t>& node_ids) const;
+  /// Runs on `pool_`. Of a committed attempt it deletes only `abandoned_chunks`.
+  void delete_attempt(const proto::BatchRecord& record, const std::set<uint32_t>& node_ids,
+                      const std::vector<proto::Tombstone>& abandoned_chunks);
 
   ChunkDeleter& deleter_;
   EventQueue& events_;
   const InventoryIndex& inventories_;
   InventoryPoller& poller_;
   std::vector<uint64_t> removed_attempt_ids_;
+  /// The committed batches with abandoned stripes, by attempt ID.
+  std::map<uint64_t, proto::BatchRecord> abandoning_records_;
   /// By node; only those with something to delete.
   std::map<uint32_t, Remainder> remainders_;
   /// By attempt: when the next deletion may start.

@@ -5,6 +5,7 @@
 
 #include "base/failpoint.h"
 #include "base/random.h"
+#include "catalog/part_set.h"
 #include "model/stripe_record.h"
 #include "proto/deletion.pb.h"
 #include "proto/node.pb.h"
@@ -75,15 +76,39 @@ Status ChunkDeleter::delete_attempt(const proto::BatchRecord& record,
 
 Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
                                            std::span<const proto::Tombstone> tombstones) {
-  const uint64_t deletion_id = generate_random_id();
-  std::map<uint32_t, proto::MarkChunksRequest> marks;
-  std::map<uint32_t, proto::DeleteChunksRequest> deletions;
   for (const proto::Tombstone& tombstone : tombstones) {
     const ChunkKey key = make_chunk_key(tombstone.chunk_id());
     if (key.attempt_id != stripe.attempt_id() || key.stripe_index != stripe.stripe_index()) {
       return make_error(ErrorCode::kCorruption, "a tombstone names another stripe: {}",
                         format_chunk_key(key));
     }
+  }
+  // Retaining a chunk removes its mark, and only marked chunks are deleted. So of several
+  // deletions, the one that marks last keeps all the primaries that it has seen.
+  return delete_copies(tombstones, [&]() -> Status {
+    if (const Status status = retain_primaries(stripe); !status) {
+      return status.get_error().add_context("the stripe is not complete");
+    }
+    hit_failpoint("maintenance_before_delete");
+    return {};
+  });
+}
+
+Status ChunkDeleter::delete_abandoned_chunks(const proto::BatchRecord& record,
+                                             std::span<const proto::Tombstone> tombstones) {
+  for (const proto::Tombstone& tombstone : tombstones) {
+    FIDELIS_CHECK(tombstone.chunk_id().attempt_id() == record.attempt_id() &&
+                  is_stripe_abandoned(record, tombstone.chunk_id().stripe_index()));
+  }
+  return delete_copies(tombstones, [&] { return confirm_record(record); });
+}
+
+Status ChunkDeleter::delete_copies(std::span<const proto::Tombstone> tombstones,
+                                   const std::function<Status()>& check_deletion) {
+  const uint64_t deletion_id = generate_random_id();
+  std::map<uint32_t, proto::MarkChunksRequest> marks;
+  std::map<uint32_t, proto::DeleteChunksRequest> deletions;
+  for (const proto::Tombstone& tombstone : tombstones) {
     const auto add_tombstone = [&](auto& request) {
       request.set_deletion_id(deletion_id);
       *request.add_tombstones() = tombstone;
@@ -91,13 +116,8 @@ Status ChunkDeleter::delete_surplus_chunks(const proto::Stripe& stripe,
     add_tombstone(marks[tombstone.node_id()]);
     add_tombstone(deletions[tombstone.node_id()]);
   }
-  // Retaining a chunk removes its mark, and only marked chunks are deleted. So of several
-  // deletions, the one that marks last keeps all the primaries that it has seen.
   FIDELIS_TRY(send_requests(marks));
-  if (const Status status = retain_primaries(stripe); !status) {
-    return status.get_error().add_context("the stripe is not complete");
-  }
-  hit_failpoint("maintenance_before_delete");
+  FIDELIS_TRY(check_deletion());
   return send_requests(deletions);
 }
 

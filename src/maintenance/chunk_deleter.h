@@ -43,7 +43,15 @@ class ChunkDeleter {
   Status delete_surplus_chunks(const proto::Stripe& stripe,
                                std::span<const proto::Tombstone> tombstones);
 
+  /// Deletes copies of the stripes that the committed `record` lists as abandoned, after
+  /// confirm_record().
+  Status delete_abandoned_chunks(const proto::BatchRecord& record,
+                                 std::span<const proto::Tombstone> tombstones);
+
  private:
+  /// Marks the copies, and deletes them if `check_deletion` then succeeds.
+  Status delete_copies(std::span<const proto::Tombstone> tombstones,
+                       const std::function<Status()>& check_deletion);
   Status retain_primaries(const proto::Stripe& stripe);
   /// `requests` is by node ID. Waits for all responses, and returns the first error.
   template <typename Request>

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/part_set.h"
 #include "catalog/withdrawal.h"
 #include "rpc/expired_servers.h"
 
@@ -92,6 +93,18 @@ proto::StorageStatus describe_storage(const CatalogSnapshot& snapshot, const Tot
   return storage;
 }
 
+proto::PartProgress describe_parts(const PartSet& parts) {
+  proto::PartProgress progress;
+  progress.set_batch_name(parts.plan.reservation().batch_name());
+  progress.set_part_count(parts.plan.part_count());
+  for (const uint32_t number : parts.list_missing_parts()) progress.add_missing_parts(number);
+  for (const proto::PartWriter& writer : parts.allocation.writers()) {
+    progress.add_running_parts(writer.part_index() + 1);
+  }
+  std::ranges::sort(*progress.mutable_running_parts());
+  return progress;
+}
+
 std::set<uint64_t> find_unlisted_attempts(const CatalogSnapshot& snapshot,
                                           const InventoryIndex& inventories) {
   std::set<uint64_t> attempt_ids;
@@ -133,6 +146,10 @@ void describe_cluster(const CatalogSnapshot& snapshot, std::span<const NodeStatu
   for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     status.set_batch_count(status.batch_count() + (batch->is_committed() ? 1 : 0));
     status.set_open_ingest_count(status.open_ingest_count() + (batch->is_ingesting() ? 1 : 0));
+    if (!batch->is_ingesting()) continue;
+    if (const auto parts = PartSet::load_parts(snapshot, attempt_id)) {
+      *status.add_uncommitted_batches() = describe_parts(*parts);
+    }
   }
   describe_machines(settings, nodes, scheduler.get_table(), status);
   describe_chunks(scheduler.get_table(), status);

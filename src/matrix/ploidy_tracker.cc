@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "matrix/genotype_code.h"
@@ -50,7 +51,7 @@ PloidyTracker::PloidyTracker(const PloidyZones& zones, PositionRange zone, uint3
 void PloidyTracker::add_genotypes(int64_t position, const TypedValue& codes) {
   if (codes.data.empty() || codes.shape.value_count > UINT8_MAX) return;
   const auto record_ploidy = static_cast<uint8_t>(codes.shape.value_count);
-  ++record_count_;
+  if (record_count_++ == 0) first_position_ = position;
   ++cell_counts_[record_ploidy].common_count;
   // On an autosome, "./." counts as diploid too, so nearly every record ends here.
   if (zones_.is_autosome() && codes.shape.type == ValueType::kInt8 &&
@@ -82,13 +83,68 @@ void PloidyTracker::correct_counts(uint8_t record_ploidy) {
 void PloidyTracker::extend_runs(int64_t position) {
   if (position < std::exchange(last_position_, position)) sample_runs_ = {};
   for (size_t sample = 0; sample < sample_runs_.size(); ++sample) {
-    auto& [runs, run_count] = sample_runs_[sample];
-    if (ploidies_[sample] == kUnknownPloidy || run_count > kMaxRunCount) continue;
-    if (run_count == 0 || runs[run_count - 1].ploidy != ploidies_[sample]) {
-      if (++run_count > kMaxRunCount) continue;
-      runs[run_count - 1] = {{.start = position}, ploidies_[sample]};
+    if (ploidies_[sample] == kUnknownPloidy) continue;
+    sample_runs_[sample].append_run({{position, position + 1}, ploidies_[sample]});
+  }
+}
+
+void PloidyTracker::SampleRuns::append_run(const Run& run) {
+  if (run_count > kMaxRunCount) return;
+  if (run_count != 0 && runs[run_count - 1].ploidy == run.ploidy) {
+    runs[run_count - 1].range.end = run.range.end;
+  } else if (++run_count <= kMaxRunCount) {
+    runs[run_count - 1] = run;
+  }
+}
+
+proto::PloidyCounts PloidyTracker::export_counts() const {
+  proto::PloidyCounts counts;
+  counts.set_zone_start(zone_.start);
+  counts.set_record_count(record_count_);
+  counts.set_first_position(first_position_);
+  counts.set_last_position(last_position_);
+  for (const auto& [ploidy, cells] : cell_counts_) {
+    proto::PloidyCounts::CellCounts& added = *counts.add_cell_counts();
+    added.set_ploidy(ploidy);
+    added.set_common_count(cells.common_count);
+    added.mutable_corrections()->Assign(cells.corrections.begin(), cells.corrections.end());
+  }
+  for (const auto& [runs, run_count] : sample_runs_) {
+    counts.add_run_counts(run_count);
+    for (const Run& run : runs) {
+      for (const int64_t value : {run.range.start, run.range.end, int64_t{run.ploidy}}) {
+        counts.add_runs(value);
+      }
     }
-    runs[run_count - 1].range.end = position + 1;
+  }
+  return counts;
+}
+
+void PloidyTracker::add_counts(const proto::PloidyCounts& counts) {
+  if (counts.record_count() == 0) return;
+  if (record_count_ == 0) first_position_ = counts.first_position();
+  record_count_ += counts.record_count();
+  for (const proto::PloidyCounts::CellCounts& added : counts.cell_counts()) {
+    CellCounts& cells = cell_counts_[added.ploidy()];
+    cells.common_count += added.common_count();
+    if (added.corrections().empty()) continue;
+    cells.corrections.resize(sample_count_);
+    std::ranges::transform(cells.corrections, added.corrections(), cells.corrections.begin(),
+                           std::plus());
+  }
+  if (counts.first_position() < std::exchange(last_position_, counts.last_position()) ||
+      counts.run_counts().empty()) {
+    sample_runs_ = {};
+  }
+  constexpr size_t kValuesPerRun = 3;
+  for (size_t sample = 0; sample < sample_runs_.size(); ++sample) {
+    const size_t run_count = counts.run_counts().at(static_cast<int>(sample));
+    if (run_count > kMaxRunCount) sample_runs_[sample].run_count = run_count;
+    for (size_t index = 0; index < std::min(run_count, kMaxRunCount); ++index) {
+      const auto offset = static_cast<int>(((sample * kMaxRunCount) + index) * kValuesPerRun);
+      sample_runs_[sample].append_run({{counts.runs().at(offset), counts.runs().at(offset + 1)},
+                                       static_cast<uint8_t>(counts.runs().at(offset + 2))});
+    }
   }
 }
 

@@ -7,7 +7,7 @@
 
 #include "codec/typed_value.h"
 #include "matrix/ploidy_zones.h"
-#include "proto/manifest.pb.h"
+#include "proto/ingest_part.pb.h"
 
 namespace fidelis {
 
@@ -20,6 +20,11 @@ class PloidyTracker {
 
   /// `codes` holds the integer GT of all samples.
   void add_genotypes(int64_t position, const TypedValue& codes);
+
+  /// Returns the state without its contig.
+  proto::PloidyCounts export_counts() const;
+  /// Has the effect of adding the genotypes of the tracker that exported `counts`.
+  void add_counts(const proto::PloidyCounts& counts);
 
   /// Returns the zone without its contig, or nothing when every ploidy is the default.
   std::optional<proto::PloidyZone> describe_zone() const;
@@ -46,6 +51,8 @@ class PloidyTracker {
     std::array<Run, kMaxRunCount> runs;
     /// Above kMaxRunCount, the runs are not used.
     size_t run_count = 0;
+
+    void append_run(const Run& run);
   };
 
   void correct_counts(uint8_t record_ploidy);
@@ -62,6 +69,7 @@ class PloidyTracker {
   std::map<uint8_t, CellCounts> cell_counts_;
   /// Empty when the zone's borders are known, and after records arrived out of order.
   std::vector<SampleRuns> sample_runs_;
+  int64_t first_position_ = -1;
   int64_t last_position_ = -1;
   /// Of the latest record.
   std::vector<uint8_t> ploidies_;

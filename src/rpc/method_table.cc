@@ -45,6 +45,10 @@ FIDELIS_METHOD(BeginIngestRequest, kWrite, kNormal);
 FIDELIS_METHOD(RenewIngestRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(PlaceStripeRequest, kRead, kNormal);
 FIDELIS_METHOD(RecordStripeRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(ExtendDictionaryRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(AllocateIndexesRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(FinishPartRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(GetPartsRequest, kRead, kNormal);
 FIDELIS_METHOD(CommitBatchRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(AbortIngestRequest, kIdempotentWrite, kNormal);
 

@@ -32,6 +32,7 @@ READER_METHODS = {
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),
     *("CommitBatch", "AbortIngest", "CreateFreeze", "ImportGenes"),
+    *("ExtendDictionary", "AllocateIndexes", "FinishPart", "GetParts"),
 }
 
 

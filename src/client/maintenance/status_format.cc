@@ -39,6 +39,16 @@ std::string format_margin(const proto::ClusterStatus& status) {
   return fmt::format("the weakest stripe survives {} more machine losses", status.margin());
 }
 
+std::string format_parts(const proto::PartProgress& progress) {
+  std::string text =
+      fmt::format("{}: {} of {} finished; ", progress.batch_name(),
+                  progress.part_count() - progress.missing_parts_size(), progress.part_count());
+  if (progress.missing_parts().empty()) return text + "ready for `fidelis ingest --commit`";
+  text += fmt::format("missing: {}", fmt::join(progress.missing_parts(), ","));
+  if (progress.running_parts().empty()) return text;
+  return text + fmt::format("; of those running: {}", fmt::join(progress.running_parts(), ","));
+}
+
 std::string format_transfers(const proto::TransferTotals& totals) {
   return fmt::format("{} chunks, {} written, {} read", totals.chunk_count(),
                      format_byte_count(totals.bytes_written()),
@@ -81,6 +91,9 @@ std::string format_status_text(const proto::ClusterStatus& status) {
   append_line("batches",
               fmt::format("{} committed, {} ingesting; {} stripes, {} chunks", status.batch_count(),
                           status.open_ingest_count(), status.stripe_count(), status.chunk_count()));
+  for (const proto::PartProgress& progress : status.uncommitted_batches()) {
+    append_line("  parts", format_parts(progress));
+  }
   append_line("margin", format_margin(status));
   append_line("lag", format_chunks(status.lagging_chunk_count(), status.lagging_bytes()));
   append_line("missing",

@@ -1,42 +1,101 @@
 #include "coordinator/ingest/attempt_expiry.h"
 
+#include <tuple>
+#include <utility>
+
 #include "base/log.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "coordinator/ingest/part_transitions.h"
 
 namespace fidelis {
+namespace {
 
-AttemptExpiry::AttemptExpiry(Catalog& catalog, Duration timeout)
+/// A writer that misses its renewals for this long no longer occupies the write window.
+constexpr Duration kWindowTimeout = 10s;
+
+Transaction require_no_change(const CatalogSnapshot& snapshot, const std::string& key) {
+  return Transaction().require_revision(key, snapshot.get_mod_revision(key));
+}
+
+}  // namespace
+
+AttemptExpiry::AttemptExpiry(Catalog& catalog, Duration timeout, Duration part_retention)
     : catalog_(catalog),
       timeout_(timeout),
+      part_retention_(part_retention),
       interval_(std::min<Duration>(1s, timeout / 4)),
-      task_(interval_, [this] { abort_expired_attempts(); }) {}
+      task_(interval_, [this] { expire_attempts(); }) {}
 
-void AttemptExpiry::abort_expired_attempts() {
-  const std::map<uint64_t, Observation> previous = std::exchange(observations_, {});
+void AttemptExpiry::expire_attempts() {
   if (catalog_.get_snapshot()->list_values(kLeasePrefix).empty()) return;
-  const Result<SnapshotPointer> snapshot = catalog_.synchronize_snapshot();
-  if (!snapshot) return;
-  for (const auto& [attempt_id, batch] : (*snapshot)->get_batches()) {
+  const Result<SnapshotPointer> synchronized = catalog_.synchronize_snapshot();
+  if (!synchronized) return;
+  const CatalogSnapshot& snapshot = **synchronized;
+  previous_observations_ = std::exchange(observations_, {});
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
     if (!batch->is_ingesting()) continue;
     const std::string lease_key = make_lease_key(attempt_id);
-    Observation& observation = observations_[attempt_id];
-    observation.lease_revision = (*snapshot)->get_mod_revision(lease_key);
-    // Counting intervals leaves out any time for which this process was paused.
-    if (const auto known = previous.find(attempt_id);
-        known != previous.end() && known->second.lease_revision == observation.lease_revision) {
-      observation.unchanged_duration = known->second.unchanged_duration + interval_;
-    }
-    if (observation.unchanged_duration < timeout_) continue;
-    const std::string reason =
-        fmt::format("it was not renewed for {} s", convert_to_seconds(timeout_));
-    Transaction transaction;
-    transaction.require_revision(lease_key, observation.lease_revision);
-    add_batch_removal(*batch, proto::BATCH_STATE_ABORTED, reason, transaction);
-    if (catalog_.commit_transaction(std::move(transaction))) {
-      log_info("aborted the ingest of batch_name={}: {}", batch->record.batch_name(), reason);
+    if (std::optional<PartSet> parts = PartSet::load_parts(snapshot, attempt_id)) {
+      expire_parts(snapshot, *batch, std::move(*parts));
+    } else if (observe_key(snapshot, lease_key) >= timeout_) {
+      abort_attempt(*batch,
+                    fmt::format("it was not renewed for {} s", convert_to_seconds(timeout_)),
+                    require_no_change(snapshot, lease_key));
     }
   }
+}
+
+// A transaction that fails is repeated in the next interval.
+void AttemptExpiry::expire_parts(const CatalogSnapshot& snapshot, const Batch& batch,
+                                 PartSet parts) {
+  const PartKeys keys(parts.attempt_id);
+  std::ignore = delete_abandoned_stripes(catalog_, batch, parts);
+  bool has_released_window = false;
+  for (proto::PartWriter& writer : *parts.allocation.mutable_writers()) {
+    const std::string lease_key = keys.make_lease_key(writer.writer_id());
+    const Duration inactive_duration = observe_key(snapshot, lease_key);
+    if (inactive_duration >= timeout_) {
+      std::ignore =
+          catalog_.commit_transaction(require_no_change(snapshot, lease_key).delete_key(lease_key));
+    } else if (inactive_duration >= kWindowTimeout && !writer.window_stripe_indexes().empty()) {
+      writer.clear_window_stripe_indexes();
+      has_released_window = true;
+    }
+  }
+  Transaction transaction;
+  if (has_released_window) {
+    parts.add_allocation_change(transaction);
+    std::ignore = catalog_.commit_transaction(std::move(transaction));
+  } else if (parts.allocation.writers().empty() &&
+             (parts.finished_parts.empty() ||
+              observe_key(snapshot, keys.allocation) >= part_retention_)) {
+    parts.add_guards(transaction);
+    abort_attempt(batch,
+                  parts.finished_parts.empty() ? "its parts were not renewed"
+                                               : "its parts were not committed in time",
+                  std::move(transaction));
+  }
+}
+
+void AttemptExpiry::abort_attempt(const Batch& batch, const std::string& reason,
+                                  Transaction guards) {
+  add_batch_removal(batch, proto::BATCH_STATE_ABORTED, reason, guards);
+  if (catalog_.commit_transaction(std::move(guards))) {
+    log_info("aborted the ingest of batch_name={}: {}", batch.record.batch_name(), reason);
+  }
+}
+
+Duration AttemptExpiry::observe_key(const CatalogSnapshot& snapshot, const std::string& key) {
+  Observation& observation = observations_[key];
+  observation.mod_revision = snapshot.get_mod_revision(key);
+  // Counting intervals leaves out any time for which this process was paused.
+  if (const auto known = previous_observations_.find(key);
+      known != previous_observations_.end() &&
+      known->second.mod_revision == observation.mod_revision) {
+    observation.unchanged_duration = known->second.unchanged_duration + interval_;
+  }
+  return observation.unchanged_duration;
 }
 
 }  // namespace fidelis

@@ -1,30 +1,40 @@
 #pragma once
 
 #include <map>
+#include <string>
 
 #include "base/periodic_task.h"
 #include "catalog/catalog.h"
+#include "catalog/part_set.h"
 
 namespace fidelis {
 
-/// Aborts attempts whose lease key has not been rewritten for `timeout`. Every coordinator runs
-/// one and measures on its own monotonic clock; time without a catalog quorum does not count.
+/// Aborts attempts, and fences part writers, whose lease key has not been rewritten for `timeout`.
+/// An attempt with a finished part lasts for `part_retention` after its last writer. Every
+/// coordinator runs one and measures on its own monotonic clock; time without a catalog quorum does
+/// not count.
 class AttemptExpiry {
  public:
-  AttemptExpiry(Catalog& catalog, Duration timeout);
+  AttemptExpiry(Catalog& catalog, Duration timeout, Duration part_retention);
 
  private:
   struct Observation {
-    int64_t lease_revision = 0;
+    int64_t mod_revision = 0;
     Duration unchanged_duration{};
   };
 
-  void abort_expired_attempts();
+  void expire_attempts();
+  void expire_parts(const CatalogSnapshot& snapshot, const Batch& batch, PartSet parts);
+  void abort_attempt(const Batch& batch, const std::string& reason, Transaction guards);
+  /// Returns for how long `key` has been observed without a change. Call it once in each interval.
+  Duration observe_key(const CatalogSnapshot& snapshot, const std::string& key);
 
   Catalog& catalog_;
   const Duration timeout_;
+  const Duration part_retention_;
   const Duration interval_;
-  std::map<uint64_t, Observation> observations_;
+  std::map<std::string, Observation> previous_observations_;
+  std::map<std::string, Observation> observations_;
   PeriodicTask task_;
 };
 

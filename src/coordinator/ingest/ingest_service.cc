@@ -7,10 +7,12 @@
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/ingest/part_transitions.h"
 #include "coordinator/ingest/stripe_confirmation.h"
 #include "maintenance/placement/stripe_placer.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
+#include "model/part_limits.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
@@ -21,11 +23,26 @@ constexpr size_t kMaxManifestBytes = kMaxAttachmentBytes - (1 << 20);
 
 Status check_new_stripe(const proto::Stripe& stripe) {
   FIDELIS_TRY(validate_stripe(stripe));
-  if (stripe.stripe_index() >= BatchIndex::kMaxStripeCount) {
-    return make_error(ErrorCode::kInvalidArgument, "stripe_index={} exceeds the limit of {}",
-                      stripe.stripe_index(), BatchIndex::kMaxStripeCount - 1);
+  return BatchIndex::check_stripe_index(stripe.stripe_index());
+}
+
+/// The catalog may hold the rerun of a killed client, which its request must not replace.
+Status check_connected(const ServerCall& call, uint64_t attempt_id) {
+  if (!call.is_cancelled()) return {};
+  return make_error(ErrorCode::kCancelled, "the client of attempt_id={:016x} has disconnected",
+                    attempt_id);
+}
+
+/// Returns the digest of what `request` would repeat: the batch or one of its parts.
+Result<std::string> get_committed_digest(const proto::Manifest& committed,
+                                         const proto::BeginIngestRequest& request) {
+  if (request.part_count() == 0) return committed.content_digest();
+  if (std::cmp_equal(request.part_count(), committed.part_digests_size())) {
+    return committed.part_digests(static_cast<int>(request.part_index()));
   }
-  return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "batch \"{}\" already exists, and was not ingested in {} parts",
+                    committed.batch_name(), request.part_count());
 }
 
 /// A batch whose samples are all withdrawn contributes no rows, so it needs no check.
@@ -47,7 +64,8 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
     : context_(context),
       indexes_(indexes),
       placer_(placer),
-      expiry_(context.catalog, context.config.ingest_timeout) {
+      part_service_(context),
+      expiry_(context.catalog, context.config.ingest_timeout, context.config.part_retention) {
   constexpr Access kAccess = Access::kIngesterOrAbove;
   context.server.add_method<proto::BeginIngestRequest>(
       kAccess, context.pool,
@@ -67,6 +85,9 @@ Result<proto::BeginIngestResponse> IngestService::begin_ingest(
   const proto::Manifest& manifest = request.manifest();
   FIDELIS_TRY(check_name("batch", manifest.batch_name()));
   if (manifest.attempt_id() == 0) return make_error(ErrorCode::kInvalidArgument, "attempt_id=0");
+  if (request.part_count() != 0) {
+    FIDELIS_TRY(check_part_number(int64_t{request.part_index()} + 1, request.part_count()));
+  }
   // An attempt that is refused after its record was created holds no name, and expires.
   return retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
     return attempt_begin(snapshot, request, call);
@@ -86,27 +107,70 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
   response.set_max_data_slot_count(choose_data_slot_count(response.machine_count()));
   if (const Batch* committed = snapshot.find_committed_batch(manifest.batch_name())) {
     response.set_committed_attempt_id(committed->record.attempt_id());
-    response.set_committed_content_digest(committed->manifest->content_digest());
+    response.set_committed_content_digest(
+        FIDELIS_TRY(get_committed_digest(*committed->manifest, request)));
     return response;
   }
   FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
   // The commit need not repeat this: a reserved name is in no batch, and cannot be withdrawn.
   if (!request.allows_reused_names()) FIDELIS_TRY(check_reused_names(manifest, snapshot));
-  if (Status capacity = placer_.check_ingest_capacity(); !capacity) {
-    // This coordinator may be the only one that misses heartbeats, after a start, a pause or a
-    // partition. A retryable error makes the client ask the others.
-    if (std::ranges::all_of(context_.registry.list_nodes(), &NodeStatus::is_live))
-      return capacity.get_error();
-    return Error{ErrorCode::kUnavailable, capacity.get_error().message};
+  if (const Batch* reserved = find_reserved_batch(snapshot, manifest.batch_name())) {
+    std::optional<PartSet> parts = PartSet::load_parts(snapshot, reserved->record.attempt_id());
+    const auto part_index =
+        request.part_count() != 0 ? std::optional(request.part_index()) : std::nullopt;
+    if (parts && parts->has_other_parts(part_index)) {
+      FIDELIS_TRY(check_part_request(*reserved, *parts, request));
+      FIDELIS_TRY(join_attempt(snapshot, std::move(*parts), request, call, response));
+      return response;
+    }
   }
-  FIDELIS_TRY(reserve_names(snapshot, manifest, call));
+  FIDELIS_TRY(check_capacity());
+  FIDELIS_TRY(reserve_names(snapshot, request, call));
+  response.set_attempt_id(manifest.attempt_id());
   return response;
+}
+
+Status IngestService::check_capacity() const {
+  Status capacity = placer_.check_ingest_capacity();
+  if (capacity || std::ranges::all_of(context_.registry.list_nodes(), &NodeStatus::is_live)) {
+    return capacity;
+  }
+  // This coordinator may be the only one that misses heartbeats, after a start, a pause or a
+  // partition. A retryable error makes the client ask the others.
+  return Error{ErrorCode::kUnavailable, capacity.get_error().message};
+}
+
+Status IngestService::join_attempt(const CatalogSnapshot& snapshot, PartSet parts,
+                                   const proto::BeginIngestRequest& request, const ServerCall& call,
+                                   proto::BeginIngestResponse& response) {
+  response.set_attempt_id(parts.attempt_id);
+  if (const auto finished = parts.finished_parts.find(request.part_index());
+      finished != parts.finished_parts.end()) {
+    response.set_finished_part_digest(finished->second.content_digest());
+    response.set_finished_writer_id(finished->second.writer().writer_id());
+    return {};
+  }
+  const uint64_t writer_id = request.manifest().attempt_id();
+  if (parts.find_writer(writer_id) != nullptr) return {};
+  FIDELIS_TRY(check_capacity());
+  FIDELIS_TRY(check_connected(call, writer_id));
+  Transaction transaction;
+  // The request has created an attempt of its own if another part won the reservation.
+  if (const Batch* own = snapshot.find_batch(writer_id);
+      own != nullptr && own->is_ingesting() && !own->record.has_manifest()) {
+    add_batch_removal(*own, proto::BATCH_STATE_ABORTED, "it joined another attempt", transaction);
+  }
+  add_writer(std::move(parts), request, transaction.set_response(response.SerializeAsString()));
+  FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
+  return {};
 }
 
 /// The names do not fit in one transaction. So the attempt is created first and owns the pages
 /// that follow, and one compare-and-swap of the head then makes the reservation.
 Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
-                                    const proto::Manifest& manifest, const ServerCall& call) {
+                                    const proto::BeginIngestRequest& request,
+                                    const ServerCall& call) {
+  const proto::Manifest& manifest = request.manifest();
   const uint64_t attempt_id = manifest.attempt_id();
   Batch batch;
   if (snapshot.find_batch(attempt_id) != nullptr) {
@@ -126,20 +190,17 @@ Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
   }
   *batch.record.mutable_manifest() = FIDELIS_TRY(write_manifest(manifest));
   hit_failpoint("begin_before_transaction");
-  // `snapshot` may hold the rerun of a killed client, which this attempt must not replace.
-  if (call.is_cancelled()) {
-    return make_error(ErrorCode::kCancelled, "the client of attempt_id={:016x} has disconnected",
-                      attempt_id);
-  }
+  FIDELIS_TRY(check_connected(call, attempt_id));
 
   Transaction reservation;
   add_record_change(batch, batch.record, reservation);
-  for (const auto& [other_id, other] : snapshot.get_batches()) {
-    if (other->is_ingesting() && other->record.has_manifest() &&
-        other->record.batch_name() == manifest.batch_name()) {
-      add_batch_removal(*other, proto::BATCH_STATE_ABORTED,
-                        "a later ingest with the same batch name replaced it", reservation);
+  if (request.part_count() != 0) add_first_part(batch.record, request, reservation);
+  if (const Batch* other = find_reserved_batch(snapshot, manifest.batch_name())) {
+    if (const auto parts = PartSet::load_parts(snapshot, other->record.attempt_id())) {
+      parts->add_guards(reservation);
     }
+    add_batch_removal(*other, proto::BATCH_STATE_ABORTED,
+                      "a later ingest with the same batch name replaced it", reservation);
   }
   reservation.require_revision(kHeadKey, snapshot.get_mod_revision(kHeadKey))
       .put_value(kHeadKey, snapshot.parse_value<proto::CatalogHead>(kHeadKey).SerializeAsString());
@@ -149,17 +210,21 @@ Status IngestService::reserve_names(const CatalogSnapshot& snapshot,
 }
 
 Result<proto::Empty> IngestService::renew_ingest(const proto::RenewIngestRequest& request) {
-  return retry_transaction(context_.catalog,
-                           [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
-                             const Batch* batch = snapshot.find_batch(request.attempt_id());
-                             // A renewal may race with the attempt's own commit.
-                             if (batch != nullptr && batch->is_committed()) return proto::Empty();
-                             FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
-                             const std::string key = make_lease_key(request.attempt_id());
-                             FIDELIS_TRY(context_.catalog.commit_transaction(
-                                 Transaction().require_presence(key).put_value(key, "")));
-                             return proto::Empty();
-                           });
+  const auto attempt_renewal = [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
+    std::string key = make_lease_key(request.attempt_id());
+    if (request.writer_id() != 0) {
+      FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
+      key = PartKeys(request.attempt_id()).make_lease_key(request.writer_id());
+    }
+    const Batch* batch = snapshot.find_batch(request.attempt_id());
+    // A renewal may race with the attempt's own commit.
+    if (batch != nullptr && batch->is_committed()) return proto::Empty();
+    FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
+    FIDELIS_TRY(context_.catalog.commit_transaction(
+        Transaction().require_presence(key).put_value(key, "")));
+    return proto::Empty();
+  };
+  return retry_transaction(context_.catalog, attempt_renewal);
 }
 
 Result<proto::PlaceStripeResponse> IngestService::place_stripe(
@@ -188,9 +253,15 @@ Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeReque
       return proto::Empty();
     }
     FIDELIS_TRY(get_ingesting_batch(snapshot, stripe.attempt_id()));
+    Transaction transaction;
+    transaction.require_presence(make_lease_key(stripe.attempt_id()));
+    if (request.writer_id() != 0) {
+      PartSet parts =
+          FIDELIS_TRY(get_writer_parts(snapshot, stripe.attempt_id(), request.writer_id()));
+      add_window_release(std::move(parts), request.writer_id(), stripe.stripe_index(), transaction);
+    }
     hit_failpoint("record_stripe_before_transaction");
-    FIDELIS_TRY(context_.catalog.replace_stripe(
-        stripe, 0, Transaction().require_presence(make_lease_key(stripe.attempt_id()))));
+    FIDELIS_TRY(context_.catalog.replace_stripe(stripe, 0, std::move(transaction)));
     hit_failpoint("record_stripe_after_transaction");
     return proto::Empty();
   };
@@ -219,8 +290,15 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
   return proto::Empty();
 }
 
-Status IngestService::publish_batch(const CatalogSnapshot& snapshot, const Batch& batch,
+Status IngestService::publish_batch(const CatalogSnapshot& snapshot, Batch batch,
                                     const proto::Manifest& manifest) {
+  if (const auto parts = PartSet::load_parts(snapshot, batch.record.attempt_id())) {
+    FIDELIS_TRY(check_all_parts_finished(*parts));
+    if (FIDELIS_TRY(delete_abandoned_stripes(context_.catalog, batch, *parts)) != 0) {
+      return make_error(ErrorCode::kConflict, "the snapshot has abandoned stripes");
+    }
+    set_abandoned_stripes(*parts, batch.record);
+  }
   proto::BatchRecord record = batch.record;
   if (!record.has_manifest() || manifest.attempt_id() != record.attempt_id() ||
       manifest.batch_name() != record.batch_name()) {
@@ -241,6 +319,7 @@ Status IngestService::publish_batch(const CatalogSnapshot& snapshot, const Batch
   add_record_change(batch, record, transaction);
   // A stripe recorded since the snapshot would not be in the manifest.
   transaction.delete_key(make_lease_key(record.attempt_id()))
+      .delete_prefix(PartKeys(record.attempt_id()).prefix)
       .deletions.push_back({make_stripe_key(record.attempt_id(), manifest.stripe_count()),
                             get_prefix_end(make_stripe_prefix(record.attempt_id()))});
   if (batch.record.manifest().digest() != record.manifest().digest()) {
@@ -272,7 +351,20 @@ Result<proto::Empty> IngestService::abort_ingest(const proto::AbortIngestRequest
         const Batch* batch = snapshot.find_batch(request.attempt_id());
         if (batch == nullptr || !batch->is_ingesting()) return proto::Empty();
         Transaction transaction;
-        add_batch_removal(*batch, proto::BATCH_STATE_ABORTED, "its client ended it", transaction);
+        bool ends_attempt = true;
+        if (auto parts = PartSet::load_parts(snapshot, request.attempt_id());
+            parts && request.writer_id() != 0) {
+          const proto::PartWriter* writer = parts->find_writer(request.writer_id());
+          if (writer == nullptr) return proto::Empty();
+          ends_attempt = !parts->has_other_parts(writer->part_index());
+          if (ends_attempt) parts->add_guards(transaction);
+        }
+        if (ends_attempt) {
+          add_batch_removal(*batch, proto::BATCH_STATE_ABORTED, "its client ended it", transaction);
+        } else {
+          transaction.delete_key(
+              PartKeys(request.attempt_id()).make_lease_key(request.writer_id()));
+        }
         FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
         return proto::Empty();
       });

@@ -2,6 +2,7 @@
 
 #include "catalog/coordinator_context.h"
 #include "coordinator/ingest/attempt_expiry.h"
+#include "coordinator/ingest/part_service.h"
 #include "coordinator/planning/matrix_index.h"
 #include "maintenance/cluster_placer.h"
 
@@ -26,15 +27,20 @@ class IngestService {
   Result<proto::BeginIngestResponse> attempt_begin(const CatalogSnapshot& snapshot,
                                                    const proto::BeginIngestRequest& request,
                                                    const ServerCall& call);
-  Status reserve_names(const CatalogSnapshot& snapshot, const proto::Manifest& manifest,
+  Status check_capacity() const;
+  Status join_attempt(const CatalogSnapshot& snapshot, PartSet parts,
+                      const proto::BeginIngestRequest& request, const ServerCall& call,
+                      proto::BeginIngestResponse& response);
+  Status reserve_names(const CatalogSnapshot& snapshot, const proto::BeginIngestRequest& request,
                        const ServerCall& call);
-  Status publish_batch(const CatalogSnapshot& snapshot, const Batch& batch,
+  Status publish_batch(const CatalogSnapshot& snapshot, Batch batch,
                        const proto::Manifest& manifest);
   Result<proto::PagedValue> write_manifest(const proto::Manifest& manifest);
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;
   ClusterPlacer& placer_;
+  PartService part_service_;
   AttemptExpiry expiry_;
 };
 

@@ -10,6 +10,7 @@ Status confirm_primaries(const CoordinatorContext& context, const Batch& batch) 
   constexpr Duration kInventoryTimeout = 10s;
   std::map<uint32_t, std::set<ChunkKey>> unconfirmed_chunks;
   for (const auto& stored : batch.stripes) {
+    if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
     for (uint32_t slot_index = 0; slot_index < get_slot_count(stripe); ++slot_index) {
       unconfirmed_chunks[get_chunk(stripe, slot_index, false).node_id()].insert(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "catalog/part_set.h"
 #include "model/record_span.h"
 
 namespace fidelis {
@@ -31,12 +32,18 @@ Digest compute_contigs_digest(const proto::Manifest& manifest) {
 
 }  // namespace
 
+Status BatchIndex::check_stripe_index(uint32_t stripe_index) {
+  if (stripe_index < kMaxStripeCount) return {};
+  return make_error(ErrorCode::kInvalidArgument, "stripe_index={} exceeds the limit of {}",
+                    stripe_index, kMaxStripeCount - 1);
+}
+
 Result<BatchIndex> BatchIndex::build_index(const proto::Manifest& manifest, const Batch& batch) {
   FIDELIS_TRY(check_contig_order(manifest));
   BatchIndex index;
   index.contigs_digest_ = compute_contigs_digest(manifest);
   FIDELIS_TRY(index.add_geometry(manifest));
-  FIDELIS_TRY(index.add_slots(batch, manifest.stripe_count()));
+  FIDELIS_TRY(index.add_slots(batch, manifest));
   return index;
 }
 
@@ -63,33 +70,39 @@ Status BatchIndex::add_geometry(const proto::Manifest& manifest) {
                                        : std::max(span.max_end(), span.last_position() + 1)},
            site_group_count_});
     }
+    if (!group.is_abandoned() || !group.spans().empty()) {
+      site_group_indexes_.push_back(site_group_count_);
+    }
     ++site_group_count_;
   }
   return {};
 }
 
-Status BatchIndex::add_slots(const Batch& batch, uint32_t stripe_count) {
+Status BatchIndex::add_slots(const Batch& batch, const proto::Manifest& manifest) {
+  const uint32_t stripe_count = manifest.stripe_count();
   size_t slot_count = 0;
   for (uint32_t index = 0; index < stripe_count; ++index) {
+    if (is_stripe_abandoned(batch.record, index)) continue;
     if (batch.find_stripe(index) == nullptr) {
       return make_error(ErrorCode::kInvalidArgument, "stripe_index={} is not recorded", index);
     }
     slot_count += batch.stripes[index]->data_slots.size();
   }
-  const size_t expected_slot_count = get_table_index(site_group_count_, 0);
+  const size_t expected_slot_count = site_group_indexes_.size() * sample_group_starts_.size();
   if (batch.stripes.size() != stripe_count || slot_count != expected_slot_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "recorded stripe_count={} slot_count={}, expected {} and {}",
                       batch.stripes.size(), slot_count, stripe_count, expected_slot_count);
   }
-  slots_.resize(slot_count);
-  std::vector<bool> is_filled(slot_count);
+  slots_.resize(get_table_index(site_group_count_, 0));
+  std::vector<bool> is_filled(slots_.size());
   for (uint32_t stripe_index = 0; stripe_index < stripe_count; ++stripe_index) {
+    if (is_stripe_abandoned(batch.record, stripe_index)) continue;
     uint32_t slot_index = 0;
     for (const SlotExtent& slot : batch.stripes[stripe_index]->data_slots) {
       const size_t table_index = get_table_index(
           slot.site_group_index, slot.is_site ? get_sample_group_count() : slot.sample_group_index);
-      if (slot.site_group_index >= site_group_count_ ||
+      if (!std::ranges::binary_search(site_group_indexes_, slot.site_group_index) ||
           (!slot.is_site && slot.sample_group_index >= get_sample_group_count()) ||
           is_filled[table_index]) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -105,12 +118,8 @@ Status BatchIndex::add_slots(const Batch& batch, uint32_t stripe_count) {
 }
 
 std::vector<uint32_t> BatchIndex::find_site_groups(const RegionSet& regions) const {
+  if (regions.get_contigs().empty()) return site_group_indexes_;
   std::vector<uint32_t> groups;
-  if (regions.get_contigs().empty()) {
-    groups.resize(site_group_count_);
-    std::iota(groups.begin(), groups.end(), 0);
-    return groups;
-  }
   for (const auto& [contig, ranges] : regions.get_contigs()) {
     const auto spans = spans_by_contig_.find(contig);
     if (spans == spans_by_contig_.end()) continue;

@@ -22,6 +22,9 @@ class BatchIndex {
  public:
   static constexpr uint32_t kMaxStripeCount = 1 << 20;
 
+  /// Errors: kInvalidArgument.
+  static Status check_stripe_index(uint32_t stripe_index);
+
   /// Errors: kInvalidArgument unless the geometry of `manifest` is consistent, and the stripes of
   /// `batch` hold each of its site groups and tiles exactly once.
   static Result<BatchIndex> build_index(const proto::Manifest& manifest, const Batch& batch);
@@ -48,13 +51,15 @@ class BatchIndex {
   };
 
   Status add_geometry(const proto::Manifest& manifest);
-  Status add_slots(const Batch& batch, uint32_t stripe_count);
+  Status add_slots(const Batch& batch, const proto::Manifest& manifest);
   size_t get_table_index(uint32_t site_group_index, uint32_t column_index) const {
     return size_t{site_group_index} * sample_group_starts_.size() + column_index;
   }
 
   Digest contigs_digest_;
   uint32_t site_group_count_ = 0;
+  /// Those that are not abandoned.
+  std::vector<uint32_t> site_group_indexes_;
   std::vector<uint32_t> sample_group_starts_;
   std::unordered_map<std::string, std::vector<Span>> spans_by_contig_;
   /// A row per site group: its tiles, then its site slot.

@@ -43,6 +43,15 @@ uint64_t get_contig_length(const bcf_hdr_t* header, const std::string& name) {
   return header->id[BCF_DT_CTG][find_index(header, BCF_HL_CTG, name)].val->info[0];
 }
 
+/// Without the IDX attribute.
+std::string format_line(const bcf_hrec_t& record) {
+  kstring_t buffer = KS_INITIALIZE;
+  FIDELIS_CHECK(bcf_hrec_format(&record, &buffer) == 0);
+  std::string line(buffer.s, buffer.l);
+  ks_free(&buffer);
+  return line;
+}
+
 /// Of a repeated attribute, htslib registers the last value and looks up the first.
 Status check_unique_attributes(const bcf_hrec_t& record) {
   for (const char* name : {"ID", "IDX", "Number", "Type"}) {
@@ -98,6 +107,22 @@ Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
   has_merged_file_ = true;
   FIDELIS_TRY(synchronize_lists());
   return make_map(source);
+}
+
+Result<DictionaryMap> BatchHeader::map_lines(const std::string& meta_lines) const {
+  FIDELIS_TRY(check_dictionary_indexes(meta_lines));
+  return make_map(FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines)));
+}
+
+Status BatchHeader::replace_lines(const std::string& dictionary_text) {
+  header_->pointer.reset(bcf_hdr_init("w"));
+  has_merged_file_ = false;
+  listed_record_count_ = 0;
+  contigs_.clear();
+  format_keys_.clear();
+  info_keys_.clear();
+  FIDELIS_TRY(merge_lines(dictionary_text));
+  return {};
 }
 
 Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record) {
@@ -229,6 +254,26 @@ std::string BatchHeader::format_text() const {
   std::string text(buffer.s, buffer.l);
   ks_free(&buffer);
   text.resize(text.rfind("#CHROM"));
+  return text;
+}
+
+std::string BatchHeader::format_text(const BatchHeader& dictionary) const {
+  std::string text;
+  for (bcf_hrec_t* record : std::span(header_->pointer->hrec, header_->pointer->nhrec)) {
+    text += format_line(*record);
+    if (record->type > BCF_HL_CTG) continue;
+    const int index =
+        find_index(dictionary.header_->pointer.get(), record->type, get_attribute(*record, "ID"));
+    if (index >= 0) text.insert(text.rfind('>'), fmt::format(",IDX={}", index));
+  }
+  return text;
+}
+
+std::string BatchHeader::format_dictionary() const {
+  std::string text = fmt::format("##fileformat={}\n", bcf_hdr_get_version(header_->pointer.get()));
+  for (const bcf_hrec_t* record : std::span(header_->pointer->hrec, header_->pointer->nhrec)) {
+    if (record->type <= BCF_HL_CTG) text += format_line(*record);
+  }
   return text;
 }
 

@@ -62,6 +62,10 @@ class BatchHeader {
   /// file's BCF records. Errors: kInvalidArgument when a Type or a contig conflicts with an
   /// earlier file's.
   Result<DictionaryMap> merge_lines(const std::string& meta_lines);
+  /// Returns the map for the BCF records of a file whose lines have been merged.
+  Result<DictionaryMap> map_lines(const std::string& meta_lines) const;
+  /// Starts again from another header's format_dictionary(), and so takes its indexes.
+  Status replace_lines(const std::string& dictionary_text);
 
   /// Sets the definitions that declare_name() prefers to those of the specification.
   void set_default_keys(NameKind kind, std::span<const HeaderKey> keys);
@@ -76,6 +80,10 @@ class BatchHeader {
   DictionaryMap make_identity_map() const;
   /// Without the #CHROM line, with IDX attributes.
   std::string format_text() const;
+  /// The same with the indexes of `dictionary`, which declares all of this header's names.
+  std::string format_text(const BatchHeader& dictionary) const;
+  /// Returns the version and the declarations, in the order that has assigned their indexes.
+  std::string format_dictionary() const;
   /// Returns the kind, name and Type of each declaration, in header order.
   std::vector<std::string> list_declarations() const;
   /// In dictionary order.

@@ -81,6 +81,19 @@ Status BatchReader::add_input(const std::string& path) {
   return {};
 }
 
+Status BatchReader::join_batch(std::vector<std::string> sample_names,
+                               HeaderExtender extend_header) {
+  sample_names_ = std::move(sample_names);
+  extend_header_ = std::move(extend_header);
+  return extend_header_(header_, [this, own_lines = header_.format_dictionary()]() -> Status {
+    const Result<DictionaryMap> merged = header_.merge_lines(own_lines);
+    if (merged) return {};
+    return merged.get_error().add_context("the header conflicts with that of another part");
+  });
+}
+
+void BatchReader::start_raw_digest() { raw_header_digest_ = compute_batch_digest({}, header_, {}); }
+
 Result<std::vector<uint32_t>> BatchReader::match_samples(const InputFile& file) const {
   const std::vector<std::string>& names = file.get_sample_names();
   std::vector<uint32_t> sample_columns;
@@ -105,6 +118,10 @@ Result<std::vector<uint32_t>> BatchReader::match_samples(const InputFile& file) 
 
 Status BatchReader::start_input(Input& input) {
   if (!input.file) input.file = FIDELIS_TRY(InputFile::open_file(input.path, thread_pool_));
+  if (extend_header_) {
+    input.bcf_dictionary = FIDELIS_TRY(header_.map_lines(input.file->get_meta_lines()));
+  }
+  for (const std::string& name : input.file->get_sample_names()) add_text(input.raw_digest, name);
   source_ = RecordSource{
       .dictionary = std::move(input.bcf_dictionary),
       .sample_count = static_cast<uint32_t>(sample_names_.size()),
@@ -127,19 +144,35 @@ Result<RecordBlocks> BatchReader::read_blocks(size_t size_bytes) {
     input.file.reset();
     source_.reset();
   }
-  FIDELIS_TRY(check_phase_encodings());
+  if (const std::string name = find_phase_conflict(); has_phase_prefixes() && !name.empty()) {
+    return make_phase_conflict_error(name);
+  }
   return RecordBlocks();
 }
 
-Status BatchReader::check_phase_encodings() const {
-  if (!has_phase_prefixes()) return {};
+std::string BatchReader::find_phase_conflict() const {
   for (const Input& input : inputs_) {
-    if (!input.has_stored_phase_bits || input.defines_phase_bits) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{}: the batch has phase prefixes, but this BCF file does not encode phases "
-                      "as VCF 4.4 does; convert it to VCF",
-                      get_input_name(input.path));
+    if (input.has_stored_phase_bits && !input.defines_phase_bits) return get_input_name(input.path);
   }
+  return "";
+}
+
+Error make_phase_conflict_error(const std::string& file_name) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}: the batch has phase prefixes, but this BCF file does not encode phases "
+                    "as VCF 4.4 does; convert it to VCF",
+                    file_name);
+}
+
+Status BatchReader::digest_pending_records(Input& input) {
+  const auto digest_slice = [](std::span<const RawRecord> records) {
+    std::vector<Digest> digests;
+    for (const RawRecord& record : records) digests.push_back(compute_digest(record.bytes));
+    return digests;
+  };
+  const auto digests =
+      FIDELIS_TRY(map_slices<Digest>(thread_pool_, pending_records_, digest_slice));
+  for (const Digest& digest : digests) input.raw_digest.add_bytes(digest.bytes);
   return {};
 }
 
@@ -167,6 +200,7 @@ Status BatchReader::fill_pending_records(Input& input, size_t size_bytes) {
                       "the stream has a header but no records, so its producer may have failed; "
                       "ingest a file if that is intended");
   }
+  if (raw_header_digest_) FIDELIS_TRY(digest_pending_records(input));
   return input.file->is_bcf() ? Status() : inspect_pending_lines();
 }
 
@@ -205,19 +239,27 @@ Status BatchReader::inspect_pending_lines() {
                           : "memory-limit is too low for this record",
                       line.get_max_decoded_size(), max_line_expansion_bytes_);
   }
-  std::set<std::pair<NameKind, std::string_view>> string_keys;
-  for (const UndeclaredName& name : undeclared_names) {
-    if (name.needs_string) string_keys.emplace(name.kind, name.name);
-  }
-  for (const UndeclaredName& name : undeclared_names) {
-    if (header_.is_declared(name.kind, name.name)) continue;
-    const Status status =
-        header_.declare_name(name.kind, name.name, string_keys.contains({name.kind, name.name}));
-    if (!status) return add_line_number(status.get_error(), name.line_number);
+  if (!undeclared_names.empty()) {
+    const auto add_names = [&] { return declare_names(undeclared_names); };
+    FIDELIS_TRY(extend_header_ ? extend_header_(header_, add_names) : add_names());
   }
   if (text_parser_ == nullptr || !undeclared_names.empty()) {
     text_parser_ = std::make_unique<TextParser>(header_.format_text(), sample_names_.size());
     source_->dictionary = header_.make_identity_map();
+  }
+  return {};
+}
+
+Status BatchReader::declare_names(const std::vector<UndeclaredName>& names) {
+  std::set<std::pair<NameKind, std::string_view>> string_keys;
+  for (const UndeclaredName& name : names) {
+    if (name.needs_string) string_keys.emplace(name.kind, name.name);
+  }
+  for (const UndeclaredName& name : names) {
+    if (header_.is_declared(name.kind, name.name)) continue;
+    const Status status =
+        header_.declare_name(name.kind, name.name, string_keys.contains({name.kind, name.name}));
+    if (!status) return add_line_number(status.get_error(), name.line_number);
   }
   return {};
 }
@@ -237,12 +279,27 @@ std::vector<uint32_t> BatchReader::get_contig_order() const {
 }
 
 Digest BatchReader::compute_content_digest() const {
-  DigestBuilder builder;
-  for (const std::string& name : sample_names_) add_text(builder, name);
-  for (const std::string& declaration : header_.list_declarations()) add_text(builder, declaration);
+  return compute_batch_digest(sample_names_, header_, list_file_digests());
+}
+
+std::vector<Digest> BatchReader::list_file_digests() const {
   std::vector<Digest> file_digests;
   file_digests.reserve(inputs_.size());
   for (const Input& input : inputs_) file_digests.push_back(input.record_digest.get_digest());
+  return file_digests;
+}
+
+Digest BatchReader::compute_raw_digest() const {
+  std::vector<Digest> digests = {raw_header_digest_.value()};
+  for (const Input& input : inputs_) digests.push_back(input.raw_digest.get_digest());
+  return compute_batch_digest({}, BatchHeader(), std::move(digests));
+}
+
+Digest compute_batch_digest(const std::vector<std::string>& sample_names, const BatchHeader& header,
+                            std::vector<Digest> file_digests) {
+  DigestBuilder builder;
+  for (const std::string& name : sample_names) add_text(builder, name);
+  for (const std::string& declaration : header.list_declarations()) add_text(builder, declaration);
   std::ranges::sort(file_digests);
   for (const Digest& digest : file_digests) builder.add_bytes(digest.bytes);
   return builder.get_digest();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -15,6 +16,13 @@ namespace fidelis {
 
 using RecordBlocks = std::vector<std::shared_ptr<const RecordBlock>>;
 
+/// `file_digests` come from BatchReader::list_file_digests(), in any order.
+Digest compute_batch_digest(const std::vector<std::string>& sample_names, const BatchHeader& header,
+                            std::vector<Digest> file_digests);
+
+/// For a file of BatchReader::find_phase_conflict() in a batch that has phase prefixes.
+Error make_phase_conflict_error(const std::string& file_name);
+
 /// Reads the VCF and BCF files of one batch as one sequence of records, and decompresses and
 /// parses them on a thread pool. The files hold the same samples, matched by name, and disjoint
 /// regions, each sorted. Not thread-safe. Errors name the file, and the record where there is one;
@@ -25,6 +33,18 @@ class BatchReader {
   /// reader.
   static Result<std::unique_ptr<BatchReader>> open_files(const std::vector<std::string>& paths,
                                                          ThreadPool& thread_pool);
+
+  /// Calls `add_names` until its additions to the header are those of a dictionary that other
+  /// readers share. It may first replace the header's lines by a later state of that dictionary.
+  using HeaderExtender =
+      std::function<Status(BatchHeader& header, const std::function<Status()>& add_names)>;
+
+  /// Makes the records use the sample order and the dictionary of a batch that has other readers.
+  /// `sample_names` is a permutation of the files'. Call it before read_blocks().
+  Status join_batch(std::vector<std::string> sample_names, HeaderExtender extend_header);
+
+  /// Enables compute_raw_digest(). Call it before join_batch() and read_blocks().
+  void start_raw_digest();
 
   /// Returns the records in about `size_bytes` of decompressed input, or fewer if they expand; none
   /// only at its end. It adds undeclared names to the header.
@@ -51,6 +71,12 @@ class BatchReader {
   /// Covers the samples, the declared names and types, and the records. It does not depend on the
   /// other header lines, the compression, or the order of files with equal headers.
   Digest compute_content_digest() const;
+  std::vector<Digest> list_file_digests() const;
+  /// Covers the same, but the records as the files spell them, so that join_batch() has no effect
+  /// on it.
+  Digest compute_raw_digest() const;
+  /// Returns the name of a file whose phases cannot be stored beside phase prefixes, or "".
+  std::string find_phase_conflict() const;
 
  private:
   struct Input {
@@ -59,6 +85,7 @@ class BatchReader {
     std::optional<InputFile> file;
     DictionaryMap bcf_dictionary;
     DigestBuilder record_digest;
+    DigestBuilder raw_digest;
     bool has_records = false;
     bool has_stored_phase_bits = false;
     /// Whether those bits have a meaning. htslib before 1.23 sets none, whatever the version.
@@ -75,11 +102,15 @@ class BatchReader {
   Result<RecordBlocks> read_input(Input& input, size_t size_bytes);
   Status fill_pending_records(Input& input, size_t size_bytes);
   Status inspect_pending_lines();
-  Status check_phase_encodings() const;
+  Status declare_names(const std::vector<UndeclaredName>& names);
+  Status digest_pending_records(Input& input);
   Result<std::vector<RecordBlock>> decode_slices(std::span<RawRecord> records, bool is_bcf);
 
   ThreadPool& thread_pool_;
   BatchHeader header_;
+  HeaderExtender extend_header_;
+  /// Of the files' own declarations; set by start_raw_digest().
+  std::optional<Digest> raw_header_digest_;
   std::vector<std::string> sample_names_;
   std::vector<Input> inputs_;
   std::optional<uint64_t> input_size_ = 0;

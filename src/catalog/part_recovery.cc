@@ -1,0 +1,122 @@
+#include "catalog/part_recovery.h"
+
+#include <algorithm>
+#include <iterator>
+#include <set>
+#include <utility>
+
+#include "catalog/catalog.h"
+#include "catalog/catalog_keys.h"
+#include "catalog/part_set.h"
+
+namespace fidelis {
+namespace {
+
+using Copies = std::map<uint32_t, std::vector<DescribedChunk>>;
+
+/// The lost catalog may have issued stripe indexes that no chunk shows yet.
+constexpr uint32_t kStripeIndexGap = 1 << 14;
+
+Result<std::string> restore_pages(const MergedHistory& history, const std::string& key_prefix,
+                                  const proto::PagedValue& reference,
+                                  std::vector<Transaction::Put>& writes) {
+  const auto content = history.paged_contents.find(reference.digest());
+  if (content == history.paged_contents.end()) {
+    return make_error(ErrorCode::kNotFound, "no live node holds {}", reference.key_prefix());
+  }
+  split_into_pages(key_prefix, content->second, writes);
+  return content->second;
+}
+
+/// Appends to `all_writes` only on success.
+Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64_t attempt_id,
+                                            const proto::FinishedPart& part, const Copies& copies,
+                                            std::vector<Transaction::Put>& all_writes) {
+  const PartKeys keys(attempt_id);
+  std::vector<Transaction::Put> writes;
+  const std::string frame =
+      FIDELIS_TRY(restore_pages(history, keys.page_prefix, part.description(), writes));
+  proto::PartDescription description = FIDELIS_TRY(decompress_description(frame));
+  for (const uint32_t index : part.writer().stripe_indexes()) {
+    const RecoveredStripe recovered =
+        copies.contains(index) ? recover_stripe(copies.at(index)) : RecoveredStripe();
+    if (!recovered.is_readable) {
+      return make_error(ErrorCode::kNotFound, "stripe_index={} has too few chunks", index);
+    }
+    writes.push_back({make_stripe_key(attempt_id, index), recovered.stripe.SerializeAsString()});
+  }
+  writes.push_back({keys.make_finished_key(part.writer().part_index()), part.SerializeAsString()});
+  std::ranges::move(writes, std::back_inserter(all_writes));
+  return description;
+}
+
+}  // namespace
+
+std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history) {
+  std::map<std::string, proto::PartPlan> latest_plans;
+  std::set<std::string> committed_names;
+  for (const auto& [key, value] : history.values) {
+    if (proto::BatchRecord record; key.starts_with(kBatchPrefix) && record.ParseFromString(value) &&
+                                   record.state() == proto::BATCH_STATE_COMMITTED) {
+      committed_names.insert(record.batch_name());
+    }
+    if (proto::PartPlan plan; key.starts_with(kPartPrefix) && key.ends_with(kPartPlanSuffix) &&
+                              plan.ParseFromString(value)) {
+      proto::PartPlan& latest = latest_plans[plan.reservation().batch_name()];
+      if (plan.sequence() > latest.sequence()) latest = plan;
+    }
+  }
+  std::vector<proto::PartPlan> plans;
+  for (const auto& [name, plan] : latest_plans) {
+    if (!committed_names.contains(name) &&
+        !history.values.contains(make_batch_key(plan.reservation().attempt_id()))) {
+      plans.push_back(plan);
+    }
+  }
+  return plans;
+}
+
+RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan& plan,
+                             const Copies& copies) {
+  const proto::BatchRecord& record = plan.reservation();
+  const PartKeys keys(record.attempt_id());
+  RecoveredParts recovered;
+  std::vector<Transaction::Put> writes;
+  const Result<std::string> manifest =
+      restore_pages(history, make_manifest_prefix(record.attempt_id()), record.manifest(), writes);
+  proto::PartAllocation allocation;
+  std::string dictionary_text;
+  for (uint32_t part_index = 0; part_index < plan.part_count(); ++part_index) {
+    const auto value = history.values.find(keys.make_finished_key(part_index));
+    proto::FinishedPart part;
+    if (value == history.values.end() || !part.ParseFromString(value->second)) continue;
+    const Result<proto::PartDescription> description =
+        manifest ? restore_part(history, record.attempt_id(), part, copies, writes)
+                 : manifest.get_error();
+    if (!description) {
+      recovered.warnings.push_back(
+          fmt::format("part {}/{} of batch \"{}\" has to be ingested again: {}", part_index + 1,
+                      plan.part_count(), record.batch_name(), description.get_error().message));
+      continue;
+    }
+    allocation.set_sample_group_count(description->sample_group_starts_size() - 1);
+    for (const uint32_t index : part.writer().site_group_indexes()) {
+      allocation.set_site_group_count(std::max(allocation.site_group_count(), index + 1));
+    }
+    if (description->dictionary_version() > allocation.dictionary_version()) {
+      allocation.set_dictionary_version(description->dictionary_version());
+      dictionary_text = description->dictionary_text();
+    }
+  }
+  if (dictionary_text.empty()) return recovered;
+  allocation.set_stripe_count((copies.empty() ? 0 : copies.rbegin()->first) + kStripeIndexGap);
+  *allocation.mutable_dictionary() = split_into_pages(keys.page_prefix, dictionary_text, writes);
+  writes.push_back({keys.allocation, allocation.SerializeAsString()});
+  writes.push_back({keys.plan, plan.SerializeAsString()});
+  writes.push_back({make_lease_key(record.attempt_id()), ""});
+  writes.push_back({make_batch_key(record.attempt_id()), record.SerializeAsString()});
+  recovered.writes = std::move(writes);
+  return recovered;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "catalog/history_merge.h"
+#include "catalog/stripe_recovery.h"
+#include "etcd/transaction.h"
+#include "proto/ingest_part.pb.h"
+
+/// Restores the finished parts of uncommitted batches from their events. No I/O.
+namespace fidelis {
+
+/// Returns the latest plan of each batch name that has no commit. An abort is no event, so the
+/// caller asks the nodes for it.
+std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history);
+
+struct RecoveredParts {
+  /// Empty when no part is complete.
+  std::vector<Transaction::Put> writes;
+  /// One for each part that has to be ingested again.
+  std::vector<std::string> warnings;
+};
+
+/// `copies` are the attempt's chunk files, by stripe index.
+RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan& plan,
+                             const std::map<uint32_t, std::vector<DescribedChunk>>& copies);
+
+}  // namespace fidelis

@@ -1,0 +1,214 @@
+#include "coordinator/ingest/part_service.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/compression.h"
+#include "base/failpoint.h"
+#include "catalog/attempt_evidence.h"
+#include "catalog/catalog_keys.h"
+#include "coordinator/add_method.h"
+#include "coordinator/ingest/part_transitions.h"
+#include "coordinator/ingest/stripe_confirmation.h"
+#include "coordinator/planning/batch_index.h"
+
+namespace fidelis {
+namespace {
+
+/// An event record travels as one attachment.
+constexpr size_t kMaxFrameBytes = kMaxAttachmentBytes - (1 << 20);
+
+Transaction require_lease(uint64_t attempt_id, uint64_t writer_id) {
+  return Transaction().require_presence(PartKeys(attempt_id).make_lease_key(writer_id));
+}
+
+/// Returns whether `parts` has changed.
+Result<bool> add_indexes(const proto::AllocateIndexesRequest& request, PartSet& parts) {
+  proto::PartAllocation& allocation = parts.allocation;
+  proto::PartWriter& writer = *parts.find_writer(request.writer_id());
+  bool has_changed = false;
+  if (allocation.sample_group_count() == 0 && request.sample_group_count() != 0) {
+    allocation.set_sample_group_count(request.sample_group_count());
+    has_changed = true;
+  }
+  if (std::cmp_less(writer.site_group_indexes_size(), request.site_group_count())) {
+    writer.add_site_group_indexes(allocation.site_group_count());
+    allocation.set_site_group_count(allocation.site_group_count() + 1);
+    has_changed = true;
+  }
+  size_t window_stripe_count = 0;
+  for (const proto::PartWriter& other : allocation.writers()) {
+    window_stripe_count += other.window_stripe_indexes_size();
+  }
+  if (std::cmp_greater_equal(writer.stripe_indexes_size(), request.stripe_count()) ||
+      window_stripe_count >= request.write_window()) {
+    return has_changed;
+  }
+  const uint32_t stripe_index = allocation.stripe_count();
+  FIDELIS_TRY(BatchIndex::check_stripe_index(stripe_index));
+  writer.add_stripe_indexes(stripe_index);
+  writer.add_window_stripe_indexes(stripe_index);
+  allocation.set_stripe_count(stripe_index + 1);
+  return true;
+}
+
+/// The batch may have been committed since the first copy of the request.
+bool is_part_finished(const CatalogSnapshot& snapshot, const proto::FinishPartRequest& request) {
+  if (const std::optional<PartSet> parts = PartSet::load_parts(snapshot, request.attempt_id())) {
+    return std::ranges::any_of(parts->finished_parts, [&](const auto& entry) {
+      return entry.second.writer().writer_id() == request.writer_id();
+    });
+  }
+  const Batch* batch = snapshot.find_batch(request.attempt_id());
+  return batch != nullptr && batch->is_committed() &&
+         std::ranges::count(batch->manifest->part_digests(),
+                            request.description().content_digest()) != 0;
+}
+
+}  // namespace
+
+PartService::PartService(const CoordinatorContext& context) : context_(context) {
+  constexpr Access kAccess = Access::kIngesterOrAbove;
+  add_method(context, kAccess, Audit::kOmitted, *this, &PartService::extend_dictionary);
+  add_method(context, kAccess, Audit::kOmitted, *this, &PartService::allocate_indexes);
+  add_method(context, kAccess, Audit::kOmitted, *this, &PartService::finish_part);
+  add_method(context, kAccess, Audit::kRecorded, *this, &PartService::get_parts);
+}
+
+Result<proto::ExtendDictionaryResponse> PartService::extend_dictionary(
+    const proto::ExtendDictionaryRequest& request) {
+  proto::ExtendDictionaryResponse response;
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    PartSet parts =
+        FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
+    proto::PartAllocation& allocation = parts.allocation;
+    if (allocation.dictionary_version() != request.base_version()) {
+      response.set_version(allocation.dictionary_version());
+      response.set_text(FIDELIS_TRY(snapshot.read_paged_value(allocation.dictionary())));
+      return {};
+    }
+    Transaction transaction = require_lease(request.attempt_id(), request.writer_id());
+    const proto::PagedValue dictionary = FIDELIS_TRY(context_.catalog.write_paged_value(
+        PartKeys(request.attempt_id()).page_prefix, request.text(), transaction));
+    if (allocation.has_dictionary() && allocation.dictionary().digest() != dictionary.digest()) {
+      transaction.delete_prefix(allocation.dictionary().key_prefix());
+    }
+    *allocation.mutable_dictionary() = dictionary;
+    allocation.set_dictionary_version(request.base_version() + 1);
+    parts.add_allocation_change(transaction);
+    FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
+    response.set_version(allocation.dictionary_version());
+    response.set_text(request.text());
+    return {};
+  }));
+  return response;
+}
+
+Result<proto::AllocateIndexesResponse> PartService::allocate_indexes(
+    const proto::AllocateIndexesRequest& request) {
+  proto::AllocateIndexesResponse response;
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    PartSet parts =
+        FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
+    if (FIDELIS_TRY(add_indexes(request, parts))) {
+      Transaction transaction = require_lease(request.attempt_id(), request.writer_id());
+      parts.add_allocation_change(transaction);
+      FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
+    }
+    *response.mutable_writer() = *parts.find_writer(request.writer_id());
+    response.set_sample_group_count(parts.allocation.sample_group_count());
+    return {};
+  }));
+  return response;
+}
+
+Result<proto::Empty> PartService::finish_part(const proto::FinishPartRequest& request) {
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+    return publish_plan(snapshot, request.attempt_id());
+  }));
+  bool has_confirmed_chunks = false;
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+    return publish_part(snapshot, request, has_confirmed_chunks);
+  }));
+  FIDELIS_TRY(context_.event_log.replicate_events());
+  FIDELIS_TRY(AttemptEvidence(context_, request.attempt_id()).check_not_aborted());
+  return proto::Empty();
+}
+
+/// The plan has its own event, so that the sample names are recorded once and not with each part.
+Status PartService::publish_plan(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+  std::optional<PartSet> parts = PartSet::load_parts(snapshot, attempt_id);
+  if (!parts || parts->plan.sequence() != 0) return {};
+  parts->plan.set_sequence(snapshot.get_last_sequence() + 1);
+  const std::string key = PartKeys(attempt_id).plan;
+  FIDELIS_TRY(context_.event_log.append_event(
+      snapshot,
+      Transaction().require_presence(key).put_value(key, parts->plan.SerializeAsString())));
+  return {};
+}
+
+Status PartService::publish_part(const CatalogSnapshot& snapshot,
+                                 const proto::FinishPartRequest& request,
+                                 bool& has_confirmed_chunks) {
+  if (is_part_finished(snapshot, request)) return {};
+  PartSet parts =
+      FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
+  proto::FinishedPart part;
+  *part.mutable_writer() = *parts.find_writer(request.writer_id());
+  part.set_content_digest(request.description().content_digest());
+
+  const Batch& batch = *snapshot.find_batch(request.attempt_id());
+  Batch own_stripes{.record = batch.record};
+  for (const uint32_t index : part.writer().stripe_indexes()) {
+    if (batch.find_stripe(index) == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument, "stripe_index={} is not recorded", index);
+    }
+    own_stripes.stripes.push_back(batch.stripes[index]);
+  }
+  if (!has_confirmed_chunks) FIDELIS_TRY(confirm_primaries(context_, own_stripes));
+  has_confirmed_chunks = true;
+
+  const auto frame = compress_zstd(view_as_bytes(request.description().SerializeAsString()));
+  if (frame.size() > kMaxFrameBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the part's description has size_bytes={}, more than {}; split the part",
+                      frame.size(), kMaxFrameBytes);
+  }
+  const PartKeys keys(request.attempt_id());
+  Transaction transaction = require_lease(request.attempt_id(), request.writer_id());
+  *part.mutable_description() = FIDELIS_TRY(
+      context_.catalog.write_paged_value(keys.page_prefix, view_as_text(frame), transaction));
+  transaction.delete_key(keys.make_lease_key(request.writer_id()))
+      .put_value(keys.make_finished_key(part.writer().part_index()), part.SerializeAsString());
+  FIDELIS_TRY(context_.event_log.append_event(snapshot, std::move(transaction)));
+  hit_failpoint("commit_after_transaction");
+  return {};
+}
+
+Result<proto::GetPartsResponse> PartService::get_parts(const proto::GetPartsRequest& request) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
+  const Batch* batch = snapshot->find_committed_batch(request.batch_name());
+  if (batch == nullptr) batch = find_reserved_batch(*snapshot, request.batch_name());
+  if (batch == nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "batch \"{:.200}\" has no parts: none was ingested, or they were aborted or "
+                      "have expired",
+                      request.batch_name());
+  }
+  proto::GetPartsResponse response;
+  response.set_attempt_id(batch->record.attempt_id());
+  response.set_is_committed(batch->is_committed());
+  const std::optional<PartSet> parts = PartSet::load_parts(*snapshot, response.attempt_id());
+  if (!parts) return response;
+  response.set_part_count(parts->plan.part_count());
+  if (request.includes_reservation()) *response.mutable_reservation() = *batch->manifest;
+  if (!request.part_indexes().empty()) FIDELIS_TRY(check_all_parts_finished(*parts));
+  for (const auto& [part_index, part] : parts->finished_parts) {
+    if (std::ranges::count(request.part_indexes(), part_index) == 0) continue;
+    const std::string frame = FIDELIS_TRY(snapshot->read_paged_value(part.description()));
+    *response.add_descriptions() = FIDELIS_TRY(decompress_description(frame));
+  }
+  return response;
+}
+
+}  // namespace fidelis

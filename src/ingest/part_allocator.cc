@@ -1,0 +1,67 @@
+#include "ingest/part_allocator.h"
+
+#include <string>
+#include <thread>
+
+#include "rpc/retry_policy.h"
+
+namespace fidelis {
+
+Status PartAllocator::extend_dictionary(BatchHeader& header,
+                                        const std::function<Status()>& add_names) {
+  // Each repetition means that another part has extended the dictionary.
+  while (true) {
+    const std::string base_text = dictionary_version_ == 0 ? "" : header.format_dictionary();
+    FIDELIS_TRY(add_names());
+    proto::ExtendDictionaryRequest request;
+    request.set_base_version(dictionary_version_);
+    request.set_text(header.format_dictionary());
+    if (request.text() == base_text) return {};
+    const auto response =
+        FIDELIS_TRY(attempt_.call_as_writer<proto::ExtendDictionaryResponse>(request));
+    dictionary_version_ = response.version();
+    if (response.text() == request.text()) return {};
+    FIDELIS_TRY(header.replace_lines(response.text()));
+  }
+}
+
+Result<uint32_t> PartAllocator::propose_sample_group_count(uint32_t count) {
+  if (!attempt_.is_part()) return count;
+  proto::AllocateIndexesRequest request;
+  request.set_sample_group_count(count);
+  return FIDELIS_TRY(attempt_.call_as_writer<proto::AllocateIndexesResponse>(request))
+      .sample_group_count();
+}
+
+Result<uint32_t> PartAllocator::allocate_site_group() {
+  const auto count = static_cast<int>(site_group_indexes_.size());
+  if (!attempt_.is_part()) return site_group_indexes_.emplace_back(count);
+  proto::AllocateIndexesRequest request;
+  request.set_site_group_count(count + 1);
+  const auto response =
+      FIDELIS_TRY(attempt_.call_as_writer<proto::AllocateIndexesResponse>(request));
+  if (response.writer().site_group_indexes_size() <= count) {
+    return make_error(ErrorCode::kCorruption, "the catalog has site_group_count={}, expected {}",
+                      response.writer().site_group_indexes_size(), count + 1);
+  }
+  return site_group_indexes_.emplace_back(response.writer().site_group_indexes(count));
+}
+
+Result<uint32_t> PartAllocator::allocate_stripe() {
+  const std::lock_guard lock(stripe_mutex_);
+  const auto count = static_cast<int>(stripe_indexes_.size());
+  if (!attempt_.is_part()) return stripe_indexes_.emplace_back(count);
+  proto::AllocateIndexesRequest request;
+  request.set_stripe_count(count + 1);
+  request.set_write_window(write_window_);
+  for (Backoff backoff(10ms, 500ms);; std::this_thread::sleep_for(backoff.take_delay())) {
+    FIDELIS_TRY(attempt_.check_active());
+    const auto response =
+        FIDELIS_TRY(attempt_.call_as_writer<proto::AllocateIndexesResponse>(request));
+    if (response.writer().stripe_indexes_size() > count) {
+      return stripe_indexes_.emplace_back(response.writer().stripe_indexes(count));
+    }
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <vector>
+
+#include "formats/vcf/input/batch_header.h"
+#include "ingest/ingest_attempt.h"
+#include "proto/ingest_part.pb.h"
+
+namespace fidelis {
+
+/// Issues the indexes that stored chunks contain, on which all parts of a batch must agree. An
+/// ingest without parts takes them from local counters. Only allocate_stripe() is thread-safe, but
+/// different methods may run concurrently.
+class PartAllocator {
+ public:
+  PartAllocator(IngestAttempt& attempt, unsigned write_window)
+      : attempt_(attempt), write_window_(write_window) {}
+
+  /// A BatchReader::HeaderExtender for a part.
+  Status extend_dictionary(BatchHeader& header, const std::function<Status()>& add_names);
+  uint32_t get_dictionary_version() const { return dictionary_version_; }
+
+  /// Returns the count that the batch's first part has proposed.
+  Result<uint32_t> propose_sample_group_count(uint32_t count);
+
+  Result<uint32_t> allocate_site_group();
+  /// In allocation order.
+  const std::vector<uint32_t>& get_site_group_indexes() const { return site_group_indexes_; }
+
+  /// Blocks while the stripes of all parts fill the write window.
+  Result<uint32_t> allocate_stripe();
+  /// Not concurrently with allocate_stripe().
+  const std::vector<uint32_t>& get_stripe_indexes() const { return stripe_indexes_; }
+
+ private:
+  IngestAttempt& attempt_;
+  const unsigned write_window_;
+  uint32_t dictionary_version_ = 0;
+  std::vector<uint32_t> site_group_indexes_;
+  std::mutex stripe_mutex_;
+  std::vector<uint32_t> stripe_indexes_;
+};
+
+}  // namespace fidelis
