@@ -123,3 +123,16 @@ On 0.1.0, seed 1 failed in all three tests:
 
 etcd panics with the words `runtime error: ` when its database is older than its snapshot file, and
 the supervisor then replaces its data. The check of the logs took that for a report of UBSan.
+
+### Seeds 101 to 131 on commit 9cf7cfb
+
+Each seed ran one of the three default tests, at load averages of 80 to 230 on 32 cores. 29 passed.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 117 | P5: a commit waited 120 s for a repair that never began | A certificate expired after its node had stored a chunk of the ingest. Its heartbeats were refused, so the commit did not ask it. The maintenance leader still reached it over an older connection, and so saw nothing to repair |
+| 124 | The test found no file to roll back | The machine had not changed since its image. The fault now waits for a new chunk, and the seed then passed |
+
+Of four runs of `test_every_kind_of_file`, three passed in 8 to 13 minutes. The one with foreign files
+and compaction exceeded a timeout of 15 minutes, so it has no result. The workload ingests while the
+checker runs, so each round's check takes longer than the last.

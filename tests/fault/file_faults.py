@@ -13,8 +13,10 @@ import stored_files
 from corruption import remove_file
 from history.operations import Operation
 from partitions import isolate_from_servers
+from scenario import TIMEOUT_SECONDS
 from stored_files import copy_path, list_file_kinds
 
+from harness import wait_until
 from harness.rpc import call_method, open_connection
 
 DAMAGE_FUNCTIONS = [stored_files.overwrite_sector, stored_files.truncate_used_bytes]
@@ -144,11 +146,24 @@ def start_faulty_machine(rounds, machine):
     call_node_as_revoked_user(rounds, machine, call)
 
 
+def wait_for_new_chunk(rounds, machine):
+    """Returns once `machine` has a chunk that its images lack, so that a rollback changes it."""
+    images = rounds.images.images[machine]
+    old_names = {path.name for image in images for path in image.rglob("*.chunk")}
+    wait_until(
+        lambda: {path.name for path in rounds.faults.get_chunk_files([machine])} - old_names,
+        TIMEOUT_SECONDS,
+        f"a new chunk on machine={machine}",
+    )
+
+
 def make_restart_fault(mutate_files):
     """Returns a fault that applies `mutate_files` while the machine is off."""
 
     @functools.wraps(mutate_files)
     def inject_fault(rounds, machine):
+        if mutate_files is roll_back_files:
+            wait_for_new_chunk(rounds, machine)
         preserve_configuration(rounds, machine)
         rounds.faults.cut_power([machine])
         mutate_one_kind(rounds, machine, mutate_files)
