@@ -169,6 +169,40 @@ Status decode_site_column(const SitePage& page, SiteColumn column, ByteSpan byte
   return {};
 }
 
+Result<Bytes> encode_site_columns(const SiteBlock& sites, SiteColumnMask columns) {
+  Bytes output;
+  append_varint(output, sites.contig_index);
+  append_varint(output, sites.get_site_count());
+  append_varint(output, encode_zigzag(sites.positions.front()));
+  append_varint(output, encode_zigzag(sites.positions.back()));
+  for (size_t index = 0; index < kSiteColumnCount; ++index) {
+    if (((columns | kSiteCore) & get_site_column(index)) == 0) continue;
+    Bytes column;
+    FIDELIS_TRY(append_column(column, get_site_column(index), sites));
+    append_varint(output, column.size());
+    append_bytes(output, column);
+  }
+  return output;
+}
+
+Result<SiteBlock> decode_site_columns(ByteSpan bytes, SiteColumnMask columns) {
+  ByteReader reader(bytes);
+  const SitePage page{.contig_index = static_cast<uint32_t>(reader.read_varint()),
+                      .site_count = static_cast<uint32_t>(reader.read_varint()),
+                      .first_position = decode_zigzag(reader.read_varint()),
+                      .last_position = decode_zigzag(reader.read_varint())};
+  if (page.site_count == 0 || page.site_count > kMaxPageSiteCount) {
+    return make_site_corruption_error("site count");
+  }
+  SiteBlock sites;
+  for (size_t index = 0; index < kSiteColumnCount; ++index) {
+    if (((columns | kSiteCore) & get_site_column(index)) == 0) continue;
+    FIDELIS_TRY(decode_site_column(page, get_site_column(index),
+                                   reader.read_bytes(reader.read_varint()), sites));
+  }
+  return sites;
+}
+
 Result<EncodedSitePage> encode_site_page(const SiteBlock& sites) {
   const uint32_t site_count = sites.get_site_count();
   if (site_count == 0 || site_count > kMaxPageSiteCount || !has_all_columns(sites)) {

@@ -31,6 +31,8 @@ struct ScanResources {
   ManifestCache manifests{options.manifest_cache_bytes};
   LruCache<Digest, OpenedIndex> indexes{options.index_cache_bytes};
   LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
+  /// The pages of which a node has recently selected some sites. Each counts as 1 byte.
+  LruCache<SitePageKey, bool> filtered_site_pages{options.site_cache_bytes >> 18};
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
   ReadSizer read_sizer;

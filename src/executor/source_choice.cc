@@ -19,9 +19,9 @@ constexpr double kRangeRoundingBytes = 8 << 10;
 /// The client caches an index, so one read is charged only this share of it.
 constexpr double kIndexShare = 0.25;
 /// A Cells result over the stored bytes of its cells.
-constexpr double kResultExpansion = 2;
+constexpr double kResultExpansion = 1.7;
 /// The CPU time of the Cells operator, in network bytes: per byte of its result, and per row.
-constexpr double kResultByteCost = 1;
+constexpr double kResultByteCost = 0.25;
 constexpr double kResultRowCostBytes = 2;
 
 /// Returns the share of the tile's sites that the units around the selected ones hold.
@@ -48,8 +48,8 @@ bool prefers_cells(const proto::Slot& slot, const proto::Chunk& chunk, const Til
   const double page_bytes =
       (chunk.index_size_bytes() * kIndexShare) +
       std::min(field_bytes, (field_bytes * fraction) + (range_count * kRangeRoundingBytes));
-  const double site_cost_bytes = (estimate_result_site_bytes(slot, shape) * (1 + kResultByteCost)) +
-                                 (shape.selected_field_count * kResultRowCostBytes);
+  const double site_cost_bytes =
+      (estimate_result_site_bytes(slot, shape) * (1 + kResultByteCost)) + kResultRowCostBytes;
   return shape.selected_site_count * site_cost_bytes < page_bytes;
 }
 

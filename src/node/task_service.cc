@@ -85,7 +85,8 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   Status open_index() {
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
-    index_ = FIDELIS_TRY(OpenedIndex::open_index(false, fragments, request_.index_size_bytes()));
+    index_ = FIDELIS_TRY(OpenedIndex::open_index(request_.task().has_sites(), fragments,
+                                                 request_.index_size_bytes()));
     context_.indexes.insert_value(file_id_, index_, index_.get_memory_size());
     return read_input();
   }

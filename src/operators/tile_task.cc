@@ -3,6 +3,7 @@
 #include "operators/calls_operator.h"
 #include "operators/cells_operator.h"
 #include "operators/counts_operator.h"
+#include "operators/sites_operator.h"
 
 namespace fidelis {
 namespace {
@@ -27,6 +28,11 @@ Result<Bytes> run_operator(const proto::TileTask& task, const SelectedTile& tile
 }  // namespace
 
 Result<TaskPlan> plan_tile_task(const proto::TileTask& task, const OpenedIndex& index) {
+  if (task.has_sites() != (index.site != nullptr)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the operator does not apply to this kind of chunk");
+  }
+  if (task.has_sites()) return plan_sites_operator(task.sites(), *index.site);
   const TileReader& reader = *index.tile;
   const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
   TaskPlan plan{FIDELIS_TRY(reader.plan_ranges(selection.get_view()))};
@@ -42,6 +48,7 @@ Result<TaskPlan> plan_tile_task(const proto::TileTask& task, const OpenedIndex& 
 
 Result<TaskResult> run_tile_task(const proto::TileTask& task, const OpenedIndex& index,
                                  const ChunkFragments& fragments) {
+  if (task.has_sites()) return run_sites_operator(task.sites(), *index.site, fragments);
   const TileReader& reader = *index.tile;
   const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
   const Bytes bytes = FIDELIS_TRY(run_operator(task, {reader, selection.get_view(), fragments}));

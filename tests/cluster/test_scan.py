@@ -245,9 +245,9 @@ def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
         assert_same_records(store.cluster.view_records(*options), expected)
         return json.loads(store.stats_path.read_text()) | {"client_task_count": client_task_count}
 
-    # Neither an index nor a page of a tile crosses the network.
+    # Neither an index nor a page of a tile crosses the network, and nodes select the sites too.
     stats = wait_for_unhedged_scan(check_queries)
-    assert 0 < stats["bytes_read"]["position_major"] <= stats["task_result_bytes"]
+    assert 0 < stats["bytes_read"]["position_major"] < stats["task_result_bytes"]
     assert stats["bytes_read"]["position_major"] < 10 * stats["useful_bytes"]
 
     for path in store.list_chunk_files("*-secondary-*"):

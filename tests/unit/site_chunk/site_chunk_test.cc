@@ -8,6 +8,7 @@
 #include "base/files.h"
 #include "base/random.h"
 #include "codec/typed_value.h"
+#include "operators/sites_operator.h"
 
 namespace fidelis {
 namespace {
@@ -141,6 +142,37 @@ TEST(SiteChunk, DecodesColumnsFromTheirPlannedRangesAlone) {
   EXPECT_EQ(sites.structural_info, pages[1].structural_info);
   EXPECT_TRUE(sites.info.pair_counts.empty());
   EXPECT_TRUE(reader->decode_page(1, kSiteInfo, fragments).has_code(ErrorCode::kCorruption));
+}
+
+TEST(SitesOperator, ReturnsTheSitesThatTheClientWouldSelect) {
+  const std::vector<SiteBlock> pages = generate_pages(5, {50, 500});
+  const Buffer chunk = encode_site_chunk(pages).take_value().chunk;
+  const auto reader = SiteChunkReader::open_index(chunk).take_value();
+  const ChunkFragments fragments(chunk);
+  const std::vector<int64_t>& positions = pages[1].positions;
+  const PositionRange regions[] = {{positions[70], positions[70] + 1},
+                                   {positions[300], positions[340]}};
+  proto::SitesOperator request;
+  request.set_page_index(1);
+  const auto run_operator = [&](const SitePage& page) {
+    const TaskResult result = run_sites_operator(request, *reader, fragments).take_value();
+    return parse_sites_result(result.bytes.get_span(), page, request.columns());
+  };
+  EXPECT_TRUE(run_operator(reader->get_pages()[1])->ranges.empty());
+  for (const auto [start, end] : regions) {
+    request.add_region_starts(start);
+    request.add_region_ends(end);
+  }
+  for (const SiteColumnMask columns : {kAllSiteColumns, SiteColumnMask{kSiteAlleles}}) {
+    request.set_columns(columns);
+    const SiteBlock page = reader->decode_page(1, columns, fragments).take_value();
+    const SitesResult result = run_operator(reader->get_pages()[1]).take_value();
+    EXPECT_EQ(result.ranges, find_overlapping_sites(page, regions));
+    EXPECT_EQ(result.sites, copy_site_ranges(page, result.ranges));
+  }
+  EXPECT_TRUE(run_operator(reader->get_pages()[0]).has_code(ErrorCode::kCorruption));
+  request.set_page_index(2);
+  EXPECT_TRUE(plan_sites_operator(request, *reader).has_code(ErrorCode::kInvalidArgument));
 }
 
 TEST(SiteChunk, AppendedRangesEqualTheWhole) {

@@ -38,14 +38,12 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
                            std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
                            bool has_alternate_counts) {
   SelectedSites selected;
-  if (ranges.size() == 1 && ranges.front().count == page->get_site_count()) {
+  for (const SiteRange range : ranges) selected.site_count += range.count;
+  if (selected.site_count == page->get_site_count()) {
     selected.sites = std::move(page);
   } else {
-    auto sites = std::make_shared<SiteBlock>();
-    for (const SiteRange range : ranges) sites->append_sites(*page, range.first, range.count);
-    selected.sites = std::move(sites);
+    selected.sites = std::make_shared<const SiteBlock>(copy_site_ranges(*page, ranges));
   }
-  selected.site_count = selected.sites->get_site_count();
   selected.first_position = selected.sites->positions.front();
   selected.last_position = selected.sites->positions.back();
   selected.site_indexes.resize(selected.site_count);

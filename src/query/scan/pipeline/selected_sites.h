@@ -41,7 +41,8 @@ struct SelectedSites {
 };
 
 /// Keeps the non-empty `ranges` of `page`, whose first site has `first_site_index` in its site
-/// group. The last two arguments are those of the ScanBatch.
+/// group. `page` may have only those sites already. The last two arguments are those of the
+/// ScanBatch.
 SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
                            std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
                            bool has_alternate_counts = false);

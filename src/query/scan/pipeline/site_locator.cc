@@ -8,10 +8,22 @@ namespace {
 /// Up to this many edge pages are read with all their columns and kept, which saves reading them
 /// again. More would hold too much memory until the scan reaches them.
 constexpr size_t kMaxKeptPageCount = 4;
+/// A node selects the sites of a page if the regions cover less than 1 in this many of its
+/// positions.
+constexpr size_t kMinFilterFactor = 8;
 
 std::span<const PositionRange> find_regions(const BatchPlan& plan, const SelectedSpan& span,
                                             const SitePage& page) {
   return find_overlapping_ranges(span.regions, {page.first_position, plan.bound_end(page.max_end)});
+}
+
+bool selects_few_sites(const SitePage& page, std::span<const PositionRange> regions) {
+  uint64_t length = 0;
+  for (const auto [start, end] : regions) {
+    length += std::max<int64_t>(
+        0, std::min(end, page.last_position + 1) - std::max(start, page.first_position));
+  }
+  return length < (page.last_position - page.first_position) / kMinFilterFactor;
 }
 
 }  // namespace
@@ -78,15 +90,32 @@ void SiteLocator::load_edge_pages() {
     if (load.ranges.empty()) edge_pages_.push_back(&load);
   }
   if (context_.plan.has_unknown_ends) edge_columns_ |= kSiteAlleles | kSiteStructuralInfo;
-  if (edge_pages_.size() <= kMaxKeptPageCount) edge_columns_ = context_.request.site_columns;
+  size_t weight = 0;
+  for (SitePageLoad* load : edge_pages_) {
+    const auto regions = find_regions(context_.plan, *load->span, load->page);
+    if (selects_few_sites(load->page, regions)) load->filter_regions = regions;
+    weight += load->filter_regions.empty() ? kMinFilterFactor : 1;
+  }
+  keeps_edge_pages_ = weight <= kMaxKeptPageCount * kMinFilterFactor;
+  if (keeps_edge_pages_) {
+    edge_columns_ = context_.request.site_columns;
+  } else {
+    for (SitePageLoad* load : edge_pages_) load->filter_regions = {};
+  }
   start_page_loads(context_.fetch, sources_, get_index_data(), edge_columns_, edge_pages_);
 }
 
 void SiteLocator::start_filter(SitePageLoad& load) {
-  const SitePageTask task(load, edge_columns_);
+  const SitePageTask task(load);
   const std::span<const PositionRange> regions = find_regions(context_.plan, *load.span, load.page);
   auto filter = [task,
                  regions = std::vector(regions.begin(), regions.end())]() -> Result<FilteredPage> {
+    if (task.data && task.data->task_result) {
+      SitesResult result = FIDELIS_TRY(parse_sites_result(task.data->task_result->bytes.get_span(),
+                                                          task.page, task.request.columns()));
+      return FilteredPage{std::make_shared<const SiteBlock>(std::move(result.sites)),
+                          std::move(result.ranges)};
+    }
     auto sites = FIDELIS_TRY(task.decode_page());
     return FilteredPage{sites, find_overlapping_sites(*sites, regions)};
   };
@@ -109,8 +138,11 @@ void SiteLocator::finish_filter(SitePageLoad& load, const SitePageTask& task,
   task.cache_page(context_.fetch.resources, filtered->sites);
   load.ranges = std::move(filtered->ranges);
   load.read.reset();
-  load.sites = edge_pages_.size() <= kMaxKeptPageCount ? std::move(filtered->sites) : nullptr;
+  load.sites = keeps_edge_pages_ ? std::move(filtered->sites) : nullptr;
   if (load.sites) context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
+  if (load.sites && load.count_selected_sites() * kMinFilterFactor < load.sites->get_site_count()) {
+    load.sites = std::make_shared<const SiteBlock>(copy_site_ranges(*load.sites, load.ranges));
+  }
 }
 
 }  // namespace fidelis

@@ -43,6 +43,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
   /// The pages on a region's edge, and the columns that are read of them.
   std::vector<SitePageLoad*> edge_pages_;
   SiteColumnMask edge_columns_ = kSiteCore;
+  bool keeps_edge_pages_ = false;
   size_t started_filter_count_ = 0;
   size_t finished_filter_count_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "operators/sites_operator.h"
 #include "query/scan/pipeline/batch_context.h"
 #include "query/scan/pipeline/site_selection.h"
 
@@ -16,11 +17,11 @@ struct SitePageLoad {
   SitePage page;
   /// The selected sites, relative to the page.
   std::vector<SiteRange> ranges;
-  /// As Manifest.hidden_info_key_indexes; set by start_page_loads().
-  std::vector<int32_t> hidden_key_indexes;
-  /// As lacks_symbolic_spans(); set by start_page_loads().
-  bool extends_spans = false;
-  /// Set when the page is decoded already; otherwise `read` fetches it.
+  /// What is decoded of the page; set by start_page_loads().
+  proto::SitesOperator request;
+  /// If not empty, a node may send only the sites that overlap these. start_page_loads() clears it.
+  std::span<const PositionRange> filter_regions;
+  /// Set when the page, or its selected sites, is decoded already; otherwise `read` fetches it.
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<SlotRead> read;
 
@@ -29,13 +30,15 @@ struct SitePageLoad {
 };
 
 /// Takes `columns` of `pages` from the client's cache, and starts one read for the others.
+/// A page with `filter_regions` gets a task instead, unless the client has lacked it before, and so
+/// would use it again from its cache.
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
                       const SlotData& index_data, SiteColumnMask columns,
                       std::span<SitePageLoad* const> pages, double output_fraction = 0);
 
 /// What a worker needs to decode a page that has arrived. It may outlive the scan.
 struct SitePageTask {
-  SitePageTask(const SitePageLoad& load, SiteColumnMask page_columns);
+  explicit SitePageTask(const SitePageLoad& load);
 
   /// Errors: kCorruption.
   Result<std::shared_ptr<const SiteBlock>> decode_page() const;
@@ -44,11 +47,8 @@ struct SitePageTask {
   /// Returns the selected sites' share of the page's compressed bytes; zero for a cached page.
   uint64_t count_useful_bytes(const SitePageLoad& load) const;
 
-  uint32_t page_index;
-  uint32_t site_count;
-  SiteColumnMask columns;
-  bool extends_spans;
-  std::vector<int32_t> hidden_key_indexes;
+  proto::SitesOperator request;
+  SitePage page;
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<const SlotData> data;
 };

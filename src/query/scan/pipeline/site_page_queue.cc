@@ -31,7 +31,7 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
 }
 
 void SitePageQueue::start_decode(Entry& entry) {
-  const SitePageTask task(entry.load, context_.request.site_columns);
+  const SitePageTask task(entry.load);
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(entry.load);
   auto decode = [task, first_site_index = entry.load.page.first_site_index,
                  ranges = std::move(entry.load.ranges), field_ids = context_.plan.batch->field_ids,
@@ -54,7 +54,7 @@ void SitePageQueue::start_decode(Entry& entry) {
   entry.load.sites.reset();
   entry.load.read.reset();
   const uint32_t site_count = entry.sites.range.count;
-  if (task.sites && (site_count <= kMaxInlineSiteCount || site_count == task.site_count))
+  if (task.sites && (site_count <= kMaxInlineSiteCount || site_count == task.page.site_count))
     return store(decode());
   context_.fetch.loop->offload_task(*context_.fetch.resources.options.thread_pool,
                                     std::move(decode), std::move(store));

@@ -4,20 +4,6 @@
 
 namespace fidelis {
 
-std::vector<SiteRange> find_overlapping_sites(const SiteBlock& sites,
-                                              std::span<const PositionRange> regions) {
-  std::vector<SiteRange> ranges;
-  auto region = regions.begin();
-  for (uint32_t site = 0; site < sites.get_site_count(); ++site) {
-    while (region != regions.end() && region->end <= sites.positions[site]) ++region;
-    if (region == regions.end()) break;
-    if (region->start >= sites.get_end(site)) continue;
-    if (ranges.empty() || ranges.back().get_end() != site) ranges.push_back({site, 0});
-    ++ranges.back().count;
-  }
-  return ranges;
-}
-
 void SiteSelection::add_range(SiteRange range) {
   if (range.count == 0) return;
   if (!runs_.empty() && runs_.back().sites.get_end() == range.first) {

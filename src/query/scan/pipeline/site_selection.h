@@ -3,23 +3,9 @@
 #include <span>
 #include <vector>
 
-#include "codec/site_block.h"
-#include "model/region_set.h"
+#include "model/site_range.h"
 
 namespace fidelis {
-
-/// Consecutive site indexes.
-struct SiteRange {
-  uint32_t first = 0;
-  uint32_t count = 0;
-
-  uint32_t get_end() const { return first + count; }
-  bool operator==(const SiteRange&) const = default;
-};
-
-/// Returns the sites of `sites` that overlap one of the sorted, disjoint `regions`.
-std::vector<SiteRange> find_overlapping_sites(const SiteBlock& sites,
-                                              std::span<const PositionRange> regions);
 
 /// The selected sites of one site group, by their index in it. A site's rank is the number of
 /// selected sites before it.
