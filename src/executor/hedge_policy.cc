@@ -47,8 +47,16 @@ Duration HedgePolicy::get_typical_latency() const {
 Duration HedgePolicy::get_silence_limit() const {
   const Duration silence = get_percentile(&ResponseTimes::silence, 95);
   // On busy disks a false alarm costs the most, and a longer wait matters the least.
-  return std::clamp(std::max(3 * silence, get_typical_latency() / 2), kMinSilenceLimit,
-                    kMaxSilenceLimit);
+  const Duration limit = std::max({3 * silence, get_typical_latency() / 2, kMinSilenceLimit});
+  const std::lock_guard lock(mutex_);
+  const double debt_fraction = std::clamp(-budget_bytes_ / kMaxBudgetBytes, 0.0, 1.0);
+  return std::min(kMaxSilenceLimit,
+                  limit + std::chrono::duration_cast<Duration>(3 * debt_fraction * limit));
+}
+
+void HedgePolicy::charge_budget(double size_bytes) {
+  const std::lock_guard lock(mutex_);
+  budget_bytes_ -= std::clamp(budget_bytes_ + kMaxBudgetBytes, 0.0, size_bytes);
 }
 
 bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration typical_latency) {

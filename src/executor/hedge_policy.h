@@ -35,7 +35,11 @@ class HedgePolicy {
 
   /// Returns the silence after which a node that owes a response counts as failed. It follows
   /// mainly the recent silences, which grow with the load on the network and not on the disks.
+  /// An overdrawn budget makes it up to 4 times as long, so that false alarms limit themselves.
   Duration get_silence_limit() const;
+
+  /// Charges a read that races a silent node. Such a read is never refused.
+  void charge_budget(double size_bytes);
 
   /// Whether `candidate` has waited long enough for its cost.
   static bool is_overdue(const HedgeCandidate& candidate, Duration typical_latency);

@@ -48,8 +48,8 @@ uint64_t LinkShare::get_scan_limit(Duration longest_wait) const {
 }
 
 uint64_t LinkShare::get_rank() const {
-  return pending_bytes_ +
-         (received_bytes_ + pending_bytes_ < kShortScanBytes ? 0 : ClientLink::kMaxLimitBytes);
+  constexpr uint64_t kShortScanWeight = 4;
+  return pending_bytes_ * (received_bytes_ < kShortScanBytes ? 1 : kShortScanWeight);
 }
 
 bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {

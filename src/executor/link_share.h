@@ -48,8 +48,8 @@ class ClientLink {
   TimePoint response_time_;
 };
 
-/// One scan's use of a ClientLink. Scans that have requested little go first, and long ones get
-/// equal shares. Use it on one thread.
+/// One scan's use of a ClientLink. The scan with the least in flight goes first, and a short scan
+/// gets 4 times the share of a long one. Use it on one thread.
 class LinkShare {
  public:
   /// A scan may have this much in flight whatever the others have, so a lookup never waits.

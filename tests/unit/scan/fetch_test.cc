@@ -202,6 +202,16 @@ TEST(HedgePolicy, SilenceLimitFollowsTheNetworkMoreThanTheDisks) {
   EXPECT_EQ(get_limit({.latency = 2s, .silence = 500ms}), 1500ms);
 }
 
+TEST(HedgePolicy, RacesOfSilentNodesLengthenTheSilenceLimitUntilTheyAreRepaid) {
+  HedgePolicy policy;
+  policy.record_response({10ms}, 0);
+  policy.charge_budget(1e12);
+  EXPECT_EQ(policy.get_silence_limit(), 1s);
+  EXPECT_FALSE(policy.take_budget({500ms, 1000, 1000}, 10ms));
+  policy.record_response({10ms}, 1 << 30);
+  EXPECT_EQ(policy.get_silence_limit(), 250ms);
+}
+
 TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {
   EXPECT_TRUE(HedgePolicy::is_overdue({200ms, 1000, 1000}, 40ms));
   EXPECT_FALSE(HedgePolicy::is_overdue({200ms, 1000, 18'000}, 40ms));
