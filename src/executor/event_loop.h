@@ -18,6 +18,8 @@ namespace fidelis {
 /// after the scan has ended is dropped.
 class EventLoop : public std::enable_shared_from_this<EventLoop> {
  public:
+  virtual ~EventLoop() = default;
+
   /// Thread-safe.
   void post_event(std::function<void()> event);
 
@@ -34,7 +36,7 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
 
   /// Queues `task` behind those of scans that have used less of the pool's time, so that a lookup
   /// does not wait for an export. The loop lives until the task has run.
-  void submit_task(ThreadPool& thread_pool, std::function<void()> task);
+  virtual void submit_task(ThreadPool& thread_pool, std::function<void()> task);
 
   /// Runs `task` as submit_task() does, then `callback` with its result as an event. `task` may
   /// outlive the scan, so it must own what it uses.

@@ -22,7 +22,7 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       fetcher(resources, loop, traffic_class, stats),
       directory(resources, *loop, fetcher, request, stats),
       free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
-      next_check_time_(Clock::now() + kMinCheckInterval) {}
+      next_check_time_(resources.get_time() + kMinCheckInterval) {}
 
 void FetchContext::run_events(bool waits_for_event) {
   for (; free_task_input_bytes > 0 && !task_memory_waiters_.empty();
@@ -35,12 +35,12 @@ void FetchContext::run_events(bool waits_for_event) {
     loop->wait_for_event(timed_reads_.empty() ? std::nullopt : std::optional(next_check_time_));
   }
   loop->run_events();
-  const TimePoint now = Clock::now();
+  const TimePoint now = resources.get_time();
   if (now < next_check_time_) return;
   typical_latency_ = resources.hedge_policy.get_typical_latency();
   next_check_time_ = now + std::clamp(typical_latency_ / kChecksPerTypicalLatency,
                                       kMinCheckInterval, kMaxCheckInterval);
-  link_queue_delay_ = ClientLink::get_process_link().get_queue_delay(now);
+  link_queue_delay_ = resources.link.get_queue_delay(now);
   // Keepalives wait in the link's queue too.
   fetcher.check_requests(resources.hedge_policy.get_silence_limit() + (2 * link_queue_delay_));
   check_timed_reads(now);
@@ -59,7 +59,7 @@ bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
   return resources.options.hedges_slow_reads &&
          link_queue_delay_ < ClientLink::kTargetQueueDelay / 2 &&
          HedgePolicy::is_overdue(candidate, typical_latency_) &&
-         !fetcher.has_many_late_machines(Clock::now() - candidate.age / 2);
+         !fetcher.has_many_late_machines(resources.get_time() - candidate.age / 2);
 }
 
 bool FetchContext::admit_hedge(const HedgeCandidate& candidate) {

@@ -1,5 +1,6 @@
 #include "executor/node_health.h"
 
+#include "base/random.h"
 #include "proto/node.pb.h"
 #include "rpc/retry_policy.h"
 
@@ -10,21 +11,22 @@ constexpr Duration kProbeInterval = 500ms;
 
 }  // namespace
 
-void NodeHealth::probe_node(RpcClient& rpc_client, const std::string& address) {
+void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
+                            const std::string& address) {
   TimePoint due_time = next_probe_time_.load();
-  if (Clock::now() < due_time ||
+  if (get_time() < due_time ||
       !next_probe_time_.compare_exchange_strong(due_time, TimePoint::max())) {
     return;
   }
-  rpc_client.start_raw_call(address, proto::ReadChunksRequest(), {},
-                            [health = shared_from_this()](const Result<Reply<Buffer>>& reply) {
-                              if (reply || !may_be_server_fault(reply.get_error())) {
-                                health->record_response();
-                              }
-                              health->next_probe_time_ =
-                                  Clock::now() +
-                                  draw_duration(kProbeInterval / 2, kProbeInterval * 3 / 2);
-                            });
+  const auto record_reply = [health = shared_from_this(),
+                             get_time](const Result<Reply<Buffer>>& reply) {
+    if (reply || !may_be_server_fault(reply.get_error())) health->record_response();
+    // The jitter depends only on the time, so that a simulation repeats it.
+    const TimePoint now = get_time();
+    const Duration jitter(mix_bits(now.time_since_epoch().count()) % kProbeInterval.count());
+    health->next_probe_time_ = now + (kProbeInterval / 2) + jitter;
+  };
+  transport.start_call(address, proto::ReadChunksRequest(), {}, record_reply);
 }
 
 std::shared_ptr<NodeHealth> NodeHealthTable::get_health(uint32_t node_id) {

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <string>
 
-#include "rpc/rpc_client.h"
+#include "executor/transport.h"
 
 namespace fidelis {
 
@@ -26,7 +26,7 @@ class NodeHealth : public std::enable_shared_from_this<NodeHealth> {
 
   /// Sends an empty read, whose response clears the suspicion. Does nothing while one is pending
   /// or has just failed.
-  void probe_node(RpcClient& rpc_client, const std::string& address);
+  void probe_node(Transport& transport, const TimeSource& get_time, const std::string& address);
 
  private:
   std::atomic<bool> is_suspect_ = false;

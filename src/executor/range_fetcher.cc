@@ -55,12 +55,12 @@ Error make_unknown_node_error(uint32_t node_id) {
 RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
                            proto::TrafficClass traffic_class, ScanStats& stats)
     : resources_(resources),
-      rpc_client_(resources.session->get_rpc_client()),
+      transport_(*resources.transport),
       loop_(std::move(loop)),
       traffic_class_(traffic_class),
       scan_id_(resources.next_scan_id++),
       stats_(stats),
-      link_share_(ClientLink::get_process_link(), [this] { loop_->wake_thread(); }) {}
+      link_share_(resources.link, [this] { loop_->wake_thread(); }) {}
 
 RangeFetcher::~RangeFetcher() {
   for (const Call& call : calls_) call.cancel();
@@ -90,7 +90,7 @@ bool RangeFetcher::is_node_healthy(uint32_t node_id) {
   Node& node = found->second;
   if (!node.health->is_suspect()) return true;
   node.was_avoided = true;
-  node.health->probe_node(rpc_client_, node.endpoint.address());
+  node.health->probe_node(transport_, resources_.get_time, node.endpoint.address());
   return false;
 }
 
@@ -123,11 +123,12 @@ CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Ve
                                           Deliver deliver) {
   message.set_traffic_class(traffic_class_);
   message.set_scan_id(scan_id_);
-  return rpc_client_.start_call<Response>(
+  return transport_.start_call(
       call->node->endpoint.address(), message, {.timeout = kRequestTimeout},
-      [this, call, verify, deliver, loop = loop_,
-       start_time = call->start_time](const Result<Reply<Response>>& reply) {
-        const Duration latency = Clock::now() - start_time;
+      [this, call, verify, deliver, loop = loop_, get_time = resources_.get_time,
+       start_time = call->start_time](Result<Reply<Buffer>> raw_reply) {
+        const auto reply = RpcClient::parse_reply<Response>(std::move(raw_reply));
+        const Duration latency = get_time() - start_time;
         const Duration node_time = std::chrono::microseconds(
             reply ? std::min<uint64_t>(reply->message.node_microseconds(), latency / 1us) : 0);
         // Verified here, while the decrypted bytes are still in this core's cache.
@@ -216,7 +217,7 @@ void RangeFetcher::flush_requests() {
                              !unsent_calls_.empty());
     if (unsent_calls_.empty()) return;
     const Duration longest_wait =
-        calls_.empty() ? Duration::zero() : Clock::now() - calls_.front().start_time;
+        calls_.empty() ? Duration::zero() : resources_.get_time() - calls_.front().start_time;
     if (!link_share_.admit_request(unsent_calls_.begin()->second.size_bytes, longest_wait)) return;
     send_call(std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped()));
   }
@@ -249,7 +250,7 @@ void RangeFetcher::queue_call(Node& node) {
 
 void RangeFetcher::send_call(Call unsent_call) {
   const auto call = calls_.insert(calls_.end(), std::move(unsent_call));
-  call->start_time = Clock::now();
+  call->start_time = resources_.get_time();
   for (const std::weak_ptr<NodeRead>& weak_read : call->reads) {
     if (const auto read = weak_read.lock()) read->record_send(call->start_time);
   }
@@ -307,7 +308,7 @@ Error RangeFetcher::record_error(const Node& node, const ChunkKey& chunk, Error 
   if (error.code == ErrorCode::kCancelled) error.code = ErrorCode::kUnavailable;
   if (error.code == ErrorCode::kCorruption) {
     ++stats_.corrupt_read_count;
-    report_corruption(rpc_client_, node.endpoint.address(), chunk);
+    transport_.report_corruption(node.endpoint.address(), chunk);
   }
   return error.add_context(
       fmt::format("node_id={} machine={}", node.endpoint.node_id(), node.endpoint.machine()));
@@ -340,9 +341,8 @@ void RangeFetcher::detect_silent_nodes(Duration silence_limit) {
   stalled_bytes_ = 0;
   for (auto& [node_id, node] : nodes_) {
     if (node.health->is_suspect()) stalled_bytes_ += node.pending_bytes;
-    node.silence = node.pending_bytes > 0
-                       ? rpc_client_.get_silence_duration(node.endpoint.address())
-                       : Duration::zero();
+    node.silence = node.pending_bytes > 0 ? transport_.get_silence_duration(node.endpoint.address())
+                                          : Duration::zero();
     const bool is_silent = node.silence >= silence_limit;
     if (is_silent) silent_nodes.push_back(node.health.get());
     if (is_silent || (node.was_avoided && node.health->is_suspect())) {

@@ -119,7 +119,7 @@ class RangeFetcher {
   void detect_silent_nodes(Duration silence_limit);
 
   ScanResources& resources_;
-  RpcClient& rpc_client_;
+  Transport& transport_;
   const std::shared_ptr<EventLoop> loop_;
   const proto::TrafficClass traffic_class_;
   const uint32_t scan_id_;

@@ -5,6 +5,7 @@
 
 #include "base/lru_cache.h"
 #include "executor/hedge_policy.h"
+#include "executor/link_share.h"
 #include "executor/manifest_cache.h"
 #include "executor/node_health.h"
 #include "executor/read_sizer.h"
@@ -13,6 +14,7 @@
 #include "executor/scan_snapshot.h"
 #include "executor/scan_stats.h"
 #include "executor/session.h"
+#include "executor/transport.h"
 #include "operators/opened_index.h"
 
 namespace fidelis {
@@ -23,9 +25,21 @@ using SitePageKey = std::tuple<Digest, uint32_t, SiteColumnMask, std::vector<int
 /// What the scans of one client share. Every member is thread-safe.
 struct ScanResources {
   ScanResources(std::shared_ptr<Session> client_session, ScanClientOptions client_options)
-      : session(std::move(client_session)), options(std::move(client_options)) {}
+      : session(std::move(client_session)),
+        transport(make_session_transport(session)),
+        options(std::move(client_options)) {}
+  /// For a simulation, which has no session.
+  ScanResources(std::shared_ptr<Transport> simulated_transport, TimeSource time_source,
+                ClientLink& simulated_link, ScanClientOptions client_options)
+      : transport(std::move(simulated_transport)),
+        get_time(std::move(time_source)),
+        link(simulated_link),
+        options(std::move(client_options)) {}
 
   const std::shared_ptr<Session> session;
+  const std::shared_ptr<Transport> transport;
+  const TimeSource get_time = [] { return Clock::now(); };
+  ClientLink& link = ClientLink::get_process_link();
   /// `thread_pool` is set.
   const ScanClientOptions options;
   ManifestCache manifests{options.manifest_cache_bytes};

@@ -75,6 +75,7 @@ void SlotRead::advance_read() {
   start_source(next->source);
   if (stalled_count > 0 && attempts_.size() > stalled_count) {
     ++context_.stats.hedged_read_count;
+    context_.resources.hedge_policy.charge_budget(estimate_hedge_bytes(*next));
     is_racing_stall_ = true;
   }
 }
@@ -103,21 +104,25 @@ void SlotRead::cancel_needless_attempts() {
   }
 }
 
+double SlotRead::estimate_hedge_bytes(const RankedSource& next) const {
+  const SourceRead& attempt = *attempts_.front();
+  const RankedSource& current =
+      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
+  const proto::Chunk& chunk = get_chunk(state_.slot, next.source == Source::kSecondary);
+  const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
+  const double index_bytes = has_index || next.runs_on_node ? 0 : chunk.index_size_bytes();
+  return (attempt.get_pending_bytes() * std::max(1.0, next.cost_bytes / current.cost_bytes)) +
+         (index_bytes * (is_direct(next.source) ? 1 : kParityCostFactor));
+}
+
 void SlotRead::hedge_straggler(TimePoint now) {
   const SourceRead& attempt = *attempts_.front();
   // A parity read replaces its own stragglers.
   if (attempt.get_node_read() == nullptr) return;
   const RankedSource* next = find_next_source(false);
   if (next == nullptr) return;
-  const RankedSource& current =
-      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
-  const proto::Chunk& chunk = get_chunk(state_.slot, next->source == Source::kSecondary);
-  const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
-  const double index_bytes = has_index || next->runs_on_node ? 0 : chunk.index_size_bytes();
-  const HedgeCandidate candidate{
-      attempt.get_node_read()->get_age(now), attempt.get_pending_bytes(),
-      attempt.get_pending_bytes() * std::max(1.0, next->cost_bytes / current.cost_bytes) +
-          index_bytes * (is_direct(next->source) ? 1 : kParityCostFactor)};
+  const HedgeCandidate candidate{attempt.get_node_read()->get_age(now), attempt.get_pending_bytes(),
+                                 estimate_hedge_bytes(*next)};
   if (!context_.is_straggler(candidate)) return;
   // Before the budget is taken, which would be lost while the record is on its way.
   if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());
@@ -155,7 +160,7 @@ void SlotRead::finish_source(Source source, Result<SlotData> data) {
   // The chunk has probably moved, and its new location is cheaper than any other source.
   if (error.code == ErrorCode::kNotFound && !has_refreshed_record_ && !is_waiting_for_record_) {
     has_refreshed_record_ = true;
-    return request_record(Clock::now());
+    return request_record(context_.resources.get_time());
   }
   advance_read();
 }
@@ -202,7 +207,7 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
 }
 
 void SlotRead::finish_round() {
-  const TimePoint now = Clock::now();
+  const TimePoint now = context_.resources.get_time();
   if (round_index_ == 0) deadline_ = now + context_.resources.options.retry_timeout;
   const bool may_recover = std::ranges::any_of(round_errors_, is_transient);
   // Permanent errors get a second round too, at fresh locations: a repair may have just finished.

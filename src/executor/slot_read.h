@@ -45,6 +45,8 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   const RankedSource* find_next_source(bool accepts_last_resort);
   void advance_read();
   void cancel_needless_attempts();
+  /// Returns what `next` would read in place of the first attempt.
+  double estimate_hedge_bytes(const RankedSource& next) const;
   void hedge_straggler(TimePoint now);
   void start_source(Source source);
   void finish_source(Source source, Result<SlotData> data);

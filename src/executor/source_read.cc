@@ -104,10 +104,9 @@ void SourceRead::start_recovery() {
                                 [is_cancelled = is_cancelled_] { return is_cancelled->load(); }};
   context_.loop->offload_task(
       context_.resources.recovery_pool,
-      [session = context_.resources.session, nodes = record_->nodes, stripe = std::move(stripe),
+      [transport = context_.resources.transport, nodes = record_->nodes, stripe = std::move(stripe),
        slot_index = state_.slot_index, options, has_hidden_chunk]() -> Result<RecoveredChunk> {
-        auto recovered =
-            recover_chunk(session->get_rpc_client(), *nodes, stripe, slot_index, false, options);
+        auto recovered = transport->recover_primary(*nodes, stripe, slot_index, options);
         if (recovered || !has_hidden_chunk) return recovered;
         return Error{ErrorCode::kUnavailable, recovered.get_error().message};
       },

@@ -7,17 +7,15 @@
 namespace fidelis {
 namespace {
 
-/// The reads retry, and a short call lets the client's destructor return promptly.
-constexpr Duration kCallTimeout = 5s;
 /// A record takes a few kilobytes.
 constexpr size_t kMaxRequestedStripeCount = 1024;
 
 /// Returns nothing when the batch has been withdrawn.
-Result<std::optional<proto::BatchSummary>> fetch_batch_summary(Session& session,
+Result<std::optional<proto::BatchSummary>> fetch_batch_summary(Transport& transport,
                                                                const proto::Manifest& manifest) {
   proto::ListBatchesRequest request;
   request.add_batch_names(manifest.batch_name());
-  auto reply = session.call_coordinator<proto::ListBatchesResponse>(request, kCallTimeout);
+  auto reply = transport.list_batches(request);
   if (reply.has_code(ErrorCode::kNotFound)) return std::nullopt;
   const proto::ListBatchesResponse response = FIDELIS_TRY(reply);
   for (const proto::BatchSummary& batch : response.batches()) {
@@ -27,9 +25,9 @@ Result<std::optional<proto::BatchSummary>> fetch_batch_summary(Session& session,
 }
 
 /// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
-Result<bool> is_any_sample_withdrawn(Session& session, const proto::Manifest& manifest,
+Result<bool> is_any_sample_withdrawn(Transport& transport, const proto::Manifest& manifest,
                                      std::span<const uint32_t> sample_indexes) {
-  const auto batch = FIDELIS_TRY(fetch_batch_summary(session, manifest));
+  const auto batch = FIDELIS_TRY(fetch_batch_summary(transport, manifest));
   if (!batch) return true;
   const auto current_indexes = FIDELIS_TRY(decode_sample_runs(batch->sample_runs()));
   return !std::ranges::includes(current_indexes, sample_indexes);
@@ -78,23 +76,23 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   request.set_attempt_id(batch.manifest->attempt_id());
   for (const auto& [stripe_index, callbacks] : waiters) request.add_stripe_indexes(stripe_index);
 
-  auto call = [session = resources_.session, request, manifest = batch.manifest,
+  auto call = [transport = resources_.transport, request, manifest = batch.manifest,
                sample_indexes = batch.sample_indexes,
                checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
-    auto reply = session->call_coordinator<proto::GetStripesResponse>(request, kCallTimeout);
+    auto reply = transport->get_stripes(request);
     if (reply.has_code(ErrorCode::kNotFound) &&
-        !FIDELIS_TRY(fetch_batch_summary(*session, *manifest))) {
+        !FIDELIS_TRY(fetch_batch_summary(*transport, *manifest))) {
       return StripeLookup{.is_batch_withdrawn = true};
     }
     auto response = FIDELIS_TRY(std::move(reply));
     for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
     const bool has_withdrawn_samples =
         find_max_erasure_count(response) > checked_count &&
-        FIDELIS_TRY(is_any_sample_withdrawn(*session, *manifest, sample_indexes));
+        FIDELIS_TRY(is_any_sample_withdrawn(*transport, *manifest, sample_indexes));
     return StripeLookup{std::move(response), has_withdrawn_samples};
   };
   auto deliver = [this, &batch, waiters = std::move(waiters),
-                  request_time = Clock::now()](Result<StripeLookup> lookup) {
+                  request_time = resources_.get_time()](Result<StripeLookup> lookup) {
     const Status status = lookup ? store_lookup(batch, request_time, *lookup) : lookup.get_error();
     for (const auto& [stripe_index, callbacks] : waiters) {
       const auto found = entries_.find({&batch, stripe_index});

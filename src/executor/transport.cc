@@ -1,0 +1,48 @@
+#include "executor/transport.h"
+
+namespace fidelis {
+namespace {
+
+/// The reads retry, and a short call lets the client's destructor return promptly.
+constexpr Duration kCoordinatorTimeout = 5s;
+
+class SessionTransport final : public Transport {
+ public:
+  explicit SessionTransport(std::shared_ptr<Session> session) : session_(std::move(session)) {}
+
+  CancelFunction start_call(const std::string& address,
+                            const google::protobuf::MessageLite& request, CallOptions options,
+                            ReplyCallback callback) override {
+    return session_->get_rpc_client().start_raw_call(address, request, std::move(options),
+                                                     std::move(callback));
+  }
+  Duration get_silence_duration(const std::string& address) override {
+    return session_->get_rpc_client().get_silence_duration(address);
+  }
+  void report_corruption(const std::string& address, const ChunkKey& chunk) override {
+    fidelis::report_corruption(session_->get_rpc_client(), address, chunk);
+  }
+  Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override {
+    return session_->call_coordinator<proto::GetStripesResponse>(request, kCoordinatorTimeout);
+  }
+  Result<proto::ListBatchesResponse> list_batches(
+      const proto::ListBatchesRequest& request) override {
+    return session_->call_coordinator<proto::ListBatchesResponse>(request, kCoordinatorTimeout);
+  }
+  Result<RecoveredChunk> recover_primary(const NodeEndpoints& nodes, const proto::Stripe& stripe,
+                                         uint32_t slot_index,
+                                         const TransferOptions& options) override {
+    return recover_chunk(session_->get_rpc_client(), nodes, stripe, slot_index, false, options);
+  }
+
+ private:
+  const std::shared_ptr<Session> session_;
+};
+
+}  // namespace
+
+std::shared_ptr<Transport> make_session_transport(std::shared_ptr<Session> session) {
+  return std::make_shared<SessionTransport>(std::move(session));
+}
+
+}  // namespace fidelis

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "executor/chunk_recovery.h"
+#include "executor/session.h"
+#include "proto/coordinator.pb.h"
+
+namespace fidelis {
+
+/// Returns the current time. Thread-safe.
+using TimeSource = std::function<TimePoint()>;
+
+/// All that the executor asks of other processes, so that a simulation can replace them.
+/// Thread-safe.
+class Transport {
+ public:
+  using ReplyCallback = std::function<void(Result<Reply<Buffer>>)>;
+
+  virtual ~Transport() = default;
+
+  /// These two are as in RpcClient.
+  virtual CancelFunction start_call(const std::string& address,
+                                    const google::protobuf::MessageLite& request,
+                                    CallOptions options, ReplyCallback callback) = 0;
+  virtual Duration get_silence_duration(const std::string& address) = 0;
+  virtual void report_corruption(const std::string& address, const ChunkKey& chunk) = 0;
+
+  /// These block. The first two call a coordinator, and the last is recover_chunk().
+  virtual Result<proto::GetStripesResponse> get_stripes(
+      const proto::GetStripesRequest& request) = 0;
+  virtual Result<proto::ListBatchesResponse> list_batches(
+      const proto::ListBatchesRequest& request) = 0;
+  virtual Result<RecoveredChunk> recover_primary(const NodeEndpoints& nodes,
+                                                 const proto::Stripe& stripe, uint32_t slot_index,
+                                                 const TransferOptions& options) = 0;
+};
+
+std::shared_ptr<Transport> make_session_transport(std::shared_ptr<Session> session);
+
+}  // namespace fidelis

@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "executor/slot_read.h"
+#include "tests/unit/executor/simulated_nodes.h"
+
+namespace fidelis {
+namespace {
+
+class InlineEventLoop final : public EventLoop {
+ public:
+  void submit_task(ThreadPool&, std::function<void()> task) override { task(); }
+};
+
+/// Runs one task on each tile of `nodes`, with the executor's real failover. A third of them run
+/// in the client, on pages.
+class FailoverSimulation {
+ public:
+  explicit FailoverSimulation(uint64_t seed, uint32_t stripe_count = 4)
+      : nodes(std::make_shared<SimulatedNodes>(seed, seed % 2 == 0 ? 1000 : 14, stripe_count)) {
+    task_->add_first_site_indexes(nodes->random() % (SimulatedStripe::kSiteCount - 30));
+    task_->add_site_counts(30);
+    task_->add_field_ids(0);
+    task_->mutable_cells()->set_frame_site_count(256);
+  }
+
+  void inject_fault(uint32_t slot_index, bool is_secondary, NodeFault fault) const {
+    nodes->faults[get_chunk(nodes->stripes[0], slot_index, is_secondary).node_id()] = fault;
+  }
+
+  /// Checks each result. Returns the simulated duration.
+  Result<Duration> run_tasks() {
+    ClientLink link;
+    ScanResources resources(nodes, [this] { return nodes->now; }, link,
+                            {.thread_pool = std::make_shared<ThreadPool>(1)});
+    FetchContext context(resources, std::make_shared<InlineEventLoop>(), {}, 1 << 20, stats);
+    context.fetcher.update_nodes(nodes->endpoints);
+    std::vector<std::shared_ptr<SlotRead>> reads;
+    for (const proto::Stripe& stripe : nodes->stripes) {
+      for (uint32_t slot_index = 0; slot_index < SimulatedStripe::kTileCount; ++slot_index) {
+        reads.push_back(start_read(context, stripe, slot_index));
+      }
+    }
+    while (
+        !std::ranges::all_of(reads, [](const auto& read) { return read->get_data() != nullptr; })) {
+      if (nodes->now > TimePoint(200s)) return Error{ErrorCode::kTimeout, "the reads do not end"};
+      nodes->advance_time(2ms);
+      context.run_events(/*waits_for_event=*/false);
+      FIDELIS_TRY(context.get_status());
+    }
+    for (size_t index = 0; index < reads.size(); ++index) {
+      const TaskResult expected = SimulatedStripe::get_stripe().run_task(
+          *task_, index % SimulatedStripe::kTileCount, false);
+      const TaskResult actual = reads[index]->get_data()->task_result.value_or(TaskResult());
+      EXPECT_TRUE(std::ranges::equal(actual.bytes, expected.bytes)) << "read_index=" << index;
+    }
+    return nodes->now.time_since_epoch();
+  }
+
+  const std::shared_ptr<SimulatedNodes> nodes;
+  ScanStats stats;
+
+ private:
+  std::shared_ptr<SlotRead> start_read(FetchContext& context, const proto::Stripe& stripe,
+                                       uint32_t slot_index) {
+    const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
+    constexpr uint32_t kSampleCount = SimulatedStripe::kSampleCount;
+    SlotSources sources{
+        std::make_shared<SlotState>(SlotState{&batch_, stripe.stripe_index(), slot_index, slot}),
+        rank_tile_sources(slot, {SimulatedStripe::kSiteCount, kSampleCount, 30, 1, kSampleCount},
+                          {}),
+        std::make_shared<std::string>("simulation")};
+    const bool runs_on_node = nodes->random() % 3 != 0;
+    for (RankedSource& ranked : sources.ranking) {
+      ranked.runs_on_node = runs_on_node && is_direct(ranked.source);
+    }
+    auto read = SlotRead::start_read(
+        context, std::make_shared<SlotSources>(std::move(sources)),
+        {.make_task = [this] { return task_; }, .estimated_result_bytes = 100'000});
+    read->mark_urgent();
+    return read;
+  }
+
+  const ScanBatch batch_{std::make_shared<proto::Manifest>()};
+  const std::shared_ptr<proto::TileTask> task_ = std::make_shared<proto::TileTask>();
+};
+
+/// Gives faults to both chunks of one tile and to another chunk of its stripe. 125 consecutive
+/// seeds have every combination of the 5 faults.
+Result<Duration> run_with_three_faults(FailoverSimulation& simulation, uint64_t seed) {
+  simulation.inject_fault(0, true, static_cast<NodeFault>(1 + (seed % 5)));
+  simulation.inject_fault(0, false, static_cast<NodeFault>(1 + (seed / 5 % 5)));
+  simulation.inject_fault(1 + (simulation.nodes->random() % 7), false,
+                          static_cast<NodeFault>(1 + (seed / 25 % 5)));
+  return simulation.run_tasks();
+}
+
+TEST(FailoverSimulation, ThreeFaultsChangeNoResultAndNeedNoTimeout) {
+  uint64_t parity_read_count = 0;
+  uint64_t declined_task_count = 0;
+  for (uint64_t seed = 0; seed < 125; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    FailoverSimulation simulation(seed);
+    const Result<Duration> duration = run_with_three_faults(simulation, seed);
+    ASSERT_TRUE(duration.is_ok()) << duration.get_error().message;
+    // Three pauses in a row take 250 ms each, and a slow disk 200 ms for the index and the pages.
+    EXPECT_LT(convert_to_seconds(*duration), 1.5);
+    parity_read_count += simulation.stats.parity_read_count;
+    declined_task_count += simulation.stats.declined_task_count;
+  }
+  EXPECT_GE(parity_read_count, 3 * 3 * 5);
+  EXPECT_GT(declined_task_count, 0);
+}
+
+TEST(FailoverSimulation, SeedDeterminesTheRun) {
+  FailoverSimulation first(31);
+  FailoverSimulation second(31);
+  EXPECT_EQ(run_with_three_faults(first, 31).take_value(),
+            run_with_three_faults(second, 31).take_value());
+  EXPECT_EQ(first.stats.bytes_read.get_total(), second.stats.bytes_read.get_total());
+}
+
+TEST(FailoverSimulation, FarSlowerDiskIsHedged) {
+  FailoverSimulation simulation(2);
+  simulation.nodes->slow_disk_time = 100s;
+  simulation.inject_fault(0, true, NodeFault::kSlow);
+  EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 1.5);
+  EXPECT_EQ(simulation.stats.hedged_read_count, 1);
+}
+
+TEST(FailoverSimulation, CongestedLinkCausesNoSecondRead) {
+  FailoverSimulation simulation(2, 40);
+  simulation.nodes->transfer_time = 20ms;
+  EXPECT_GT(convert_to_seconds(simulation.run_tasks().take_value()), 4);
+  EXPECT_EQ(simulation.stats.hedged_read_count + simulation.stats.degraded_read_count, 0);
+}
+
+TEST(FailoverSimulation, TileWithoutASourceFailsWithTheCause) {
+  for (const auto& [fault, code] : {std::pair(NodeFault::kCorrupt, ErrorCode::kCorruption),
+                                    std::pair(NodeFault::kKilled, ErrorCode::kUnavailable)}) {
+    FailoverSimulation simulation(1, 1);
+    simulation.inject_fault(0, true, fault);
+    for (uint32_t index = 0; index < 4; ++index) simulation.inject_fault(index, false, fault);
+    EXPECT_TRUE(simulation.run_tasks().has_code(code));
+  }
+}
+
+}  // namespace
+}  // namespace fidelis
