@@ -21,7 +21,14 @@ class Selection:
     freeze_name: str | None
 
 class MatrixOptions:
-    def __init__(self, unlisted: str | None, filter_names: list[str] | None) -> None: ...
+    def __init__(
+        self,
+        unlisted: str | None,
+        filter_names: list[str] | None,
+        min_quality: int | None,
+        min_depth: int | None,
+        max_frequency: float | None,
+    ) -> None: ...
 
 class RowForm(enum.Enum):
     STORED = 0
@@ -49,6 +56,23 @@ class Query:
 
 class BlockStream:
     def read_next_block(self) -> list[NamedArray] | None: ...
+
+class TableStream:
+    blocks: BlockStream
+    fields: list[tuple[str, str, bool]]
+    def list_warnings(self) -> list[str]: ...
+
+class GroupTable:
+    def __init__(self, sample_names: list[str], group_names: list[str], /) -> None: ...
+
+class CountOptions:
+    def __init__(
+        self,
+        lists_carriers: bool,
+        is_non_reference_only: bool,
+        matrix: MatrixOptions,
+        groups: GroupTable | None,
+    ) -> None: ...
 
 class Cursor:
     def read_header_arrays(self) -> list[NamedArray]: ...
@@ -92,12 +116,26 @@ def withdraw_data(
     /,
 ) -> tuple[int, list[str], list[str], list[str]]: ...
 def import_genes(connection: Connection, path: str, /) -> int: ...
+def load_group_table(connection: Connection, path: str, /) -> GroupTable: ...
+def stream_calls(
+    connection: Connection,
+    selection: Selection,
+    field_names: list[str] | None,
+    matrix: MatrixOptions,
+    memory_limit_bytes: int | None,
+    /,
+) -> TableStream: ...
+def stream_counts(
+    connection: Connection,
+    selection: Selection,
+    options: CountOptions,
+    memory_limit_bytes: int | None,
+    /,
+) -> TableStream: ...
 def count_alleles(
     connection: Connection,
     selection: Selection,
-    lists_carriers: bool,
-    is_non_reference_only: bool,
-    matrix: MatrixOptions,
+    options: CountOptions,
     memory_limit_bytes: int | None,
     /,
 ) -> tuple[list[NamedArray], bool]: ...

@@ -4,26 +4,29 @@ import json
 import os
 import warnings
 from collections.abc import Generator, Iterable
-from typing import Any, Self, Unpack
-
-import numpy as np
+from typing import TYPE_CHECKING, Any, Self, Unpack
 
 from fidelis import _native
 from fidelis.errors import FidelisError, InvalidArgumentError
 from fidelis.query import (
     CountOptions,
     FilePath,
+    Groups,
     Names,
     QueryOptions,
     Unlisted,
     check_option_names,
     convert_names,
     convert_path,
+    make_group_table,
     make_matrix_options,
     make_query,
     make_selection,
 )
-from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal
+from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal, make_count_table
+
+if TYPE_CHECKING:
+    import pyarrow
 
 
 class Client:
@@ -99,34 +102,61 @@ class Client:
         *,
         carriers: bool = False,
         non_reference: bool = False,
+        groups: Groups | None = None,
         **options: Unpack[CountOptions],
     ) -> Arrays:
         """Returns the columns of `fidelis count`, which the nodes compute, with a row per allele.
 
         AF is masked where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
+        `groups` is a file, or maps each group to its samples; it gives a row per allele and GROUP.
         """
-        check_option_names(options, CountOptions.__optional_keys__)
-        selection = make_selection(regions, samples, options)
-        (*columns, (_, _, carrier_names)), has_withdrawn_samples = _native.count_alleles(
-            self._get_connection(),
-            selection,
-            carriers,
-            non_reference,
-            make_matrix_options(options),
-            options.get("memory_limit_bytes"),
+        arrays, has_withdrawn_samples = _native.count_alleles(
+            *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
         )
         if has_withdrawn_samples:
             warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=2)
-        table = Arrays(columns)
-        # Polars reads a masked value as null, but sorts a plain NaN above every number.
-        table["AF"] = np.ma.masked_array(table["AF"], np.isnan(table["AF"]), fill_value=np.nan)
-        if carriers:
-            ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])
-            table["CARRIERS"] = np.fromiter(np.split(carrier_names, ends), object, len(ends))
-            table.dimensions["CARRIERS"] = table.dimensions["AC"]
-            for name in ("N_DERIVED", "N_ASSUMED"):
-                table[name] = table.pop(name)
-        return table
+        return make_count_table(arrays, carriers)
+
+    def scan_counts(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        *,
+        carriers: bool = False,
+        non_reference: bool = False,
+        groups: Groups | None = None,
+        **options: Unpack[CountOptions],
+    ) -> "pyarrow.RecordBatchReader":
+        """As count(), as Arrow record batches and in bounded memory."""
+        from fidelis import arrow
+
+        stream = _native.stream_counts(
+            *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
+        )
+        return arrow.read_counts(stream, carriers)
+
+    def calls(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        **options: Unpack[CountOptions],
+    ) -> "pyarrow.RecordBatchReader":
+        """Returns the rows of `fidelis calls` as Arrow record batches, in bounded memory.
+
+        The call pins the catalog snapshot. Dropping the reader cancels the query.
+        """
+        from fidelis import arrow
+
+        check_option_names(options, CountOptions.__optional_keys__)
+        stream = _native.stream_calls(
+            self._get_connection(),
+            make_selection(regions, samples, options),
+            convert_names(fields),
+            make_matrix_options(options),
+            options.get("memory_limit_bytes"),
+        )
+        return arrow.read_calls(stream)
 
     def list_samples(self, *, batch: str | None = None, freeze: str | None = None) -> list[str]:
         """Returns the samples in the order of a read without `samples`."""
@@ -208,6 +238,25 @@ class Client:
         if os.getpid() != self._process_id:
             raise FidelisError("a client does not survive fork(); call connect() in each process")
         return self._connection
+
+    def _make_count_arguments(
+        self,
+        regions: Names | None,
+        samples: Names | None,
+        carriers: bool,
+        non_reference: bool,
+        groups: Groups | None,
+        options: CountOptions,
+    ) -> tuple[_native.Connection, _native.Selection, _native.CountOptions, int | None]:
+        check_option_names(options, CountOptions.__optional_keys__)
+        connection = self._get_connection()
+        table = None if groups is None else make_group_table(connection, groups)
+        return (
+            connection,
+            make_selection(regions, samples, options),
+            _native.CountOptions(carriers, non_reference, make_matrix_options(options), table),
+            options.get("memory_limit_bytes"),
+        )
 
     def _open_cursor(
         self,

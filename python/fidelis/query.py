@@ -1,7 +1,7 @@
 """The keyword arguments that select rows, samples and fields."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Literal, TypedDict
 
 from fidelis import _native
@@ -10,6 +10,8 @@ from fidelis.errors import InvalidArgumentError
 # A comma-separated string, or one name per element.
 Names = str | Iterable[str]
 FilePath = str | os.PathLike[str]
+# A table of samples and groups, or the samples of each group.
+Groups = FilePath | Mapping[str, Iterable[str]]
 Unlisted = Literal["missing", "reference"]
 
 
@@ -28,6 +30,9 @@ class SelectionOptions(TypedDict, total=False):
 class CountOptions(SelectionOptions, total=False):
     unlisted: Unlisted | None
     apply_filters: Names | None
+    min_gq: int | None
+    min_dp: int | None
+    max_af: float | None
     memory_limit_bytes: int | None
 
 
@@ -77,9 +82,29 @@ def make_selection(
 
 
 def make_matrix_options(options: CountOptions) -> _native.MatrixOptions:
+    for name, value in (("min_gq", options.get("min_gq")), ("min_dp", options.get("min_dp"))):
+        if value is not None and not 0 <= value < 2**32:
+            raise InvalidArgumentError(f"{name}={value} is not from 0 to {2**32 - 1}")
     return _native.MatrixOptions(
-        unlisted=options.get("unlisted"), filter_names=convert_names(options.get("apply_filters"))
+        unlisted=options.get("unlisted"),
+        filter_names=convert_names(options.get("apply_filters")),
+        min_quality=options.get("min_gq"),
+        min_depth=options.get("min_dp"),
+        max_frequency=options.get("max_af"),
     )
+
+
+def make_group_table(connection: _native.Connection, groups: Groups) -> _native.GroupTable:
+    if isinstance(groups, str | os.PathLike):
+        return _native.load_group_table(connection, os.fspath(groups))
+    sample_names: list[str] = []
+    group_names: list[str] = []
+    for group, samples in groups.items():
+        if isinstance(samples, str) or not (names := list(samples)):
+            raise InvalidArgumentError(f"groups[{group!r}] is not a list of at least one sample")
+        sample_names += names
+        group_names += [str(group)] * len(names)
+    return _native.GroupTable(sample_names, group_names)
 
 
 def choose_row_form(options: QueryOptions) -> _native.RowForm:

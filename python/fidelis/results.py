@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 if TYPE_CHECKING:
@@ -34,6 +35,22 @@ class Arrays(dict[str, NDArray[Any]]):
             genotypes = dataset["call_genotype"]
             genotypes.attrs["mixed_ploidy"] = bool(genotypes.values.min(initial=0) == -2)
         return dataset
+
+
+def make_count_table(arrays: list[NamedArray], has_carriers: bool) -> Arrays:
+    """The last of `arrays` is the concatenation of all rows' carriers."""
+    *columns, (_, _, carrier_names) = arrays
+    table = Arrays(columns)
+    # Polars reads a masked value as null, but sorts a plain NaN above every number.
+    table["AF"] = np.ma.masked_array(table["AF"], np.isnan(table["AF"]), fill_value=np.nan)
+    if has_carriers:
+        later_names = list(table)[list(table).index("END") + 1 :]
+        ends = np.cumsum(table["N_HET"] + table["N_HOM"] + table["N_HEMI"])
+        table["CARRIERS"] = np.fromiter(np.split(carrier_names, ends), object, len(ends))
+        table.dimensions["CARRIERS"] = table.dimensions["AC"]
+        for name in later_names:
+            table[name] = table.pop(name)
+    return table
 
 
 @dataclass(frozen=True)

@@ -4,11 +4,17 @@
 
 namespace fidelis::python {
 
-BlockStream::BlockStream(std::shared_ptr<const View> view) : view_(std::move(view)) {
+BlockStream::BlockStream(const std::shared_ptr<const View>& view)
+    : BlockStream([view](const Consumer& consume) { return scan_arrays(*view, consume); },
+                  [view] { view->scan->cancel_scan(); }) {}
+
+BlockStream::BlockStream(std::function<Status(const Consumer&)> run_scan,
+                         std::function<void()> cancel_scan)
+    : run_scan_(std::move(run_scan)), cancel_scan_(std::move(cancel_scan)) {
   check_address_space(kThreadStackBytes);
   thread_ = std::thread([this] {
     Status status = catch_allocation_failure([this] {
-      return scan_arrays(*view_, [&](ArraySet arrays) { return add_block(std::move(arrays)); });
+      return run_scan_([&](ArraySet arrays) { return add_block(std::move(arrays)); });
     });
     const std::lock_guard lock(mutex_);
     status_ = std::move(status);
@@ -17,7 +23,7 @@ BlockStream::BlockStream(std::shared_ptr<const View> view) : view_(std::move(vie
 }
 
 BlockStream::~BlockStream() {
-  view_->scan->cancel_scan();
+  cancel_scan_();
   {
     const std::lock_guard lock(mutex_);
     status_ = make_error(ErrorCode::kCancelled, "the iterator was closed");

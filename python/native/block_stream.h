@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -10,11 +11,16 @@
 
 namespace fidelis::python {
 
-/// Runs scan_arrays() on a thread of its own, so that the caller can pull the blocks. The scan
+/// Runs a scan on a thread of its own, so that the caller can pull the blocks. The scan
 /// pauses while the queue is full. The destructor cancels it.
 class BlockStream {
  public:
-  explicit BlockStream(std::shared_ptr<const View> view);
+  using Consumer = std::function<Status(ArraySet)>;
+
+  /// Both functions own what they use.
+  BlockStream(std::function<Status(const Consumer&)> run_scan, std::function<void()> cancel_scan);
+  /// Runs scan_arrays().
+  explicit BlockStream(const std::shared_ptr<const View>& view);
   ~BlockStream();
 
   /// Returns whether take_block() can be called.
@@ -25,7 +31,8 @@ class BlockStream {
  private:
   Status add_block(ArraySet arrays);
 
-  const std::shared_ptr<const View> view_;
+  const std::function<Status(const Consumer&)> run_scan_;
+  const std::function<void()> cancel_scan_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<ArraySet> blocks_;

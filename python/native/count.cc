@@ -1,6 +1,8 @@
 #include "query/count/count.h"
 
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
 
 #include <atomic>
 #include <cmath>
@@ -10,6 +12,7 @@
 #include "conversion.h"
 #include "query/arrays/result_size_check.h"
 #include "query/selection/selection.h"
+#include "table_stream.h"
 
 namespace fidelis::python {
 namespace {
@@ -17,6 +20,8 @@ namespace {
 /// Collects alleles as the columns of `fidelis count`.
 class CountTable {
  public:
+  explicit CountTable(bool has_groups) : has_groups_(has_groups) {}
+
   void add_allele(const AlleleCount& count) {
     const NormalizedAllele& allele = count.allele;
     const AlleleTally& tally = count.tally;
@@ -38,6 +43,7 @@ class CountTable {
     add_integer("END", allele.end);
     add_integer("N_DERIVED", count.absent_samples.derived_count);
     add_integer("N_ASSUMED", count.absent_samples.assumed_count);
+    if (has_groups_) add_text("GROUP", count.group);
     for (const std::string_view name : count.carriers) carriers_.append_value(view_as_bytes(name));
     ++row_count_;
   }
@@ -93,6 +99,7 @@ class CountTable {
     append_fixed(get_next_column(name, ElementType::kInt64).bytes, value);
   }
 
+  const bool has_groups_;
   std::vector<Column> columns_;
   size_t column_index_ = 0;
   size_t row_count_ = 0;
@@ -104,13 +111,21 @@ struct CountResult {
   CountStats stats;
 };
 
+Result<CountScan> open_count_scan(const Connection& connection, const Selection& selection,
+                                  const CountOptions& options,
+                                  std::optional<size_t> memory_limit_bytes) {
+  ScanRequest request =
+      FIDELIS_TRY(resolve_grouped_selection(*connection.session, selection, options.groups));
+  request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
+  return CountScan::open_scan(*connection.scan_client, std::move(request), options);
+}
+
 Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
                                    const CountOptions& options,
                                    std::optional<size_t> memory_limit_bytes,
                                    const std::atomic<bool>& is_cancelled) {
-  ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
-  request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
-  CountTable table;
+  CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, memory_limit_bytes));
+  CountTable table(options.groups.has_value());
   ResultSizeCheck size_check;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
     if (is_cancelled) return make_error(ErrorCode::kCancelled, "the count was interrupted");
@@ -121,15 +136,47 @@ Result<CountResult> collect_counts(const Connection& connection, const Selection
     return {};
   };
   const CountStats stats =
-      FIDELIS_TRY(count_alleles(*connection.session, *connection.scan_client, std::move(request),
-                                options, add_alleles, size_check.make_progress_callback()));
+      FIDELIS_TRY(scan.run_scan(add_alleles, size_check.make_progress_callback()));
   return CountResult{table.take_arrays(), stats};
 }
 
+struct RunningCount {
+  Connection connection;
+  CountScan scan;
+};
+
+/// The first block has no row.
+TableStream stream_counts(const Connection& connection, const Selection& selection,
+                          const CountOptions& options, std::optional<size_t> memory_limit_bytes) {
+  const auto query = call_blocking([=]() -> Result<std::shared_ptr<RunningCount>> {
+    CountScan scan =
+        FIDELIS_TRY(open_count_scan(connection, selection, options, memory_limit_bytes));
+    return std::make_shared<RunningCount>(connection, std::move(scan));
+  });
+  const auto stats = std::make_shared<CountStats>();
+  const auto produce_blocks = [query, stats, has_groups = options.groups.has_value()](
+                                  const BlockStream::Consumer& add_block) -> Status {
+    FIDELIS_TRY(add_block(CountTable(has_groups).take_arrays()));
+    const auto add_alleles = [&](std::span<const AlleleCount> counts) {
+      CountTable table(has_groups);
+      for (const AlleleCount& count : counts) table.add_allele(count);
+      return counts.empty() ? Status() : add_block(table.take_arrays());
+    };
+    *stats = FIDELIS_TRY(query->scan.run_scan(add_alleles));
+    return {};
+  };
+  return {bind_to_process(std::make_shared<BlockStream>(produce_blocks,
+                                                        [query] { query->scan.cancel_scan(); })),
+          stats};
+}
+
+SampleList load_group_table(const Connection& connection, const std::string& path) {
+  return call_blocking(
+      [=] { return load_sample_table(*connection.session, path, SampleColumns::kNameAndGroup); });
+}
+
 nanobind::tuple run_count(const Connection& connection, const Selection& selection,
-                          bool lists_carriers, bool is_non_reference_only,
-                          const MatrixOptions& matrix, std::optional<size_t> memory_limit_bytes) {
-  const CountOptions options{lists_carriers, is_non_reference_only, matrix};
+                          const CountOptions& options, std::optional<size_t> memory_limit_bytes) {
   const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
   const CountResult result = call_blocking(
       [=] {
@@ -147,7 +194,15 @@ nanobind::tuple run_count(const Connection& connection, const Selection& selecti
 
 void bind_count(nanobind::module_& module) {
   using nanobind::arg;
-  module.def("count_alleles", run_count, arg(), arg(), arg(), arg(), arg(), arg().none());
+  nanobind::class_<SampleList>(module, "GroupTable")
+      .def(nanobind::init<std::vector<std::string>, std::vector<std::string>>());
+  nanobind::class_<CountOptions>(module, "CountOptions")
+      .def(nanobind::init<bool, bool, MatrixOptions, std::optional<SampleList>>(),
+           arg("lists_carriers"), arg("is_non_reference_only"), arg("matrix"),
+           arg("groups").none());
+  module.def("load_group_table", load_group_table);
+  module.def("count_alleles", run_count, arg(), arg(), arg(), arg().none());
+  module.def("stream_counts", stream_counts, arg(), arg(), arg(), arg().none());
 }
 
 }  // namespace fidelis::python

@@ -27,5 +27,6 @@ NB_MODULE(_native, module) {
   module.def("open_connection", open_connection);
   bind_queries(module);
   bind_count(module);
+  bind_calls(module);
   bind_management(module);
 }

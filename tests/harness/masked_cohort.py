@@ -104,7 +104,8 @@ class MaskedCohort:
             return f"{position} A {','.join(alternates)} . . GT:AD:DP:GQ {' '.join(texts)}"
         if batch != "blocks":
             return None
-        texts = ["{0}:{4}:{3}:{2}".format(*format_fields(cell, "A"), BLOCK_DEPTH) for cell in cells]
+        fields = [format_fields(cell, "A") for cell in cells]
+        texts = [f"{call}:{BLOCK_DEPTH}:{quality}:{depth}" for call, _, depth, quality in fields]
         return f"{position - 2} A <*> . END={position + 2} GT:DP:GQ:MIN_DP {' '.join(texts)}"
 
     def ingest_batches(self, cluster: Cluster, directory: Path) -> None:

@@ -31,8 +31,7 @@ CallColumn describe_column(const ScanSnapshot& snapshot, const std::string& name
     const proto::KeyDefinition& key = batch.manifest->format_keys(*field_id);
     column.is_vector |= key.number() != "1";
     if (key.type() == "Integer") continue;
-    column.type =
-        std::max(column.type, key.type() == "Float" ? ValueType::kFloat : ValueType::kChar);
+    column.type = key.type() == "Float" ? ValueType::kFloat : ValueType::kChar;
   }
   return column;
 }

@@ -14,7 +14,7 @@ namespace fidelis {
 struct CallColumn {
   /// The field's name, with "FORMAT/" before it if it is also that of a fixed column.
   std::string name;
-  /// kInt32, kFloat or kChar: the first that can hold the declared Type of every batch.
+  /// kInt32, kFloat or kChar, for the declared Type, on which all batches agree.
   ValueType type = ValueType::kInt32;
   /// Whether a batch declares a Number other than 1.
   bool is_vector = false;

@@ -1,0 +1,76 @@
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/shared_ptr.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
+
+#include "arrow_columns.h"
+#include "blocking_call.h"
+#include "connection.h"
+#include "table_stream.h"
+
+namespace fidelis::python {
+namespace {
+
+struct RunningCalls {
+  Connection connection;
+  CallScan scan;
+};
+
+Result<TableStream> start_calls(const Connection& connection, const Selection& selection,
+                                const CallScanOptions& options,
+                                std::optional<size_t> memory_limit_bytes) {
+  ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
+  request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
+  CallScan scan =
+      FIDELIS_TRY(CallScan::open_scan(*connection.scan_client, std::move(request), options));
+  const auto query = std::make_shared<RunningCalls>(connection, std::move(scan));
+  const auto stats = std::make_shared<CountStats>();
+  const auto produce_blocks = [query, stats](const BlockStream::Consumer& add_block) -> Status {
+    const auto convert_block = [&](std::span<const CallRun> runs) -> Result<Scan::ConsumeFunction> {
+      ArraySet buffers = FIDELIS_TRY(make_arrow_buffers(query->scan.get_columns(), runs));
+      return Scan::ConsumeFunction(
+          [&, buffers = std::move(buffers)] { return add_block(buffers); });
+    };
+    *stats = FIDELIS_TRY(query->scan.run_scan(convert_block)).counts;
+    return {};
+  };
+  TableStream stream{.stats = stats};
+  for (const CallColumn& column : query->scan.get_columns()) {
+    if (column.type == ValueType::kChar) {
+      stream.fields.emplace_back(column.name, "string", false);
+    } else {
+      stream.fields.emplace_back(
+          column.name, column.type == ValueType::kFloat ? "float32" : "int32", column.is_vector);
+    }
+  }
+  stream.blocks = bind_to_process(
+      std::make_shared<BlockStream>(produce_blocks, [query] { query->scan.cancel_scan(); }));
+  return stream;
+}
+
+TableStream stream_calls(const Connection& connection, const Selection& selection,
+                         const std::optional<std::vector<std::string>>& field_names,
+                         const MatrixOptions& matrix, std::optional<size_t> memory_limit_bytes) {
+  return call_blocking([=] {
+    return start_calls(connection, selection, {field_names, matrix}, memory_limit_bytes);
+  });
+}
+
+}  // namespace
+
+void bind_calls(nanobind::module_& module) {
+  using nanobind::arg;
+  nanobind::class_<TableStream>(module, "TableStream")
+      .def_ro("blocks", &TableStream::blocks)
+      .def_ro("fields", &TableStream::fields)
+      .def("list_warnings", [](const TableStream& stream) {
+        std::vector<std::string> warnings;
+        if (stream.stats->has_withdrawn_samples) warnings.emplace_back(kWithdrawalWarning);
+        if (stream.stats->has_undeclared_cells) warnings.emplace_back(kUndeclaredBatchWarning);
+        return warnings;
+      });
+  module.def("stream_calls", stream_calls, arg(), arg(), arg().none(), arg(), arg().none());
+}
+
+}  // namespace fidelis::python

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "block_stream.h"
+#include "query/count/allele_count.h"
+
+namespace fidelis::python {
+
+/// A running query whose blocks become Arrow record batches.
+struct TableStream {
+  std::shared_ptr<BlockStream> blocks;
+  /// Valid after the last block.
+  std::shared_ptr<const CountStats> stats;
+  /// For calls, each field's name, its Arrow type, and whether it is a list of that type.
+  std::vector<std::tuple<std::string, std::string, bool>> fields;
+};
+
+}  // namespace fidelis::python
