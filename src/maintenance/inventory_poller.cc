@@ -1,6 +1,7 @@
 #include "maintenance/inventory_poller.h"
 
 #include "base/log.h"
+#include "rpc/expired_servers.h"
 
 namespace fidelis {
 namespace {
@@ -15,6 +16,11 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
   uint64_t completed_refresh = requested_refresh_;
   for (const NodeStatus& node : nodes) {
     NodeState& state = states_[node.record.node_id()];
+    // An older connection may still reach the node, but no client and no commit does.
+    if (!node.is_live && has_expired_certificate(node.record.machine())) {
+      apply_inventory(node.record.node_id(),
+                      Error{ErrorCode::kUnavailable, "its certificate has expired"}, revision);
+    }
     const NodeInventory* inventory = table_.get_inventories().find_node(node.record.node_id());
     if (inventory->unreachable_since && !node.is_live) {
       state.completed_refresh = requested_refresh_;

@@ -2,10 +2,11 @@
 
 import pytest
 
-from harness import Cohort
+from harness import Cohort, wait_until
 from harness.certificates import expire_certificates
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
+from harness.small_vcf import write_small_vcf
 
 
 @pytest.fixture
@@ -38,3 +39,20 @@ def test_machine_with_an_expired_certificate_fails_no_command(cluster, tmp_path)
         "expired"
         in cluster.run_command("samples", "--config", only_faulty_path, check=False).stderr
     )
+
+
+def test_chunks_behind_an_expired_certificate_count_as_missing(start_cluster, tmp_path):
+    """Without a restart, the maintenance leader keeps its connection to the node."""
+    cluster = start_cluster()
+    cluster.ingest_batch("a", write_small_vcf(tmp_path / "a.vcf", ["a"]), wait=True)
+    cluster.run_command("admin", "pause-maintenance")
+    status = cluster.get_status()
+    machine = next(
+        machine["name"]
+        for machine in status["machines"]
+        if machine["nodes"][0]["stored_bytes"]
+        and read_server_config(cluster, machine["name"], "coordinator")["listen_address"]
+        != status["leader_address"]
+    )
+    expire_certificates(cluster, machine)
+    wait_until(lambda: cluster.get_status()["missing_chunk_count"] > 0)
