@@ -24,9 +24,14 @@ def flip_bit(path: Path, offset: int, mask: int = 0x10) -> None:
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ mask]), offset)
 
 
-def flip_bit_in_each_page(path: Path, generator: random.Random) -> None:
-    for page_offset in range(0, path.stat().st_size - PAGE_BYTES, PAGE_BYTES):
+def flip_bit_in_each_page(path: Path, generator: random.Random, start_offset: int = 0) -> None:
+    for page_offset in range(start_offset, path.stat().st_size - PAGE_BYTES, PAGE_BYTES):
         flip_bit(path, page_offset + generator.randrange(PAGE_BYTES))
+
+
+def flip_bits_after_first_page(path: Path, generator: random.Random) -> None:
+    """Keeps a small index valid, so that a reader reaches the damaged cells."""
+    flip_bit_in_each_page(path, generator, start_offset=PAGE_BYTES)
 
 
 def damage_index(path: Path, generator: random.Random) -> None:

@@ -73,4 +73,4 @@ class FaultRounds:
             self.scenario.wait_for_repair()
             wait_until(self.faults.has_seven_running_voters, TIMEOUT_SECONDS, "7 voters")
         self.needs_repair = self.needs_scrub = False
-        self.scenario.assert_promises()
+        self.scenario.assert_recent_promises()

@@ -47,10 +47,19 @@ class Scenario:
     def wait_for_repair(self) -> None:
         self.cluster.wait_for_chunks(TIMEOUT_SECONDS)
 
-    def assert_promises(self, *, is_finished: bool = False) -> None:
-        """Checks what ended since the last call, and with `is_finished` the whole history."""
-        min_end_time = -math.inf if is_finished else self.last_check_time
-        self.last_check_time = time.monotonic()
+    def assert_recent_promises(self) -> None:
+        """Checks what ended since the last call, to fail early. It does not replace finish_run().
+
+        It misses a query that had ended, but was not yet recorded, at the last call.
+        """
+        min_end_time, self.last_check_time = self.last_check_time, time.monotonic()
+        # Otherwise a long check adds enough operations to make the next one longer.
+        with self.workload.suspend_clients():
+            self.assert_promises(min_end_time=min_end_time)
+
+    def assert_promises(
+        self, *, is_finished: bool = False, min_end_time: float = -math.inf
+    ) -> None:
         # The clients may still be running.
         history = History(self.history.matrix, [*map(copy.copy, self.history.operations[:])])
         violations = find_violations(history, is_finished=is_finished, min_end_time=min_end_time)

@@ -5,7 +5,13 @@ import dataclasses
 import pytest
 from history.checker import find_violations
 from history.count_model import RECORDED_COLUMNS
-from history.model import Matrix, compute_rows_digest, erase_cells, find_erased_rows
+from history.model import (
+    Matrix,
+    compute_rows_digest,
+    erase_cells,
+    find_call_positions,
+    find_erased_rows,
+)
 from history.operations import History, Operation
 from remove_guards import GUARDS, REPOSITORY_DIRECTORY
 
@@ -133,6 +139,26 @@ def change_count_column(column_name, value):
     return count
 
 
+def list_call_rows(names):
+    """Filters the rows of a scan, and so shares no code with the checker's expected calls."""
+    return [
+        "\t".join([*columns[:4], name, *cell.split(":")])
+        for columns in (row.split("\t") for row in MATRIX.get_expected_rows(names, None))
+        for name, cell in zip(names, columns[4:], strict=True)
+        if "1" in cell[:3]
+    ]
+
+
+def make_calls(rows, start_time, **changes):
+    calls = Operation("calls", start_time, start_time + 1, True, row_count=len(rows))
+    calls.rows_digest, calls.call_positions = compute_rows_digest(rows), find_call_positions(rows)
+    return dataclasses.replace(calls, **changes)
+
+
+def erase_later_calls(name):
+    return CALL_ROWS[:6] + [row for row in CALL_ROWS[6:] if name not in row]
+
+
 def make_operation(kind, start_time, succeeded=True, **fields):
     error = "" if succeeded else "exit_code=1"
     return Operation(kind, start_time, start_time + 0.5, succeeded, error, **fields)
@@ -150,6 +176,8 @@ def make_listing(start_time, *batch_indexes):
 FREEZE = make_freeze(1.2)
 REVOCATION = make_operation("revoke_user", 2, credential="ada/0")
 FIRST_ROWS = make_count(FIRST, 2).count_rows[:3]
+CALL_ROWS, TWO_BATCH_CALL_ROWS = list_call_rows(FIRST), list_call_rows(FIRST + SECOND)
+MASKED_CALL_ROWS = [row for row in CALL_ROWS if int(row.split()[6]) >= 30]
 WARNING = {"has_withdrawal_warning": True}
 
 
@@ -174,6 +202,24 @@ WARNING = {"has_withdrawal_warning": True}
         ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[1:2], **WARNING)]),
         ("count", [FREEZE, ACKNOWLEDGED, make_count(FIRST + SECOND, 4, freeze_name="v1")]),
         *(("count", [change_count_column(name, "7")]) for name in RECORDED_COLUMNS),
+        (None, [ACKNOWLEDGED, make_calls(CALL_ROWS, 2.5), make_calls(TWO_BATCH_CALL_ROWS, 2.5)]),
+        (None, [make_calls(MASKED_CALL_ROWS, 2, min_depth=30)]),
+        (None, [make_calls(CALL_ROWS[:3], 2, succeeded=False)]),
+        (None, [WITHDRAWAL, make_calls(erase_later_calls(FIRST[0]), 2.5, **WARNING)]),
+        ("calls", [ACKNOWLEDGED, make_calls(CALL_ROWS, 4)]),
+        ("calls", [UNACKNOWLEDGED, make_calls(list_call_rows(FIRST + SECOND[:2]), 4)]),
+        ("calls", [make_calls(CALL_ROWS, 2, min_depth=30)]),
+        ("calls", [make_calls(CALL_ROWS, 2, region=(1, 1000))]),
+        ("calls", [make_calls(CALL_ROWS, 2, sample_names=FIRST[1:])]),
+        ("calls", [make_calls(CALL_ROWS[:-1], 2)]),
+        ("calls", [make_calls(CALL_ROWS[::-1], 2)]),
+        ("calls", [make_calls([CALL_ROWS[0] + "0", *CALL_ROWS[1:]], 2)]),
+        ("calls", [make_calls(CALL_ROWS[1:3], 2, succeeded=False)]),
+        ("calls", [WITHDRAWAL, make_calls(CALL_ROWS, 4)]),
+        ("calls", [WITHDRAWAL, make_calls(erase_later_calls(FIRST[0]), 2.5)]),
+        ("calls", [WITHDRAWAL, make_calls(erase_later_calls(FIRST[1]), 2.5, **WARNING)]),
+        ("calls", [FREEZE, ACKNOWLEDGED, make_calls(TWO_BATCH_CALL_ROWS, 4, freeze_name="v1")]),
+        ("P5", [make_calls([], 2, succeeded=False, error="exit_code=1")]),
         (None, [FREEZE, ACKNOWLEDGED, make_scan(FIRST, 4, freeze_name="v1"), make_listing(4, 0)]),
         (None, [ACKNOWLEDGED, make_freeze(2.2), make_freeze(4), make_listing(5, 0, 1)]),
         (None, [FREEZE, ACKNOWLEDGED, make_freeze(4, succeeded=False, must_succeed=False)]),
@@ -198,7 +244,7 @@ WARNING = {"has_withdrawal_warning": True}
         ),
     ],
 )
-def test_counts_freezes_and_users_are_checked(promise, operations):
+def test_counts_calls_freezes_and_users_are_checked(promise, operations):
     history = History(MATRIX, [make_change("ingest", FIRST, 0), *operations])
     promises = {violation.promise for violation in find_violations(history, is_finished=False)}
     assert promises == ({promise} if promise else set())

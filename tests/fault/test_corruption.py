@@ -1,6 +1,7 @@
 """Damaged chunks are repaired or refused, never returned."""
 
 import itertools
+import json
 
 import corruption
 import pytest
@@ -34,7 +35,23 @@ def repair_and_check_disks(scenario, damaged_count):
     assert scenario.cluster.get_status()["scrub"]["corrupt_chunk_count"] == 0
 
 
-def test_every_chunk_of_three_machines_is_damaged(start_scenario):
+def run_node_queries(client, stats_path, **fields):
+    """Runs the queries whose tiles the nodes decode: a lookup, `count` and `calls`."""
+    return [
+        client.scan_cells(region=(39500, 40000), options=[f"--stats={stats_path}"], **fields),
+        client.count_alleles(**fields),
+        client.list_calls(min_depth=10, **fields),
+    ]
+
+
+def damage_all_chunks(scenario, damage_file):
+    scenario.faults.cut_power(scenario.faults.machines)
+    for path in scenario.faults.get_chunk_files(scenario.faults.machines):
+        damage_file(path, scenario.faults.generator)
+    scenario.cluster.start_cluster()
+
+
+def test_every_chunk_of_three_machines_is_damaged(start_scenario, tmp_path):
     scenario = start_scenario()
     scenario.wait_for_batches(4)
     settled_paths = stop_maintenance_when_settled(scenario)
@@ -54,9 +71,11 @@ def test_every_chunk_of_three_machines_is_damaged(start_scenario):
     for path, damage_file in zip(paths[2:], itertools.cycle(damage_functions)):
         damage_file(path, scenario.faults.generator)
 
+    run_node_queries(scenario.client, tmp_path / "stats.json")
     scenario.client.scan_cells()
     scenario.wait_for_scans(20)
     scenario.assert_promises()
+    assert json.loads((tmp_path / "stats.json").read_text())["node_task_count"] > 0
     repair_and_check_disks(scenario, len(paths))
 
 
@@ -72,15 +91,28 @@ def test_wrong_parity_under_a_valid_checksum(start_scenario):
     scenario.assert_promises()
 
 
-@pytest.mark.parametrize("damage_file", [corruption.flip_bit_in_each_page, corruption.remove_file])
-def test_scan_fails_by_name_when_too_little_is_left(start_scenario, damage_file):
+@pytest.mark.parametrize(
+    "damage_file",
+    [
+        corruption.flip_bit_in_each_page,
+        corruption.flip_bits_after_first_page,
+        corruption.remove_file,
+    ],
+)
+def test_scan_fails_by_name_when_too_little_is_left(start_scenario, damage_file, tmp_path):
     scenario = start_scenario(machine_count=7)
     scenario.workload.stop_clients()
     scenario.wait_for_repair()
-    scenario.faults.cut_power(scenario.faults.machines)
-    for path in scenario.faults.get_chunk_files(scenario.faults.machines):
-        damage_file(path, scenario.faults.generator)
-    scenario.cluster.start_cluster()
+    damage_all_chunks(scenario, damage_file)
+
+    lookup, count, calls = run_node_queries(
+        scenario.client, tmp_path / "stats.json", must_succeed=False
+    )
+    scenario.assert_promises()
+    assert not lookup.succeeded
+    assert not calls.succeeded
+    # The genotypes of a tile may fit in its first page.
+    assert not count.succeeded or damage_file is corruption.flip_bits_after_first_page
 
     scan = scenario.client.scan_cells(region=(1, 20000))
     assert not scan.succeeded

@@ -38,7 +38,7 @@ def start_rounds(start_scenario, start_cluster, matrix, tmp_path):
     yield start
     # A violation often explains why a step of the test has failed.
     for scenario in scenarios:
-        scenario.assert_promises()
+        scenario.assert_recent_promises()
 
 
 def run_random_round(rounds):

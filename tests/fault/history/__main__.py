@@ -32,7 +32,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--ingest-interval", type=float, default=2, metavar="SECONDS")
     parser.add_argument("--ingest-options", type=shlex.split, default=[])
     parser.add_argument("--withdraw", action="store_true", help="withdraw samples too")
-    parser.add_argument("--all-commands", action="store_true", help="add counts, freezes and users")
+    parser.add_argument(
+        "--all-commands", action="store_true", help="add counts, calls, freezes and users"
+    )
     parser.add_argument("--outage-file", type=Path)
     parser.add_argument("--wait-timeout", type=int, default=300, metavar="SECONDS")
     return parser.parse_args()
@@ -71,7 +73,8 @@ def record_history(arguments: argparse.Namespace) -> str:
 
 
 def print_summary(history: History) -> None:
-    for kind in ("ingest", "withdraw", "scan", "count", "create_freeze", "add_user", "revoke_user"):
+    change_kinds = ("ingest", "withdraw", "create_freeze", "add_user", "revoke_user")
+    for kind in ("scan", "count", "calls", *change_kinds):
         operations = [item for item in history.select_operations(kind) if item.must_succeed]
         # The scans of revoked users are expected to fail.
         operations = [item for item in operations if kind != "scan" or not item.credential]

@@ -3,13 +3,19 @@
 import math
 from collections.abc import Iterator
 
+from history.calls_checks import check_calls
 from history.count_checks import check_count
 from history.freeze_checks import check_freeze_listing, check_freezes
 from history.operations import History, Operation
 from history.scan_checks import check_scan
 from history.timeline import Timeline, Violation
 
-RESULT_CHECKS = {"scan": check_scan, "count": check_count, "list_freezes": check_freeze_listing}
+RESULT_CHECKS = {
+    "scan": check_scan,
+    "count": check_count,
+    "calls": check_calls,
+    "list_freezes": check_freeze_listing,
+}
 
 
 def is_failure_permitted(timeline: Timeline, operation: Operation) -> bool:

@@ -11,7 +11,14 @@ from pathlib import Path
 from typing import Any
 
 from history.count_model import select_recorded_columns
-from history.model import CONTIG, Region, compute_rows_digest, find_erased_rows, normalize_record
+from history.model import (
+    CONTIG,
+    Region,
+    compute_rows_digest,
+    find_call_positions,
+    find_erased_rows,
+    normalize_record,
+)
 from history.operations import History, Operation
 
 SCAN_TIMEOUT_SECONDS = 120
@@ -117,12 +124,13 @@ class RecordingClient:
         sample_names: Sequence[str] = (),
         region: Region | None = None,
         layout: str = "auto",
+        options: Sequence[str] = (),
         **fields: Any,
     ) -> Operation:
-        """`fields` are further fields of the Operation."""
+        """`options` are passed to `view`, and `fields` are further fields of the Operation."""
         scan = Operation("scan", time.monotonic(), region=region, layout=layout, **fields)
         scan.sample_names = list(sample_names)
-        lines = self.run_query(scan, "view", "--threads=2", f"--layout={layout}")
+        lines = self.run_query(scan, "view", "--threads=2", f"--layout={layout}", *options)
         scan.returned_samples = lines[0].split("\t")[9:] if lines else []
         rows = [normalize_record(line) for line in lines[1:]]
         scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
@@ -136,6 +144,16 @@ class RecordingClient:
         count.count_rows = select_recorded_columns(self.run_query(count, "count"))
         self.history.operations.append(count)
         return count
+
+    def list_calls(self, **fields: Any) -> Operation:
+        """`fields` are the fields of the Operation that select."""
+        calls = Operation("calls", time.monotonic(), **fields)
+        mask_options = [f"--min-dp={calls.min_depth}"] if calls.min_depth else []
+        rows = self.run_query(calls, "calls", "--fields=GT,DP,XR", *mask_options)[1:]
+        calls.row_count, calls.rows_digest = len(rows), compute_rows_digest(rows)
+        calls.call_positions = find_call_positions(rows)
+        self.history.operations.append(calls)
+        return calls
 
     def list_freezes(self) -> Operation:
         listing = Operation("list_freezes", time.monotonic())

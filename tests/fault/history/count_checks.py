@@ -23,6 +23,13 @@ def list_sample_sets(timeline: Timeline, count: Operation) -> Iterator[set[str]]
             yield names.difference(pending[:pending_count])
 
 
+def list_erasable_samples(timeline: Timeline, query: Operation, names: set[str]) -> list[str]:
+    """Returns those of `names` whose cells `query` may lack."""
+    if query.sample_names or (query.succeeded and not query.has_withdrawal_warning):
+        return []
+    return [name for name in names if timeline.withdrawals.overlaps_change(query, name)]
+
+
 def matches_samples(
     timeline: Timeline, count: Operation, rows: list[CountRow], names: set[str]
 ) -> bool:
@@ -32,10 +39,8 @@ def matches_samples(
     # A count that fails may stop early.
     if [row.position for row in rows] != list(expected)[: None if count.succeeded else len(rows)]:
         return False
-    erasable = {}
-    if (count.has_withdrawal_warning or not count.succeeded) and not count.sample_names:
-        pending = [name for name in names if timeline.withdrawals.overlaps_change(count, name)]
-        erasable = tally_genotypes(timeline.matrix, pending, count.region)
+    erasable_names = list_erasable_samples(timeline, count, names)
+    erasable = tally_genotypes(timeline.matrix, erasable_names, count.region)
     # An erased call moves from its column to N_MISSING.
     return all(
         (row.tally - expected[row.position]).keys() <= {"N_MISSING"}

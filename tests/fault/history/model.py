@@ -48,6 +48,10 @@ class Matrix:
         max_length = (max_site_count or self.site_count / 4) * POSITION_STEP
         return start, start + generator.randrange(int(max_length))
 
+    def list_positions(self, region: Region | None) -> list[int]:
+        positions = range(POSITION_STEP, (self.site_count + 1) * POSITION_STEP, POSITION_STEP)
+        return [item for item in positions if region is None or region[0] <= item <= region[1]]
+
     def format_batch(self, batch_index: int) -> str:
         lines = [VCF_HEADER + "\t".join(self.get_sample_names(batch_index))]
         for position, cells in generate_cells(self, batch_index).items():
@@ -115,6 +119,16 @@ def find_erased_rows(sample_names: Sequence[str], rows: Sequence[str]) -> dict[s
             if cells[index : index + 1] == ["."] != cells[index + 1 : index + 2]:
                 erased_rows.setdefault(sample_names[index], []).append(row_index)
     return erased_rows
+
+
+def find_call_positions(rows: Iterable[str]) -> dict[str, list[int]]:
+    """Returns, for each batch's first sample, its positions in the `rows` of `fidelis calls`."""
+    positions: dict[str, list[int]] = {}
+    for row in rows:
+        _, position, _, _, name, _ = row.split("\t", 5)
+        if name.endswith("-0"):
+            positions.setdefault(name, []).append(int(position))
+    return positions
 
 
 def erase_cells(rows: list[str], sample_index: int, row_indexes: Iterable[int]) -> None:

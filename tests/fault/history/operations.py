@@ -16,6 +16,7 @@ OperationKind = Literal[
     "revoke_user",
     "scan",
     "count",
+    "calls",
     "list_freezes",
     # A read request straight to a node. Its start_time precedes the start of the node's process.
     "call_node",
@@ -34,23 +35,26 @@ class Operation:
     succeeded: bool = False
     # Empty unless the command has failed.
     error: str = ""
-    # Ingest: the batch. Withdraw: the sample. Scan, count: the selection, empty for all samples.
+    # Ingest: the batch. Withdraw: the sample. A query: the selection, empty for all samples.
     batch_index: int | None = None
     sample_names: list[str] = field(default_factory=list)
     region: Region | None = None
     layout: str = "auto"
     freeze_name: str = ""
+    # The --min-dp of `calls`, or 0 for no mask.
+    min_depth: int = 0
     # "USER/KEY_INDEX": the certificate that is issued, revoked or used. Empty for the admin's.
     credential: str = ""
     # Whether a failure breaks P5. A forced layout may be absent until repair has ended, and a
     # test may kill a client.
     must_succeed: bool = True
-    # What a scan wrote, even if it then failed.
+    # What a scan or `calls` wrote, even if it then failed.
     returned_samples: list[str] = field(default_factory=list)
     row_count: int = 0
     rows_digest: str = ""
     has_withdrawal_warning: bool = False
     erased_rows: dict[str, list[int]] = field(default_factory=dict)
+    call_positions: dict[str, list[int]] = field(default_factory=dict)
     # The RECORDED_COLUMNS that a count wrote.
     count_rows: list[str] = field(default_factory=list)
     # The batch names of each freeze.

@@ -1,14 +1,16 @@
 """Concurrent ingests, scans, counts, withdrawals, freezes and changes of users."""
 
+import contextlib
 import itertools
 import random
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from typing import Self
 
 from history.client import RecordingClient
+from history.operations import Operation
 from history.users import cycle_users
 
 RETRY_INTERVAL_SECONDS = 0.3
@@ -24,7 +26,7 @@ class WorkloadOptions:
     ingest_interval_seconds: float = 1.0
     # Whether the first sample of every other batch is withdrawn.
     withdraws_samples: bool = False
-    # Whether further clients count alleles, create and read freezes, and add and revoke users.
+    # Whether further clients run `count` and `calls`, use freezes, and add and revoke users.
     runs_all_commands: bool = False
 
 
@@ -40,7 +42,10 @@ class Workload:
         # The acknowledged ones.
         self.freeze_names: list[str] = []
         self.stop_event = threading.Event()
-        self.executor = ThreadPoolExecutor(options.scanner_count + 5)
+        # Cleared while the clients are suspended.
+        self.resume_event = threading.Event()
+        self.resume_event.set()
+        self.executor = ThreadPoolExecutor(options.scanner_count + 6)
         self.futures: list[Future[None]] = []
 
     def __enter__(self) -> Self:
@@ -55,7 +60,12 @@ class Workload:
         if self.options.withdraws_samples:
             self.futures.append(self.executor.submit(self.run_withdrawer))
         if self.options.runs_all_commands:
-            for run_client in (self.run_count_client, self.run_freeze_client, self.run_user_client):
+            for run_client in (
+                self.run_count_client,
+                self.run_calls_client,
+                self.run_freeze_client,
+                self.run_user_client,
+            ):
                 generator = random.Random(f"{self.matrix.seed}/{run_client.__name__}")
                 self.futures.append(self.executor.submit(run_client, generator))
         return self
@@ -75,9 +85,19 @@ class Workload:
         for future in self.futures:
             future.result()
 
+    @contextlib.contextmanager
+    def suspend_clients(self) -> Iterator[None]:
+        """Within the context, each client finishes its current step and begins no other."""
+        self.resume_event.clear()
+        try:
+            yield
+        finally:
+            self.resume_event.set()
+
     def repeat_until_stopped(self, interval_seconds: float, run_step: Callable[[], bool]) -> None:
         succeeded = True
         while not self.stop_event.wait(interval_seconds if succeeded else RETRY_INTERVAL_SECONDS):
+            self.resume_event.wait()
             succeeded = run_step()
 
     def run_ingester(self) -> None:
@@ -119,7 +139,17 @@ class Workload:
         self.repeat_until_stopped(self.options.scan_interval_seconds, scan_once)
 
     def run_count_client(self, generator: random.Random) -> None:
-        def count_once() -> bool:
+        self.repeat_query(self.client.count_alleles, generator)
+
+    def run_calls_client(self, generator: random.Random) -> None:
+        def list_masked_calls(**fields: object) -> Operation:
+            min_depth = generator.choice([0, generator.randrange(1, 64)])
+            return self.client.list_calls(min_depth=min_depth, **fields)
+
+        self.repeat_query(list_masked_calls, generator)
+
+    def repeat_query(self, run_query: Callable[..., Operation], generator: random.Random) -> None:
+        def query_once() -> bool:
             region = self.matrix.choose_region(generator, MAX_COUNT_SITE_COUNT)
             names, freeze_name = [], ""
             selection = generator.choice(["all", "all", "samples", "freeze"])
@@ -128,11 +158,9 @@ class Workload:
                     names.append(generator.choice(self.matrix.get_sample_names(batch_index)[1:]))
             elif selection == "freeze" and self.freeze_names:
                 freeze_name = generator.choice(self.freeze_names)
-            return self.client.count_alleles(
-                sample_names=names, region=region, freeze_name=freeze_name
-            ).succeeded
+            return run_query(sample_names=names, region=region, freeze_name=freeze_name).succeeded
 
-        self.repeat_until_stopped(3 * self.options.scan_interval_seconds, count_once)
+        self.repeat_until_stopped(3 * self.options.scan_interval_seconds, query_once)
 
     def run_freeze_client(self, generator: random.Random) -> None:
         # A creation that failed may have taken effect, so each attempt has a new name.
