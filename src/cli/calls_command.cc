@@ -5,6 +5,7 @@
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
 #include "query/calls/call_format.h"
+#include "query/selection/shard_selection.h"
 
 namespace fidelis {
 namespace {
@@ -21,9 +22,11 @@ Status run_calls(const CommandLine& command_line, const CallsArguments& argument
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
   FIDELIS_TRY(arguments.configure_request(request));
   ScanClient client(session, {.site_cache_bytes = 0});
+  const std::string shard_header = format_shard_header(request.shard);
   CallScan scan = FIDELIS_TRY(CallScan::open_scan(client, std::move(request), arguments.options));
   // The header waits for the first calls, so that a refused --max-af leaves the file as it was.
-  std::string header = arguments.omits_header ? "" : format_calls_header(scan.get_columns());
+  std::string header =
+      arguments.omits_header ? "" : shard_header + format_calls_header(scan.get_columns());
   const auto write_header = [&] {
     return header.empty() ? Status() : output.write_text(std::exchange(header, ""));
   };

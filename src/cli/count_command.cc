@@ -4,6 +4,7 @@
 #include "formats/text_output.h"
 #include "query/count/count.h"
 #include "query/count/count_format.h"
+#include "query/selection/shard_selection.h"
 
 namespace fidelis {
 namespace {
@@ -29,8 +30,10 @@ Status run_count(const CommandLine& command_line, const CountArguments& argument
   FIDELIS_TRY(arguments.configure_request(request));
   ScanClient client(session, {.site_cache_bytes = 0});
   const bool lists_carriers = arguments.options.lists_carriers;
-  std::string text =
-      arguments.omits_header ? "" : format_count_header(lists_carriers, options.groups.has_value());
+  std::string text = arguments.omits_header
+                         ? ""
+                         : format_shard_header(request.shard) +
+                               format_count_header(lists_carriers, options.groups.has_value());
   const auto write_alleles = [&](std::span<const AlleleCount> alleles) -> Status {
     for (const AlleleCount& allele : alleles) append_count_row(allele, lists_carriers, text);
     FIDELIS_TRY(output.write_text(text));

@@ -51,6 +51,8 @@ void add_selection_options(CLI::App& command, Selection& selection) {
              [&](const auto& text) { selection.batch_names = split_name_list(text); });
   add_option("--freeze", "NAME", "The batches of this freeze",
              [&](const auto& text) { selection.freeze_name = text; });
+  add_option("--shard", "I/N", "Part I, from 1, of N consecutive row ranges; needs --freeze",
+             [&](const auto& text) { selection.shard = text; });
 }
 
 CLI::Option* add_unlisted_option(CLI::App& command, std::optional<Unlisted>& unlisted,

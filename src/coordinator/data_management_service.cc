@@ -7,6 +7,7 @@
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/planning/freeze_density.h"
 
 namespace fidelis {
 namespace {
@@ -151,6 +152,7 @@ Result<proto::FreezeSummary> DataManagementService::attempt_freeze(const Catalog
     freeze.set_name(name);
     freeze.set_sequence(snapshot.get_last_sequence() + 1);
     freeze.set_creation_unix_seconds(get_unix_seconds());
+    record_site_density(current, freeze);
     FIDELIS_TRY(context_.event_log.append_event(
         snapshot, Transaction()
                       .put_value(key, freeze.SerializeAsString())

@@ -9,6 +9,7 @@
 #include "codec/site_chunk.h"
 #include "codec/tile_reader.h"
 #include "model/region_set.h"
+#include "model/shard.h"
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
@@ -25,6 +26,8 @@ struct ScanRequest {
   std::vector<std::string> batch_names;
   /// Empty for the current catalog.
   std::string freeze_name;
+  /// Set by select_shard(), with `regions`. open_matrix_scan() omits the rows of earlier shards.
+  std::optional<Shard> shard;
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "matrix/record.h"
 #include "matrix/reference_assumption.h"
 #include "matrix/row_block.h"
+#include "model/shard.h"
 
 namespace fidelis {
 
@@ -54,6 +56,7 @@ struct MatrixPlan {
   std::span<const proto::Contig> contigs;
   /// Set when the blocks may have rows or alleles outside these requested regions.
   std::optional<RegionSet> regions;
+  std::optional<Shard> shard;
   /// As in MatrixOptions.
   std::optional<double> max_frequency;
   /// Whether the blocks have their context. Without it, every absent cell is unlisted.
@@ -88,8 +91,16 @@ struct MatrixPlan {
       }
     }
   }
-  /// Whether `range`, on the contig of `block`, overlaps the requested regions.
+  /// The rows of `block` before this position belong to earlier shards.
+  int64_t get_shard_start(const RowBlock& block) const {
+    return shard && shard->start_contig == contigs[block.contig_index].name()
+               ? shard->start_position
+               : std::numeric_limits<int64_t>::min();
+  }
+  /// Whether a row's `range`, on the contig of `block`, starts in the shard and overlaps the
+  /// requested regions.
   bool is_requested(const RowBlock& block, PositionRange range) const {
+    if (range.start < get_shard_start(block)) return false;
     return !regions ||
            !find_overlapping_ranges(regions->get_ranges(contigs[block.contig_index].name()), range)
                 .empty();

@@ -37,6 +37,7 @@ FIDELIS_METHOD(FindSamplesRequest, kRead, kScan);
 FIDELIS_METHOD(FindUnknownSamplesRequest, kRead, kScan);
 FIDELIS_METHOD(GetManifestPartsRequest, kRead, kScan);
 FIDELIS_METHOD(ListContigsRequest, kRead, kScan);
+FIDELIS_METHOD(GetSiteDensityRequest, kRead, kScan);
 FIDELIS_METHOD(ListNodesRequest, kRead, kNormal);
 FIDELIS_METHOD(GetRevisionRequest, kRead, kNormal);
 

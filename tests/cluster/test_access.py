@@ -27,7 +27,7 @@ READER_METHODS = {
     *("ReadChunks", "ReportCorruption", "RunTask", "PlanScan", "GetSlots", "GetStripes"),
     *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
     *("RenewUser", "ListContigs", "FindSamples", "FindUnknownSamples", "GetManifestParts"),
-    *("GetRevision", "ListRevokedServers"),
+    *("GetRevision", "ListRevokedServers", "GetSiteDensity"),
 }
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),

@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "coordinator/add_method.h"
+#include "coordinator/planning/freeze_density.h"
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
 #include "model/sample_runs.h"
@@ -43,6 +44,7 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_nodes);
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::list_batches);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_contigs);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_site_density);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::find_samples);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this,
              &QueryService::find_unknown_samples);
@@ -127,6 +129,12 @@ Result<proto::ListContigsResponse> QueryService::list_contigs(const proto::ListC
   proto::ListContigsResponse response;
   response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
   return response;
+}
+
+Result<proto::GetSiteDensityResponse> QueryService::get_site_density(
+    const proto::GetSiteDensityRequest& request) {
+  const auto index = FIDELIS_TRY(read_index());
+  return find_site_density(*index, request);
 }
 
 Result<proto::LocatedSamples> QueryService::find_samples(const proto::FindSamplesRequest& request) {

@@ -4,6 +4,7 @@
 #include "coordinator/planning/endpoint_cache.h"
 #include "coordinator/planning/manifest_part_encoder.h"
 #include "coordinator/planning/matrix_index.h"
+#include "proto/site_density.pb.h"
 
 namespace fidelis {
 
@@ -20,6 +21,8 @@ class QueryService {
   Result<proto::ListNodesResponse> list_nodes(const proto::ListNodesRequest& request);
   Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest& request);
   Result<proto::ListContigsResponse> list_contigs(const proto::ListContigsRequest& request);
+  Result<proto::GetSiteDensityResponse> get_site_density(
+      const proto::GetSiteDensityRequest& request);
   Result<proto::LocatedSamples> find_samples(const proto::FindSamplesRequest& request);
   Result<proto::FindUnknownSamplesResponse> find_unknown_samples(
       const proto::FindUnknownSamplesRequest& request);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "query/scan/region_context.h"
+#include "query/selection/shard_selection.h"
 
 namespace fidelis {
 namespace {
@@ -129,6 +130,8 @@ class MatrixScanOpener {
     if (plan_->has_context) scan_->include_context();
     scan_->add_preceding_reads(context_.stats, start_time_);
     if (has_context_ranges() || row_form == RowForm::kSplit) plan_->regions = request_.regions;
+    FIDELIS_TRY(check_shard_digest(client_.get_session(), request_));
+    plan_->shard = request_.shard;
     plan_->contigs = scan_->get_snapshot().contigs;
     return MatrixScan{std::move(scan_), std::move(plan_)};
   }

@@ -8,6 +8,7 @@
 #include "executor/catalog_queries.h"
 #include "formats/tables/region_table.h"
 #include "proto/genes.pb.h"
+#include "query/selection/shard_selection.h"
 
 namespace fidelis {
 namespace {
@@ -145,6 +146,7 @@ Result<ScanRequest> resolve_selection(Session& session, const Selection& selecti
   if (selection.ignores_unknown_samples && !request.sample_names.empty()) {
     FIDELIS_TRY(remove_unknown_samples(session, request));
   }
+  if (selection.shard) FIDELIS_TRY(select_shard(session, *selection.shard, request));
   return request;
 }
 

@@ -30,6 +30,8 @@ struct Selection {
   bool ignores_unknown_samples = false;
   std::optional<std::vector<std::string>> batch_names;
   std::optional<std::string> freeze_name;
+  /// As for select_shard().
+  std::optional<std::string> shard;
 };
 
 /// Splits at commas, trims white space and drops empty names.

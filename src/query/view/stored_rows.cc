@@ -1,5 +1,7 @@
 #include "query/view/stored_rows.h"
 
+#include <algorithm>
+
 namespace fidelis {
 
 StoredRows::StoredRows(const ViewPlan& plan, const RowBlock& block)
@@ -8,6 +10,9 @@ StoredRows::StoredRows(const ViewPlan& plan, const RowBlock& block)
       rules_(plan.matrix->batches[0]),
       addresses_(get_addresses(sites_, plan.options.get_info_column(sites_))),
       contig_index_(plan.contig_indexes[block.contig_index]),
+      first_site_index_(
+          std::ranges::lower_bound(sites_.positions, plan.matrix->get_shard_start(block)) -
+          sites_.positions.begin()),
       sample_count_(plan.sample_count),
       is_non_reference_only_(plan.options.is_non_reference_only),
       recomputes_info_(plan.site_mode == SiteMode::kSubset),

@@ -39,7 +39,8 @@ class StoredRows {
   [[gnu::always_inline]] Status visit_rows(const Visitor& visit_row) {
     // Copies, which the visitor's byte stores cannot alias.
     const ColumnAddresses columns = addresses_;
-    for (uint32_t index = 0, site_count = sites_.get_site_count(); index < site_count; ++index) {
+    for (uint32_t index = first_site_index_, site_count = sites_.get_site_count();
+         index < site_count; ++index) {
       if (!rules_.passes_filters(sites_, index)) continue;
       const uint32_t allele_count = columns.allele_counts[index];
       const std::span<const uint32_t> allele_counts = count_alleles(index, allele_count);
@@ -115,6 +116,7 @@ class StoredRows {
   const BatchRules& rules_;
   const ColumnAddresses addresses_;
   const int32_t contig_index_;
+  const uint32_t first_site_index_;
   const size_t sample_count_;
   const bool is_non_reference_only_;
   const bool recomputes_info_;

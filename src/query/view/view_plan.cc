@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "query/selection/shard_selection.h"
 #include "query/view/header_merger.h"
 
 namespace fidelis {
@@ -157,6 +158,12 @@ void build_header(ViewPlan& plan, const ScanSnapshot& snapshot, const HeaderMerg
   contig_order.reserve(snapshot.contigs.size());
   for (const proto::Contig& contig : snapshot.contigs) contig_order.push_back(contig.name());
   plan.header = merger.build_header(contig_order);
+  for (HeaderLine& line : parse_header_lines(format_shard_header(plan.matrix->shard))) {
+    // A batch may have been ingested from a shard.
+    std::erase_if(plan.header.lines,
+                  [&](const HeaderLine& stored) { return stored.get_kind() == line.get_kind(); });
+    plan.header.lines.push_back(std::move(line));
+  }
   size_t next_index = 0;
   for (const std::string& name : contig_order) {
     const std::vector<std::string>& defined_names = plan.header.contig_names;

@@ -1,0 +1,43 @@
+# Shards
+
+## Problem
+
+One client is bound by its link and cores long before a cluster's disks are. Tasks of a batch system start hours
+apart and do not talk to each other, yet each row must be in exactly one shard, even if a batch is committed or
+withdrawn between them.
+
+## Boundaries
+
+| Option | Outcome |
+|---|---|
+| Equal shares of the contig lengths | Stable, but an exome, a gene panel or one chromosome leaves most shards empty |
+| The site spans of the scan's own manifests | They change with a withdrawn batch, whose manifest is deleted |
+| Exact row counts from the site chunks | Each shard would read every batch's positions |
+| A histogram of site spans, stored in the freeze | Chosen. At most 8,192 intervals and one per contig |
+
+The client weighs the query's regions by the histogram, so shards of a gene or of an exon list are balanced too.
+In `Shards.HaveSimilarSiteCountsAtUnevenDensity`, where the density varies 300-fold, 16 shards are within 5% of
+their mean. Sites that cluster inside one site group's span are not seen, so small stores balance worse.
+
+A freeze of release 0.1.0 has no histogram, and gets one from its remaining batches per request. Writing one
+during the upgrade would need a new catalog event for an old freeze; the digest already shows the rare mismatch.
+
+## Rows on a boundary
+
+A shard scans its part of the regions, and drops the rows that start before it. Region scans already read the
+context of their edges, so derived calls equal those of the whole scan. A deletion that starts between two regions
+could be lost, if it started in one shard and reached a region only in the next. Each boundary therefore directly
+follows a selected position, which such a row must cover.
+
+Wrong first version: contigs that only a withdrawn batch defined were dropped before the cut, which moved every
+boundary. They are now dropped after it.
+
+If the withdrawn batch had set the order of the contigs, shards still have each row once, but their concatenation
+is no longer in the order of a whole scan.
+
+## The digest
+
+`count` formats its header before its scan has a snapshot, so the digest comes with the histogram. It is fetched
+again once the snapshot is pinned. Withdrawals are never undone, so two equal values are also the snapshot's.
+
+Throughput on several clients has not been measured.

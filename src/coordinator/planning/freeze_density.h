@@ -1,0 +1,17 @@
+#pragma once
+
+#include "coordinator/planning/matrix_index.h"
+#include "proto/site_density.pb.h"
+
+namespace fidelis {
+
+/// Stores the density of `set` in its new `freeze`, unless it has thousands of contigs with
+/// records.
+void record_site_density(const BatchSet& set, proto::FreezeRecord& freeze);
+
+/// For a freeze without a stored density, measures that of its remaining batches.
+/// Errors: kNotFound.
+Result<proto::GetSiteDensityResponse> find_site_density(
+    const MatrixIndex& index, const proto::GetSiteDensityRequest& request);
+
+}  // namespace fidelis

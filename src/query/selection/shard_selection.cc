@@ -1,0 +1,103 @@
+#include "query/selection/shard_selection.h"
+
+#include <charconv>
+
+#include "base/byte_io.h"
+#include "base/digest.h"
+#include "query/selection/shard_regions.h"
+
+namespace fidelis {
+namespace {
+
+constexpr uint32_t kMaxShardCount = 1'000'000;
+
+Result<Shard> parse_shard(std::string_view text) {
+  const auto parse_count = [](std::string_view digits) {
+    uint32_t value = 0;
+    return std::from_chars(digits.begin(), digits.end(), value).ptr == digits.end() ? value : 0;
+  };
+  if (const size_t slash = text.find('/'); slash != std::string_view::npos) {
+    Shard shard{parse_count(text.substr(0, slash)), parse_count(text.substr(slash + 1))};
+    if (shard.number >= 1 && shard.number <= shard.count && shard.count <= kMaxShardCount)
+      return shard;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "shard \"{}\" is not I/N with 1 <= I <= N <= {}",
+                    text, kMaxShardCount);
+}
+
+Result<proto::GetSiteDensityResponse> fetch_site_density(Session& session,
+                                                         const ScanRequest& request,
+                                                         bool omits_density) {
+  proto::GetSiteDensityRequest message;
+  message.set_freeze_name(request.freeze_name);
+  message.set_omits_density(omits_density);
+  return session.call_coordinator<proto::GetSiteDensityResponse>(message);
+}
+
+RegionSet select_all_contigs(const proto::GetSiteDensityResponse& freeze) {
+  RegionSet::RangesByContig ranges;
+  for (const proto::ContigDensity& contig : freeze.density().contigs())
+    ranges[contig.contig()].emplace_back();
+  return RegionSet(std::move(ranges));
+}
+
+RegionSet remove_withdrawn_contigs(const proto::GetSiteDensityResponse& freeze,
+                                   const RegionSet& regions) {
+  RegionSet::RangesByContig ranges = regions.get_contigs();
+  for (const std::string& contig : freeze.withdrawn_contigs()) ranges.erase(contig);
+  return RegionSet(std::move(ranges));
+}
+
+/// Covers the regions too, since a freeze does not pin the gene annotation.
+std::string compute_shard_digest(const Shard& shard, const RegionSet& regions) {
+  Bytes bytes;
+  append_bytes(bytes, view_as_bytes(shard.content_digest));
+  append_fixed(bytes, shard.count);
+  for (const auto& [contig, ranges] : regions.get_contigs()) {
+    append_varint(bytes, contig.size());
+    append_bytes(bytes, view_as_bytes(contig));
+    append_varint(bytes, ranges.size());
+    for (const auto [start, end] : ranges) {
+      append_fixed(bytes, start);
+      append_fixed(bytes, end);
+    }
+  }
+  return compute_digest(bytes).format_hex();
+}
+
+}  // namespace
+
+Status select_shard(Session& session, std::string_view text, ScanRequest& request) {
+  Shard shard = FIDELIS_TRY(parse_shard(text));
+  if (request.freeze_name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--shard needs --freeze, so that all shards read the same batches");
+  }
+  const auto freeze = FIDELIS_TRY(fetch_site_density(session, request, /*omits_density=*/false));
+  const bool selects_all_contigs = !request.regions;
+  if (selects_all_contigs) request.regions = select_all_contigs(freeze);
+  shard.content_digest = freeze.content_digest();
+  shard.digest = compute_shard_digest(shard, *request.regions);
+  request.regions = cut_shard_regions(freeze.density(), *request.regions, shard);
+  if (selects_all_contigs) request.regions = remove_withdrawn_contigs(freeze, *request.regions);
+  request.shard = std::move(shard);
+  return {};
+}
+
+Status check_shard_digest(Session& session, const ScanRequest& request) {
+  if (!request.shard) return {};
+  const auto freeze = FIDELIS_TRY(fetch_site_density(session, request, /*omits_density=*/true));
+  if (freeze.content_digest() == request.shard->content_digest) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "a withdrawal changed freeze \"{}\" while shard {}/{} started; run all shards again",
+      request.freeze_name, request.shard->number, request.shard->count);
+}
+
+std::string format_shard_header(const std::optional<Shard>& shard) {
+  if (!shard) return "";
+  return fmt::format("##fidelis_shard={}/{}\n##fidelis_snapshot_digest={}\n", shard->number,
+                     shard->count, shard->digest);
+}
+
+}  // namespace fidelis

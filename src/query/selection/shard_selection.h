@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "executor/scan_request.h"
+#include "executor/session.h"
+
+namespace fidelis {
+
+/// Restricts `request` to the shard that `text` gives as "I/N".
+/// Errors: kInvalidArgument for other text, or without a freeze; kNotFound for an unknown freeze.
+Status select_shard(Session& session, std::string_view text, ScanRequest& request);
+
+/// Call it once the scan of `request` has its snapshot. Errors: kConflict if a withdrawal since
+/// select_shard() may have made the shard's digest that of another snapshot.
+Status check_shard_digest(Session& session, const ScanRequest& request);
+
+/// Returns the "##" lines that identify a shard in the header of any output, or "".
+std::string format_shard_header(const std::optional<Shard>& shard);
+
+}  // namespace fidelis
