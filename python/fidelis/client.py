@@ -175,11 +175,13 @@ class Client:
         allow_reused_names: bool = False,
         unlisted: Unlisted | None = None,
         callable: FilePath | None = None,
+        part: tuple[int, int] | None = None,
     ) -> IngestResult:
         """Stores VCF or BCF files as one batch. The return is the acknowledgment.
 
         `unlisted` declares what the samples are at a site that the files lack, and the BED file
-        `callable` limits "reference".
+        `callable` limits "reference". `part=(i, n)` stores the files as part i of n, counted from
+        1, which is invisible until `commit_ingest`.
         """
         files = [paths] if isinstance(paths, str | os.PathLike) else paths
         file_names = [os.fspath(path) for path in files]
@@ -193,8 +195,17 @@ class Client:
                 allow_reused_names,
                 unlisted,
                 convert_path(callable),
+                part,
             )
         )
+
+    def commit_ingest(self, batch: str) -> IngestResult:
+        """Makes a batch visible whose parts are all finished. The return is the acknowledgment."""
+        return IngestResult(*_native.commit_ingest(self._get_connection(), batch))
+
+    def abort_ingest(self, batch: str) -> bool:
+        """Discards the parts of an uncommitted batch, and returns whether it had any."""
+        return _native.abort_ingest(self._get_connection(), batch)
 
     def create_freeze(self, name: str) -> Freeze:
         """Names the current set of batches."""

@@ -1,4 +1,5 @@
 #include <nanobind/stl/optional.h>
+#include <nanobind/stl/pair.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
@@ -7,6 +8,7 @@
 #include "connection.h"
 #include "conversion.h"
 #include "executor/catalog_queries.h"
+#include "ingest/batch_commit.h"
 #include "ingest/ingester.h"
 #include "query/selection/gene_import.h"
 
@@ -17,21 +19,39 @@ namespace {
 namespace nb = nanobind;
 using Names = std::vector<std::string>;
 
+nb::tuple convert_ingest_stats(const IngestStats& stats) {
+  return nb::make_tuple(stats.sample_count, stats.site_count, stats.was_already_stored);
+}
+
 nb::tuple run_ingest(const Connection& connection, const std::string& batch_name,
                      const Names& paths, const std::optional<Names>& position_fields,
                      bool allows_reused_names, const std::optional<std::string>& unlisted,
-                     const std::optional<std::string>& callable_path) {
+                     const std::optional<std::string>& callable_path,
+                     const std::optional<std::pair<int64_t, int64_t>>& part_numbers) {
+  std::optional<IngestPart> part;
+  if (part_numbers) part = {part_numbers->first, part_numbers->second};
   const auto ingester = std::make_shared<Ingester>(
       connection.session, IngestOptions{.batch_name = batch_name,
                                         .paths = paths,
+                                        .part = part,
                                         .position_fields = position_fields,
                                         .allows_reused_names = allows_reused_names,
                                         .unlisted = take_value(parse_unlisted(unlisted)),
                                         .callable_path = callable_path,
                                         .thread_count = connection.pool->get_max_thread_count()});
-  const IngestStats stats =
-      call_blocking([=] { return ingester->ingest_batch(); }, [=] { ingester->cancel_ingest(); });
-  return nb::make_tuple(stats.sample_count, stats.site_count, stats.was_already_stored);
+  return convert_ingest_stats(
+      call_blocking([=] { return ingester->ingest_batch(); }, [=] { ingester->cancel_ingest(); }));
+}
+
+nb::tuple commit_ingest(const Connection& connection, const std::string& batch_name) {
+  const IngestOptions options{.batch_name = batch_name,
+                              .thread_count = connection.pool->get_max_thread_count()};
+  return convert_ingest_stats(
+      call_blocking([=] { return commit_parts(connection.session, options); }));
+}
+
+bool abort_ingest(const Connection& connection, const std::string& batch_name) {
+  return call_blocking([=] { return abort_parts(*connection.session, batch_name); });
 }
 
 nb::list fetch_samples(const Connection& connection, const Names& batch_names,
@@ -86,7 +106,9 @@ size_t run_gene_import(const Connection& connection, const std::string& path) {
 
 void bind_management(nb::module_& module) {
   module.def("ingest_batch", run_ingest, nb::arg(), nb::arg(), nb::arg(), nb::arg().none(),
-             nb::arg(), nb::arg().none(), nb::arg().none());
+             nb::arg(), nb::arg().none(), nb::arg().none(), nb::arg().none());
+  module.def("commit_ingest", commit_ingest);
+  module.def("abort_ingest", abort_ingest);
   module.def("list_samples", fetch_samples);
   module.def("list_batches", fetch_batches);
   module.def("create_freeze", request_freeze);
