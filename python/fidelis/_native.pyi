@@ -19,6 +19,10 @@ class Selection:
     ignores_unknown_samples: bool
     batch_names: list[str] | None
     freeze_name: str | None
+    shard: str | None
+
+class Shard:
+    digest: str
 
 class MatrixOptions:
     def __init__(
@@ -60,6 +64,7 @@ class BlockStream:
 class TableStream:
     blocks: BlockStream
     fields: list[tuple[str, str, bool]]
+    shard: Shard | None
     def list_warnings(self) -> list[str]: ...
 
 class GroupTable:
@@ -80,6 +85,7 @@ class Cursor:
     def start_stream(self) -> BlockStream: ...
     def write_file(self, path: str, output_type: str, /) -> None: ...
     def has_undeclared_cells(self) -> bool: ...
+    def get_shard(self) -> Shard | None: ...
     def format_stats(self) -> str: ...
 
 def open_connection(config_path: str, thread_count: int, /) -> Connection: ...
@@ -141,4 +147,4 @@ def count_alleles(
     options: CountOptions,
     memory_limit_bytes: int | None,
     /,
-) -> tuple[list[NamedArray], bool]: ...
+) -> tuple[list[NamedArray], bool, Shard | None]: ...

@@ -34,6 +34,10 @@ def iterate_blocks(stream: _native.TableStream) -> Iterator[list[NamedArray]]:
         del stream
 
 
+def make_metadata(stream: _native.TableStream) -> dict[str, str]:
+    return {} if stream.shard is None else {"snapshot_digest": stream.shard.digest}
+
+
 def take_array(data_type: pa.DataType, length: int, buffers: Iterator[pa.Buffer]) -> pa.Array:
     own_buffers = list(itertools.islice(buffers, data_type.num_buffers))
     children = None
@@ -59,7 +63,7 @@ def read_calls(stream: _native.TableStream) -> pa.RecordBatchReader:
     for name, alias, is_list in FIXED_CALL_COLUMNS + stream.fields:
         data_type = pa.type_for_alias(alias)
         fields.append((name, pa.list_(data_type) if is_list else data_type))
-    schema = pa.schema(fields)
+    schema = pa.schema(fields, make_metadata(stream))
     batches = (convert_calls(schema, block) for block in iterate_blocks(stream))
     return pa.RecordBatchReader.from_batches(schema, batches)
 
@@ -75,4 +79,5 @@ def convert_counts(block: list[NamedArray], has_carriers: bool) -> pa.RecordBatc
 def read_counts(stream: _native.TableStream, has_carriers: bool) -> pa.RecordBatchReader:
     batches = (convert_counts(block, has_carriers) for block in iterate_blocks(stream))
     # The first block is empty, and gives the schema.
-    return pa.RecordBatchReader.from_batches(next(batches).schema, batches)
+    schema = next(batches).schema.with_metadata(make_metadata(stream))
+    return pa.RecordBatchReader.from_batches(schema, batches)

@@ -62,7 +62,7 @@ class Client:
         names FORMAT keys such as "GT". None selects everything.
         """
         cursor = self._open_cursor(regions, samples, fields, options)
-        arrays = Arrays([*cursor.read_header_arrays(), *cursor.read_all_rows()])
+        arrays = Arrays([*cursor.read_header_arrays(), *cursor.read_all_rows()], cursor.get_shard())
         arrays.stats = _finish_scan(cursor)
         return arrays
 
@@ -110,12 +110,12 @@ class Client:
         AF is masked where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
         `groups` is a file, or maps each group to its samples; it gives a row per allele and GROUP.
         """
-        arrays, has_withdrawn_samples = _native.count_alleles(
+        arrays, has_withdrawn_samples, shard = _native.count_alleles(
             *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
         )
         if has_withdrawn_samples:
             warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=2)
-        return make_count_table(arrays, carriers)
+        return make_count_table(arrays, carriers, shard)
 
     def scan_counts(
         self,
@@ -295,7 +295,7 @@ def _iterate_blocks(cursor: _native.Cursor) -> Generator[Arrays, None, None]:
     try:
         header_arrays = cursor.read_header_arrays()
         while (row_arrays := stream.read_next_block()) is not None:
-            yield Arrays([*header_arrays, *row_arrays])
+            yield Arrays([*header_arrays, *row_arrays], cursor.get_shard())
         _finish_scan(cursor)
     finally:
         # A traceback would keep the scan running through this frame.

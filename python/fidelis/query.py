@@ -25,6 +25,8 @@ class SelectionOptions(TypedDict, total=False):
     force_samples: bool
     batches: Names | None
     freeze: str | None
+    # (I, N) or "I/N", with I from 1 to N.
+    shard: tuple[int, int] | str | None
 
 
 class CountOptions(SelectionOptions, total=False):
@@ -78,6 +80,8 @@ def make_selection(
     selection.ignores_unknown_samples = options.get("force_samples", False)
     selection.batch_names = convert_names(options.get("batches"))
     selection.freeze_name = options.get("freeze")
+    if (shard := options.get("shard")) is not None:
+        selection.shard = shard if isinstance(shard, str) else "/".join(map(str, shard))
     return selection
 
 

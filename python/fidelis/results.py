@@ -10,18 +10,22 @@ from numpy.typing import NDArray
 if TYPE_CHECKING:
     import xarray
 
+    from fidelis._native import Shard
+
 NamedArray = tuple[str, list[str], NDArray[Any]]
 
 
 class Arrays(dict[str, NDArray[Any]]):
     """NumPy arrays by their VCF Zarr names."""
 
-    def __init__(self, arrays: Iterable[NamedArray] = ()) -> None:
+    def __init__(self, arrays: Iterable[NamedArray] = (), shard: "Shard | None" = None) -> None:
         super().__init__()
         self.dimensions: dict[str, list[str]] = {}
         """The dimension names of each array."""
         self.stats: dict[str, Any] = {}
         """For the result of Client.read(), the content of `fidelis view --stats`."""
+        self.snapshot_digest: str | None = None if shard is None else shard.digest
+        """With `shard=`, a value that is equal for shards that fit together."""
         for name, dimensions, values in arrays:
             self[name] = values
             self.dimensions[name] = dimensions
@@ -37,10 +41,12 @@ class Arrays(dict[str, NDArray[Any]]):
         return dataset
 
 
-def make_count_table(arrays: list[NamedArray], has_carriers: bool) -> Arrays:
+def make_count_table(
+    arrays: list[NamedArray], has_carriers: bool, shard: "Shard | None" = None
+) -> Arrays:
     """The last of `arrays` is the concatenation of all rows' carriers."""
     *columns, (_, _, carrier_names) = arrays
-    table = Arrays(columns)
+    table = Arrays(columns, shard)
     # Polars reads a masked value as null, but sorts a plain NaN above every number.
     table["AF"] = np.ma.masked_array(table["AF"], np.isnan(table["AF"]), fill_value=np.nan)
     if has_carriers:

@@ -22,6 +22,7 @@ Result<TableStream> start_calls(const Connection& connection, const Selection& s
                                 std::optional<size_t> memory_limit_bytes) {
   ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, selection));
   request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
+  const std::optional<Shard> shard = request.shard;
   CallScan scan =
       FIDELIS_TRY(CallScan::open_scan(*connection.scan_client, std::move(request), options));
   const auto query = std::make_shared<RunningCalls>(connection, std::move(scan));
@@ -35,7 +36,7 @@ Result<TableStream> start_calls(const Connection& connection, const Selection& s
     *stats = FIDELIS_TRY(query->scan.run_scan(convert_block)).counts;
     return {};
   };
-  TableStream stream{.stats = stats};
+  TableStream stream{.stats = stats, .shard = shard};
   for (const CallColumn& column : query->scan.get_columns()) {
     if (column.type == ValueType::kChar) {
       stream.fields.emplace_back(column.name, "string", false);
@@ -64,6 +65,7 @@ void bind_calls(nanobind::module_& module) {
   nanobind::class_<TableStream>(module, "TableStream")
       .def_ro("blocks", &TableStream::blocks)
       .def_ro("fields", &TableStream::fields)
+      .def_ro("shard", &TableStream::shard)
       .def("list_warnings", [](const TableStream& stream) {
         std::vector<std::string> warnings;
         if (stream.stats->has_withdrawn_samples) warnings.emplace_back(kWithdrawalWarning);

@@ -109,6 +109,7 @@ class CountTable {
 struct CountResult {
   ArraySet arrays;
   CountStats stats;
+  std::optional<Shard> shard;
 };
 
 Result<CountScan> open_count_scan(const Connection& connection, const Selection& selection,
@@ -137,7 +138,7 @@ Result<CountResult> collect_counts(const Connection& connection, const Selection
   };
   const CountStats stats =
       FIDELIS_TRY(scan.run_scan(add_alleles, size_check.make_progress_callback()));
-  return CountResult{table.take_arrays(), stats};
+  return CountResult{table.take_arrays(), stats, scan.get_request().shard};
 }
 
 struct RunningCount {
@@ -167,7 +168,9 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
   };
   return {bind_to_process(std::make_shared<BlockStream>(produce_blocks,
                                                         [query] { query->scan.cancel_scan(); })),
-          stats};
+          stats,
+          {},
+          query->scan.get_request().shard};
 }
 
 SampleList load_group_table(const Connection& connection, const std::string& path) {
@@ -187,7 +190,8 @@ nanobind::tuple run_count(const Connection& connection, const Selection& selecti
       PyErr_WarnEx(PyExc_UserWarning, kUndeclaredBatchWarning, /*stack_level=*/2) != 0) {
     throw nanobind::python_error();
   }
-  return nanobind::make_tuple(convert_arrays(result.arrays), result.stats.has_withdrawn_samples);
+  return nanobind::make_tuple(convert_arrays(result.arrays), result.stats.has_withdrawn_samples,
+                              result.shard);
 }
 
 }  // namespace

@@ -74,7 +74,9 @@ void bind_parameters(nb::module_& module) {
       .def_rw("excludes_samples", &Selection::excludes_samples)
       .def_rw("ignores_unknown_samples", &Selection::ignores_unknown_samples)
       .def_rw("batch_names", &Selection::batch_names)
-      .def_rw("freeze_name", &Selection::freeze_name);
+      .def_rw("freeze_name", &Selection::freeze_name)
+      .def_rw("shard", &Selection::shard);
+  nb::class_<Shard>(module, "Shard").def_ro("digest", &Shard::digest);
   nb::class_<MatrixOptions>(module, "MatrixOptions")
       .def(
           "__init__",
@@ -119,6 +121,7 @@ void bind_queries(nb::module_& module) {
              return bind_to_process(std::make_shared<BlockStream>(cursor.view));
            })
       .def("write_file", write_file)
+      .def("get_shard", [](const Cursor& cursor) { return cursor.view->plan.matrix->shard; })
       .def("has_undeclared_cells",
            [](const Cursor& cursor) {
              return cursor.view->plan.matrix->has_undeclared_cells.load();
