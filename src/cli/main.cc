@@ -4,9 +4,11 @@
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/standard_streams.h"
+#include "cli/terminate_handler.h"
 
 int main(int argument_count, char** arguments) {
   fidelis::reserve_standard_descriptors();
+  fidelis::install_terminate_handler();
   fidelis::raise_descriptor_limit();
   CLI::App application("A distributed store for a genotype matrix", "fidelis");
   application.set_version_flag("--version", "fidelis " FIDELIS_VERSION);

@@ -15,6 +15,8 @@ void run_loop(const std::shared_ptr<boost::asio::io_context>& context) {
 std::shared_ptr<boost::asio::io_context> IoThreads::get_next_context() {
   const std::lock_guard lock(mutex_);
   if (loops_.size() < max_thread_count_ && (!is_joining_ || loops_.empty())) {
+    // An exception from push_back() would destroy a running thread.
+    loops_.reserve(max_thread_count_);
     auto context = std::make_shared<boost::asio::io_context>(1);
     loops_.push_back(
         {context, boost::asio::make_work_guard(*context), std::thread(run_loop, context)});

@@ -31,14 +31,13 @@ struct RpcClient::State {
   /// The reference stays valid: peers are never removed.
   const Peer& get_peer(const std::string& address) {
     const std::lock_guard lock(mutex);
-    Peer& peer = peers[address];
-    if (!peer.connection) {
-      peer.context = io_threads.get_next_context();
-      peer.connection =
-          std::make_shared<ClientConnection>(*peer.context, tls, address, silence_timeout);
-      if (is_stopping) peer.connection->stop_connection();
-    }
-    return peer;
+    if (const auto found = peers.find(address); found != peers.end()) return found->second;
+    // Inserted last, because starting a thread can throw.
+    Peer peer{.context = io_threads.get_next_context()};
+    peer.connection =
+        std::make_shared<ClientConnection>(*peer.context, tls, address, silence_timeout);
+    if (is_stopping) peer.connection->stop_connection();
+    return peers.emplace(address, std::move(peer)).first->second;
   }
 };
 
