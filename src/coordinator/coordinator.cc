@@ -72,11 +72,14 @@ Status run_coordinator(const std::filesystem::path& config_path,
                         std::bind_front(&EpochLease::check_lease, &lease),
                         operations_config.etcd.election_timeout / 2);
   EventLog event_log(catalog, quorum, registry, session->get_rpc_client());
-  RequestLog request_log(catalog, [&] { return event_log.replicate_events(); });
+  AccessService* access_pointer = nullptr;
+  RequestLog request_log(catalog, [&] {
+    access_pointer->ensure_announcement();
+    return event_log.replicate_events();
+  });
   request_log.attach_to_server(*server, *pool);
   AuditLog audit_log(operations_config.audit);
   server->set_refusal_observer(std::bind_front(&AuditLog::record_refusal, &audit_log));
-  AccessService* access_pointer = nullptr;
   const auto confirm_access = [&](const PeerIdentity& peer) {
     return access_pointer->confirm_access(peer);
   };

@@ -1,6 +1,9 @@
 """A paused coordinator executes its copy of a request after a later request has undone it."""
 
+import os
+import signal
 import subprocess
+import time
 import zlib
 
 import pytest
@@ -13,6 +16,7 @@ from harness.small_vcf import write_small_vcf
 
 # Long enough for DelayingProxy to recognize the request that has it.
 LONG_NAME = "n" * 64
+ANNOUNCEMENT_TIMEOUT_SECONDS = 2
 
 
 @pytest.fixture(scope="module")
@@ -20,11 +24,13 @@ def cluster(start_module_cluster):
     return start_module_cluster(machine_count=8)
 
 
-def execute_request(cluster, proto_name, method, text):
+def execute_request(cluster, proto_name, method, text, machine="machine-00"):
     """Sends a request in protobuf's text format until it succeeds. Equal ones have one ID."""
     message = encode_message(proto_name, method, text)
     request_id = zlib.crc32(text.encode())
-    with open_connection(cluster, "coordinator", cluster.directory / "admin") as connection:
+    with open_connection(
+        cluster, "coordinator", cluster.directory / "admin", machine
+    ) as connection:
         wait_until(
             lambda: call_method(connection, method, message, request_id) == 0, description=method
         )
@@ -106,3 +112,18 @@ def test_freeze_whose_response_is_lost_succeeds_after_a_later_commit(cluster, tm
     sample_names = cluster.run_command("samples", "--freeze", LONG_NAME).stdout.split()
     assert "frozen" in sample_names
     assert "later" not in sample_names
+
+
+def test_replayed_revocation_is_announced_before_its_acknowledgment(cluster, tmp_path):
+    """A paused coordinator may trust its access list until the announcement has timed out."""
+    cluster.run_command("user", "add", "leaver", "--role=reader", "--output-directory", tmp_path)
+    request = ("user", "RevokeUserRequest", 'name: "leaver"')
+    execute_request(cluster, *request)
+    (process_id,) = cluster.get_process_ids("machine-02", "coordinator")
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        start_time = time.monotonic()
+        execute_request(cluster, *request, machine="machine-01")
+        assert time.monotonic() - start_time >= ANNOUNCEMENT_TIMEOUT_SECONDS
+    finally:
+        os.kill(process_id, signal.SIGCONT)

@@ -49,8 +49,9 @@ Status AccessService::confirm_access(const PeerIdentity& peer) {
 }
 
 void AccessService::announce_change() {
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   proto::AccessState state;
-  *state.mutable_catalog_list() = build_access_list(*context_.catalog.get_snapshot());
+  *state.mutable_catalog_list() = build_access_list(*snapshot);
   proto::RefreshAccessRequest request;
   *request.mutable_revocations() = AccessPolicy(std::move(state)).get_state().revocations();
   std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
@@ -62,6 +63,15 @@ void AccessService::announce_change() {
         address, request, {.timeout = kAnnouncementTimeout}));
   }
   for (const auto& call : calls) call.wait();
+  const std::lock_guard lock(cache_mutex_);
+  announced_digest_ = compute_access_digest(*snapshot).serialize_bytes();
+}
+
+void AccessService::ensure_announcement() {
+  const std::string digest =
+      compute_access_digest(*context_.catalog.get_snapshot()).serialize_bytes();
+  if (const std::lock_guard lock(cache_mutex_); digest == announced_digest_) return;
+  announce_change();
 }
 
 Result<proto::GetAccessListResponse> AccessService::read_list(

@@ -30,6 +30,8 @@ class AccessService {
   /// Returns once each live server has applied the present list or has timed out. A server that
   /// misses it learns of it from its next heartbeat or from the catalog.
   void announce_change();
+  /// Calls announce_change() unless this coordinator has already announced the present list.
+  void ensure_announcement();
 
  private:
   Result<proto::GetAccessListResponse> read_list(const proto::GetAccessListRequest& request);
@@ -39,6 +41,7 @@ class AccessService {
   const EtcdConfig etcd_;
   std::mutex cache_mutex_;
   proto::GetAccessListResponse cached_response_;
+  std::string announced_digest_;
   /// The list has the events up to this revision.
   std::atomic<int64_t> applied_head_revision_ = 0;
   AccessControl control_;
