@@ -24,6 +24,7 @@ NORMAL_LATENCY_FACTOR = 2
 START_DELAY_SECONDS = 3
 # A session takes about 17 descriptors on 7 machines.
 MAX_DRIVER_SESSION_COUNT = 360
+MAX_ERROR_LENGTH = 400
 SCAN_OPTION = "--classes=genome/gt"
 
 
@@ -77,6 +78,8 @@ def run_closed_loop(store: LoadedStore, concurrency: int, *options: object) -> L
         f"{count_failures(result)} failed",
         flush=True,
     )
+    if errors := [record.error for record in result.records if record.error]:
+        print(f"first error: {errors[0][:MAX_ERROR_LENGTH]}")
     return result
 
 
@@ -136,7 +139,7 @@ def main() -> None:
         "--sweep",
         type=int,
         nargs="+",
-        default=[3, 6, 12, 24, 48, 96],
+        default=[3, 6, 12, 24, 48, 96, 192],
         help="concurrencies that find the peak",
     )
     parser.add_argument(

@@ -20,6 +20,7 @@ struct Attempts {
   struct PendingCall {
     size_t call_index;
     CancelFunction cancel;
+    TimePoint start_time = Clock::now();
   };
 
   std::mutex mutex;
@@ -149,6 +150,7 @@ class CoordinatorCall {
                                      ? Duration::zero()
                                      : draw_duration(delay, delay * 5 / 4);
     while (!has_ended() && !attempts_->pending_calls.empty()) {
+      cancel_redundant_calls(delay);
       const Duration inactivity = get_inactivity();
       if (is_read && inactivity >= hedge_delay && budget_.take_tokens(RetryBudget::kHedgeCost)) {
         return;
@@ -161,6 +163,24 @@ class CoordinatorCall {
       // The inactivity does not grow while the I/O thread is stalled.
       attempts_->condition.wait_for(lock_, std::max<Duration>(timeout, 2ms));
     }
+  }
+
+  /// A coordinator that announces a queued call or handshake is live, so the hedges of that call
+  /// would only multiply the load. A call younger than `min_age` may not have begun to wait.
+  void cancel_redundant_calls(Duration min_age) {
+    if (attempts_->pending_calls.size() < 2) return;
+    size_t queued_call_index = call_count_;
+    for (const auto& [address, call] : attempts_->pending_calls) {
+      if (Clock::now() - call.start_time >= min_age &&
+          rpc_client_.get_silence_duration(address) == Duration::zero()) {
+        queued_call_index = std::min(queued_call_index, call.call_index);
+      }
+    }
+    std::erase_if(attempts_->pending_calls, [&](const auto& entry) {
+      const bool is_redundant = entry.second.call_index > queued_call_index;
+      if (is_redundant) entry.second.cancel();
+      return is_redundant;
+    });
   }
 
   /// Returns the time since any coordinator with a pending call has sent something.

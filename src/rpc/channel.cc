@@ -7,6 +7,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/byte_io.h"
+#include "rpc/handshake_queue.h"
 #include "rpc/server_trust.h"
 #include "rpc/wire_version.h"
 
@@ -72,7 +73,8 @@ void Channel::start_channel(Side side, std::shared_ptr<Listener> listener) {
   BIO* output = BIO_new(get_append_method());
   BIO_set_data(output, &ciphertext_);
   BIO_set_init(output, 1);
-  SSL_set_bio(connection_.get(), BIO_new_socket(descriptor, BIO_NOCLOSE), output);
+  SSL_set_bio(connection_.get(), BIO_new(BIO_s_mem()), output);
+  if (side == Side::kServer) start_tls_input();
   side == Side::kServer ? SSL_set_accept_state(connection_.get())
                         : SSL_set_connect_state(connection_.get());
   schedule_transfer();
@@ -120,7 +122,29 @@ void Channel::transfer_bytes() {
   }
 }
 
+Status Channel::read_handshake_keepalives() {
+  while (!has_tls_input_) {
+    uint8_t byte = 0;
+    const ssize_t count = recv(socket_.native_handle(), &byte, 1, MSG_PEEK);
+    if (count < 0 && errno == EAGAIN) break;
+    if (count < 0) return Error{ErrorCode::kUnavailable, std::generic_category().message(errno)};
+    if (count == 0 || byte != kHandshakeKeepaliveByte) {
+      start_tls_input();
+    } else {
+      recv(socket_.native_handle(), &byte, 1, 0);
+      FIDELIS_TRY(listener_->handle_handshake_keepalive());
+    }
+  }
+  return {};
+}
+
+void Channel::start_tls_input() {
+  has_tls_input_ = true;
+  SSL_set0_rbio(connection_.get(), BIO_new_socket(socket_.native_handle(), BIO_NOCLOSE));
+}
+
 Status Channel::advance_handshake() {
+  FIDELIS_TRY(read_handshake_keepalives());
   ERR_clear_error();
   const int result = SSL_do_handshake(connection_.get());
   if (result != 1) return handle_ssl_result(result);

@@ -21,6 +21,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
    public:
     virtual ~Listener() = default;
     virtual Status handle_handshake(const PeerIdentity& peer) = 0;
+    /// The server has queued this client's handshake. An error closes the channel.
+    virtual Status handle_handshake_keepalive() { return {}; }
     /// The peer has sent bytes.
     virtual void handle_input() = 0;
     virtual void handle_frame(Frame frame) = 0;
@@ -41,12 +43,16 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void close_channel(const Error& error);
 
   boost::asio::ip::tcp::socket& get_socket() { return socket_; }
+  bool has_tls_input() const { return has_tls_input_; }
   size_t get_unsent_bytes() const { return unsent_bytes_; }
   bool has_partial_frame() const { return parser_.has_partial_frame(); }
 
  private:
   void schedule_transfer();
   void transfer_bytes();
+  /// Gives the socket's input to OpenSSL once the server has sent anything else.
+  Status read_handshake_keepalives();
+  void start_tls_input();
   Status advance_handshake();
   Status read_frames();
   Status write_frames();
@@ -66,6 +72,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::deque<Buffer> plaintext_queue_;
   size_t unsent_bytes_ = 0;
   size_t bytes_since_key_update_ = 0;
+  bool has_tls_input_ = false;
   bool is_established_ = false;
   bool is_transfer_scheduled_ = false;
   bool is_waiting_to_read_ = false;

@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "rpc/descriptor_limit.h"
+#include "rpc/handshake_queue.h"
 #include "rpc/host_port.h"
 
 namespace fidelis {
@@ -18,6 +19,8 @@ constexpr Duration kSilenceCheckInterval = 100ms;
 /// or machine. It has read nothing meanwhile, so the rest of the delay is not the server's silence.
 constexpr Duration kMaxCheckDelay = 50ms;
 constexpr uint64_t kMaxKeepaliveDelayMilliseconds = 4000;
+/// Keepalives before the handshake are not authenticated, so they must not hold a call for long.
+constexpr Duration kHandshakeQueueTimeout = 10s;
 constexpr Duration kDescriptorPollInterval = 10ms;
 constexpr Duration kDescriptorTimeout = 500ms;
 
@@ -57,9 +60,13 @@ void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {
   // its growing queue, for as long as TCP retransmits.
   const bool is_abandoned =
       pending_calls_.size() == 1 && get_silence_duration() > silence_timeout_ / 8;
+  // An overloaded server then skips the handshake of a hedge that is no longer needed.
+  const bool is_handshake_unused = pending_calls_.size() == 1 &&
+                                   error.code == ErrorCode::kCancelled && handshake_queue_time_ &&
+                                   !channel_->has_tls_input();
   channel_->send_frame(encode_empty_frame(FrameKind::kCancel, call_id));
   finish_call(call_id, error);
-  if (is_abandoned) fail_connection(error);
+  if (is_abandoned || is_handshake_unused) fail_connection(error);
 }
 
 void ClientConnection::stop_connection() {
@@ -76,10 +83,22 @@ Duration ClientConnection::get_silence_duration() const {
 }
 
 Status ClientConnection::handle_handshake(const PeerIdentity& peer) {
+  // An overloaded server has yet to verify the certificate of this client.
+  if (handshake_queue_time_) keepalive_delay_end_ = Clock::now() + kHandshakeKeepaliveDelay;
   handle_input();
   if (peer.role == Role::kServer) return {};
   return make_error(ErrorCode::kPermissionDenied, "peer \"{}\" has role {}, expected server",
                     peer.name, get_role_name(peer.role));
+}
+
+Status ClientConnection::handle_handshake_keepalive() {
+  const TimePoint now = Clock::now();
+  if (!handshake_queue_time_) handshake_queue_time_ = now;
+  keepalive_delay_end_ = now + kHandshakeKeepaliveDelay;
+  handle_input();
+  if (now - *handshake_queue_time_ < kHandshakeQueueTimeout) return {};
+  return make_error(ErrorCode::kBusy, "the server is overloaded: no handshake for {:.0f} s",
+                    convert_to_seconds(kHandshakeQueueTimeout));
 }
 
 void ClientConnection::handle_input() {
@@ -107,6 +126,7 @@ void ClientConnection::handle_close(const Error& error) {
   channel_ = nullptr;
   registration_ = nullptr;
   keepalive_delay_end_ = {};
+  handshake_queue_time_.reset();
   while (!pending_calls_.empty()) {
     finish_call(pending_calls_.begin()->first, error.add_context(address_));
   }

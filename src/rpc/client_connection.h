@@ -3,6 +3,7 @@
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
+#include <optional>
 
 #include "base/time.h"
 #include "rpc/channel.h"
@@ -27,6 +28,7 @@ class ClientConnection : public Channel::Listener,
   Duration get_silence_duration() const;
 
   Status handle_handshake(const PeerIdentity& peer) override;
+  Status handle_handshake_keepalive() override;
   void handle_input() override;
   void handle_frame(Frame frame) override;
   void handle_close(const Error& error) override;
@@ -62,6 +64,8 @@ class ClientConnection : public Channel::Listener,
   std::atomic<TimePoint> stall_start_ = TimePoint::max();
   /// The server has announced that it may send no keepalive until then.
   TimePoint keepalive_delay_end_;
+  /// When the server first reported that it has queued the handshake of `channel_`.
+  std::optional<TimePoint> handshake_queue_time_;
   bool is_stopped_ = false;
   /// Of register_connection(), while the socket is connected.
   std::shared_ptr<void> registration_;

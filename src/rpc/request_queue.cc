@@ -8,7 +8,7 @@ namespace fidelis {
 namespace {
 
 /// Plans that run together share one quorum check (journal/overload.md).
-constexpr unsigned kScanCallsPerCpu = 8;
+constexpr unsigned kScanCallsPerCpu = 16;
 /// One thread in this many is reserved for MethodPriority::kControl.
 constexpr unsigned kThreadsPerControlThread = 16;
 constexpr Duration kSweepInterval = 100ms;

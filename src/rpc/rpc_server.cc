@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/log.h"
+#include "rpc/handshake_queue.h"
 #include "rpc/host_port.h"
 #include "rpc/io_threads.h"
 #include "rpc/request_queue.h"
@@ -14,6 +15,8 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 struct RpcServer::State {
+  static constexpr int kMaxAcceptBatchCount = 256;
+
   struct Entry {
     std::shared_ptr<asio::io_context> context;
     std::shared_ptr<ServerConnection> connection;
@@ -24,11 +27,16 @@ struct RpcServer::State {
   const std::shared_ptr<asio::io_context> accept_context = io_threads.get_next_context();
   tcp::acceptor acceptor{*accept_context};
   asio::steady_timer accept_retry_timer{*accept_context};
+  /// Keeps its turn when accept_backlog() finds no connection for it.
+  std::shared_ptr<asio::io_context> backlog_context;
   uint16_t port = 0;
   HandlerTable handler_table;
   const std::shared_ptr<WriteExecutor> write_executor = std::make_shared<WriteExecutor>();
   std::map<ThreadPool*, std::shared_ptr<RequestQueue>> queues;
+  /// Only the loop of `accept_context` uses the map.
+  std::map<asio::io_context*, HandshakeQueue> handshake_queues;
   std::mutex mutex;
+  bool is_stopping = false;
   std::map<uint64_t, Entry> connections;
   uint64_t next_connection_id = 1;
 
@@ -45,6 +53,7 @@ struct RpcServer::State {
       acceptor.set_option(tcp::acceptor::reuse_address(true));
       acceptor.bind(endpoint);
       acceptor.listen();
+      acceptor.non_blocking(true);
       port = acceptor.local_endpoint().port();
     } catch (const boost::system::system_error& error) {
       return make_error(ErrorCode::kIoError, "cannot listen on {}: {}", address,
@@ -59,7 +68,8 @@ struct RpcServer::State {
         *context, [this, context](boost::system::error_code error, tcp::socket socket) {
           if (!acceptor.is_open()) return;
           if (!error) {
-            add_connection(context, std::move(socket));
+            queue_handshake(context, std::move(socket));
+            accept_backlog();
             return accept_next();
           }
           log_warning("cannot accept a connection: {}", error.message());
@@ -68,9 +78,32 @@ struct RpcServer::State {
         });
   }
 
+  /// A connection in the kernel's backlog gets no keepalive, so its client would call other
+  /// servers.
+  void accept_backlog() {
+    for (int count = 0; count < kMaxAcceptBatchCount; ++count) {
+      if (!backlog_context) backlog_context = io_threads.get_next_context();
+      boost::system::error_code error;
+      tcp::socket socket = acceptor.accept(*backlog_context, error);
+      if (error) return;
+      queue_handshake(std::exchange(backlog_context, nullptr), std::move(socket));
+    }
+  }
+
+  void queue_handshake(const std::shared_ptr<asio::io_context>& context, tcp::socket socket) {
+    HandshakeQueue& queue =
+        handshake_queues
+            .try_emplace(context.get(), std::bind_front(&State::add_connection, this, context))
+            .first->second;
+    asio::post(*context, [&queue, socket = std::move(socket)]() mutable {
+      queue.submit_socket(std::move(socket));
+    });
+  }
+
   void add_connection(const std::shared_ptr<asio::io_context>& context, tcp::socket socket) {
     auto channel = std::make_shared<Channel>(std::move(socket), tls->create_connection());
     const std::lock_guard lock(mutex);
+    if (is_stopping) return;
     const uint64_t id = next_connection_id++;
     auto connection = std::make_shared<ServerConnection>(context, std::move(channel), handler_table,
                                                          id, [this, id] {
@@ -159,6 +192,10 @@ void RpcServer::start_serving() {
 void RpcServer::stop_serving() {
   asio::post(*state_->accept_context, [state = state_.get()] {
     state->acceptor.close();
+    {
+      const std::lock_guard lock(state->mutex);
+      state->is_stopping = true;
+    }
     state->close_connections([](const ServerConnection&) { return true; });
   });
   state_->io_threads.join_threads();

@@ -14,7 +14,8 @@ namespace asio = boost::asio;
 constexpr Duration kHandshakeTimeout = 20s;
 constexpr Duration kKeepaliveInterval = 40ms;
 /// An overloaded server would otherwise spend its CPU on keepalives to the clients that wait.
-constexpr Duration kQueuedKeepaliveDelay = 1s;
+constexpr Duration kFirstQueuedKeepaliveDelay = 1s;
+constexpr Duration kLaterQueuedKeepaliveDelay = 4s;
 constexpr size_t kMaxOpenCallCount = 1024;
 constexpr size_t kMaxOpenCallBytes = 128 << 20;
 constexpr size_t kMaxUnsentBytes = 32 << 20;
@@ -172,7 +173,7 @@ void ServerConnection::finish_call(uint64_t call_id, EncodedFrame reply) {
 void ServerConnection::schedule_keepalive(Duration extra_delay) {
   if (std::exchange(is_keepalive_scheduled_, true)) return;
   timer_.expires_after(kKeepaliveInterval + extra_delay);
-  timer_.async_wait([self = shared_from_this()](boost::system::error_code) {
+  timer_.async_wait([self = shared_from_this(), extra_delay](boost::system::error_code) {
     self->is_keepalive_scheduled_ = false;
     Channel& channel = *self->channel_;
     if (self->is_closed_ || (self->open_calls_.empty() && !channel.has_partial_frame())) return;
@@ -181,9 +182,12 @@ void ServerConnection::schedule_keepalive(Duration extra_delay) {
                            std::ranges::all_of(self->open_calls_, [](const auto& call) {
                              return call.second.flags->is_queued.load();
                            });
-    const Duration next_delay = is_queued ? kQueuedKeepaliveDelay : Duration::zero();
+    const Duration queued_delay =
+        extra_delay == Duration::zero() ? kFirstQueuedKeepaliveDelay : kLaterQueuedKeepaliveDelay;
+    const Duration next_delay = is_queued ? queued_delay : Duration::zero();
     channel.send_frame(encode_empty_frame(FrameKind::kKeepalive, next_delay / 1ms));
-    self->schedule_keepalive(next_delay);
+    // The timers of an overloaded server are late.
+    self->schedule_keepalive(next_delay / 2);
   });
 }
 

@@ -13,6 +13,7 @@
 #include "executor/coordinator_call.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/certificate_authority.h"
+#include "rpc/handshake_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace fidelis {
@@ -154,6 +155,17 @@ TEST_F(RetryTest, QueuedCallHasItsDeadlineAndIsNotTakenForInactivity) {
   release_latch_.count_down();
   EXPECT_TRUE(running.get());
   EXPECT_TRUE(queued.get());
+}
+
+TEST_F(RetryTest, QueuedHandshakeIsNotTakenForInactivityAndEndsAsBusy) {
+  add_paused_server();
+  const auto client = RpcClient::create_client({.tls = tls_}).take_value();
+  auto call = client->submit_call<proto::Empty>(addresses_[0], ReadRequest());
+  auto socket = listeners_.front().accept();
+  while (call.wait_for(100ms) == std::future_status::timeout) {
+    send(socket.native_handle(), &kHandshakeKeepaliveByte, 1, MSG_NOSIGNAL);
+  }
+  EXPECT_TRUE(call.get().has_code(ErrorCode::kBusy));
 }
 
 TEST(Backoff, DelaysDoubleUpToTheLimitAndHaveJitter) {
