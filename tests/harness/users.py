@@ -40,9 +40,16 @@ def list_users(cluster: Cluster) -> dict[str, dict[str, str]]:
 def call_server(
     cluster: Cluster, server: str, credentials: Path | None, machine: str = "machine-00"
 ) -> int | None:
-    """Returns the result of call_method() for a harmless request on a new connection."""
-    with open_connection(cluster, server, credentials, machine) as connection:
-        return call_method(connection, HARMLESS_METHODS[server])
+    """Returns the result of call_method() for a harmless request on a new connection.
+
+    A change of the access list closes a refused peer's connection, possibly before its request is
+    answered. So None means that three connections in a row were closed.
+    """
+    for _ in range(3):
+        with open_connection(cluster, server, credentials, machine) as connection:
+            if (code := call_method(connection, HARMLESS_METHODS[server])) is not None:
+                return code
+    return None
 
 
 def call_servers(
