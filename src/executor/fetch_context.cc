@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 100ms;
 constexpr int kChecksPerTypicalLatency = 16;
+/// A hedge would share a congested link with the read that it is to overtake, so it waits for this
+/// many of the link's queue delays.
+constexpr int kMinHedgeLinkDelayFactor = 12;
 
 }  // namespace
 
@@ -55,9 +58,8 @@ void FetchContext::check_timed_reads(TimePoint now) {
 }
 
 bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
-  // A hedge would share a congested link with the read that it is to overtake.
   return resources.options.hedges_slow_reads &&
-         link_queue_delay_ < ClientLink::kTargetQueueDelay / 2 &&
+         candidate.age > kMinHedgeLinkDelayFactor * link_queue_delay_ &&
          HedgePolicy::is_overdue(candidate, typical_latency_) &&
          !fetcher.has_many_late_machines(resources.get_time() - candidate.age / 2);
 }

@@ -32,6 +32,7 @@ class FailoverSimulation {
   /// Checks each result. Returns the simulated duration.
   Result<Duration> run_tasks() {
     ClientLink link;
+    LinkShare other_scan(link, [] {});
     ScanResources resources(nodes, [this] { return nodes->now; }, link,
                             {.thread_pool = std::make_shared<ThreadPool>(1)});
     FetchContext context(resources, std::make_shared<InlineEventLoop>(), {}, 1 << 20, stats);
@@ -46,6 +47,7 @@ class FailoverSimulation {
         !std::ranges::all_of(reads, [](const auto& read) { return read->get_data() != nullptr; })) {
       if (nodes->now > TimePoint(200s)) return Error{ErrorCode::kTimeout, "the reads do not end"};
       nodes->advance_time(2ms);
+      if (other_scan_delay > 0s) other_scan.record_response(1 << 20, other_scan_delay, nodes->now);
       context.run_events(/*waits_for_event=*/false);
       FIDELIS_TRY(context.get_status());
     }
@@ -60,6 +62,8 @@ class FailoverSimulation {
 
   const std::shared_ptr<SimulatedNodes> nodes;
   ScanStats stats;
+  /// The link delay of another scan of the process, if there is one.
+  Duration other_scan_delay{};
 
  private:
   std::shared_ptr<SlotRead> start_read(FetchContext& context, const proto::Stripe& stripe,
@@ -121,12 +125,22 @@ TEST(FailoverSimulation, SeedDeterminesTheRun) {
   EXPECT_EQ(first.stats.bytes_read.get_total(), second.stats.bytes_read.get_total());
 }
 
-TEST(FailoverSimulation, FarSlowerDiskIsHedged) {
+TEST(FailoverSimulation, FarSlowerDiskIsHedgedEvenOnABusyLink) {
   FailoverSimulation simulation(2);
+  simulation.other_scan_delay = ClientLink::kTargetQueueDelay;
   simulation.nodes->slow_disk_time = 100s;
   simulation.inject_fault(0, true, NodeFault::kSlow);
   EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 1.5);
   EXPECT_EQ(simulation.stats.hedged_read_count, 1);
+}
+
+TEST(FailoverSimulation, SlowDiskIsNotHedgedWhileAnotherScanCongestsTheLink) {
+  FailoverSimulation simulation(2);
+  simulation.nodes->slow_disk_time = 500ms;
+  simulation.other_scan_delay = 300ms;
+  simulation.inject_fault(0, true, NodeFault::kSlow);
+  EXPECT_TRUE(simulation.run_tasks().is_ok());
+  EXPECT_EQ(simulation.stats.hedged_read_count, 0);
 }
 
 TEST(FailoverSimulation, CongestedLinkCausesNoSecondRead) {
