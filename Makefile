@@ -74,7 +74,7 @@ fuzz:
 	cmake --build build/fuzz --target fuzzers
 	scripts/fuzz -max_total_time=$(FUZZ_SECONDS) -seed=$(FUZZ_SEED)
 
-# Runs bench/$(NAME).py, as in `make bench NAME=tail_latency ARGS=--machines=48`.
+# Runs bench/$(NAME).py, as in `make bench NAME=runner ARGS=--help`.
 bench: python build/venv/bench.stamp
 	PATH="$(CURDIR)/build/venv/bin:$$PATH" PYTHONPATH=tests $(PYTHON) bench/$(NAME).py $(ARGS)
 

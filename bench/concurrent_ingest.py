@@ -25,8 +25,8 @@ def add_ingest_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def ingest_batches(store: LoadedStore, batch_count: int, options: Sequence[str]) -> None:
-    """Adds `batch_count` batches, and waits for their second layout."""
+def ingest_batches(store: LoadedStore, batch_indexes: range, options: Sequence[str]) -> None:
+    """Does not wait for the second layout."""
     cell_count = store.cohort.samples_per_batch * store.cohort.site_count
     ingest_count = min(MAX_INGEST_COUNT, max(1, MAX_CONCURRENT_CELL_COUNT // cell_count))
     thread_count = max(MIN_THREAD_COUNT, len(os.sched_getaffinity(0)) // ingest_count)
@@ -38,9 +38,7 @@ def ingest_batches(store: LoadedStore, batch_count: int, options: Sequence[str])
         path.unlink()
 
     with ThreadPoolExecutor(ingest_count) as pool:
-        list(pool.map(ingest_batch, range(store.batch_count, store.batch_count + batch_count)))
-    store.batch_count += batch_count
-    store.cluster.wait_for_chunks(WAIT_TIMEOUT)
+        list(pool.map(ingest_batch, batch_indexes))
 
 
 @contextlib.contextmanager
@@ -49,8 +47,9 @@ def open_concurrently_loaded_store(
 ) -> Iterator[LoadedStore]:
     """As open_loaded_store, but the disks have no cap until LoadedStore.restart_nodes."""
     with open_loaded_store(argparse.Namespace(**vars(arguments) | {"batches": 0})) as store:
-        store.batch_count = int(store.cluster.get_status()["batch_count"])
-        ingest_batches(store, max(0, arguments.batches - store.batch_count), ingest_options)
+        stored_count = int(store.cluster.get_status()["batch_count"])
+        ingest_batches(store, range(stored_count, arguments.batches), ingest_options)
+        store.cluster.wait_for_chunks(WAIT_TIMEOUT)
         status = store.cluster.get_status()
         sizes = [int(machine["nodes"][0]["stored_bytes"]) for machine in status["machines"]]
         mean_size = statistics.mean(sizes)

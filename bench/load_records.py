@@ -1,12 +1,10 @@
-"""Summarizes the output of fidelis-load. As a program it merges the files of several drivers."""
+"""Summarizes the output of fidelis-load."""
 
-import argparse
 import json
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 
 @dataclass(frozen=True)
@@ -47,14 +45,27 @@ class LoadResult:
 
     @classmethod
     def parse_output(cls, text: str) -> Self:
-        lines = [json.loads(line) for line in text.splitlines()]
-        windows = [line for line in lines if "start_time" in line]
+        window, *lines = map(json.loads, text.splitlines())
+        return cls([QueryRecord(**line) for line in lines], **window)
+
+    @classmethod
+    def parse_json(cls, value: Mapping[str, Any]) -> Self:
+        """Inverts dataclasses.asdict."""
+        return cls(**{**value, "records": [QueryRecord(**record) for record in value["records"]]})
+
+    @classmethod
+    def merge_results(cls, results: Sequence[Self]) -> Self:
+        """The window of the result is the interval in which all drivers were measuring."""
         return cls(
-            [QueryRecord(**line) for line in lines if "query_class" in line],
-            max(window["start_time"] for window in windows),
-            min(window["end_time"] for window in windows),
-            sum(window["client_core_count"] for window in windows),
+            [record for result in results for record in result.records],
+            max(result.start_time for result in results),
+            min(result.end_time for result in results),
+            sum(result.client_core_count for result in results),
         )
+
+    def list_errors(self) -> list[str]:
+        """Returns a message for each failed query or wrong answer, in the warm-up too."""
+        return [record.error for record in self.records if record.error]
 
     def get_seconds(self) -> float:
         return self.end_time - self.start_time
@@ -87,50 +98,13 @@ class LoadResult:
             f"read amplification {self.get_rate('read_bytes') / useful_rate:.3f}, "
             f"{self.get_rate('cell_count') / 1e6:.0f} M cells/s, "
             f"{self.client_core_count:.1f} client cores, "
-            f"{sum(bool(record.error) for record in self.records)} of {len(self.records)} failed"
+            f"{len(self.list_errors())} of {len(self.records)} failed"
         )
 
-    def format_latencies(self, baseline: "LoadResult | None" = None) -> str:
-        """Returns a table by class, with the p99 relative to that of `baseline`."""
-        baselines = baseline.get_latencies() if baseline else {}
+    def format_latencies(self) -> str:
         lines = [f"{'class':20}{'queries':>8}{'p50 ms':>9}{'p99 ms':>9}{'max ms':>9}"]
         for name, values in self.get_latencies().items():
             line = f"{name:20}{len(values):8}"
             line += "".join(f"{get_percentile(values, p) * 1e3:9.1f}" for p in (50, 99, 100))
-            if name in baselines:
-                ratio = get_percentile(values, 99) / get_percentile(baselines[name], 99)
-                line += f"  p99 ratio {ratio:.2f}"
             lines.append(line)
         return "\n".join(lines)
-
-    def format_slowest_queries(self) -> str:
-        """Returns a line for the slowest query of each class, with the machine that delayed it."""
-        lines = []
-        for name, records in self.group_by_class().items():
-            record = max(records, key=lambda record: record.seconds)
-            lines.append(
-                f"{name:20}at {record.arrival_time - self.start_time:4.1f} s: "
-                f"{record.seconds:.2f} s, plan {record.plan_seconds:.2f} s, "
-                f"{record.degraded_read_count} degraded reads; {record.slowest_machine} sent "
-                f"{record.slowest_machine_bytes / 1e6:.2f} MB, "
-                f"{record.slowest_request_seconds:.2f} s per request"
-            )
-        return "\n".join(lines)
-
-
-def read_result(paths: Iterable[Path]) -> LoadResult:
-    return LoadResult.parse_output("".join(path.read_text() for path in paths))
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("files", nargs="+", type=Path)
-    parser.add_argument("--baseline", nargs="+", type=Path, help="files of the healthy run")
-    arguments = parser.parse_args()
-    result = read_result(arguments.files)
-    print(result.format_throughput())
-    print(result.format_latencies(read_result(arguments.baseline) if arguments.baseline else None))
-
-
-if __name__ == "__main__":
-    main()

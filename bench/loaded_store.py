@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import math
+import secrets
 import subprocess
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
@@ -60,6 +61,9 @@ class LoadedStore:
         self.seconds: float = arguments.seconds
         self.disk_bytes_per_second = int(arguments.disk_rate * 2**20)
         self.user_config_paths: list[Path] = []
+        # Hosts that run equal numbers of drivers together draw different queries.
+        self.host_index = 0
+        self.host_count = 1
 
     def write_batch(self, batch_index: int) -> Path:
         """Writes a batch with the fastest compression, since only its cells matter."""
@@ -80,12 +84,14 @@ class LoadedStore:
         path = self.cohort.write_batch(self.get_peer_path(batch_index).parent, batch_index)
         self.cluster.run_command("ingest", "--batch", path.stem, path, timeout=None)
 
-    def add_users(self, user_count: int) -> None:
-        for index in range(user_count):
+    def add_users(self, user_count: int, first_index: int = 0) -> None:
+        for index in range(first_index, first_index + user_count):
             directory = self.cluster.directory.parent / "users" / str(index)
             if not directory.exists():
                 options = ["--role=reader", f"--output-directory={directory}"]
-                self.cluster.run_command("user", "add", f"user-{index}", *options)
+                # An existing cluster still lists the users of earlier runs.
+                name = f"benchmark-{secrets.token_hex(8)}"
+                self.cluster.run_command("user", "add", name, *options)
             self.user_config_paths.append(directory / "client.toml")
 
     def restart_nodes(self, node_options: Mapping[str, object] | None = None) -> None:
@@ -120,8 +126,8 @@ class LoadedStore:
         return [
             self.start_load(
                 *options,
-                f"--shard-count={driver_count}",
-                f"--shard-index={index}",
+                f"--shard-count={self.host_count * driver_count}",
+                f"--shard-index={self.host_index * driver_count + index}",
                 users=slice(user_indexes.start + index, user_indexes.stop, driver_count),
             )
             for index in range(driver_count)
@@ -167,24 +173,31 @@ def subtract_counters(
     ]
 
 
-def finish_load(process: subprocess.Popen[str]) -> LoadResult:
-    """Raises RuntimeError when a query failed or returned a wrong answer."""
-    result = LoadResult.parse_output(process.communicate()[0])
-    if process.returncode != 0:
-        errors = sorted({record.error for record in result.records if record.error})
+def finish_load(process: subprocess.Popen[str], *, check: bool = True) -> LoadResult:
+    """With `check`, raises RuntimeError when a query failed or returned a wrong answer."""
+    output = process.communicate()[0]
+    result = LoadResult.parse_output(output) if output else None
+    errors = result.list_errors() if result else []
+    if result is None or (process.returncode != 0 and (check or not errors)):
         raise RuntimeError(f"fidelis-load: exit code {process.returncode}: {errors[:5]}")
     return result
 
 
-def finish_drivers(drivers: Sequence[subprocess.Popen[str]]) -> LoadResult:
-    """As finish_load. The result has the interval in which all drivers were measuring."""
+def finish_drivers(drivers: Sequence[subprocess.Popen[str]], *, check: bool = True) -> LoadResult:
+    """As finish_load, for drivers that run together."""
     with ThreadPoolExecutor(len(drivers)) as executor:
-        results = list(executor.map(finish_load, drivers))
-    return LoadResult(
-        [record for result in results for record in result.records],
-        max(result.start_time for result in results),
-        min(result.end_time for result in results),
-        sum(result.client_core_count for result in results),
+        results = executor.map(lambda driver: finish_load(driver, check=check), drivers)
+        return LoadResult.merge_results(list(results))
+
+
+def make_cohort(arguments: argparse.Namespace) -> Cohort:
+    return Cohort(
+        arguments.samples,
+        arguments.sites,
+        arguments.profile,
+        arguments.genes,
+        arguments.seed,
+        arguments.realistic,
     )
 
 
@@ -196,14 +209,7 @@ def open_loaded_store(
 
     The kernel's cache does the same for a peer's files.
     """
-    cohort = Cohort(
-        arguments.samples,
-        arguments.sites,
-        arguments.profile,
-        arguments.genes,
-        arguments.seed,
-        arguments.realistic,
-    )
+    cohort = make_cohort(arguments)
     with contextlib.ExitStack() as stack:
         directory = arguments.store or stack.enter_context(
             tempfile.TemporaryDirectory(prefix="fidelis-", dir=arguments.directory)

@@ -1,26 +1,41 @@
-"""Plots p50 and p99 per query class from fidelis-load's files of a healthy and a faulty run."""
+"""Plots p50 and p99 per query class from JSON results of runner.py."""
 
 import argparse
+import json
 from pathlib import Path
 
-from load_records import get_percentile, read_result
+from load_records import LoadResult, get_percentile
 from matplotlib.figure import Figure
+
+
+def read_latencies(paths: list[str], load_name: str) -> dict[str, list[float]]:
+    latencies: dict[str, list[float]] = {}
+    for path in paths:
+        for host_result in json.loads(Path(path).read_text())["loads"][load_name]:
+            for name, seconds in LoadResult.parse_json(host_result).get_latencies().items():
+                latencies.setdefault(name, []).extend(seconds)
+    return latencies
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--healthy", nargs="+", type=Path, required=True)
-    parser.add_argument("--faulty", nargs="+", type=Path, required=True)
+    parser.add_argument(
+        "--series",
+        nargs="+",
+        action="append",
+        required=True,
+        help="a label, then JSON files whose queries are pooled; repeat it for each series",
+    )
+    parser.add_argument("--load", default="tail-latency/healthy", help="name of the measurement")
     parser.add_argument("--output", type=Path, required=True)
     arguments = parser.parse_args()
 
     figure = Figure(figsize=(7.5, 4.5), layout="constrained")
     axes = figure.subplots()
-    runs = {"healthy": arguments.healthy, "ingest, 3 machines failed, repair": arguments.faulty}
-    names = list(read_result(arguments.healthy).get_latencies())
-    for index, (label, paths) in enumerate(runs.items()):
-        latencies = read_result(paths).get_latencies()
-        rows = [row + 0.3 * index - 0.15 for row in range(len(names))]
+    series = {label: read_latencies(paths, arguments.load) for label, *paths in arguments.series}
+    names = sorted(set.intersection(*map(set, series.values())))
+    for index, (label, latencies) in enumerate(series.items()):
+        rows = [row + 0.6 * ((index + 0.5) / len(series) - 0.5) for row in range(len(names))]
         p50, p99 = ([get_percentile(latencies[name], p) for name in names] for p in (50, 99))
         axes.hlines(rows, p50, p99, colors=f"C{index}", linewidth=4, label=label)
     axes.set_yticks(range(len(names)), names)

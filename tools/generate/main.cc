@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 #include <numeric>
+#include <optional>
 
 #include "base/byte_io.h"
 #include "base/thread_pool.h"
@@ -19,6 +20,7 @@ constexpr size_t kCellsPerTask = 1 << 19;
 struct Options {
   CohortOptions cohort;
   uint32_t batch_index = 0;
+  std::optional<uint32_t> gene_index;
   std::string output_path = "-";
   std::string output_type = "b";
   int compression_level = 6;
@@ -27,6 +29,17 @@ struct Options {
 
 Status write_batch(const Options& options) {
   const Cohort cohort = FIDELIS_TRY(Cohort::create_cohort(options.cohort));
+  uint32_t next_site = 0;
+  uint32_t end_site_index = options.cohort.site_count;
+  if (options.gene_index) {
+    if (*options.gene_index >= cohort.get_genes().size()) {
+      return make_error(ErrorCode::kInvalidArgument, "gene_index={} must be below gene_count={}",
+                        *options.gene_index, cohort.get_genes().size());
+    }
+    const Gene& gene = cohort.get_genes()[*options.gene_index];
+    next_site = gene.first_site_index;
+    end_site_index = next_site + gene.site_count;
+  }
   std::vector<uint32_t> sample_indexes(options.cohort.samples_per_batch);
   std::iota(sample_indexes.begin(), sample_indexes.end(),
             options.batch_index * sample_indexes.size());
@@ -51,9 +64,9 @@ Status write_batch(const Options& options) {
   const uint32_t task_site_count = std::max<size_t>(1, kCellsPerTask / sample_indexes.size());
   ThreadPool pool(options.thread_count);
   std::deque<std::future<Bytes>> pending;
-  for (uint32_t next_site = 0; next_site < options.cohort.site_count || !pending.empty();) {
-    if (next_site < options.cohort.site_count && pending.size() < 2 * options.thread_count) {
-      const uint32_t end_site = std::min(next_site + task_site_count, options.cohort.site_count);
+  while (next_site < end_site_index || !pending.empty()) {
+    if (next_site < end_site_index && pending.size() < 2 * options.thread_count) {
+      const uint32_t end_site = std::min(next_site + task_site_count, end_site_index);
       auto task = std::make_shared<std::packaged_task<Bytes()>>([&, next_site, end_site] {
         return generate_records(cohort, options.batch_index, sample_indexes, next_site, end_site);
       });
@@ -77,6 +90,8 @@ int main(int argument_count, char** arguments) {
   fidelis::bench::add_cohort_options(application, options.cohort);
   application.add_option("--batch-index", options.batch_index,
                          "Batches of one cohort have different samples and site lists");
+  application.add_option("--gene-index", options.gene_index,
+                         "Write only this gene's sites; genes are numbered in genome order");
   application.add_option("-o,--output", options.output_path, "Output file; default stdout");
   application.add_option("-O,--output-type", options.output_type, "b (BGZF) or u (uncompressed)")
       ->check(CLI::IsMember({"b", "u"}));

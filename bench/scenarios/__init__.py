@@ -1,0 +1,1 @@
+"""The scenarios of runner.py, and what they share."""
