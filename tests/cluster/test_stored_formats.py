@@ -60,8 +60,9 @@ def load_catalog(cluster, catalog):
 
 def assert_expected_output(cluster, fixture_directory):
     keep_hidden_info_keys(cluster)
-    for command, lines in read_json(fixture_directory / "expected.json.gz").items():
-        assert_release_output(command, cluster.run_command(*command.split()).stdout, lines)
+    expected = read_json(fixture_directory / "expected.json.gz")
+    for command in expected:
+        assert_release_output(command, cluster.run_command(*command.split()).stdout, expected)
 
 
 def test_stored_catalog_and_chunks_are_read_and_repaired(stored_cluster, fixture_directory):

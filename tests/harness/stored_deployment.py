@@ -5,6 +5,7 @@ import fcntl
 import itertools
 import re
 import shutil
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -72,13 +73,42 @@ def restore_deployment(archive_path: Path, directory: Path) -> None:
                 path.write_text(reissue_certificate(path, "-CA", root_path, "-CAkey", key_path))
 
 
-def assert_release_output(command: str, output: str, expected_lines: list[str]) -> None:
-    """Compares `output` with that of 0.1.0, which across batches lacked the keys AF, DP and MQ."""
+def split_info_column(row: list[str]) -> dict[str, str]:
+    return dict(re.findall(r"([^;=]+)=([^;]*)", row[7]))
+
+
+def assert_added_info(rows: list[list[str]], expected_outputs: dict[str, list[str]]) -> None:
+    """Checks DP and MQ against the records of the single batches."""
+
+    def list_row_keys(rows: list[list[str]]) -> Iterator[tuple[object, ...]]:
+        occurrence_counts: Counter[object] = Counter()
+        for row in rows:
+            site = (*row[:2], *row[3:5], split_info_column(row).get("END"))
+            occurrence_counts[site] += 1
+            yield (*site, occurrence_counts[site])
+
+    sources = defaultdict(list)
+    for selection in ("calls --layout=sample", "dosages", "irregular --layout=sample"):
+        records = [line.split("\t") for line in expected_outputs[f"view --batch={selection}"][1:]]
+        for key, record in zip(list_row_keys(records), records, strict=True):
+            sources[key].append(split_info_column(record))
+    for key, row in zip(list_row_keys(rows), rows, strict=True):
+        info = split_info_column(row)
+        for name in ("DP", "MQ"):
+            value, *other_values = {source.get(name) for source in sources[key]}
+            assert info.get(name) == (None if other_values else value), row[:8]
+
+
+def assert_release_output(
+    command: str, output: str, expected_outputs: dict[str, list[str]]
+) -> None:
+    """Compares `output` with that of 0.1.0, which across batches lacked the keys DP and MQ."""
     rows = [line.split("\t") for line in split_records(output)]
     if "--freeze" in command:
+        assert_added_info(rows[1:], expected_outputs)
         for row in rows:
-            row[7] = re.sub(r"\b(AF|DP|MQ)=[^;]*;", "", row[7])
-    assert list(map("\t".join, rows)) == expected_lines, command
+            row[7] = re.sub(r"\b(DP|MQ)=[^;]*;", "", row[7])
+    assert list(map("\t".join, rows)) == expected_outputs[command], command
 
 
 def keep_hidden_info_keys(cluster: Cluster) -> None:

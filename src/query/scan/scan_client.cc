@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "base/log.h"
 #include "base/text.h"
 #include "executor/catalog_queries.h"
 #include "model/record_span.h"
 #include "model/sample_runs.h"
+#include "query/scan/block_span_check.h"
 #include "query/scan/scan_execution.h"
 
 namespace fidelis {
@@ -112,11 +112,6 @@ Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest 
   for (const ScanBatch& batch : snapshot.batches) {
     if (lacks_symbolic_spans(*batch.manifest))
       request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-    if (!request.regions || !lacks_block_spans(*batch.manifest)) continue;
-    log_warning(
-        "batch \"{}\" was stored without the spans of FORMAT/LEN, so a block without END is found "
-        "only at its POS; ingest the batch again",
-        batch.manifest->batch_name());
   }
   return std::make_unique<Scan>(FIDELIS_TRY(ScanExecution::create_execution(
       resources, std::move(request), std::move(snapshot), start_time)));
@@ -168,6 +163,7 @@ Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
   ScanSnapshot snapshot =
       FIDELIS_TRY(repeat_on_conflict([&] { return fetch_snapshot(*resources_, request); }));
+  FIDELIS_TRY(check_block_spans(*this, request, snapshot));
   return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
 }
 
