@@ -132,21 +132,18 @@ void AbsenceResolver::compare_alleles(const Record& record, Overlap& overlap) {
   };
   overlap.shares_position = std::ranges::count(record_positions_, record.get_position()) > 0 ||
                             is_allele_position(record.get_position());
-  bool has_structural_allele = false;
   record.normalize_alleles(record_alleles_);
   for (size_t index = 0; index < record_alleles_.size(); ++index) {
     const NormalizedAllele& allele = record_alleles_[index];
     overlap.lists_allele |= std::ranges::count(alleles_, allele) > 0;
     overlap.shares_position |= is_allele_position(allele.position);
-    has_structural_allele |= allele.is_structural();
+    overlap.is_structural |= allele.is_structural();
     // Nearly every sample has a small variant somewhere inside a structural one.
     const int64_t end = is_structural_ && !allele.is_structural() ? reference_end_ : span_.end;
     if (allele.position < end && span_.start < allele.end) {
       overlap.evidence.overlapping_alleles |= get_allele_bit(index + 1);
     }
   }
-  // Two structural variants at one position may be two estimates of the same event.
-  if (is_structural_ && has_structural_allele) overlap.shares_position = false;
 }
 
 std::optional<Absence> AbsenceResolver::resolve_by_other_records() {
@@ -160,6 +157,8 @@ std::optional<Absence> AbsenceResolver::resolve_by_other_records() {
       derivation_.evidence.push_back({.site_key = overlap.evidence.site_key});
     }
   }
+  // Two overlapping structural variants may be two estimates of the same event.
+  if (is_structural_ && std::ranges::any_of(overlaps_, &Overlap::is_structural)) has_record = false;
   if (!has_record && !has_filtered_allele) return std::nullopt;
   if (has_filtered_allele || derivation_.evidence.empty()) return Absence::kNotCalled;
   if (plan_.row_form == RowForm::kStored) return Absence::kOtherRow;

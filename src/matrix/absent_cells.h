@@ -86,6 +86,7 @@ class AbsenceResolver {
     bool passes_filters = false;
     bool lists_allele = false;
     bool shares_position = false;
+    bool is_structural = false;
   };
 
   void clear_row(const NormalizedAllele* split_allele);

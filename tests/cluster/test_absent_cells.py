@@ -126,6 +126,14 @@ def test_nothing_is_assumed_against_the_evidence(batches):
     ]
 
 
+def test_small_variant_does_not_hide_a_carrier_of_an_overlapping_structural_one(batches):
+    batches.add_batch(["100 A <DEL> . END=500 GT 0/1"], DECLARATION)
+    batches.add_batch(["100 A G . . GT 0/0 0/0", "100 A <DEL> . END=510 GT 1/1 0/0"], DECLARATION)
+    for form in ([], ["--merge-alleles"], ["--split-alleles"]):
+        assert batches.view_cells(*form)[0] == "100 <DEL> 0/1 ./. 0/0"
+    assert batches.count_alleles()[0] == "100 <DEL> 1 4 0.25 1 0 0 1"
+
+
 def test_callable_regions_limit_the_assumption(batches, tmp_path):
     (tmp_path / "targets.txt").write_text("chr1\t10\t20\n")
     sites = ["10 A G", "11 C G", "19 ACG A", "20 C G", "21 G A"]
