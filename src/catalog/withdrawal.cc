@@ -8,6 +8,7 @@
 #include "base/digest.h"
 #include "base/text.h"
 #include "formats/vcf/output_header.h"
+#include "matrix/ploidy_tracker.h"
 #include "model/info_keys.h"
 
 namespace fidelis {
@@ -62,13 +63,21 @@ bool names_withdrawn_sample(const HeaderLine& line, const proto::Manifest& manif
   });
 }
 
-/// A sample's ploidy on chrX and chrY reveals its sex.
+/// A sample's ploidy on chrX and chrY reveals its sex, and so may a zone that is recorded only
+/// because of it. Withdrawn samples therefore take the ploidies of the first remaining one.
 void redact_ploidies(const proto::BatchRecord& record, proto::Manifest& manifest) {
   const std::set<uint32_t> withdrawn(record.withdrawn_sample_indexes().begin(),
                                      record.withdrawn_sample_indexes().end());
-  for (proto::PloidyZone& zone : *manifest.mutable_ploidy_zones()) {
-    for (const uint32_t index : withdrawn) {
-      if (zone.ploidies().size() > std::max(index, 1U)) (*zone.mutable_ploidies())[index] = 0;
+  uint32_t remaining_index = 0;
+  while (withdrawn.contains(remaining_index)) ++remaining_index;
+  google::protobuf::RepeatedPtrField<proto::PloidyZone> stored_zones;
+  stored_zones.Swap(manifest.mutable_ploidy_zones());
+  for (proto::PloidyZone& zone : stored_zones) {
+    if (std::string& ploidies = *zone.mutable_ploidies(); ploidies.size() > 1) {
+      const char ploidy = remaining_index < ploidies.size() ? ploidies[remaining_index] : '\0';
+      for (const uint32_t index : withdrawn) {
+        if (index < ploidies.size()) ploidies[index] = ploidy;
+      }
     }
     auto& exceptions = *zone.mutable_exceptions();
     const auto is_withdrawn = [&](const proto::PloidyException& exception) {
@@ -76,6 +85,13 @@ void redact_ploidies(const proto::BatchRecord& record, proto::Manifest& manifest
     };
     exceptions.erase(std::remove_if(exceptions.begin(), exceptions.end(), is_withdrawn),
                      exceptions.end());
+    const auto contig = std::ranges::find(manifest.contigs(), zone.contig(), &proto::Contig::name);
+    const PloidyZones zones(zone.contig(),
+                            contig == manifest.contigs().end() ? 0 : contig->length());
+    const uint8_t default_ploidy = zones.get_default_ploidy(zones.find_zone(zone.start()));
+    if (auto compacted = compact_zone(std::move(zone), default_ploidy)) {
+      *manifest.add_ploidy_zones() = std::move(*compacted);
+    }
   }
 }
 
@@ -121,6 +137,7 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
                      record.erased_info_keys().end());
   proto::Manifest redacted = manifest;
   redacted.clear_content_digest();
+  redacted.clear_part_digests();
   redact_ploidies(record, redacted);
   redacted.clear_info_keys();
   for (const proto::KeyDefinition& key : manifest.info_keys()) {

@@ -183,9 +183,14 @@ std::optional<proto::PloidyZone> PloidyTracker::describe_zone() const {
     ploidies.push_back(
         static_cast<char>(add_exceptions(sample, zone) ? kUnknownPloidy : choose_ploidy(sample)));
   }
+  return compact_zone(std::move(zone), zones_.get_default_ploidy(zone_));
+}
+
+std::optional<proto::PloidyZone> compact_zone(proto::PloidyZone zone, uint8_t default_ploidy) {
+  std::string& ploidies = *zone.mutable_ploidies();
   if (ploidies.find_first_not_of(ploidies[0]) != std::string::npos) return zone;
   ploidies.resize(1);
-  const bool is_default = static_cast<uint8_t>(ploidies[0]) == zones_.get_default_ploidy(zone_);
+  const bool is_default = static_cast<uint8_t>(ploidies[0]) == default_ploidy;
   if (is_default && zone.exceptions().empty()) return std::nullopt;
   return zone;
 }

@@ -75,4 +75,7 @@ class PloidyTracker {
   std::vector<uint8_t> ploidies_;
 };
 
+/// Returns `zone` with one byte for equal ploidies, or nothing if it says only `default_ploidy`.
+std::optional<proto::PloidyZone> compact_zone(proto::PloidyZone zone, uint8_t default_ploidy);
+
 }  // namespace fidelis

@@ -30,7 +30,9 @@ QUERIES = [
     ("view", "--batch", "family", "--fields", "DP"),
     ("view", "--freeze", "first"),
     ("view", "--merge-alleles"),
+    ("view", "--split-alleles", "--unlisted=reference"),
     ("count", "--carriers"),
+    ("calls",),
 ]
 
 

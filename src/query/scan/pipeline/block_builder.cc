@@ -1,6 +1,7 @@
 #include "query/scan/pipeline/block_builder.h"
 
 #include "matrix/row_merge.h"
+#include "matrix/shape_narrowing.h"
 #include "query/scan/pipeline/batch_segment.h"
 
 namespace fidelis {
@@ -95,6 +96,11 @@ void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
 }
 
+/// The coordinator removes the content digest from the manifest of such a batch.
+bool has_withdrawn_samples(const ScanBatch& batch) {
+  return batch.manifest->content_digest().empty() && !batch.selects_all_samples();
+}
+
 }  // namespace
 
 Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
@@ -115,6 +121,7 @@ Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
   for (size_t i = 0; i < block.batches.size(); ++i) {
     add_cells(block.batches[i], snapshot.batches[i], slices.batches[i],
               slices.own_positions.has_value());
+    if (has_withdrawn_samples(snapshot.batches[i])) narrow_shapes(block.batches[i]);
   }
   return block;
 }
