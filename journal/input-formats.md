@@ -24,7 +24,9 @@ Their manifests and site indexes bound ends without SVLEN, and manifests are imm
 therefore ignore those bounds and extend each page's spans, which reads the contig's site pages up
 to the region. Doing so for every batch that declares SVLEN would slow ordinary 4.2 files, which
 have END, so it is limited to 4.4 and later and to headers without END. FORMAT/LEN is in the tiles,
-where the same approach would read a contig of cells; those batches get a warning.
+where the same approach would read a contig of cells; a warning was tried first, but left wrong
+answers. Such a query now reads the batch's sites, and is refused at a block without END. Refusing by
+the header alone would also refuse files whose blocks have both keys.
 
 ## Wrong guesses
 
