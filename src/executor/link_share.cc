@@ -1,6 +1,9 @@
 #include "executor/link_share.h"
 
+#include <pthread.h>
+
 #include <algorithm>
+#include <memory>
 
 namespace fidelis {
 namespace {
@@ -16,8 +19,11 @@ constexpr double kDelayWindowBytes = 4 << 20;
 
 ClientLink& ClientLink::get_process_link() {
   // Never destroyed, because a scan may still run when the process exits.
-  static ClientLink& link = *new ClientLink();
-  return link;
+  static ClientLink* link = new ClientLink();
+  // A forked child has none of the threads whose requests and lock the parent's link records.
+  [[maybe_unused]] static const int kStatus =
+      pthread_atfork(nullptr, nullptr, [] { std::construct_at(link); });
+  return *link;
 }
 
 Duration ClientLink::get_queue_delay(TimePoint now) const {
@@ -54,13 +60,14 @@ uint64_t LinkShare::get_rank() const {
 
 bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
   const std::lock_guard lock(link_.mutex_);
-  std::erase(link_.waiters_, this);
+  const bool was_waiting = std::erase(link_.waiters_, this) > 0;
   if (pending_bytes_ < get_scan_limit(longest_wait)) {
     const LinkShare* const first = link_.find_first_waiter();
     const bool is_first = first == nullptr || get_rank() <= first->get_rank() + kRankToleranceBytes;
     if (pending_bytes_ < kReservedBytes || (is_first && link_.has_room(size_bytes))) {
       pending_bytes_ += size_bytes;
       link_.pending_bytes_ += size_bytes;
+      if (was_waiting) link_.wake_first_waiter();
       return true;
     }
     refused_bytes_ = size_bytes;
