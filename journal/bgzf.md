@@ -37,6 +37,17 @@ load of 80 to 110. Speed is the ratio of the medians to level 6, and size the ra
 | Unphased GT, 20,000 samples | 3.0-3.8 | 0.6-0.8 | 4.2 | 1.10 |
 | GT and DS, 20,000 samples | 3.9-4.1 | 1.0-1.3 | 3.8 | 1.12 |
 
+Through the CLI the goal is missed. Release 0.1.0 was linked with only this change, and exported 40,000 samples by
+400 generated sites, in alternating runs at a load of 260:
+
+| `view -o FILE.bcf --threads 2` | CPU seconds, with start-up and decoding | Bytes |
+|---|---|---|
+| Release 0.1.0 | 4.58, 4.31, 4.19 | 76,985,901 |
+| With the field encoder | 0.91, 0.91, 0.95 | 79,145,148 |
+
+That is 4.7 times the speed at 1.03 times the size. Counting symbols in only a sample of each block is the next
+step, and was not tried.
+
 The real files have few samples. "Widened" joins 8 to 100 of their rows into one, to see real values in records
 over 32 KiB.
 
