@@ -63,7 +63,10 @@ RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> 
       link_share_(resources.link, [this] { loop_->wake_thread(); }) {}
 
 RangeFetcher::~RangeFetcher() {
-  for (const Call& call : calls_) call.cancel();
+  // A call has no cancel function if an allocation failed while it was sent.
+  for (const Call& call : calls_) {
+    if (call.cancel) call.cancel();
+  }
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
