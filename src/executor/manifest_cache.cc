@@ -11,6 +11,10 @@ namespace fidelis {
 namespace {
 
 constexpr size_t kMaxRequestedPartCount = 1024;
+/// A client that selects samples finds their batches one by one. It takes small descriptions with
+/// each plan, although it may have them, until this many plans in a row have needed none.
+constexpr uint64_t kWarmHitCount = 16;
+constexpr uint32_t kSpeculativeDescriptionBytes = 32 << 10;
 
 size_t estimate_parsed_bytes(const proto::Manifest& part) {
   constexpr size_t kStringOverheadBytes = 40;
@@ -57,11 +61,18 @@ Result<std::vector<ManifestContent>> ManifestCache::load_manifests(
       rest = {end, rest.end()};
     }
   }
+  ++consecutive_hit_count_;
   std::vector<PartLoad*> misses;
+  std::vector<PartLoad*> included_loads;
   for (PartLoad& load : loads) {
     load.part = parts_.find_value(load.get_key()).value_or(nullptr);
-    if (!load.part) misses.push_back(&load);
+    const bool is_included =
+        load.part_index == kDescriptionPartIndex && !load.query->description_frame.empty();
+    if (!load.part) (is_included ? included_loads : misses).push_back(&load);
   }
+  FIDELIS_TRY(thread_pool.run_parallel(included_loads.size(), [&](size_t index) {
+    return insert_part(*included_loads[index], included_loads[index]->query->description_frame);
+  }));
   for (std::span<PartLoad* const> rest = misses; !rest.empty();) {
     const auto page = rest.first(std::min(rest.size(), kMaxRequestedPartCount));
     rest = rest.subspan(FIDELIS_TRY(fetch_parts(session, page, thread_pool)));
@@ -89,14 +100,23 @@ Result<size_t> ManifestCache::fetch_parts(Session& session, std::span<PartLoad* 
     return make_error(ErrorCode::kCorruption, "received frame_count={} for part_count={}",
                       frame_count, loads.size());
   }
-  FIDELIS_TRY(thread_pool.run_parallel(frame_count, [&](size_t index) -> Status {
-    PartLoad& load = *loads[index];
-    load.part = std::make_shared<proto::Manifest>(
-        FIDELIS_TRY(decompress_manifest(response.frames(static_cast<int>(index)))));
-    parts_.insert_value(load.get_key(), load.part, estimate_parsed_bytes(*load.part));
-    return {};
+  FIDELIS_TRY(thread_pool.run_parallel(frame_count, [&](size_t index) {
+    return insert_part(*loads[index], response.frames(static_cast<int>(index)));
   }));
   return frame_count;
+}
+
+Status ManifestCache::insert_part(PartLoad& load, std::string_view frame) {
+  load.part = std::make_shared<proto::Manifest>(FIDELIS_TRY(decompress_manifest(frame)));
+  parts_.insert_value(load.get_key(), load.part, estimate_parsed_bytes(*load.part));
+  is_empty_ = false;
+  if (load.part_index == kDescriptionPartIndex) consecutive_hit_count_ = 0;
+  return {};
+}
+
+uint32_t ManifestCache::choose_max_description_bytes(bool names_samples) const {
+  if (is_empty_) return UINT32_MAX;
+  return names_samples && consecutive_hit_count_ < kWarmHitCount ? kSpeculativeDescriptionBytes : 0;
 }
 
 std::shared_ptr<const ContigList> ManifestCache::get_contigs() const {

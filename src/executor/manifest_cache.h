@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <span>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -21,6 +23,8 @@ struct ManifestQuery {
   uint64_t attempt_id = 0;
   std::string manifest_digest;
   bool loads_description = false;
+  /// BatchPlan.description_frame, or empty.
+  std::string_view description_frame;
   /// The samples whose names are read, ascending.
   std::span<const uint32_t> sample_indexes;
 };
@@ -49,6 +53,10 @@ class ManifestCache {
                                                       std::span<const ManifestQuery> queries,
                                                       ThreadPool& thread_pool);
 
+  /// Returns PlanScanRequest.max_description_bytes, which is zero unless the plan is likely to
+  /// have a batch whose description is not cached.
+  uint32_t choose_max_description_bytes(bool names_samples) const;
+
   /// Never null.
   std::shared_ptr<const ContigList> get_contigs() const;
   void set_contigs(std::shared_ptr<const ContigList> contigs);
@@ -60,8 +68,13 @@ class ManifestCache {
   Result<size_t> fetch_parts(Session& session, std::span<PartLoad* const> loads,
                              ThreadPool& thread_pool);
 
+  Status insert_part(PartLoad& load, std::string_view frame);
+
   /// By manifest digest and part index.
   LruCache<std::pair<std::string, uint32_t>, std::shared_ptr<const proto::Manifest>> parts_;
+  std::atomic<bool> is_empty_ = true;
+  /// The calls of load_manifests() since a description was missing.
+  std::atomic<uint64_t> consecutive_hit_count_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<const ContigList> contigs_ = std::make_shared<ContigList>();
 };

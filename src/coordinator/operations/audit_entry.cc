@@ -33,7 +33,7 @@ bool is_audited(const Message& message, const Field& field) {
     return name == "batch_name" || name == "sample_names";
   }
   return !name.ends_with("digest") && !name.ends_with("digests") && name != "public_key" &&
-         name != "genes";
+         name != "genes" && name != "max_description_bytes";
 }
 
 std::string format_json(const Json& value) {

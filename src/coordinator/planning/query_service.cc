@@ -12,7 +12,6 @@ namespace {
 
 /// About 12 MB.
 constexpr size_t kMaxResponseSlotCount = 100'000;
-constexpr size_t kManifestResponseBytes = 4 << 20;
 
 proto::BatchSummary summarize_batch(const IndexedBatch& batch) {
   const proto::Manifest& manifest = *batch.manifest;
@@ -62,8 +61,8 @@ Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanReque
   const TimePoint start = Clock::now();
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  proto::SerializedPlan response =
-      FIDELIS_TRY(fidelis::plan_scan(*snapshot, *index, request, kMaxResponseSlotCount));
+  proto::SerializedPlan response = FIDELIS_TRY(
+      fidelis::plan_scan(*snapshot, *index, request, kMaxResponseSlotCount, &manifest_parts_));
   proto::PlanScanResponse part;
   part.set_revision(snapshot->get_revision());
   response.add_parts(part.SerializeAsString());

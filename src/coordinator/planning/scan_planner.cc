@@ -7,6 +7,7 @@
 
 #include "base/text.h"
 #include "coordinator/planning/sample_selection.h"
+#include "model/manifest_parts.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -131,7 +132,7 @@ proto::BatchPlan describe_batch(const SelectedBatch& selected,
 
 Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                         const proto::PlanScanRequest& request,
-                                        size_t max_slot_count) {
+                                        size_t max_slot_count, ManifestPartEncoder* encoder) {
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
   const RegionSet regions = parse_regions(request.regions());
@@ -144,10 +145,18 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
     response.add_parts(set.serialized_contigs);
   }
   size_t slot_count = 0;
+  size_t description_bytes = 0;
+  const size_t max_description_bytes =
+      std::min<size_t>(request.max_description_bytes(), kManifestResponseBytes);
   for (const SelectedBatch& selected : selection) {
     const IndexedBatch* indexed = selected.batch;
     const Batch& batch = *snapshot.find_batch(indexed->record.attempt_id());
     proto::BatchPlan plan = describe_batch(selected, request);
+    if (encoder != nullptr && description_bytes < max_description_bytes) {
+      const auto frame = FIDELIS_TRY(encoder->encode_part(*indexed, kDescriptionPartIndex));
+      description_bytes += frame->size();
+      if (description_bytes <= max_description_bytes) plan.set_description_frame(*frame);
+    }
     const GroupSelection groups = select_groups(
         *indexed->index, regions, selected.get_sample_indexes(), request.omits_tiles());
     plan.set_has_unerased_samples(has_unerased_samples(batch, *indexed->index, groups));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/planning/manifest_part_encoder.h"
 #include "coordinator/planning/matrix_index.h"
 #include "proto/coordinator.pb.h"
 
@@ -7,10 +8,12 @@ namespace fidelis {
 
 /// Plans a scan from a snapshot and its index, and leaves out `revision` and `nodes`. A batch whose
 /// slots would exceed `max_slot_count` in total gets `has_deferred_slots`. Errors: kNotFound for a
-/// contig, sample, batch or freeze; those of select_samples().
+/// contig, sample, batch or freeze; those of select_samples(). `encoder` supplies
+/// `description_frame`.
 Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                         const proto::PlanScanRequest& request,
-                                        size_t max_slot_count);
+                                        size_t max_slot_count,
+                                        ManifestPartEncoder* encoder = nullptr);
 
 /// Returns the slots of whole site groups, about `max_slot_count` at most.
 /// Errors: kInvalidArgument for sample runs; kConflict when the batch or a selected sample has been

@@ -68,7 +68,8 @@ Result<std::vector<ScanBatch>> load_batches(
     batch.has_unerased_samples = plan.has_unerased_samples();
     queries.push_back({.attempt_id = plan.attempt_id(),
                        .manifest_digest = plan.manifest_digest(),
-                       .loads_description = true});
+                       .loads_description = true,
+                       .description_frame = plan.description_frame()});
     if (!request.loads_sample_names) continue;
     batch.sample_names = take_sample_names(plan);
     if (batch.sample_names.empty()) queries.back().sample_indexes = batch.sample_indexes;
@@ -88,6 +89,8 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
   proto::PlanScanRequest message = FIDELIS_TRY(make_plan_request(*resources.session, request));
   std::shared_ptr<const ContigList> contig_list = resources.manifests.get_contigs();
   message.set_cached_contigs_digest(contig_list->digest);
+  message.set_max_description_bytes(
+      resources.manifests.choose_max_description_bytes(!message.sample_names().empty()));
   proto::PlanScanResponse response = FIDELIS_TRY(
       request_scan_plan(*resources.session, message, resources.options.thread_pool.get()));
   if (response.contigs_digest() != contig_list->digest) {

@@ -199,6 +199,20 @@ TEST_F(PlanningTest, PlanOfOneSampleDoesNotGrowWithTheStore) {
   EXPECT_EQ(measure_plan(), size_bytes);
 }
 
+TEST_F(PlanningTest, PlanIncludesTheDescriptionsThatFit) {
+  ManifestPartEncoder encoder;
+  const auto get_frame = [&](int batch_index, size_t max_size_bytes) {
+    request_.set_max_description_bytes(max_size_bytes);
+    const auto plan = *parse_scan_plan(*plan_scan(*snapshot_, *index_, request_, 1000, &encoder));
+    return plan.batches(batch_index).description_frame();
+  };
+  EXPECT_EQ(decompress_manifest(get_frame(1, UINT32_MAX))->batch_name(), "batch-1");
+  const std::string frame = get_frame(0, UINT32_MAX);
+  EXPECT_EQ(get_frame(0, frame.size()), frame);
+  EXPECT_EQ(get_frame(1, frame.size()), "");
+  EXPECT_EQ(get_frame(0, frame.size() - 1), "");
+}
+
 TEST_F(PlanningTest, ManifestPartsArePagedAndOmitWithdrawnNames) {
   const SyntheticBatch large{
       .batch_index = 2, .sample_count = kSampleNamesPerPart + 2, .samples_per_group = 5000};
