@@ -162,3 +162,29 @@ bcftools took 4.63, 4.77 and 4.79 s.
 The first row has the least user time, 74 ns against 89 with AVX2. Its kernel time probably comes from following
 bcftools, during whose run the hypervisor reclaims the free memory; another order was not tried. The library's
 130 M cells/s make a full batch 26 hours.
+
+## The serial read, the pause and the spill files
+
+A profile by thread showed the serial input thread to be the one that reads the compressed file: its
+time went to the kernel's copy and to zeroing fresh pages. Three changes followed, each built alone on
+ab844c0. The input was 10,000 samples by 75,963 sites with `--extent-size 32K`, which gives 5 site
+groups of 40 tiles. A 32-core EPYC guest also ran the 23 machines, with maintenance paused. Each of
+three rounds had a random order, and every variant stored the same number of sample-major bytes.
+
+| Change | Seconds | CPU seconds | Peak MiB | Spilled MiB |
+|---|---|---|---|---|
+| None | 7.39, 7.36, 7.14 | 105, 105, 104 | 2,934 to 3,018 | 2,724 to 2,834 |
+| A regular BGZF file is read by the pool, 1 MiB per task | 8.23, 7.29, 7.04 | 115, 104, 104 | 2,891 to 2,990 | 2,747 to 2,831 |
+| Input continues while a site group is verified | 7.62, 7.24, 6.81 | 105, 106, 105 | 2,925 to 2,970 | 2,707 to 2,791 |
+| Chunks stay in memory up to an eighth of the limit, instead of 64 MiB | 7.78, 7.01, 6.90 | 102, 103, 102 | 3,391 to 3,412 | 0 |
+| All three (committed) | 7.94, 6.49, 6.40 | 116, 103, 99 | 3,354 to 3,493 | 0 |
+
+Together they cut the median by 12%, but every variant lost the first round, in which the unchanged
+program ran last. No change has a proven gain in time by itself: the runs are short, and the guest's
+CPUs waited for the host about half as long as they ran. Only the spill traffic is certain. A site
+group at the full extent size is about 20 GB, so a full batch still spills most of its chunks. Half
+of the cores remain idle, and the cause was not found; [parts](ingest-parts.md) are the way to a
+shorter ingest.
+
+Peak memory now grows with the batch until the chunks reach their share. With 5,000 samples by 18,920
+sites, it went from 630 to 642 MiB at a limit of 1G, and from 1,048 to 1,066 MiB at 2G; one run each.

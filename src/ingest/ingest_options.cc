@@ -75,7 +75,7 @@ MemoryPlan plan_memory(const IngestOptions& options) {
           .read_size_bytes = std::min(limit / 128, std::max<uint64_t>(thread_count, 4) * kMebibyte),
           .block_bytes = limit / 64,
           .segment_bytes = limit / 8,
-          .chunk_store_bytes = std::min(limit / 32, 64 * kMebibyte),
+          .chunk_store_bytes = limit / 8,
           .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
           .transfer_bytes = std::min(limit / 16, 48 * kMebibyte),
           .max_tile_size_bytes = limit / 48};

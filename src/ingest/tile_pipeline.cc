@@ -62,8 +62,7 @@ Status TilePipeline::end_site_group(const TileSchema& schema,
   }
   open_tiles_.clear();
   ++site_group_index_;
-  // These tiles keep every thread busy, so further segments would only wait in memory.
-  return sample_group_count_ >= thread_pool_.get_max_thread_count() ? consume_all() : Status();
+  return {};
 }
 
 Status TilePipeline::consume_finished() {

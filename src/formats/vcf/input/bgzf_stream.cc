@@ -107,8 +107,10 @@ class BgzfStream final : public InputStream {
   /// The tasks own their memory, so a read can be abandoned.
   Result<Read> start_read(size_t headroom_bytes, size_t size_bytes) {
     const auto run = std::make_shared<BlockRun>(input_.get_consumed_bytes());
+    FIDELIS_TRY(input_.prefetch_pending(previous_input_bytes_, thread_pool_));
     run->starts = FIDELIS_TRY(find_blocks(size_bytes));
     const auto [input_size, output_size] = run->starts.back();
+    previous_input_bytes_ = input_size;
     run->input = input_.take_pending(input_size);
     Read read{Buffer::allocate(headroom_bytes + output_size), headroom_bytes,
               input_.get_consumed_bytes()};
@@ -162,8 +164,10 @@ class BgzfStream final : public InputStream {
   size_t headroom_bytes_ = 0;
   uint64_t returned_bytes_ = 0;
   std::deque<std::future<Result<Read>>> next_reads_;
-  /// These two belong to `read_thread_` while `next_reads_` is not empty.
+  /// These three belong to `read_thread_` while `next_reads_` is not empty.
   RawInput input_;
+  /// Predicts the compressed size of the next read.
+  size_t previous_input_bytes_ = 0;
   bool is_after_eof_block_ = false;
   ThreadPool read_thread_{1};
 };

@@ -37,6 +37,25 @@ Status RawInput::fill_pending(size_t size_bytes) {
   return {};
 }
 
+Status RawInput::prefetch_pending(size_t size_bytes, ThreadPool& thread_pool) {
+  const uint64_t first_offset = consumed_bytes_ + (end_ - start_);
+  const uint64_t end_offset = std::min(consumed_bytes_ + size_bytes, file_size_.value_or(0));
+  if (!file_ || end_offset <= first_offset) return {};
+  if (start_ + size_bytes > storage_.size()) replace_storage(2 * size_bytes);
+  const MutableByteSpan bytes(storage_.data() + end_, end_offset - first_offset);
+  const size_t read_count = (bytes.size() + kReadSizeBytes - 1) / kReadSizeBytes;
+  FIDELIS_TRY(thread_pool.run_parallel(read_count, [&](size_t index) {
+    const size_t offset = index * kReadSizeBytes;
+    return file_->read_at(first_offset + offset,
+                          bytes.subspan(offset, std::min(kReadSizeBytes, bytes.size() - offset)));
+  }));
+  if (lseek(get_descriptor(), static_cast<off_t>(end_offset), SEEK_SET) < 0) {
+    return make_errno_error("lseek", path_);
+  }
+  end_ += bytes.size();
+  return {};
+}
+
 Result<size_t> RawInput::read_into(MutableByteSpan destination) {
   size_t size_bytes = std::min(destination.size(), end_ - start_);
   std::ranges::copy(get_pending().first(size_bytes), destination.begin());

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/files.h"
+#include "base/thread_pool.h"
 
 namespace fidelis {
 
@@ -16,6 +17,8 @@ class RawInput {
 
   /// Makes `size_bytes` pending, or fewer at the end of the input. It may move the pending bytes.
   Status fill_pending(size_t size_bytes);
+  /// Does the same on `thread_pool` for a regular file, and nothing for another input.
+  Status prefetch_pending(size_t size_bytes, ThreadPool& thread_pool);
   /// Consumes bytes into `destination` until it is full or the input ends. Returns their count.
   Result<size_t> read_into(MutableByteSpan destination);
 
