@@ -45,9 +45,10 @@ def call_server(
     A change of the access list closes a refused peer's connection, possibly before its request is
     answered. So None means that three connections in a row were closed.
     """
-    for _ in range(3):
+    for closed_count in range(3):
         with open_connection(cluster, server, credentials, machine) as connection:
             if (code := call_method(connection, HARMLESS_METHODS[server])) is not None:
+                assert code != 0 or closed_count == 0, f"{server=} disconnected a permitted peer"
                 return code
     return None
 
