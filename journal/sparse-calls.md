@@ -1,0 +1,42 @@
+# Finding carriers on the nodes
+
+## Problem
+
+A rare-variant study needs a gene's carriers with their fields. Version 0.1.0 could only send every stored cell to the
+client and write a dense matrix, which the user's next command then discarded almost whole.
+
+## Design
+
+`calls` makes two passes of tile tasks: Counts on GT, and then Calls for the alleles that have a carrier.
+
+Only this design was built. One pass would save a round trip and a second decoding of GT. But `--max-af` needs the
+counts of all tiles before any call is sent, and without counts the client cannot know whether a row's result has 0
+or 500,000 cells, so it could not bound its memory. Without `--max-af` the first pass ignores the masks, since an upper
+bound is enough, and so does not decode GQ and DP.
+
+The node returns stored cells and the client splits them by allele, with the functions that `view` uses. Each field is
+a zstd frame of its own. `view` applies masks and `--max-af` in the client, which has all cells of a row anyway.
+
+## Measurements
+
+Eight batches of `fidelis-generate --realistic --samples 5000 --sites 8000 --genes 1 --seed 7` on a local cluster of
+10 machines; the gene has 5,923 rows and 79 million stored cells. The `--max-af` runs have `--unlisted reference`.
+
+| Query | Calls | Received, MB | Of that counts, MB | Output, MB |
+|---|---|---|---|---|
+| `view -Ou` of 0.1.0 | | 152.9 | | 2,946 |
+| `calls` | 1,787,128 | 12.6 | 0.29 | 196 |
+| `calls --memory-limit 64M` | 1,787,128 | 13.6 | 0.29 | 196 |
+| `calls --max-af 0.01` | 84,358 | 1.17 | 0.31 | 9 |
+| The same with `--min-gq 20 --min-dp 10` | 84,210 | 1.19 | 0.33 | 9 |
+
+A call takes 6.8 bytes on the wire. The 64 MiB limit raised the tasks from 320 to 2,880.
+
+CPU and wall times were not measured with an optimized build.
+
+## Wrong guesses
+
+- Masking a block's GT before anything else reads it looked simplest. It would turn a masked carrier of a `<DEL>` into
+  an assumed reference call inside the deletion, so derivations keep the unmasked alleles as well.
+- The Arrow columns first widened the types on which batches disagree. Ingest refuses such batches, so that code went.
+- The tests' model first masked a block whose MIN_DP is missing. Derived cells take DP there, and so does the mask.
