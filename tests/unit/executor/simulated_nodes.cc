@@ -76,8 +76,8 @@ SimulatedNodes::SimulatedNodes(uint64_t seed, uint32_t node_count, uint32_t stri
     endpoint.set_machine(endpoint.address());
     endpoint.set_is_live(true);
   }
-  for (proto::Stripe& stripe : stripes) {
-    stripe.set_stripe_index(&stripe - stripes.data());
+  for (uint32_t stripe_index = 0; proto::Stripe & stripe : stripes) {
+    stripe.set_stripe_index(stripe_index++);
     std::ranges::shuffle(node_ids, random);
     auto next_id = node_ids.begin();
     for (const auto& [chunk, payload] : SimulatedStripe::get_stripe().payloads) {

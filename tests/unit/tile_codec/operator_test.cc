@@ -190,7 +190,7 @@ TEST(TileOperators, InvalidTasksAndResultsAreRefused) {
   *tasks[7].mutable_counts()->mutable_call_fields() = encode_call_fields({.genotype = 77});
   for (const proto::TileTask& task : tasks) {
     EXPECT_TRUE(stored.run_task(task, 1).has_code(ErrorCode::kInvalidArgument))
-        << &task - tasks.data();
+        << task.ShortDebugString();
   }
 
   const std::string bytes = expect_value(stored.run_task(valid_task, 1));
