@@ -67,7 +67,8 @@ def run_closed_loop(store: LoadedStore, concurrency: int, *options: object) -> L
         sessions = configs[first_index : first_index + MAX_DRIVER_SESSION_COUNT]
         driver_options = (SCAN_OPTION, f"--concurrency={len(sessions)}", *sessions, *options)
         drivers.append(store.start_load(*driver_options, users=slice(0)))
-    result = LoadResult.parse_output("".join(driver.communicate()[0] for driver in drivers))
+    outputs = [driver.communicate()[0] for driver in drivers]
+    result = LoadResult.merge_results([LoadResult.parse_output(output) for output in outputs])
     cpu_seconds += sum(read_cpu_seconds(store.cluster, machines, "coordinator"))
     seconds = [record.seconds for record in result.records]
     plan_seconds = sum(record.plan_seconds for record in result.records)

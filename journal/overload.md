@@ -2,7 +2,7 @@
 
 Coordinators on one core ran up to 256 plans each, missed their keepalives and votes, and were then sent
 each request up to 7 times. The queues, the token budget and the longer keepalive interval of
-`docs/format/wire.md` were added together; none was measured alone, and 8 scan calls per CPU is not tuned.
+`docs/format/wire.md` were added together; none was measured alone, and the number of scan calls per CPU is not tuned.
 
 `bench/overload.py --users 30 --seconds 2 --warmup-seconds 1 --overload-seconds 8` on an idle 32-core
 machine. Each concurrent scan has a new session, and all connect at once. The first two commits ran
@@ -15,12 +15,30 @@ alternately with `--ramp-seconds 8`; the third ran alone, with 22.
 | 3d25a74 | 1,534; 1,650 | 1,440 | 807; 660 | 0.53; 0.40 | 0; 0 | 1 s; 1 s |
 | 65bddf0, with catalog epochs | 1,560; 1,928; 1,808 | 2,880 | 337; 415; 398 | 0.22 each | 1,521; 958; 579 | over 5 s; 2 s; 3 s |
 
-The target of 0.9 without a failed scan is missed. The guess that a longer ramp would hide only a
+The target of 0.9 without a failed scan was missed. The guess that a longer ramp would hide only a
 one-time cost of connecting was not confirmed: the last commit saturated at 96 sessions, which doubled
 the load.
 
-The probable cause, not profiled: TLS handshakes run on the network threads, outside the queues. A
-coordinator with a backlog of them is silent, so each new session connects to all 7, gives up after 4 s
-and connects again. It gets no `kBusy`, so its 30 s timeout does not restart. Untried: admitting
-handshakes at a bounded rate, skipping those whose client has left, keeping a pending handshake for longer
-than 4 s, and cancelling hedges once one coordinator is active.
+## Where the CPU went
+
+These are single 6 s runs of an `-O1` build on a busy machine, so only the counts compare well.
+
+| Build | Sessions | Plans and manifest requests per scan | Handshakes per session | Coordinator ms per scan | Failed |
+|---|---|---|---|---|---|
+| Before | 24 | 1.0 and 0.2 | | 2.3 | 0 |
+| Before | 720 | 1.3 and 1.0 | | 8.8 | 0 |
+| Handshake queue | 720 | 7.0 and 1.2; 1.5 and 1.0 | not counted; 4.1 | 31.2; 7.5 | 475; 0 |
+| And hedges cancelled | 720 | 1.4 and 1.0; 1.2 and 1.0 | 4.1; 4.1 | 7.3; 6.2 | 0; 0 |
+| The same | 1,440 | 1.7 and 1.2 | 4.1 | 10.7 | 0 |
+| And keepalives sent early | 720 | 1.5 and 1.1 | 4.0 | 7.4 | 0 |
+
+- In `perf`, OpenSSL took a third of the samples at 720 sessions, and the kernel 30%. At 24 sessions the
+  kernel took 45%, mostly for thread switches and sockets, and planning and the audit log were not among the
+  first 30 symbols. So 16 scan calls per CPU, not 8, now share the quorum checks; that was not measured alone.
+- Handshakes were not the only cause. A session of the overload runs so few scans that nearly each missed
+  the manifest cache and made a second request. Plans now include the descriptions.
+- A wrong guess: that cancelling hedges would save most handshakes. A new session still spends its 3
+  hedges, and the queue dropped only 174 of 3,092 connections.
+- The run with 475 failures did not recur in six more. Its errors were not recorded.
+
+Untried: a cheaper handshake, and a longer hedge delay for a session's first connection.
