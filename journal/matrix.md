@@ -23,6 +23,10 @@ An open structural variant keeps its segment in memory until the scan passes its
 into an allele, since a whole deletion's span could be gigabytes of cells. Stored rows of one batch, or of undeclared
 batches without blocks, have no context.
 
+The limit first made a carrier of a deletion that starts 300 bases into another one `0/0` for that one. Nothing is
+assumed now where such a record may exist. Looking ahead over the whole span for structural records alone would give
+long alleles an AF again; that has not been built.
+
 ## Records outside the regions
 
 Fixed padding multiplies the cells of a lookup, and still misses a structural variant that starts earlier. Instead a

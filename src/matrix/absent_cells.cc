@@ -6,7 +6,8 @@ namespace fidelis {
 
 void AbsentSamples::add_batch(Absence absence, uint32_t sample_count, SiteTally calls) {
   const bool biases_frequency = absence == Absence::kOtherRow || absence == Absence::kUndeclared ||
-                                absence == Absence::kUnknownPloidy;
+                                absence == Absence::kUnknownPloidy ||
+                                absence == Absence::kUnknownOverlap;
   defines_frequency &= !biases_frequency;
   has_undeclared_batch |= absence == Absence::kUndeclared;
   has_unknown_ploidy |= absence == Absence::kUnknownPloidy;
@@ -189,6 +190,8 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.unlisted) return report_undeclared();
   BatchCursor& cursor = cursors_[batch_index];
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUnlisted;
+  const int64_t overlap_end = rules.may_have_structural_variants ? span_.end : reference_end_;
+  if (overlap_end > get_context_end(span_.start, span_.end)) return Absence::kUnknownOverlap;
   if (span_.start < cursor.reference.range.start || span_.start >= cursor.reference.range.end) {
     cursor.reference = rules.assumption->find_calls(*cursor.contig, span_.start);
     // A reference count of this block's own, for which the other workers do not contend.

@@ -18,6 +18,8 @@ enum class Absence : uint8_t {
   kUndeclared,
   /// Missing, because the samples are reference, but the ploidy of none of them is known.
   kUnknownPloidy,
+  /// Missing, because an overlapping allele may start beyond kMaxContextLength.
+  kUnknownOverlap,
   kDerived,
   kAssumed,
 };
