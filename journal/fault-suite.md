@@ -136,3 +136,20 @@ Each seed ran one of the three default tests, at load averages of 80 to 230 on 3
 Of four runs of `test_every_kind_of_file`, three passed in 8 to 13 minutes. The one with foreign files
 and compaction exceeded a timeout of 15 minutes, so it has no result. The workload ingests while the
 checker runs, so each round's check takes longer than the last.
+
+## Queries that the nodes decode
+
+Nodes now decode tiles for lookups, `count` and `calls`. The history holds a digest of each `calls`,
+and the positions of the withdrawable samples' calls, which an erasure may remove. The digest must
+equal that of some permitted snapshot.
+
+Damage to every page includes the index, which has its own checksum, so it cannot show that a node
+verifies the cells. `flip_bits_after_first_page` spares the index. Without the page checksum, that test
+reported a wrong cell from the lookup and wrong rows from `calls`. The count stayed right, so the test
+is no evidence for `count`.
+
+| Observation | Outcome |
+|---|---|
+| `assert_promises` checked only what had ended since its last call, and could miss a query that had ended but was not yet recorded | Only the check between rounds is incremental now, and `finish_run` repeats it |
+| Each check between rounds added operations to the next | The clients are suspended during it |
+| The leader logs `cannot erase ... machine_count=0` after a withdrawal | Harmless. With an erasure delay of 0 it sees the etcd commit before the event is on the nodes, refuses, and retries after 100 ms |
