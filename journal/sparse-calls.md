@@ -32,7 +32,21 @@ Eight batches of `fidelis-generate --realistic --samples 5000 --sites 8000 --gen
 
 A call takes 6.8 bytes on the wire. The 64 MiB limit raised the tasks from 320 to 2,880.
 
-CPU and wall times were not measured with an optimized build.
+Three alternating runs into `wc -c` gave these ranges, in seconds. The 32-core host had a load average above 150, so
+the wall times say little about a real cluster.
+
+| Query | Client CPU | Nodes' CPU | Wall | Peak RSS, MiB |
+|---|---|---|---|---|
+| `view -Ou` of 0.1.0 | 1.96–2.35 | 0.14–0.17 | 3.37–5.24 | 439 |
+| `calls` | 0.77–0.88 | 1.85–2.47 | 1.09–1.64 | 303 |
+| `calls --memory-limit 64M` | 1.17–1.23 | 3.19–3.25 | 1.61–1.77 | 135 |
+| `calls --max-af 0.01` | 0.32–0.36 | 1.56–1.62 | 0.63–0.93 | 97 |
+| The same with `--min-gq 20 --min-dp 10` | 0.35–0.36 | 2.09–2.30 | 0.85–0.98 | 94 |
+| `count` alone | 0.15–0.16 | 0.39–0.46 | 0.27–0.54 | 42 |
+
+`calls` takes more CPU in all than the dense scan: it moves the work to the nodes. `--max-af` saves the nodes little,
+probably because nearly every codec unit has a rare carrier and is decoded whole. Decoding only the rows that have
+a carrier in the tile is untried.
 
 ## Wrong guesses
 
