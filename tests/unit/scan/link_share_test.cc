@@ -118,5 +118,29 @@ TEST(ClientLink, ScanStartsBelowTheLimitAndALookupNeverWaits) {
   EXPECT_FALSE(lookup.admit_request(1, 1ms));
 }
 
+TEST(ClientLink, LongScanOfFastNodesExceedsTheLimitOfAShortScan) {
+  ClientLink link;
+  LinkShare share(link, [] {});
+  EXPECT_TRUE(share.admit_request(ClientLink::kInitialLimitBytes - 1, 1ms));
+  EXPECT_FALSE(share.admit_request(1, 1ms));
+  share.record_response(uint64_t{1} << 30, 1ms, TimePoint());
+  EXPECT_TRUE(share.admit_request(1, 1ms));
+}
+
+TEST(ClientLink, DestroyedScanReleasesItsPendingBytes) {
+  ClientLink link;
+  bool was_woken = false;
+  LinkShare first(link, [&] { was_woken = true; });
+  EXPECT_TRUE(first.admit_request(LinkShare::kReservedBytes, 1s));
+  {
+    LinkShare second(link, [] {});
+    EXPECT_TRUE(second.admit_request(ClientLink::kMaxLimitBytes, 1s));
+    EXPECT_FALSE(first.admit_request(1, 1s));
+    EXPECT_FALSE(was_woken);
+  }
+  EXPECT_TRUE(was_woken);
+  EXPECT_TRUE(first.admit_request(1, 1s));
+}
+
 }  // namespace
 }  // namespace fidelis
