@@ -153,3 +153,14 @@ is no evidence for `count`.
 | `assert_promises` checked only what had ended since its last call, and could miss a query that had ended but was not yet recorded | Only the check between rounds is incremental now, and `finish_run` repeats it |
 | Each check between rounds added operations to the next | The clients are suspended during it |
 | The leader logs `cannot erase ... machine_count=0` after a withdrawal | Harmless. With an erasure delay of 0 it sees the etcd commit before the event is on the nodes, refuses, and retries after 100 ms |
+
+### Seeds 201 to 237
+
+Each seed ran `test_random_faults[7-2]`, `[12-1]` or `test_repeated_recoveries`, in turn, at load
+averages of 100 to 290 on 32 cores. All 37 passed.
+
+| Commit | Seeds |
+|---|---|
+| cabed99 | 201 to 215, and 117, whose fault 5da2b56 fixes |
+| 7c6c065 | 216 to 227 |
+| 3f07c57 | 228 to 237, and 117 |
