@@ -39,6 +39,20 @@ These are single 6 s runs of an `-O1` build on a busy machine, so only the count
   the manifest cache and made a second request. Plans now include the descriptions.
 - A wrong guess: that cancelling hedges would save most handshakes. A new session still spends its 3
   hedges, and the queue dropped only 174 of 3,092 connections.
-- The run with 475 failures did not recur in six more. Its errors were not recorded.
+- The run with 475 failures did not recur in five more. Its errors were not recorded.
+
+## Result
+
+The first command with `--ramp-seconds 22 --sweep 48 96`, at 02b2738, on the idle machine, without
+alternating with an older commit:
+
+| Peak scans/s | Sessions | Scans/s in the ramp | Scans/s after it | ÷ peak | Failed | Normal after |
+|---|---|---|---|---|---|---|
+| 1,981 | 1,440 | 1,231 | 2,211 | 1.12 | 0 | 1 s |
+| 2,050; 2,092 | 2,880 | 612; 805 | 1,719; 1,743 | 0.84; 0.83 | 0; 0 | 2 s; 2 s |
+
+Three runs at 2fce85c swept up to 192 sessions, with peaks of 2,110, 2,068 and 2,333, and a ramp of 14 s.
+A parsing bug lost their overload rates. The third had 5,760 sessions, and 23 scans failed; their errors
+were lost too. So the target is still missed.
 
 Untried: a cheaper handshake, and a longer hedge delay for a session's first connection.
