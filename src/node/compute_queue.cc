@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kOverheadTime = 20us;
 /// Work is overtaken only for this many times its own CPU time, so none starves.
 constexpr int kDeferralFactor = 32;
+/// The slowdown is a mean over about this many items.
+constexpr int kSlowdownWindow = 64;
+/// So that one pause of the process does not make the node refuse all work.
+constexpr int kMaxSlowdown = 32;
 
 }  // namespace
 
@@ -25,7 +29,8 @@ bool ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
     for (const auto& [name, other] : users_) {
       wait += std::min(other.queued_time, user.queued_time + cpu_time);
     }
-    if (wait > max_wait * pool_.get_max_thread_count()) return false;
+    const double slowdown = convert_to_seconds(elapsed_time_) / convert_to_seconds(estimated_time_);
+    if (wait * slowdown > max_wait * pool_.get_max_thread_count()) return false;
     user.virtual_time = std::max(user.virtual_time, virtual_time_);
     user.queued_time += cpu_time;
     user.queue.emplace(Clock::now() + (kDeferralFactor * cpu_time),
@@ -50,7 +55,13 @@ void ComputeQueue::run_next_work() {
     return entry.second.queue.empty() && entry.second.virtual_time <= virtual_time_;
   });
   lock.unlock();
+  const TimePoint start_time = Clock::now();
   work.function();
+  const Duration elapsed_time =
+      std::clamp(Clock::now() - start_time, work.cpu_time, kMaxSlowdown * work.cpu_time);
+  const std::lock_guard update_lock(mutex_);
+  estimated_time_ += work.cpu_time - (estimated_time_ / kSlowdownWindow);
+  elapsed_time_ += elapsed_time - (elapsed_time_ / kSlowdownWindow);
 }
 
 }  // namespace fidelis

@@ -43,6 +43,9 @@ class ComputeQueue {
   /// Those with queued work, or ahead of `virtual_time_`.
   std::map<std::string, User> users_;
   Duration virtual_time_{};
+  /// Decaying sums over recent work. Their ratio is high on a slow or shared core.
+  Duration estimated_time_ = kShortCpuTime;
+  Duration elapsed_time_ = kShortCpuTime;
   ThreadPool pool_;
 };
 
