@@ -144,10 +144,14 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
                      limiter_, failing_node_ids_);
   TimePoint retry_time = now + kBlockedRetryInterval;
   for (const ChunkNeed& need : assessment.needs) {
+    // Without either chunk of a slot, every scan of it decodes parity.
+    const bool lacks_secondary = std::ranges::any_of(assessment.needs, [&](const ChunkNeed& other) {
+      return other.position == ChunkPosition{need.position.slot_index, true} &&
+             other.unreachable_since;
+    });
     const Duration grace_period =
-        need.position.is_secondary
-            ? std::min(options_.grace_period, options_.secondary_grace_period)
-            : options_.grace_period;
+        lacks_secondary ? std::min(options_.grace_period, options_.secondary_grace_period)
+                        : options_.grace_period;
     if (need.unreachable_since && !policy_.skips_grace_period &&
         *need.unreachable_since + grace_period > now) {
       retry_time = std::min(retry_time, *need.unreachable_since + grace_period);
