@@ -1,5 +1,5 @@
-# A cluster test runs about 20 processes, so several cores go to each pytest worker.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+# A cluster test runs about 20 processes, so two cores go to each pytest worker.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
 FUZZ_SECONDS ?= 20
 # 0 draws a new seed for each run.
 FUZZ_SEED ?= 0

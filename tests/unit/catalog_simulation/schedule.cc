@@ -170,10 +170,8 @@ void SimulatedCluster::check_read(size_t machine_index, int64_t revision) {
   const Mask visible_changes = collect_changes(log, revision);
   for (const RaftLog& origin : logs_) {
     for (const size_t change_index : Indexes{origin.acknowledged_changes & ~visible_changes}) {
-      if (&origin == &log) {
-        report_violation(Violation::kStaleMember);
-      } else if ((log.surveyed_changes & make_mask(change_index)) != 0) {
-        report_violation(Violation::kLostChange);
+      if (&origin == &log || (log.surveyed_changes & make_mask(change_index)) != 0) {
+        report_violation(&origin == &log ? Violation::kStaleMember : Violation::kLostChange);
       } else if (origin.epoch_index > log.epoch_index) {
         // A claim whose machines had all lost or missed the reader's epoch cannot exceed it.
         const Mask claim_machines = epochs_[origin.epoch_index].claim_machines & ~reverted_nodes_;

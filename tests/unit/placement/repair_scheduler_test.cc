@@ -114,6 +114,22 @@ TEST(RepairScheduler, RebuildsSecondariesAfterAShorterGracePeriod) {
   EXPECT_EQ(cluster.get_table().get_totals()[Total::kMissingChunkCount], primary_count);
 }
 
+TEST(RepairScheduler, RebuildsASlotWithoutEitherChunkAfterTheShorterGracePeriod) {
+  SimulatedCluster cluster = make_settled_cluster(48);
+  cluster.skips_grace_period = false;
+  const auto& chunks = cluster.nodes.at(1).chunks;
+  ChunkKey key = std::ranges::find_if(chunks, [](const auto& entry) {
+                   return entry.first.is_secondary;
+                 })->first;
+  key.is_secondary = false;
+  const auto holds_primary = [&](const auto& node) { return node.second.chunks.contains(key); };
+  cluster.set_machine_state(0, false);
+  cluster.set_machine_state(std::ranges::find_if(cluster.nodes, holds_primary)->first - 1, false);
+  EXPECT_TRUE(cluster.plan_jobs().empty());
+  cluster.run_until_idle();
+  EXPECT_EQ(std::ranges::count_if(cluster.nodes, holds_primary), 2);
+}
+
 TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
   SimulatedCluster cluster = make_settled_cluster(100, {.limits = {.max_transfer_count = 1}});
   cluster.skips_grace_period = false;
