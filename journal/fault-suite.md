@@ -164,3 +164,16 @@ averages of 100 to 290 on 32 cores. All 37 passed.
 | cabed99 | 201 to 215, and 117, whose fault 5da2b56 fixes |
 | 7c6c065 | 216 to 227 |
 | 3f07c57 | 228 to 237, and 117 |
+
+`test_every_kind_of_file` ran with seed 200. Two runs exceeded the `--timeout` of 15 minutes that I
+gave pytest, at load averages of 170 to 290, with no violation until then. Their second runs ended
+at lower loads.
+
+| Case | First run, on cabed99 | Second run |
+|---|---|---|
+| Rollback, uncompacted | Passed in 13 minutes | |
+| Damage, uncompacted | Timeout | Passed in 6 minutes on 7c6c065 |
+| Foreign files, compacted | Timeout | Passed in 17 minutes on cabed99, with a longer timeout |
+
+So suspending the clients does not make the test short. The store still grows during the faults and
+the repairs, and the cost of checking a query is proportional to its size.
