@@ -4,6 +4,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <limits>
 #include <utility>
@@ -60,11 +61,18 @@ Status check_unique_attributes(const bcf_hrec_t& record) {
     return make_error(ErrorCode::kInvalidArgument, "a ##{} line has the attribute {} twice",
                       record.key, name);
   }
+  // htslib reads IDX in any letter case, but removes it from a formatted line only in upper case.
+  for (const char* key : std::span(record.keys, record.nkeys)) {
+    if (strcasecmp(key, "IDX") != 0 || std::string_view(key) == "IDX") continue;
+    return make_error(ErrorCode::kInvalidArgument, "a ##{} line has the attribute {}, expected IDX",
+                      record.key, key);
+  }
   return {};
 }
 
 /// htslib sizes its dictionaries by the largest IDX attribute.
-Status check_dictionary_indexes(const std::string& meta_lines) {
+Status check_dictionary_indexes(std::string meta_lines) {
+  for (char& letter : meta_lines) letter = static_cast<char>(std::toupper(uint8_t(letter)));
   const uint64_t max_index = meta_lines.size() + (1 << 20);
   for (size_t offset = 0; (offset = meta_lines.find("IDX", offset)) != std::string::npos;) {
     const size_t previous = meta_lines.find_last_not_of(' ', offset - 1);
