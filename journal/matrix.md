@@ -24,8 +24,9 @@ into an allele, since a whole deletion's span could be gigabytes of cells. Store
 batches without blocks, have no context.
 
 The limit first made a carrier of a deletion that starts 300 bases into another one `0/0` for that one. Nothing is
-assumed now where such a record may exist. Looking ahead over the whole span for structural records alone would give
-long alleles an AF again; that has not been built.
+assumed now where such a record may exist. Deciding that by the header alone (END or SVLEN defined) took the AF from
+two rare copy-number alleles of the split 1000 Genomes file, so the manifest lists where structural records start.
+Looking ahead over the whole span for those records alone would give every long allele an AF; that has not been built.
 
 ## Records outside the regions
 

@@ -10,6 +10,8 @@ namespace {
 
 /// Every client loads the ranges with the manifest.
 constexpr size_t kMaxCallableRangeCount = 1'000'000;
+/// Per contig.
+constexpr size_t kMaxStructuralStartCount = 4096;
 
 Status read_callable_ranges(const std::string& path, proto::Manifest& declaration) {
   RegionSet::RangesByContig ranges_by_contig;
@@ -34,6 +36,22 @@ Status read_callable_ranges(const std::string& path, proto::Manifest& declaratio
   return make_error(ErrorCode::kInvalidArgument,
                     "the callable regions have range_count={}, and the limit is {}", range_count,
                     kMaxCallableRangeCount);
+}
+
+void merge_structural_starts(std::span<const proto::PartDescription> parts,
+                             proto::Manifest& manifest) {
+  std::map<std::string, std::set<int64_t>> merged;
+  for (const proto::PartDescription& part : parts) {
+    for (const proto::StructuralStarts& starts : part.structural_starts()) {
+      merged[starts.contig()].insert(starts.positions().begin(), starts.positions().end());
+    }
+  }
+  for (const auto& [contig, positions] : merged) {
+    proto::StructuralStarts& starts = *manifest.add_structural_starts();
+    starts.set_contig(contig);
+    if (positions.size() > kMaxStructuralStartCount) continue;
+    starts.mutable_positions()->Assign(positions.begin(), positions.end());
+  }
 }
 
 }  // namespace
@@ -82,6 +100,7 @@ Status BatchProfile::add_block(const RecordBlock& block) {
   for (uint32_t site_index = 0; site_index < block.sites.get_site_count(); ++site_index) {
     const Record record{block.sites, site_index, schema_};
     has_reference_blocks_ = has_reference_blocks_ || record.is_reference_block();
+    add_structural_start(record);
     if (declaration_.unlisted_policy() == proto::UNLISTED_POLICY_REFERENCE) {
       FIDELIS_TRY(check_left_alignment(record));
     }
@@ -97,6 +116,15 @@ Status BatchProfile::add_block(const RecordBlock& block) {
     }
   }
   return {};
+}
+
+void BatchProfile::add_structural_start(const Record& record) {
+  const std::string_view alleles = view_as_text(record.sites.alleles.get_value(record.site_index));
+  if (alleles.find_first_of("<[].") == std::string_view::npos) return;
+  record.normalize_alleles(alleles_);
+  if (std::ranges::none_of(alleles_, &NormalizedAllele::is_structural)) return;
+  std::set<int64_t>& starts = structural_starts_[contigs_[record.sites.contig_index].name];
+  if (starts.size() <= kMaxStructuralStartCount) starts.insert(record.get_position());
 }
 
 Status BatchProfile::check_left_alignment(const Record& record) {
@@ -127,6 +155,11 @@ Digest add_declaration_to_digest(const Digest& input_digest, const proto::Manife
 
 void BatchProfile::describe_part(proto::PartDescription& part) const {
   part.set_has_reference_blocks(has_reference_blocks_);
+  for (const auto& [contig, positions] : structural_starts_) {
+    proto::StructuralStarts& starts = *part.add_structural_starts();
+    starts.set_contig(contig);
+    starts.mutable_positions()->Assign(positions.begin(), positions.end());
+  }
   for (const auto& [key, tracker] : trackers_) {
     proto::PloidyCounts& counts = *part.add_ploidy_counts();
     counts = tracker.export_counts();
@@ -136,6 +169,7 @@ void BatchProfile::describe_part(proto::PartDescription& part) const {
 
 void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::Manifest& manifest) {
   std::map<std::pair<int, int64_t>, std::vector<const proto::PloidyCounts*>> counts_by_zone;
+  merge_structural_starts(parts, manifest);
   for (const proto::PartDescription& part : parts) {
     if (part.has_reference_blocks()) manifest.set_has_reference_blocks(true);
     for (const proto::PloidyCounts& counts : part.ploidy_counts()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -33,9 +34,11 @@ class BatchProfile {
  private:
   Status add_block(const RecordBlock& block);
   Status check_left_alignment(const Record& record);
+  void add_structural_start(const Record& record);
 
   proto::Manifest declaration_;
   bool has_reference_blocks_ = false;
+  std::map<std::string, std::set<int64_t>> structural_starts_;
   std::vector<HeaderContig> contigs_;
   RecordSchema schema_;
   /// By contig index and the start of the zone.

@@ -190,8 +190,12 @@ Absence AbsenceResolver::resolve_unlisted(uint32_t batch_index) {
   if (!rules.unlisted) return report_undeclared();
   BatchCursor& cursor = cursors_[batch_index];
   if (cursor.contig == nullptr || !cursor.contig->is_callable(span_)) return Absence::kUnlisted;
-  const int64_t overlap_end = rules.may_have_structural_variants ? span_.end : reference_end_;
-  if (overlap_end > get_context_end(span_.start, span_.end)) return Absence::kUnknownOverlap;
+  const int64_t context_end = get_context_end(span_.start, span_.end);
+  if (context_end < span_.end &&
+      (context_end < reference_end_ ||
+       cursor.contig->may_have_structural_start({context_end, span_.end}))) {
+    return Absence::kUnknownOverlap;
+  }
   if (span_.start < cursor.reference.range.start || span_.start >= cursor.reference.range.end) {
     cursor.reference = rules.assumption->find_calls(*cursor.contig, span_.start);
     // A reference count of this block's own, for which the other workers do not contend.

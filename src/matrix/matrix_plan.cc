@@ -33,9 +33,6 @@ BatchRules::BatchRules(const std::shared_ptr<const proto::Manifest>& manifest,
         schema.fields.block_length ||
         std::ranges::count(manifest->info_keys(), "END", &proto::KeyDefinition::name) > 0;
   }
-  may_have_structural_variants = std::ranges::any_of(
-      manifest->info_keys(),
-      [](const proto::KeyDefinition& key) { return key.name() == "END" || key.name() == "SVLEN"; });
   if (unlisted == Unlisted::kReference) {
     assumption = std::make_shared<ReferenceAssumption>(manifest, sample_indexes);
   }

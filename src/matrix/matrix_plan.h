@@ -39,8 +39,6 @@ class BatchRules {
   /// These two differ only for a manifest without a profile.
   bool has_reference_blocks = false;
   bool may_have_reference_blocks = false;
-  /// The header defines a key that gives a symbolic allele its span.
-  bool may_have_structural_variants = false;
 
  private:
   bool has_listed_filter(const SiteBlock& sites, uint32_t site_index) const;

@@ -11,12 +11,23 @@ bool ReferenceAssumption::Contig::is_callable(PositionRange range) const {
          range.end <= *next;
 }
 
+bool ReferenceAssumption::Contig::may_have_structural_start(PositionRange range) const {
+  if (!structural_starts) return range.start < range.end;
+  const auto next = std::ranges::lower_bound(*structural_starts, range.start);
+  return next != structural_starts->end() && *next < range.end;
+}
+
 ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> manifest,
                                          std::vector<uint32_t> sample_indexes)
     : manifest_(std::move(manifest)),
       sample_indexes_(std::move(sample_indexes)),
       diploid_calls_(
           std::make_shared<ReferenceCalls>(std::vector<uint8_t>(sample_indexes_.size(), 2))) {
+  const bool knows_structural_starts =
+      has_batch_profile(*manifest_) ||
+      std::ranges::none_of(manifest_->info_keys(), [](const proto::KeyDefinition& key) {
+        return key.name() == "END" || key.name() == "SVLEN";
+      });
   std::vector<bool> has_records(manifest_->contigs_size());
   for (const proto::SiteGroup& group : manifest_->site_groups()) {
     for (const proto::SiteSpan& span : group.spans()) {
@@ -25,12 +36,20 @@ ReferenceAssumption::ReferenceAssumption(std::shared_ptr<const proto::Manifest> 
       const proto::Contig& stored = manifest_->contigs(static_cast<int>(span.contig_index()));
       Contig contig{PloidyZones(stored.name(), stored.length())};
       if (!manifest_->callable_ranges().empty()) contig.callable_bounds.emplace();
+      if (knows_structural_starts) contig.structural_starts.emplace();
       contigs_.emplace(stored.name(), std::move(contig));
     }
   }
   for (const proto::ContigRanges& ranges : manifest_->callable_ranges()) {
     if (const auto contig = contigs_.find(ranges.contig()); contig != contigs_.end()) {
       contig->second.callable_bounds.emplace(ranges.bounds().data(), ranges.bounds().size());
+    }
+  }
+  for (const proto::StructuralStarts& starts : manifest_->structural_starts()) {
+    if (const auto contig = contigs_.find(starts.contig()); contig != contigs_.end()) {
+      auto& positions = contig->second.structural_starts;
+      if (positions.emplace(starts.positions().data(), starts.positions().size()).empty())
+        positions.reset();
     }
   }
   for (const proto::PloidyZone& zone : manifest_->ploidy_zones()) {

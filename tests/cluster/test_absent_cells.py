@@ -127,8 +127,8 @@ def test_nothing_is_assumed_against_the_evidence(batches):
 
 
 def test_small_variant_does_not_hide_a_carrier_of_an_overlapping_structural_one(batches):
-    batches.add_batch(["100 A <DEL> . END=250 GT 0/1"], DECLARATION)
-    batches.add_batch(["100 A G . . GT 0/0 0/0", "100 A <DEL> . END=260 GT 1/1 0/0"], DECLARATION)
+    batches.add_batch(["100 A <DEL> . END=500 GT 0/1"], DECLARATION)
+    batches.add_batch(["100 A G . . GT 0/0 0/0", "100 A <DEL> . END=510 GT 1/1 0/0"], DECLARATION)
     for form in ([], ["--merge-alleles"], ["--split-alleles"]):
         assert batches.view_cells(*form)[0] == "100 <DEL> 0/1 ./. 0/0"
     assert batches.count_alleles()[0] == "100 <DEL> 1 4 0.25 1 0 0 1"

@@ -172,7 +172,9 @@ def test_count_warns_of_an_erased_sample(store, monkeypatch, recwarn):
     # A count cannot be paused from Python. tests/cluster covers the detection of the erasure.
     count_alleles = fidelis._native.count_alleles
     monkeypatch.setattr(
-        fidelis._native, "count_alleles", lambda *arguments: (count_alleles(*arguments)[0], True)
+        fidelis._native,
+        "count_alleles",
+        lambda *arguments: (count_alleles(*arguments)[0], True, None),
     )
     with pytest.warns(UserWarning, match="withdrawn"):
         assert np.array_equal(client.count()["AC"], expected)
