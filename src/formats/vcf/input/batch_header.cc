@@ -22,8 +22,9 @@ static_assert(BCF_HL_FLT == 0 && BCF_HL_INFO == 1 && BCF_HL_FMT == 2 && BCF_HL_C
 /// Returns the dictionary index of `name`, or -1 unless it is declared as `line_type`.
 int find_index(const bcf_hdr_t* header, int line_type, const std::string& name) {
   if (line_type == BCF_HL_CTG) return bcf_hdr_id2int(header, BCF_DT_CTG, name.c_str());
-  const int index = bcf_hdr_id2int(header, BCF_DT_ID, name.c_str());
-  return bcf_hdr_idinfo_exists(header, line_type, index) ? index : -1;
+  // Unlike bcf_hdr_idinfo_exists(), this is valid between an added line and bcf_hdr_sync().
+  if (bcf_hdr_get_hrec(header, line_type, "ID", name.c_str(), nullptr) == nullptr) return -1;
+  return bcf_hdr_id2int(header, BCF_DT_ID, name.c_str());
 }
 
 std::string get_attribute(bcf_hrec_t& record, const char* key, const char* default_value = "") {
