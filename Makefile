@@ -58,7 +58,8 @@ tsan_tests := $(cluster_tests) $(addprefix tests/fault/, \
   'test_random_faults.py::test_random_faults[7-2]')
 # These unit tests start no threads.
 tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
-# Under a sanitizer the slowest unit test takes minutes on one core, so pytest runs beside it.
+# Under a sanitizer the slowest unit test takes minutes on one core, so pytest runs beside it, at a
+# lower priority.
 test-asan test-tsan: test-%: build-% build/venv/test.stamp
 	scripts/run-sanitized $* $(MAKE) --jobs=2 run-ctest-$* run-pytest-$*
 
@@ -66,7 +67,7 @@ run-ctest-asan run-ctest-tsan: run-ctest-%:
 	$(CTEST) --test-dir build/$* $($*_ctest_options)
 
 run-pytest-asan run-pytest-tsan: run-pytest-%:
-	$(PYTEST) $($*_tests)
+	nice $(PYTEST) $($*_tests)
 
 fuzz:
 	scripts/install-packages build lint

@@ -1,6 +1,7 @@
 """Fixtures that start real clusters."""
 
 import contextlib
+import os
 import shutil
 import signal
 
@@ -9,11 +10,22 @@ import pytest
 from harness import Cluster
 
 SANITIZER_MARKERS = ("Sanitizer: ", "runtime error: ", "invariant violated")
+LONG_TEST_FILES = ("test_permanent_losses.py", "test_random_faults.py")
 
 
 def pytest_configure():
     # A shell starts a background job with SIGINT ignored, which the tests' processes would inherit.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def pytest_collection_modifyitems(items):
+    """Puts the longest tests at the start of different workers' shares, so that none runs last."""
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+    long_items = [item for item in items if item.path.name in LONG_TEST_FILES]
+    items[:] = [item for item in items if item.path.name not in LONG_TEST_FILES]
+    share_size = (len(items) + len(long_items)) / worker_count
+    for index, item in enumerate(long_items):
+        items.insert(round(index * share_size), item)
 
 
 @contextlib.contextmanager
