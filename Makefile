@@ -45,10 +45,15 @@ build-asan build-tsan: build-%:
 	cmake --build build/$*
 
 # tests/python and test_package.py exercise release builds only: the wheel and the packages.
-cluster_tests := tests/cluster --ignore=tests/cluster/test_package.py
+# A hundred ingests in sequence take minutes under a sanitizer; the concurrent ones still run.
+cluster_tests := tests/cluster --ignore=tests/cluster/test_package.py \
+  --deselect=tests/cluster/test_concurrent_ingests.py::test_commit_succeeds_after_more_than_a_hundred_conflicts
+# These check values and limits, on threads that the other modules run too.
+value_tests := $(patsubst %,tests/cluster/test_%.py,absent_cells allele_remap format_versions formats \
+  generator large_catalog process_limits wire_version withdrawal_privacy)
 asan_tests := $(cluster_tests) tests/fault
 # One fault test of each kind; all of them would add about a minute to .ci/run.
-tsan_tests := $(cluster_tests) $(addprefix tests/fault/, \
+tsan_tests := $(cluster_tests) $(addprefix --ignore=,$(value_tests)) $(addprefix tests/fault/, \
   test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
   test_crash_points.py::test_former_maintenance_leader_wakes \
   test_crash_points.py::test_power_fails_at_each_failpoint \
