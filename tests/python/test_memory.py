@@ -1,5 +1,6 @@
 """Queries that need more memory than their process may use."""
 
+import os
 import sys
 
 import pytest
@@ -36,18 +37,20 @@ def store(start_module_cluster, tmp_path_factory):
     return cluster
 
 
-def run_limited(store, expression, free_mebibytes):
+def run_limited(store, expression, free_mebibytes, **variables):
     """Returns the MemoryError of `expression`, after which the client has answered a query."""
     arguments = [store.config_path, expression, free_mebibytes]
-    return run_program(sys.executable, "-c", SCRIPT, *arguments, timeout=120).stdout
+    options = {"timeout": 120, "env": os.environ | variables}
+    return run_program(sys.executable, "-c", SCRIPT, *arguments, **options).stdout
 
 
 @pytest.mark.parametrize(
     ("expression", "free_mebibytes"),
-    [("client.read()", 1000), ("client.count(carriers=True)", 400)],
+    [("client.read()", 1000), ("client.count(carriers=True)", 250)],
 )
 def test_result_beyond_the_available_memory_is_refused(store, expression, free_mebibytes):
-    output = run_limited(store, expression, free_mebibytes)
+    # Each arena reserves 64 MiB of address space, and their number depends on thread timing.
+    output = run_limited(store, expression, free_mebibytes, MALLOC_ARENA_MAX="1")
     assert output.startswith("OutOfMemoryError the result needs")
 
 
