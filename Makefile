@@ -1,5 +1,5 @@
-# A cluster test runs about 20 processes, so two cores go to each pytest worker.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 1) / 2 )))
+# A cluster test runs about 20 processes, so several cores go to each pytest worker.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 FUZZ_SECONDS ?= 20
 # 0 draws a new seed for each run.
 FUZZ_SEED ?= 0
@@ -51,9 +51,8 @@ cluster_tests := tests/cluster --ignore=tests/cluster/test_package.py \
 # These check values and limits, on threads that the other modules run too.
 value_tests := $(patsubst %,tests/cluster/test_%.py,absent_cells allele_remap format_versions formats \
   generator large_catalog process_limits wire_version withdrawal_privacy)
-asan_tests := $(cluster_tests) tests/fault
-# One fault test of each kind; all of them would add about a minute to .ci/run.
-tsan_tests := $(cluster_tests) $(addprefix --ignore=,$(value_tests)) $(addprefix tests/fault/, \
+# One fault test of each kind; all of them would take .ci/run past 30 minutes.
+fault_tests := $(addprefix tests/fault/, \
   test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
   test_crash_points.py::test_former_maintenance_leader_wakes \
   test_crash_points.py::test_power_fails_at_each_failpoint \
@@ -61,6 +60,9 @@ tsan_tests := $(cluster_tests) $(addprefix --ignore=,$(value_tests)) $(addprefix
   test_machine_faults.py::test_paused_machines \
   'test_partitions.py::test_partition[isolate_from_servers]' \
   'test_random_faults.py::test_random_faults[7-2]')
+asan_tests := $(cluster_tests) $(fault_tests) $(addprefix tests/fault/, \
+  test_part_faults.py test_random_faults.py::test_repeated_recoveries)
+tsan_tests := $(cluster_tests) $(addprefix --ignore=,$(value_tests)) $(fault_tests)
 # These unit tests start no threads.
 tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
 # Under a sanitizer the slowest unit test takes minutes on one core, so pytest runs beside it, at a
