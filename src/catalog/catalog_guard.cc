@@ -30,17 +30,17 @@ std::string describe_difference(const CatalogSummary& catalog, const RecordSumma
 
 }  // namespace
 
-Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& snapshot,
-                             const NodeRegistry& registry) {
+Status check_replica_coverage(const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
+                              const NodeRegistry& registry) {
   // The catalog may be old or empty, and it lists machines that were lost long ago.
-  std::set<std::string> silent_machines = survey.read_machine_list();
+  std::set<std::string> silent_machines = replicas.read_machine_list();
   if (silent_machines.empty()) {
     FIDELIS_TRY(registry.check_first_contact());
     for (const auto& [node_id, node] : snapshot.get_nodes()) {
       silent_machines.insert(node.record.machine());
     }
   }
-  const std::set<std::string> machines = survey.list_machines();
+  const std::set<std::string> machines = replicas.list_machines();
   for (const std::string& machine : machines) silent_machines.erase(machine);
   if (has_coverage(machines.size(), silent_machines.size())) return {};
   return make_error(ErrorCode::kUnavailable,
@@ -89,11 +89,11 @@ Status CatalogGuard::admit_load() {
   const VerifiedLoad load = FIDELIS_TRY(voter_check_.verify_load());
   if (!load.admitted_cold_start_ids.contains(cold_start_id) ||
       lease_.is_fenced(get_epoch_number(load.snapshot->get_epoch()))) {
-    const RecordSurvey survey = context_.event_log.survey_records();
-    const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, survey));
+    const RecordReplicas replicas = context_.event_log.list_replicas();
+    const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, replicas));
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
-      FIDELIS_TRY(check_survey_coverage(survey, *snapshot, context_.registry));
+      FIDELIS_TRY(check_replica_coverage(replicas, *snapshot, context_.registry));
     }
   }
   context_.catalog.admit_load(load.load_id, cold_start_id);
@@ -110,24 +110,24 @@ Status CatalogGuard::audit_records(uint64_t load_id) {
     update_watermark(position);
     return {};
   }
-  const RecordSurvey survey(context_.session.get_rpc_client(), live_nodes);
-  const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load_id, survey));
+  const RecordReplicas replicas(context_.session.get_rpc_client(), live_nodes);
+  const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load_id, replicas));
   if (snapshot->find_value(kRecoveryKey) != nullptr) return {};
-  FIDELIS_TRY(EventLog::replicate_events(*snapshot, survey));
+  FIDELIS_TRY(EventLog::replicate_events(*snapshot, replicas));
 
   // Only now is every event among these machines, which the list promises.
   std::set<std::pair<uint32_t, uint64_t>> disks;
-  for (const auto& node : survey.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
+  for (const auto& node : replicas.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
   // Writing it also raises the fence of a node that has returned with an old disk.
   if (disks != listed_disks_ ||
-      survey.get_listing().lowest_fence.epoch_number < position.epoch_number ||
+      replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
       Clock::now() >= audit_time_ + kFullAuditInterval) {
-    FIDELIS_TRY(survey.write_machine_list(position.epoch_number));
+    FIDELIS_TRY(replicas.write_machine_list(position.epoch_number));
     listed_disks_ = std::move(disks);
   }
-  if (survey.get_nodes().size() == live_nodes.size()) audited_fingerprint_ = fingerprint;
+  if (replicas.get_nodes().size() == live_nodes.size()) audited_fingerprint_ = fingerprint;
   audit_time_ = Clock::now();
-  survey_.emplace(survey);
+  replicas_.emplace(replicas);
   return {};
 }
 
@@ -138,14 +138,14 @@ void CatalogGuard::update_watermark(CatalogPosition position) {
       (is_changing && Clock::now() < watermark_time_ + kWatermarkInterval)) {
     return;
   }
-  if (!survey_->write_watermark(position)) return;
+  if (!replicas_->write_watermark(position)) return;
   watermark_ = position;
   watermark_time_ = Clock::now();
 }
 
 Result<SnapshotPointer> CatalogGuard::compare_with_records(uint64_t load_id,
-                                                           const RecordSurvey& survey) {
-  const RecordSummary records = survey.read_summary();
+                                                           const RecordReplicas& replicas) {
+  const RecordSummary records = replicas.read_summary();
   // One damaged member must not stop the others.
   SnapshotPointer snapshot = FIDELIS_TRY(voter_check_.verify_load()).snapshot;
   const CatalogSummary catalog = summarize_catalog(*snapshot);

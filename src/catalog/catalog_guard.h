@@ -9,10 +9,10 @@
 
 namespace fidelis {
 
-/// Fails unless all but 3 of the machines that may hold the latest record are in `survey`.
+/// Fails unless all but 3 of the machines that may hold the latest record are in `replicas`.
 /// Errors: kUnavailable, naming the silent machines.
-Status check_survey_coverage(const RecordSurvey& survey, const CatalogSnapshot& snapshot,
-                             const NodeRegistry& registry);
+Status check_replica_coverage(const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
+                              const NodeRegistry& registry);
 
 /// Keeps etcd and the records on the nodes consistent, on a thread of its own.
 ///
@@ -31,8 +31,8 @@ class CatalogGuard {
   Status admit_load();
   Status audit_records(uint64_t load_id);
   void update_watermark(CatalogPosition position);
-  /// Returns a snapshot that is newer than `survey`.
-  Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordSurvey& survey);
+  /// Returns a snapshot that is newer than `replicas`.
+  Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordReplicas& replicas);
 
   const CoordinatorContext& context_;
   EtcdClient& etcd_;
@@ -48,7 +48,7 @@ class CatalogGuard {
   TimePoint audit_time_;
   std::set<std::pair<uint32_t, uint64_t>> listed_disks_;
   /// Of that audit.
-  std::optional<RecordSurvey> survey_;
+  std::optional<RecordReplicas> replicas_;
   CatalogPosition observed_position_;
   CatalogPosition watermark_;
   TimePoint watermark_time_;

@@ -39,11 +39,12 @@ Error describe_loss(const std::string& message) {
 /// catalog of `snapshot`.
 class CatalogRecovery {
  public:
-  CatalogRecovery(const CoordinatorContext& context, EtcdClient& etcd, const RecordSurvey& survey,
-                  const CatalogSnapshot& snapshot, bool allows_incomplete)
+  CatalogRecovery(const CoordinatorContext& context, EtcdClient& etcd,
+                  const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
+                  bool allows_incomplete)
       : context_(context),
         etcd_(etcd),
-        survey_(survey),
+        replicas_(replicas),
         snapshot_(snapshot),
         allows_incomplete_(allows_incomplete) {}
 
@@ -58,7 +59,7 @@ class CatalogRecovery {
             .require_revision(kHeadKey, 0)
             .put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
     for (const auto& [node_id, node] :
-         recover_node_list(context_.session.get_rpc_client(), survey_.get_nodes())) {
+         recover_node_list(context_.session.get_rpc_client(), replicas_.get_nodes())) {
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
     }
     for (const auto& [key, value] : history_.values) FIDELIS_TRY(restore_value(key, value));
@@ -83,7 +84,7 @@ class CatalogRecovery {
   }
 
   Status read_history(CatalogPosition watermark) {
-    std::vector<proto::EventRecord> records = FIDELIS_TRY(survey_.read_events());
+    std::vector<proto::EventRecord> records = FIDELIS_TRY(replicas_.read_events());
     for (const auto& record : records)
       FIDELIS_TRY(check_format_version(kCatalogFormat, record.format_version()));
     history_ =
@@ -185,11 +186,11 @@ class CatalogRecovery {
     proto::GetDescriptorsRequest request;
     request.set_attempt_id(attempt_id);
     auto replies = call_nodes<proto::GetDescriptorsResponse>(context_.session.get_rpc_client(),
-                                                             survey_.get_nodes(), request,
+                                                             replicas_.get_nodes(), request,
                                                              {.timeout = kDescriptorTimeout});
     std::map<uint32_t, std::vector<DescribedChunk>> copies;
     for (size_t index = 0; index < replies.size(); ++index) {
-      const proto::HeartbeatRequest& node = survey_.get_nodes()[index];
+      const proto::HeartbeatRequest& node = replicas_.get_nodes()[index];
       if (!replies[index]) {
         return make_error(ErrorCode::kUnavailable, "node_id={} did not list its chunks: {}",
                           node.node_id(), replies[index].get_error().message);
@@ -239,7 +240,7 @@ class CatalogRecovery {
 
   const CoordinatorContext& context_;
   EtcdClient& etcd_;
-  const RecordSurvey& survey_;
+  const RecordReplicas& replicas_;
   const CatalogSnapshot& snapshot_;
   const bool allows_incomplete_;
   int64_t fence_revision_ = 0;
@@ -261,12 +262,12 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   const uint64_t cold_start_id = supervisor.get_cold_start_id();
   // Everything else is read after these two, so a delayed call claims a number that is taken.
   const uint64_t epoch = supervisor.get_voter_set().epoch;
-  const RecordSurvey survey = context.event_log.survey_records();
+  const RecordReplicas replicas = context.event_log.list_replicas();
   const Status coverage =
-      check_survey_coverage(survey, *context.catalog.get_snapshot(), context.registry);
+      check_replica_coverage(replicas, *context.catalog.get_snapshot(), context.registry);
   // A standby receives no heartbeats, so the client must ask another coordinator.
-  if (!has_coverage(survey.list_machines().size(), 0)) return coverage.get_error();
-  const RecordSummary records = survey.read_summary();
+  if (!has_coverage(replicas.list_machines().size(), 0)) return coverage.get_error();
+  const RecordSummary records = replicas.read_summary();
   const Result<VerifiedLoad> load = voter_check.verify_load();
   std::optional<CatalogSummary> catalog;
   if (load) {
@@ -288,26 +289,26 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   }
   if (step.kind == Kind::kStartEpoch) {
     // The new epoch has only what the nodes hold. A catalog that is fenced cannot add to that.
-    if (load) std::ignore = EventLog::replicate_events(*load->snapshot, survey);
+    if (load) std::ignore = EventLog::replicate_events(*load->snapshot, replicas);
     FIDELIS_TRY(supervisor.start_epoch(step.epoch_number, [&]() -> Status {
       if (supervisor.get_voter_set().epoch != epoch) return pending;
-      return survey.claim_epoch(step.epoch_number);
+      return replicas.claim_epoch(step.epoch_number);
     }));
     return pending;
   }
   if (step.kind == Kind::kExtendFence) {
     // The nodes that have the fence already refuse it.
-    std::ignore = survey.claim_epoch(step.epoch_number);
+    std::ignore = replicas.claim_epoch(step.epoch_number);
     return pending;
   }
   if (step.kind == Kind::kRestore) {
-    log_warning("recovering the catalog from machine_count={}", survey.list_machines().size());
+    log_warning("recovering the catalog from machine_count={}", replicas.list_machines().size());
     response = FIDELIS_TRY(
-        CatalogRecovery(context, etcd, survey, *load->snapshot, request.allows_incomplete())
+        CatalogRecovery(context, etcd, replicas, *load->snapshot, request.allows_incomplete())
             .run_recovery(records.watermark));
     // After a failure the maintenance leader does it, and the warnings still reach the client.
     if (const Result<SnapshotPointer> restored = context.catalog.synchronize_load(load->load_id)) {
-      std::ignore = EventLog::replicate_events(**restored, survey);
+      std::ignore = EventLog::replicate_events(**restored, replicas);
     }
   }
   if (!coverage) response.add_warnings(coverage.get_error().message);

@@ -34,7 +34,7 @@ struct CatalogSummary {
   bool is_refused = false;
 };
 
-/// What the nodes of one survey hold.
+/// What the nodes of one listing hold.
 struct RecordSummary {
   EpochFence lowest_fence;
   EpochFence highest_fence;
@@ -64,7 +64,7 @@ struct RecoveryStep {
     kNone,
     /// Claim `epoch_number` on the nodes, and start an empty etcd cluster for it.
     kStartEpoch,
-    /// Repeat the claim of `epoch_number` for nodes that missed it, and survey them again.
+    /// Repeat the claim of `epoch_number` for nodes that missed it, and list their records again.
     kExtendFence,
     /// Write the records into the empty catalog.
     kRestore,

@@ -53,21 +53,21 @@ Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transac
 }
 
 Status EventLog::replicate_events() const {
-  const RecordSurvey survey = survey_records();
+  const RecordReplicas replicas = list_replicas();
   const SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
-  if (judge_catalog(summarize_catalog(*snapshot), survey.get_listing()) !=
+  if (judge_catalog(summarize_catalog(*snapshot), replicas.get_listing()) !=
       CatalogVerdict::kCurrent) {
     return make_error(ErrorCode::kUnavailable,
                       "the catalog lacks records that the nodes hold: sequence={}",
                       snapshot->get_last_sequence());
   }
   FIDELIS_TRY(quorum_.confirm_revision(snapshot->get_mod_revision(kHeadKey)));
-  return replicate_events(*snapshot, survey);
+  return replicate_events(*snapshot, replicas);
 }
 
-Status EventLog::replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey) {
-  return survey.replicate_events(get_position(snapshot).epoch_number, list_events(snapshot),
-                                 std::bind_front(make_event_record, std::cref(snapshot)));
+Status EventLog::replicate_events(const CatalogSnapshot& snapshot, const RecordReplicas& replicas) {
+  return replicas.replicate_events(get_position(snapshot).epoch_number, list_events(snapshot),
+                                   std::bind_front(make_event_record, std::cref(snapshot)));
 }
 
 }  // namespace fidelis

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "catalog/node_registry.h"
-#include "catalog/record_survey.h"
+#include "catalog/record_replicas.h"
 #include "catalog/revision_quorum.h"
 
 namespace fidelis {
@@ -25,9 +25,9 @@ class EventLog {
   /// request finds its change already made. Records are written in order, so a gap among them is a
   /// loss. Errors: kUnavailable, also when a node has a later epoch or another history.
   Status replicate_events() const;
-  static Status replicate_events(const CatalogSnapshot& snapshot, const RecordSurvey& survey);
+  static Status replicate_events(const CatalogSnapshot& snapshot, const RecordReplicas& replicas);
 
-  RecordSurvey survey_records() const { return {rpc_client_, registry_.list_live_nodes()}; }
+  RecordReplicas list_replicas() const { return {rpc_client_, registry_.list_live_nodes()}; }
 
  private:
   Catalog& catalog_;

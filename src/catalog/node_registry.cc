@@ -84,10 +84,10 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     NodeStatus& status = nodes.emplace_back();
     status.record = node.record;
-    status.silence_duration = get_silence_duration(node_id, now);
+    status.inactivity_duration = get_inactivity_duration(node_id, now);
     if (const auto contact = contacts_.find(node_id); contact != contacts_.end()) {
       status.heartbeat = contact->second.heartbeat;
-      status.is_live = status.silence_duration < liveness_timeout_;
+      status.is_live = status.inactivity_duration < liveness_timeout_;
     }
   }
   return nodes;
@@ -124,11 +124,11 @@ void NodeRegistry::add_endpoints(
   const std::lock_guard lock(mutex_);
   const TimePoint now = clock_.get_time();
   for (proto::NodeEndpoint& endpoint : endpoints) {
-    endpoint.set_is_live(get_silence_duration(endpoint.node_id(), now) < liveness_timeout_);
+    endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) < liveness_timeout_);
   }
 }
 
-Duration NodeRegistry::get_silence_duration(uint32_t node_id, TimePoint now) const {
+Duration NodeRegistry::get_inactivity_duration(uint32_t node_id, TimePoint now) const {
   const auto contact = contacts_.find(node_id);
   return now -
          (contact != contacts_.end() ? contact->second.time : first_contact_time_.value_or(now));

@@ -19,7 +19,7 @@ struct NodeStatus {
   /// The latest one; empty when this coordinator has received none.
   proto::HeartbeatRequest heartbeat;
   /// Since the latest heartbeat, or since this coordinator began to expect one.
-  Duration silence_duration{};
+  Duration inactivity_duration{};
   /// A heartbeat arrived within the liveness timeout.
   bool is_live = false;
 };
@@ -59,7 +59,7 @@ class NodeRegistry {
   };
 
   void store_contact(const proto::HeartbeatRequest& heartbeat);
-  Duration get_silence_duration(uint32_t node_id, TimePoint now) const;
+  Duration get_inactivity_duration(uint32_t node_id, TimePoint now) const;
   void register_nodes();
 
   Catalog& catalog_;

@@ -26,11 +26,11 @@ constexpr size_t kMaxLagRefreshCount = 10;
 constexpr Duration kMaxDisagreementDuration = 1s;
 
 /// Returns for how long the least silent majority of `voters` has been silent.
-Duration get_majority_silence(const RpcClient& rpc_client, const VoterSet& voters) {
+Duration get_majority_inactivity(const RpcClient& rpc_client, const VoterSet& voters) {
   std::vector<Duration> durations;
   durations.reserve(voters.coordinator_addresses.size());
   for (const std::string& address : voters.coordinator_addresses) {
-    durations.push_back(rpc_client.get_silence_duration(address));
+    durations.push_back(rpc_client.get_inactivity_duration(address));
   }
   std::ranges::sort(durations);
   return durations.at(voters.get_quorum_count() - 1);
@@ -142,7 +142,7 @@ Result<std::vector<ContentVersion>> RevisionQuorum::request_votes(uint64_t load_
   request.set_digest(version.digest);
   std::vector<std::string> addresses = voters.coordinator_addresses;
   std::erase_if(addresses, [&](const std::string& address) {
-    return rpc_client_.get_silence_duration(address) > timeout_;
+    return rpc_client_.get_inactivity_duration(address) > timeout_;
   });
   ReplyCollector<proto::RequireVersionResponse> replies(rpc_client_, addresses, request,
                                                         timeout_ + kVoteLifetime);
@@ -150,7 +150,7 @@ Result<std::vector<ContentVersion>> RevisionQuorum::request_votes(uint64_t load_
   std::vector<ContentVersion> votes;
   for (size_t reply_count = 0; votes.size() < quorum_count;) {
     // A busy voter sends keepalives, so it is awaited for longer than a silent one.
-    const Duration timeout = timeout_ - get_majority_silence(rpc_client_, voters);
+    const Duration timeout = timeout_ - get_majority_inactivity(rpc_client_, voters);
     if (timeout <= Duration::zero()) {
       return make_error(ErrorCode::kTimeout,
                         "the catalog has no quorum: coordinator_count={} required_count={}",

@@ -91,12 +91,12 @@ struct RecoverOptions {
 };
 
 Status run_recover_catalog(Session& session, const RecoverOptions& options) {
-  // A second coordinator starts the recovery over, so it is asked only after a long silence.
-  constexpr Duration kSilenceLimit = 3s;
+  // A second coordinator starts the recovery over, so it is asked only after long inactivity.
+  constexpr Duration kInactivityTimeout = 3s;
   proto::RecoverCatalogRequest request;
   request.set_allows_incomplete(options.allows_incomplete);
   const auto response = FIDELIS_TRY(session.call_coordinator<proto::RecoverCatalogResponse>(
-      request, convert_from_seconds(options.timeout_seconds), kSilenceLimit));
+      request, convert_from_seconds(options.timeout_seconds), kInactivityTimeout));
   for (const std::string& warning : response.warnings()) {
     print_diagnostic("warning: {}\n", warning);
   }

@@ -81,7 +81,7 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
       record_report(reply->message);
       reports.push_back(std::move(reply->message));
     } else {
-      record_silence(address);
+      record_inactivity(address);
     }
   }
   save_membership();
@@ -158,7 +158,7 @@ void PeerDirectory::record_report(const Report& report) {
   }
 }
 
-void PeerDirectory::record_silence(const std::string& address) {
+void PeerDirectory::record_inactivity(const std::string& address) {
   const std::lock_guard lock(mutex_);
   const auto peer = peers_.find(address);
   if (peer == peers_.end()) return;

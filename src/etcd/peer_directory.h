@@ -56,7 +56,7 @@ class PeerDirectory {
  private:
   explicit PeerDirectory(const EtcdConfig& config);
   void record_report(const proto::SupervisorReport& report);
-  void record_silence(const std::string& address);
+  void record_inactivity(const std::string& address);
   void save_membership();
 
   const EtcdConfig& config_;

@@ -172,7 +172,7 @@ class CoordinatorCall {
     size_t queued_call_index = call_count_;
     for (const auto& [address, call] : attempts_->pending_calls) {
       if (Clock::now() - call.start_time >= min_age &&
-          rpc_client_.get_silence_duration(address) == Duration::zero()) {
+          rpc_client_.get_inactivity_duration(address) == Duration::zero()) {
         queued_call_index = std::min(queued_call_index, call.call_index);
       }
     }
@@ -187,7 +187,7 @@ class CoordinatorCall {
   Duration get_inactivity() const {
     Duration inactivity = Duration::max();
     for (const auto& [address, call] : attempts_->pending_calls) {
-      inactivity = std::min(inactivity, rpc_client_.get_silence_duration(address));
+      inactivity = std::min(inactivity, rpc_client_.get_inactivity_duration(address));
     }
     return inactivity;
   }

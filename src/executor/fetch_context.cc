@@ -5,7 +5,7 @@
 namespace fidelis {
 namespace {
 
-/// Every delay that a check applies scales with the typical latency, so the interval does too.
+/// Every delay that a check applies scales with the p90 latency, so the interval does too.
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 100ms;
 constexpr int kChecksPerTypicalLatency = 16;
@@ -40,12 +40,12 @@ void FetchContext::run_events(bool waits_for_event) {
   loop->run_events();
   const TimePoint now = resources.get_time();
   if (now < next_check_time_) return;
-  typical_latency_ = resources.hedge_policy.get_typical_latency();
-  next_check_time_ = now + std::clamp(typical_latency_ / kChecksPerTypicalLatency,
-                                      kMinCheckInterval, kMaxCheckInterval);
+  p90_latency_ = resources.hedge_policy.get_p90_latency();
+  next_check_time_ = now + std::clamp(p90_latency_ / kChecksPerTypicalLatency, kMinCheckInterval,
+                                      kMaxCheckInterval);
   link_queue_delay_ = resources.link.get_queue_delay(now);
   // Keepalives wait in the link's queue too.
-  fetcher.check_requests(resources.hedge_policy.get_silence_limit() + (2 * link_queue_delay_));
+  fetcher.check_requests(resources.hedge_policy.get_inactivity_timeout() + (2 * link_queue_delay_));
   check_timed_reads(now);
 }
 
@@ -60,12 +60,12 @@ void FetchContext::check_timed_reads(TimePoint now) {
 bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
   return resources.options.hedges_slow_reads &&
          candidate.age > kMinHedgeLinkDelayFactor * link_queue_delay_ &&
-         HedgePolicy::is_overdue(candidate, typical_latency_) &&
+         HedgePolicy::is_overdue(candidate, p90_latency_) &&
          !fetcher.has_many_late_machines(resources.get_time() - candidate.age / 2);
 }
 
 bool FetchContext::admit_hedge(const HedgeCandidate& candidate) {
-  const bool is_admitted = resources.hedge_policy.take_budget(candidate, typical_latency_);
+  const bool is_admitted = resources.hedge_policy.take_budget(candidate, p90_latency_);
   stats.hedged_read_count += is_admitted;
   return is_admitted;
 }

@@ -65,7 +65,7 @@ class FetchContext {
   std::deque<std::function<void()>> task_memory_waiters_;
   TimePoint next_check_time_;
   /// As of the latest check.
-  Duration typical_latency_{};
+  Duration p90_latency_{};
   Duration link_queue_delay_{};
   Status status_;
 };

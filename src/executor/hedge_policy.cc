@@ -12,8 +12,8 @@ constexpr Duration kInitialLatency = 200ms;
 constexpr Duration kMinHedgeDelay = 30ms;
 constexpr Duration kMinUnbudgetedDelay = 1s;
 /// Longer than TCP's shortest retransmission timeout, so that one lost packet is not a failure.
-constexpr Duration kMinSilenceLimit = 250ms;
-constexpr Duration kMaxSilenceLimit = 3s;
+constexpr Duration kMinInactivityTimeout = 250ms;
+constexpr Duration kMaxInactivityTimeout = 3s;
 
 /// A costlier hedge takes longer itself and delays other reads more, so it waits longer.
 double get_delay_factor(const HedgeCandidate& candidate) {
@@ -40,17 +40,17 @@ Duration HedgePolicy::get_percentile(Duration ResponseTimes::* member, size_t pe
   return (*percentile).*member;
 }
 
-Duration HedgePolicy::get_typical_latency() const {
+Duration HedgePolicy::get_p90_latency() const {
   return get_percentile(&ResponseTimes::latency, 90);
 }
 
-Duration HedgePolicy::get_silence_limit() const {
-  const Duration silence = get_percentile(&ResponseTimes::silence, 95);
+Duration HedgePolicy::get_inactivity_timeout() const {
+  const Duration inactivity = get_percentile(&ResponseTimes::inactivity, 95);
   // On busy disks a false alarm costs the most, and a longer wait matters the least.
-  const Duration limit = std::max({3 * silence, get_typical_latency() / 2, kMinSilenceLimit});
+  const Duration limit = std::max({3 * inactivity, get_p90_latency() / 2, kMinInactivityTimeout});
   const std::lock_guard lock(mutex_);
   const double debt_fraction = std::clamp(-budget_bytes_ / kMaxBudgetBytes, 0.0, 1.0);
-  return std::min(kMaxSilenceLimit,
+  return std::min(kMaxInactivityTimeout,
                   limit + std::chrono::duration_cast<Duration>(3 * debt_fraction * limit));
 }
 
@@ -59,14 +59,13 @@ void HedgePolicy::charge_budget(double size_bytes) {
   budget_bytes_ -= std::clamp(budget_bytes_ + kMaxBudgetBytes, 0.0, size_bytes);
 }
 
-bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration typical_latency) {
-  return candidate.age >
-         std::max(kMinHedgeDelay, 3 * typical_latency) * get_delay_factor(candidate);
+bool HedgePolicy::is_overdue(const HedgeCandidate& candidate, Duration p90_latency) {
+  return candidate.age > std::max(kMinHedgeDelay, 3 * p90_latency) * get_delay_factor(candidate);
 }
 
-bool HedgePolicy::take_budget(const HedgeCandidate& candidate, Duration typical_latency) {
+bool HedgePolicy::take_budget(const HedgeCandidate& candidate, Duration p90_latency) {
   if (candidate.age >
-      std::max(kMinUnbudgetedDelay, 32 * typical_latency) * get_delay_factor(candidate)) {
+      std::max(kMinUnbudgetedDelay, 32 * p90_latency) * get_delay_factor(candidate)) {
     return true;
   }
   const std::lock_guard lock(mutex_);

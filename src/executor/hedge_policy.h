@@ -19,7 +19,7 @@ struct HedgeCandidate {
 struct ResponseTimes {
   Duration latency{};
   /// The longest time without a byte from the node. Keepalives keep it short on a busy disk.
-  Duration silence{};
+  Duration inactivity{};
 };
 
 /// Decides how long a client waits for a node before it reads elsewhere. Every delay scales with
@@ -31,22 +31,23 @@ class HedgePolicy {
   void record_response(ResponseTimes times, uint64_t size_bytes);
 
   /// The 90th percentile of the recent requests.
-  Duration get_typical_latency() const;
+  Duration get_p90_latency() const;
 
-  /// Returns the silence after which a node that owes a response counts as failed. It follows
-  /// mainly the recent silences, which grow with the load on the network and not on the disks.
-  /// An overdrawn budget makes it up to 4 times as long, so that false alarms limit themselves.
-  Duration get_silence_limit() const;
+  /// Returns the inactivity after which a node that has pending requests counts as failed. It
+  /// follows mainly the recent periods of inactivity, which grow with the load on the network and
+  /// not on the disks. An overdrawn budget makes it up to 4 times as long, so that false alarms
+  /// limit themselves.
+  Duration get_inactivity_timeout() const;
 
   /// Charges a read that races a silent node. Such a read is never refused.
   void charge_budget(double size_bytes);
 
   /// Whether `candidate` has waited long enough for its cost.
-  static bool is_overdue(const HedgeCandidate& candidate, Duration typical_latency);
+  static bool is_overdue(const HedgeCandidate& candidate, Duration p90_latency);
 
   /// Charges the hedge of an overdue candidate, or refuses it while earlier ones are not repaid.
   /// A node that is slower by more than an order of magnitude is bypassed without a budget.
-  bool take_budget(const HedgeCandidate& candidate, Duration typical_latency);
+  bool take_budget(const HedgeCandidate& candidate, Duration p90_latency);
 
  private:
   /// Returns a guess before the first response.

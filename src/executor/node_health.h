@@ -15,7 +15,7 @@ namespace fidelis {
 class NodeHealth : public std::enable_shared_from_this<NodeHealth> {
  public:
   bool is_suspect() const { return is_suspect_.load(std::memory_order_relaxed); }
-  /// For a connection failure, a refusal or a silence.
+  /// For a connection failure, a refusal or inactivity.
   void record_failure() { is_suspect_.store(true, std::memory_order_relaxed); }
   void record_response() { is_suspect_.store(false, std::memory_order_relaxed); }
   /// Takes a coordinator's liveness hint. Only a change to "not live" counts, so that a node that

@@ -9,7 +9,7 @@
 namespace fidelis {
 namespace {
 
-/// A saturated disk may queue a request for long; a dead peer is detected by its silence.
+/// A saturated disk may queue a request for long; a dead peer is detected by its inactivity.
 constexpr Duration kRequestTimeout = 120s;
 
 uint64_t& get_kind_bytes(ChunkKindBytes& bytes, ChunkKind kind) {
@@ -276,7 +276,7 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
   node_stats.request_seconds += convert_to_seconds(latency);
   if (status) {
     node.health->record_response();
-    resources_.hedge_policy.record_response({latency, call.longest_silence}, call.size_bytes);
+    resources_.hedge_policy.record_response({latency, call.longest_inactivity}, call.size_bytes);
     link_share_.record_response(call.size_bytes, latency - node_time, call.start_time + latency);
     return call;
   }
@@ -317,10 +317,10 @@ Error RangeFetcher::record_error(const Node& node, const ChunkKey& chunk, Error 
       fmt::format("node_id={} machine={}", node.endpoint.node_id(), node.endpoint.machine()));
 }
 
-void RangeFetcher::check_requests(Duration silence_limit) {
-  detect_silent_nodes(silence_limit);
+void RangeFetcher::check_requests(Duration inactivity_timeout) {
+  detect_silent_nodes(inactivity_timeout);
   for (Call& call : calls_) {
-    call.longest_silence = std::max(call.longest_silence, call.node->silence);
+    call.longest_inactivity = std::max(call.longest_inactivity, call.node->inactivity);
     if (!call.reads.empty() && !call.has_waiting_read()) {
       call.reads.clear();
       call.cancel();
@@ -338,22 +338,23 @@ bool RangeFetcher::has_many_late_machines(TimePoint start_time) const {
   return false;
 }
 
-void RangeFetcher::detect_silent_nodes(Duration silence_limit) {
+void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {
   std::vector<NodeHealth*> silent_nodes;
   std::set<std::string_view> failed_machines;
   stalled_bytes_ = 0;
   for (auto& [node_id, node] : nodes_) {
     if (node.health->is_suspect()) stalled_bytes_ += node.pending_bytes;
-    node.silence = node.pending_bytes > 0 ? transport_.get_silence_duration(node.endpoint.address())
-                                          : Duration::zero();
-    const bool is_silent = node.silence >= silence_limit;
+    node.inactivity = node.pending_bytes > 0
+                          ? transport_.get_inactivity_duration(node.endpoint.address())
+                          : Duration::zero();
+    const bool is_silent = node.inactivity >= inactivity_timeout;
     if (is_silent) silent_nodes.push_back(node.health.get());
     if (is_silent || (node.was_avoided && node.health->is_suspect())) {
       failed_machines.insert(node.endpoint.machine());
     }
   }
   // More failed machines than a stripe tolerates point to an overloaded client or network, which
-  // parity reads would only load further. The RPC's own silence timeout then decides.
+  // parity reads would only load further. The RPC's own inactivity timeout then decides.
   if (failed_machines.size() > kParitySlotCount) return;
   for (NodeHealth* health : silent_nodes) health->record_failure();
 }

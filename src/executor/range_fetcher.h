@@ -60,7 +60,7 @@ class RangeFetcher {
   void flush_requests();
 
   /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
-  void check_requests(Duration silence_limit);
+  void check_requests(Duration inactivity_timeout);
 
   /// Whether more machines than a stripe tolerates losing still owe a response to a request from
   /// before `start_time`.
@@ -78,7 +78,7 @@ class RangeFetcher {
     /// Of the calls that have been sent and not finished.
     uint64_t pending_bytes = 0;
     /// As of the latest check.
-    Duration silence{};
+    Duration inactivity{};
     /// Whether this scan has chosen another source because the node was suspect.
     bool was_avoided = false;
   };
@@ -95,7 +95,7 @@ class RangeFetcher {
     TimePoint start_time;
     CancelFunction cancel;
     /// Of the node while this call was pending, as far as the checks saw it.
-    Duration longest_silence{};
+    Duration longest_inactivity{};
 
     bool has_waiting_read() const {
       return !std::ranges::all_of(reads, &std::weak_ptr<NodeRead>::expired);
@@ -116,7 +116,7 @@ class RangeFetcher {
   void record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes);
   /// Reports a corrupt chunk to its node. Returns `error` with the node's name.
   Error record_error(const Node& node, const ChunkKey& chunk, Error error);
-  void detect_silent_nodes(Duration silence_limit);
+  void detect_silent_nodes(Duration inactivity_timeout);
 
   ScanResources& resources_;
   Transport& transport_;

@@ -47,8 +47,8 @@ SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sou
       tried_source_mask_(state_.failed_source_mask),
       tried_placements_(get_placements(state_.slot)) {}
 
-const RankedSource* SlotRead::find_next_source(bool accepts_last_resort) {
-  const RankedSource* last_resort = nullptr;
+const RankedSource* SlotRead::find_next_source(bool accepts_fallback) {
+  const RankedSource* fallback = nullptr;
   for (const RankedSource& candidate : sources_->ranking) {
     const Source source = candidate.source;
     if ((tried_source_mask_ & get_source_bit(source)) != 0) continue;
@@ -58,9 +58,9 @@ const RankedSource* SlotRead::find_next_source(bool accepts_last_resort) {
       if (node_id == 0) continue;
       if (context_.fetcher.is_node_healthy(node_id)) return &candidate;
     }
-    if (last_resort == nullptr) last_resort = &candidate;
+    if (fallback == nullptr) fallback = &candidate;
   }
-  return accepts_last_resort ? last_resort : nullptr;
+  return accepts_fallback ? fallback : nullptr;
 }
 
 void SlotRead::advance_read() {
@@ -88,7 +88,7 @@ bool SlotRead::check_progress(TimePoint now) {
   }
   cancel_needless_attempts();
   advance_read();
-  if (is_urgent_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
+  if (is_blocking_output_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
   return true;
 }
 

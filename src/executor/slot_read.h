@@ -36,13 +36,13 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   const std::shared_ptr<const SlotData>& get_data() const { return data_; }
 
   /// Allows a hedged read on slowness. A prefetch that nothing waits for yet is not worth one.
-  void mark_urgent() { is_urgent_ = true; }
+  void mark_urgent() { is_blocking_output_ = true; }
 
   bool check_progress(TimePoint now) override;
 
  private:
   /// Returns the cheapest source that this round has not tried, or null.
-  const RankedSource* find_next_source(bool accepts_last_resort);
+  const RankedSource* find_next_source(bool accepts_fallback);
   void advance_read();
   void cancel_needless_attempts();
   /// Returns what `next` would read in place of the first attempt.
@@ -67,7 +67,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   bool has_ended_ = false;
   /// Oldest first.
   std::vector<std::shared_ptr<SourceRead>> attempts_;
-  bool is_urgent_ = false;
+  bool is_blocking_output_ = false;
   /// Whether the later attempts were started because the first had stalled.
   bool is_racing_stall_ = false;
   bool is_waiting_for_record_ = false;

@@ -16,8 +16,8 @@ class SessionTransport final : public Transport {
     return session_->get_rpc_client().start_raw_call(address, request, std::move(options),
                                                      std::move(callback));
   }
-  Duration get_silence_duration(const std::string& address) override {
-    return session_->get_rpc_client().get_silence_duration(address);
+  Duration get_inactivity_duration(const std::string& address) override {
+    return session_->get_rpc_client().get_inactivity_duration(address);
   }
   void report_corruption(const std::string& address, const ChunkKey& chunk) override {
     fidelis::report_corruption(session_->get_rpc_client(), address, chunk);

@@ -25,7 +25,7 @@ class Transport {
   virtual CancelFunction start_call(const std::string& address,
                                     const google::protobuf::MessageLite& request,
                                     CallOptions options, ReplyCallback callback) = 0;
-  virtual Duration get_silence_duration(const std::string& address) = 0;
+  virtual Duration get_inactivity_duration(const std::string& address) = 0;
   virtual void report_corruption(const std::string& address, const ChunkKey& chunk) = 0;
 
   /// These block. The first two call a coordinator, and the last is recover_chunk().

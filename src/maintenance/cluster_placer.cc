@@ -8,7 +8,7 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kForwardTimeout = 2s;
-constexpr Duration kMaxLeaderSilence = 500ms;
+constexpr Duration kMaxLeaderInactivity = 500ms;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorCon
                                   .address();
   RpcClient& rpc_client = context.session.get_rpc_client();
   if (request.is_forwarded() || address.empty() || address == context.config.advertise_address ||
-      rpc_client.get_silence_duration(address) > kMaxLeaderSilence) {
+      rpc_client.get_inactivity_duration(address) > kMaxLeaderInactivity) {
     return std::nullopt;
   }
   request.set_is_forwarded(true);

@@ -11,7 +11,7 @@ constexpr Duration kProbeInterval = 300ms;
 constexpr Duration kProbeTimeout = 2s;
 /// A successor has to connect to every node and assess every stripe, so replacing a leader that is
 /// only slow adds to the overload.
-constexpr Duration kMaxQuorumSilence = 5s;
+constexpr Duration kMaxQuorumInactivity = 5s;
 constexpr unsigned kMaxFailedProbeCount = 3;
 /// For a former leader that has reached none of its successors. Coordinators that reach etcd but
 /// not each other would otherwise replace each other endlessly. If a successor has really failed,
@@ -28,7 +28,7 @@ LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener l
 
 bool LeaderElection::is_leader_healthy() const {
   return context_.catalog.get_load_id() &&
-         clock_.get_time() < quorum_time_.load() + kMaxQuorumSilence;
+         clock_.get_time() < quorum_time_.load() + kMaxQuorumInactivity;
 }
 
 void LeaderElection::run_election() {

@@ -14,9 +14,10 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr Duration kSilenceCheckInterval = 100ms;
+constexpr Duration kInactivityCheckInterval = 100ms;
 /// A check that is later than this shows that the I/O thread has stalled, alone or with its process
-/// or machine. It has read nothing meanwhile, so the rest of the delay is not the server's silence.
+/// or machine. It has read nothing meanwhile, so the rest of the delay is not the server's
+/// inactivity.
 constexpr Duration kMaxCheckDelay = 50ms;
 constexpr uint64_t kMaxKeepaliveDelayMilliseconds = 4000;
 /// Keepalives before the handshake are not authenticated, so they must not hold a call for long.
@@ -27,12 +28,12 @@ constexpr Duration kDescriptorTimeout = 500ms;
 }  // namespace
 
 ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
-                                   std::string address, Duration silence_timeout)
+                                   std::string address, Duration inactivity_timeout)
     : context_(context),
       tls_(std::move(tls)),
       address_(std::move(address)),
-      silence_timeout_(silence_timeout),
-      silence_timer_(context) {}
+      inactivity_timeout_(inactivity_timeout),
+      inactivity_timer_(context) {}
 
 void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
                                   Callback callback) {
@@ -40,7 +41,7 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
     callback(Error{ErrorCode::kCancelled, "the client is closing"});
     return;
   }
-  if (pending_calls_.empty()) restart_silence();
+  if (pending_calls_.empty()) restart_inactivity();
   PendingCall& call = pending_calls_
                           .emplace(call_id, PendingCall{std::move(callback),
                                                         asio::steady_timer(context_, deadline)})
@@ -49,17 +50,17 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
     if (error) return;
     self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
   });
-  if (stall_start_.load() == TimePoint::max()) watch_silence();
+  if (stall_start_.load() == TimePoint::max()) watch_inactivity();
   if (!channel_) open_channel();
   if (channel_) channel_->send_frame(std::move(request));
 }
 
 void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {
   if (!pending_calls_.contains(call_id)) return;
-  // Calls that always end before the silence timeout would otherwise keep a dead connection, and
+  // Calls that always end before the inactivity timeout would otherwise keep a dead connection, and
   // its growing queue, for as long as TCP retransmits.
   const bool is_abandoned =
-      pending_calls_.size() == 1 && get_silence_duration() > silence_timeout_ / 8;
+      pending_calls_.size() == 1 && get_inactivity_duration() > inactivity_timeout_ / 8;
   // An overloaded server then skips the handshake of a hedge that is no longer needed.
   const bool is_handshake_unused = pending_calls_.size() == 1 &&
                                    error.code == ErrorCode::kCancelled && handshake_queue_time_ &&
@@ -71,15 +72,15 @@ void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {
 
 void ClientConnection::stop_connection() {
   is_stopped_ = true;
-  silence_timer_.cancel();
+  inactivity_timer_.cancel();
   fail_connection({ErrorCode::kCancelled, "the client is closing"});
 }
 
-Duration ClientConnection::get_silence_duration() const {
-  // In this order, a concurrent check_silence() can only shorten the result.
+Duration ClientConnection::get_inactivity_duration() const {
+  // In this order, a concurrent check_inactivity() can only shorten the result.
   const TimePoint now = Clock::now();
   const TimePoint end = std::min(now, stall_start_.load());
-  return end - std::min(end, silence_start_.load());
+  return end - std::min(end, inactivity_start_.load());
 }
 
 Status ClientConnection::handle_handshake(const PeerIdentity& peer) {
@@ -102,11 +103,11 @@ Status ClientConnection::handle_handshake_keepalive() {
 }
 
 void ClientConnection::handle_input() {
-  if (!pending_calls_.empty()) restart_silence();
+  if (!pending_calls_.empty()) restart_inactivity();
 }
 
-void ClientConnection::restart_silence() {
-  silence_start_ = std::max(Clock::now(), keepalive_delay_end_);
+void ClientConnection::restart_inactivity() {
+  inactivity_start_ = std::max(Clock::now(), keepalive_delay_end_);
 }
 
 void ClientConnection::handle_frame(Frame frame) {
@@ -184,7 +185,7 @@ void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints
 }
 
 bool ClientConnection::close_if_idle() {
-  if (silence_start_.load() != TimePoint::max()) return false;
+  if (inactivity_start_.load() != TimePoint::max()) return false;
   asio::post(context_, [weak_self = weak_from_this()] {
     const auto self = weak_self.lock();
     if (self && self->pending_calls_.empty())
@@ -202,28 +203,30 @@ void ClientConnection::fail_connection(const Error& error) {
 void ClientConnection::finish_call(uint64_t call_id, Result<Reply<Buffer>> reply) {
   const auto call = pending_calls_.extract(call_id);
   if (call.empty()) return;
-  if (pending_calls_.empty()) silence_start_ = TimePoint::max();
+  if (pending_calls_.empty()) inactivity_start_ = TimePoint::max();
   call.mapped().callback(std::move(reply));
 }
 
-void ClientConnection::watch_silence() {
-  silence_timer_.expires_after(kSilenceCheckInterval);
-  stall_start_ = silence_timer_.expiry() + kMaxCheckDelay;
-  silence_timer_.async_wait([self = shared_from_this()](error_code) { self->check_silence(); });
+void ClientConnection::watch_inactivity() {
+  inactivity_timer_.expires_after(kInactivityCheckInterval);
+  stall_start_ = inactivity_timer_.expiry() + kMaxCheckDelay;
+  inactivity_timer_.async_wait(
+      [self = shared_from_this()](error_code) { self->check_inactivity(); });
 }
 
-void ClientConnection::check_silence() {
+void ClientConnection::check_inactivity() {
   if (pending_calls_.empty()) {
     stall_start_ = TimePoint::max();
     return;
   }
   const TimePoint now = Clock::now();
-  const Duration silence = get_silence_duration();
-  if (now > stall_start_.load()) silence_start_ = std::max(now - silence, keepalive_delay_end_);
-  watch_silence();
-  if (silence < silence_timeout_) return;
+  const Duration inactivity = get_inactivity_duration();
+  if (now > stall_start_.load())
+    inactivity_start_ = std::max(now - inactivity, keepalive_delay_end_);
+  watch_inactivity();
+  if (inactivity < inactivity_timeout_) return;
   fail_connection(make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
-                             convert_to_seconds(silence_timeout_)));
+                             convert_to_seconds(inactivity_timeout_)));
 }
 
 }  // namespace fidelis

@@ -11,21 +11,21 @@
 namespace fidelis {
 
 /// The calls to one address. It connects whenever there is a call and no connection. Use it only
-/// on its event loop, except for get_silence_duration().
+/// on its event loop, except for get_inactivity_duration().
 class ClientConnection : public Channel::Listener,
                          public std::enable_shared_from_this<ClientConnection> {
  public:
   using Callback = std::function<void(Result<Reply<Buffer>>)>;
 
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
-                   std::string address, Duration silence_timeout);
+                   std::string address, Duration inactivity_timeout);
 
   void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline, Callback callback);
   /// Fails a pending call with `error` and tells the server.
   void cancel_call(uint64_t call_id, const Error& error);
   /// Fails the pending calls and all later ones.
   void stop_connection();
-  Duration get_silence_duration() const;
+  Duration get_inactivity_duration() const;
 
   Status handle_handshake(const PeerIdentity& peer) override;
   Status handle_handshake_keepalive() override;
@@ -45,22 +45,22 @@ class ClientConnection : public Channel::Listener,
                             TimePoint descriptor_deadline);
   /// Thread-safe.
   bool close_if_idle();
-  void restart_silence();
+  void restart_inactivity();
   void fail_connection(const Error& error);
   void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
-  void watch_silence();
-  void check_silence();
+  void watch_inactivity();
+  void check_inactivity();
 
   boost::asio::io_context& context_;
   const std::shared_ptr<TlsContext> tls_;
   const std::string address_;
-  const Duration silence_timeout_;
-  boost::asio::steady_timer silence_timer_;
+  const Duration inactivity_timeout_;
+  boost::asio::steady_timer inactivity_timer_;
   std::shared_ptr<Channel> channel_;
   std::map<uint64_t, PendingCall> pending_calls_;
   /// When the server last sent something or a call began to wait; max() when none waits.
-  std::atomic<TimePoint> silence_start_ = TimePoint::max();
-  /// From when the next silence check is overdue; max() when none is scheduled.
+  std::atomic<TimePoint> inactivity_start_ = TimePoint::max();
+  /// From when the next inactivity check is overdue; max() when none is scheduled.
   std::atomic<TimePoint> stall_start_ = TimePoint::max();
   /// The server has announced that it may send no keepalive until then.
   TimePoint keepalive_delay_end_;

@@ -15,7 +15,7 @@ struct RpcClient::State {
     std::shared_ptr<ClientConnection> connection;
   };
 
-  const Duration silence_timeout;
+  const Duration inactivity_timeout;
   const std::shared_ptr<TlsContext> tls;
   IoThreads io_threads;
   std::atomic<uint64_t> next_call_id = 1;
@@ -24,7 +24,7 @@ struct RpcClient::State {
   bool is_stopping = false;
 
   State(const RpcClientOptions& options, std::shared_ptr<TlsContext> tls_context)
-      : silence_timeout(options.silence_timeout),
+      : inactivity_timeout(options.inactivity_timeout),
         tls(std::move(tls_context)),
         io_threads(options.io_thread_count) {}
 
@@ -35,7 +35,7 @@ struct RpcClient::State {
     // Inserted last, because starting a thread can throw.
     Peer peer{.context = io_threads.get_next_context()};
     peer.connection =
-        std::make_shared<ClientConnection>(*peer.context, tls, address, silence_timeout);
+        std::make_shared<ClientConnection>(*peer.context, tls, address, inactivity_timeout);
     if (is_stopping) peer.connection->stop_connection();
     return peers.emplace(address, std::move(peer)).first->second;
   }
@@ -87,11 +87,11 @@ CancelFunction RpcClient::start_raw_call(const std::string& address,
   };
 }
 
-Duration RpcClient::get_silence_duration(const std::string& address) const {
+Duration RpcClient::get_inactivity_duration(const std::string& address) const {
   const std::lock_guard lock(state_->mutex);
   const auto found = state_->peers.find(address);
   return found == state_->peers.end() ? Duration::zero()
-                                      : found->second.connection->get_silence_duration();
+                                      : found->second.connection->get_inactivity_duration();
 }
 
 }  // namespace fidelis

@@ -18,7 +18,7 @@ struct RpcClientOptions {
   unsigned io_thread_count = 1;
   /// A server sends a keepalive every 40 ms while it has pending requests. Pending calls fail with
   /// kUnavailable when it sends nothing for this long, as when it is paused or partitioned.
-  Duration silence_timeout = 4s;
+  Duration inactivity_timeout = 4s;
 };
 
 struct CallOptions {
@@ -80,7 +80,7 @@ class RpcClient {
   /// Returns for how long `address` has sent nothing although calls are pending, else zero. A
   /// live peer sends keepalives even while its disk is busy, so this tells paused from slow.
   /// A stall of this process adds at most 150 ms.
-  Duration get_silence_duration(const std::string& address) const;
+  Duration get_inactivity_duration(const std::string& address) const;
 
   template <typename Response>
   static Result<Reply<Response>> parse_reply(Result<Reply<Buffer>> raw) {

@@ -159,7 +159,7 @@ void BlockCodec::code_numeric_cells(size_t field_index, PlaneCoder& coder) {
                                     coder.is_encoding() ? &encoding : nullptr});
   if (coder.is_encoding()) {
     load_cells(grid_, field);
-    numeric_coder.survey_cells(encoding.survey);
+    numeric_coder.collect_statistics(encoding.statistics);
   }
   numeric_coder.code_cells();
 }

@@ -118,7 +118,7 @@ void find_cell_ends(const Grid& grid, const FieldPlanes& field, size_t first_row
   }
 }
 
-void survey_cell_ends(const FieldContext& context, FieldSurvey& survey) {
+void collect_end_statistics(const FieldContext& context, FieldStatistics& statistics) {
   const FieldPlanes& field = context.field;
   // By sample, because padding lanes do not count.
   const Plane<uint8_t> broken_rules(context.grid.pitch, 0);
@@ -136,14 +136,14 @@ void survey_cell_ends(const FieldContext& context, FieldSurvey& survey) {
       });
     }
   });
-  survey.broken_end_rules |=
+  statistics.broken_end_rules |=
       std::reduce(broken_rules.data(), broken_rules.data() + context.grid.sample_count, uint8_t{0},
                   std::bit_or<uint8_t>());
 }
 
 void code_cell_ends(const FieldContext& context) {
   const auto& [coder, grid, calls, source, field, encoding] = context;
-  int32_t rule = coder.is_encoding() ? encoding->survey.choose_end_rule() : kNoRule;
+  int32_t rule = coder.is_encoding() ? encoding->statistics.choose_end_rule() : kNoRule;
   coder.code_parameter(rule);
   if (rule == kNoRule) {
     if (!has_local_alleles(field.role)) return code_end_plane(context, TrailingEndCode());

@@ -32,7 +32,7 @@ class ValueSlot {
 void find_cell_ends(const Grid& grid, const FieldPlanes& field, size_t first_row, size_t end_row);
 
 /// Most blocks follow a rule that gives the ends from the calls. Finds those that these rows break.
-void survey_cell_ends(const FieldContext& context, FieldSurvey& survey);
+void collect_end_statistics(const FieldContext& context, FieldStatistics& statistics);
 
 /// Codes `context.field.ends`.
 void code_cell_ends(const FieldContext& context);

@@ -33,14 +33,14 @@ struct GenomeState {
 };
 
 /// What the encoder's choices for a whole block of one numeric field follow from.
-struct FieldSurvey {
+struct FieldStatistics {
   /// The errors are those of every this many rows of a block.
   static uint32_t get_error_row_step(uint32_t block_row_count) { return block_row_count / 32 + 1; }
 
   /// The first rule of cell_ends.h that no cell breaks.
   int32_t choose_end_rule() const { return std::countr_one(broken_end_rules); }
   bool has_many_marks() const { return mark_count * 12 > mark_cell_count; }
-  bool has_same_choices(const FieldSurvey& other) const {
+  bool has_same_choices(const FieldStatistics& other) const {
     return choose_end_rule() == other.choose_end_rule() && max_value == other.max_value &&
            has_many_marks() == other.has_many_marks() && quality_errors == other.quality_errors;
   }
@@ -58,7 +58,7 @@ struct FieldSurvey {
 /// What the encoder of one numeric field knows beyond the rows at hand.
 struct FieldEncoding {
   /// Of the whole block.
-  FieldSurvey survey;
+  FieldStatistics statistics;
 
   /// Passed from one strip to the next. By value index.
   std::vector<GenomeState> genome_states;

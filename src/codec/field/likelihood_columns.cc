@@ -115,7 +115,7 @@ int32_t update_match_noise(const ErrorSums& sums, int32_t previous) {
 
 ErrorSums sum_block_errors(const FieldContext& context) {
   const FieldPlanes& field = context.field;
-  const size_t step = FieldSurvey::get_error_row_step(field.get_block().row_counts[0]);
+  const size_t step = FieldStatistics::get_error_row_step(field.get_block().row_counts[0]);
   const SourcePlane alternate_depths(context.grid, *context.source, 1, field.row_counts[0]);
   const ReadLoader loader(context, alternate_depths);
   ErrorCounter<true> counter(context, loader, kInitialQuality);
@@ -132,7 +132,8 @@ uint32_t fit_block(const FieldContext& context, const LikelihoodColumns& columns
   std::fill_n(columns.qualities.data(), row_count, 0);
   std::fill_n(columns.match_noises.data(), row_count, kInitialMatchNoise);
   std::fill_n(columns.mismatch_noises.data(), row_count, kInitialMismatchNoise);
-  const int32_t step = fit_quality_step(context.encoding->survey.quality_errors, kInitialQuality);
+  const int32_t step =
+      fit_quality_step(context.encoding->statistics.quality_errors, kInitialQuality);
   if (context.field.first_row != 0) return kInitialQuality + step;
   columns.qualities[0] = step;
   return kInitialQuality;
@@ -189,9 +190,10 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace fidelis::codec {
 
-void LikelihoodColumns::survey_errors(const FieldContext& context, FieldSurvey& survey) {
+void LikelihoodColumns::collect_error_statistics(const FieldContext& context,
+                                                 FieldStatistics& statistics) {
   if (context.coder.has_minimal_site_columns())
-    survey.quality_errors.add_sums(FIDELIS_DISPATCH(sum_block_errors)(context));
+    statistics.quality_errors.add_sums(FIDELIS_DISPATCH(sum_block_errors)(context));
 }
 
 LikelihoodColumns LikelihoodColumns::code_columns(const FieldContext& context,

@@ -7,7 +7,7 @@ namespace fidelis::codec {
 /// Each site's parameters of the model in likelihood_model-inl.h.
 struct LikelihoodColumns {
   /// Sums the errors to which minimal site columns are fitted. `context` has a source.
-  static void survey_errors(const FieldContext& context, FieldSurvey& survey);
+  static void collect_error_statistics(const FieldContext& context, FieldStatistics& statistics);
   /// Codes them. When encoding, fits them to the biallelic genotypes. `alternate_depths` are those
   /// of ReadLoader.
   static LikelihoodColumns code_columns(const FieldContext& context,

@@ -191,10 +191,10 @@ void code_likelihoods(const FieldContext& context) {
   FIDELIS_DISPATCH(code_likelihood_planes)(context);
 }
 
-void survey_likelihoods(const FieldContext& context, FieldSurvey& survey) {
+void collect_likelihood_statistics(const FieldContext& context, FieldStatistics& statistics) {
   if (context.source == nullptr) return;
-  LikelihoodColumns::survey_errors(context, survey);
-  LikelihoodShortcuts::survey_marks(context, survey);
+  LikelihoodColumns::collect_error_statistics(context, statistics);
+  LikelihoodShortcuts::collect_mark_statistics(context, statistics);
 }
 
 }  // namespace fidelis::codec

@@ -7,7 +7,7 @@ constexpr unsigned kMarkStream = kFirstValueStream + kValueStreamCount + 5;
 enum Mark : int16_t { kNoMark, kCapMark, kRepeatMark };
 constexpr int16_t kCapFactor = 15;
 /// It divides the rows of a strip.
-constexpr size_t kSurveyRowStep = 8;
+constexpr size_t kStatisticsRowStep = 8;
 
 [[gnu::always_inline]] inline int16_t clamp_value(int16_t value) {
   return std::max<int16_t>(value, 0);
@@ -26,7 +26,7 @@ struct LikelihoodRows {
   static LikelihoodRows view_rows(const FieldContext& context, size_t row) {
     const size_t lane = context.grid.get_lane_count(row);
     const auto& values = context.field.values;
-    // A survey may come before the source has its totals.
+    // Statistics may be collected before the source has its totals.
     const int16_t* total_depths = context.source->total_depths;
     return {{&values[0][lane], &values[1][lane], &values[2][lane]},
             total_depths != nullptr ? total_depths + lane : nullptr,
@@ -92,24 +92,25 @@ void for_each_lane_pair(const FieldContext& context, size_t row_count, Visitor v
 
 }  // namespace
 
-void LikelihoodShortcuts::survey_marks(const FieldContext& context, FieldSurvey& survey) {
+void LikelihoodShortcuts::collect_mark_statistics(const FieldContext& context,
+                                                  FieldStatistics& statistics) {
   if (context.field.values.size() < 3) return;
   run_vectorized([&, pitch = size_t{context.grid.pitch}] {
-    for (size_t row = 1; row < context.field.row_counts[2]; row += kSurveyRowStep) {
+    for (size_t row = 1; row < context.field.row_counts[2]; row += kStatisticsRowStep) {
       uint16_t count = 0;
       visit_lanes(pitch, [&count, rows = LikelihoodRows::view_rows(context, row),
                           previous = LikelihoodRows::view_rows(context, row - 1)](size_t sample) {
         count += rows.find_mark(sample, previous) != kNoMark;
       });
-      survey.mark_count += count;
-      survey.mark_cell_count += context.grid.sample_count;
+      statistics.mark_count += count;
+      statistics.mark_cell_count += context.grid.sample_count;
     }
   });
 }
 
 LikelihoodShortcuts::LikelihoodShortcuts(const FieldContext& context) : context_(context) {
   if (context.field.values.size() < 3) return;
-  int32_t is_used = context.coder.is_encoding() && context.encoding->survey.has_many_marks();
+  int32_t is_used = context.coder.is_encoding() && context.encoding->statistics.has_many_marks();
   context.coder.code_parameter(is_used);
   if (is_used == 0) return;
   row_count_ = context.field.row_counts[2];

@@ -10,7 +10,7 @@ namespace fidelis::codec {
 class LikelihoodShortcuts {
  public:
   /// Counts the cells of every eighth row that would have a mark.
-  static void survey_marks(const FieldContext& context, FieldSurvey& survey);
+  static void collect_mark_statistics(const FieldContext& context, FieldStatistics& statistics);
   /// Codes the marks. `context` has a source, and must outlive this.
   explicit LikelihoodShortcuts(const FieldContext& context);
 

@@ -42,12 +42,12 @@ NumericCoder::NumericCoder(const FieldContext& context)
                context.field,
                context.encoding} {}
 
-void NumericCoder::survey_cells(FieldSurvey& survey) const {
+void NumericCoder::collect_statistics(FieldStatistics& statistics) const {
   const FieldRole role = context_.field.role;
-  survey_cell_ends(context_, survey);
+  collect_end_statistics(context_, statistics);
   if (role == FieldRole::kLikelihoods || role == FieldRole::kLocalLikelihoods)
-    survey_likelihoods(context_, survey);
-  if (role == FieldRole::kGenotypeQuality) survey_genotype_qualities(context_, survey);
+    collect_likelihood_statistics(context_, statistics);
+  if (role == FieldRole::kGenotypeQuality) collect_quality_statistics(context_, statistics);
 }
 
 void NumericCoder::code_cells() const {

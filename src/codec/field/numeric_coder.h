@@ -10,8 +10,8 @@ class NumericCoder {
   /// All that `context` refers to must outlive this. Its field has allocated value planes.
   explicit NumericCoder(const FieldContext& context);
 
-  /// Adds the rows of a loaded field to `survey`.
-  void survey_cells(FieldSurvey& survey) const;
+  /// Adds the rows of a loaded field to `statistics`.
+  void collect_statistics(FieldStatistics& statistics) const;
   void code_cells() const;
 
  private:

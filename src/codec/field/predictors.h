@@ -14,11 +14,11 @@ void code_allele_depths(const FieldContext& context);
 void code_depths(const FieldContext& context);
 /// PL and LPL from GT and the source, AD or LAD.
 void code_likelihoods(const FieldContext& context);
-/// Adds the rows to the survey that code_likelihoods() encodes with.
-void survey_likelihoods(const FieldContext& context, FieldSurvey& survey);
+/// Adds the rows to the statistics that code_likelihoods() encodes with.
+void collect_likelihood_statistics(const FieldContext& context, FieldStatistics& statistics);
 /// GQ from the source: PL, LPL or DP.
 void code_genotype_qualities(const FieldContext& context);
-void survey_genotype_qualities(const FieldContext& context, FieldSurvey& survey);
+void collect_quality_statistics(const FieldContext& context, FieldStatistics& statistics);
 /// LAA from GT.
 void code_local_alleles(const FieldContext& context);
 

@@ -40,7 +40,7 @@ class SmallestLikelihoods {
 
 /// Most callers cap GQ, at 99.
 int16_t code_cap(const FieldContext& context) {
-  int32_t cap = context.coder.is_encoding() ? context.encoding->survey.max_value : 0;
+  int32_t cap = context.coder.is_encoding() ? context.encoding->statistics.max_value : 0;
   context.coder.code_parameter(cap);
   return static_cast<int16_t>(cap);
 }
@@ -104,9 +104,9 @@ void code_genotype_qualities(const FieldContext& context) {
   FIDELIS_DISPATCH(code_qualities)(context);
 }
 
-void survey_genotype_qualities(const FieldContext& context, FieldSurvey& survey) {
-  survey.max_value =
-      run_vectorized([initial = survey.max_value, values = context.field.values[0].data(),
+void collect_quality_statistics(const FieldContext& context, FieldStatistics& statistics) {
+  statistics.max_value =
+      run_vectorized([initial = statistics.max_value, values = context.field.values[0].data(),
                       count = context.grid.get_lane_count(context.field.row_counts[0])] {
         int16_t maximum = initial;
         for (size_t lane = 0; lane < count; ++lane) maximum = std::max(maximum, values[lane]);

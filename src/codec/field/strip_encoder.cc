@@ -12,48 +12,50 @@ class StripEncoder {
                std::span<const FieldPlanes> fields)
       : grid_(grid), order_(order), genotypes_(genotypes), fields_(fields) {
     for (const FieldPlanes& field : fields) roles_.push_back(field.role);
-    reset_fields(std::vector<FieldSurvey>(fields.size()));
+    reset_fields(std::vector<FieldStatistics>(fields.size()));
   }
 
-  /// Returns surveys of a few rows, which nearly always give the choices of the whole block.
-  std::vector<FieldSurvey> survey_some_rows() {
+  /// Returns statistics of a few rows, which nearly always give the choices of the whole block.
+  std::vector<FieldStatistics> collect_row_statistics() {
     constexpr uint32_t kRunRowCount = 8;
-    std::vector<FieldSurvey> surveys(fields_.size());
-    const uint32_t step = FieldSurvey::get_error_row_step(order_.row_count);
+    std::vector<FieldStatistics> statistics(fields_.size());
+    const uint32_t step = FieldStatistics::get_error_row_step(order_.row_count);
     for (uint32_t first_row = 0; first_row < order_.row_count; first_row += step) {
-      visit_strip(
-          first_row, std::min(kRunRowCount, step),
-          [&](size_t field, const NumericCoder& coder) { coder.survey_cells(surveys[field]); });
+      visit_strip(first_row, std::min(kRunRowCount, step),
+                  [&](size_t field, const NumericCoder& coder) {
+                    coder.collect_statistics(statistics[field]);
+                  });
     }
-    return surveys;
+    return statistics;
   }
 
-  /// Records all rows with the choices of `assumed`, and returns their surveys. Calls
+  /// Records all rows with the choices of `assumed`, and returns their statistics. Calls
   /// `visit_sites` of the fields if `visits_sites`.
-  std::vector<FieldSurvey> record_rows(const std::vector<FieldSurvey>& assumed, bool visits_sites) {
+  std::vector<FieldStatistics> record_rows(const std::vector<FieldStatistics>& assumed,
+                                           bool visits_sites) {
     reset_fields(assumed);
-    std::vector<FieldSurvey> surveys(fields_.size());
+    std::vector<FieldStatistics> statistics(fields_.size());
     const uint32_t step = choose_strip_row_count(grid_);
     for (uint32_t first_row = 0; first_row < order_.row_count; first_row += step) {
       for (size_t field = 0; field < fields_.size() && visits_sites; ++field)
         fields_[field].visit_sites(get_sites(first_row, step));
       visit_strip(first_row, step, [&](size_t field, const NumericCoder& coder) {
         recorders_[field].start_strip(first_row);
-        coder.survey_cells(surveys[field]);
+        coder.collect_statistics(statistics[field]);
         coder.code_cells();
       });
     }
-    return surveys;
+    return statistics;
   }
 
   std::vector<PlaneRecorder> take_recorders() { return std::move(recorders_); }
 
  private:
-  void reset_fields(const std::vector<FieldSurvey>& surveys) {
+  void reset_fields(const std::vector<FieldStatistics>& statistics) {
     encodings_.clear();
     recorders_.clear();
-    for (const FieldSurvey& survey : surveys) {
-      encodings_.push_back({survey});
+    for (const FieldStatistics& statistics : statistics) {
+      encodings_.push_back({statistics});
       recorders_.emplace_back(grid_);
     }
   }
@@ -99,10 +101,10 @@ std::vector<PlaneRecorder> record_strips(const Grid& grid, const SiteOrder& orde
                                          GenotypeSource genotypes,
                                          std::span<const FieldPlanes> fields) {
   StripEncoder encoder(grid, order, genotypes, fields);
-  // A survey of all rows beforehand would read the cells from memory twice.
-  const std::vector<FieldSurvey> assumed = encoder.survey_some_rows();
-  const std::vector<FieldSurvey> actual = encoder.record_rows(assumed, /*visits_sites=*/true);
-  if (!std::ranges::equal(assumed, actual, &FieldSurvey::has_same_choices))
+  // Statistics of all rows beforehand would read the cells from memory twice.
+  const std::vector<FieldStatistics> assumed = encoder.collect_row_statistics();
+  const std::vector<FieldStatistics> actual = encoder.record_rows(assumed, /*visits_sites=*/true);
+  if (!std::ranges::equal(assumed, actual, &FieldStatistics::has_same_choices))
     encoder.record_rows(actual, /*visits_sites=*/false);
   return encoder.take_recorders();
 }

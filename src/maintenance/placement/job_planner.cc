@@ -9,7 +9,7 @@ namespace {
 /// than this. So a replaced disk is refilled directly, and not by a later rebalancing.
 constexpr double kBusyPenalty = 0.5;
 /// A node that already holds an intact copy needs no transfer.
-constexpr double kAdoptionPenalty = -kLastResortPenalty / 2;
+constexpr double kAdoptionPenalty = -kFallbackPenalty / 2;
 
 }  // namespace
 
@@ -91,7 +91,8 @@ std::optional<uint32_t> JobPlanner::find_source(ChunkPosition position) const {
 std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
                                                   const NodePenalty& penalty) {
   const bool is_repair = need.reason == TransferReason::kRepair;
-  const bool is_urgent = is_repair && assessment_.margin < static_cast<int>(kParitySlotCount);
+  const bool has_reduced_margin =
+      is_repair && assessment_.margin < static_cast<int>(kParitySlotCount);
   const bool is_optional = need.reason >= TransferReason::kMargin;
   const auto substitute = assessment_.substitute_node_ids.find(need.position);
   const uint32_t holder_node_id =
@@ -101,10 +102,10 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
       return kExcludedPenalty;
     }
     double cost = penalty ? penalty(node) : 0;
-    if (failing_node_ids_.contains(node.node_id)) cost += 2 * kLastResortPenalty;
+    if (failing_node_ids_.contains(node.node_id)) cost += 2 * kFallbackPenalty;
     if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
     if (!limiter_.is_target_busy(node.node_id)) return cost;
-    return cost + (is_urgent ? kLastResortPenalty : kBusyPenalty);
+    return cost + (has_reduced_margin ? kFallbackPenalty : kBusyPenalty);
   });
   if (!choice || (is_optional && choice->reduces_margin)) return std::nullopt;
   if (!limiter_.is_target_busy(choice->node_id)) return choice->node_id;

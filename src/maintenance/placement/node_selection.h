@@ -11,7 +11,7 @@ namespace fidelis {
 using NodePenalty = std::function<double(const NodeLoad& node)>;
 inline constexpr double kExcludedPenalty = std::numeric_limits<double>::infinity();
 /// Outweighs any imbalance, but no loss of margin.
-inline constexpr double kLastResortPenalty = 1e9;
+inline constexpr double kFallbackPenalty = 1e9;
 
 struct NodeChoice {
   uint32_t node_id = 0;

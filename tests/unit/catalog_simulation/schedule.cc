@@ -170,7 +170,7 @@ void SimulatedCluster::check_read(size_t machine_index, int64_t revision) {
   const Mask visible_changes = collect_changes(log, revision);
   for (const RaftLog& origin : logs_) {
     for (const size_t change_index : Indexes{origin.acknowledged_changes & ~visible_changes}) {
-      if (&origin == &log || (log.surveyed_changes & make_mask(change_index)) != 0) {
+      if (&origin == &log || (log.listed_changes & make_mask(change_index)) != 0) {
         report_violation(&origin == &log ? Violation::kStaleMember : Violation::kLostChange);
       } else if (origin.epoch_index > log.epoch_index) {
         // A claim whose machines had all lost or missed the reader's epoch cannot exceed it.
@@ -182,7 +182,7 @@ void SimulatedCluster::check_read(size_t machine_index, int64_t revision) {
                                      (process.probed_machines & claim_machines) == 0;
         if (is_ordered && !is_claim_hidden) report_violation(Violation::kStaleEpoch);
       } else if (origin.epoch_index < log.epoch_index) {
-        const Mask witnesses = ~log.unsurveyed_machines & ~reverted_nodes_;
+        const Mask witnesses = ~log.unlisted_machines & ~reverted_nodes_;
         const bool is_ordered =
             origin.summary.position.epoch_number < log.summary.position.epoch_number;
         if (is_ordered && (change_holders_[change_index] & witnesses) != 0) {
@@ -212,14 +212,14 @@ void SimulatedCluster::check_final_recovery() {
   stopped_ = paused_ = isolated_ = 0;
   is_healed_ = true;
   RaftLog recorded;
-  survey_records(all_machines_, &recorded);
+  list_replicas(all_machines_, &recorded);
   for (int round = 0; round < kMaxRoundCount; ++round) {
     run_background_tasks();
     // The damaged machines are the first ones.
     const size_t machine_index = std::bit_width(epochs_[machines_[0].disk.epoch_index].voters) - 1;
     run_guard(machine_index);
     if (const std::optional<Mask> changes = read_catalog(machine_index)) {
-      if ((recorded.surveyed_changes & ~*changes) != 0) break;
+      if ((recorded.listed_changes & ~*changes) != 0) break;
       return;
     }
     recover_catalog(machine_index, true);

@@ -96,10 +96,10 @@ struct RaftLog {
 
   // For the invariants only.
   Mask acknowledged_changes = 0;
-  /// The machines that did not answer the survey which admitted or restored it.
-  Mask unsurveyed_machines = 0;
-  /// The changes whose records any of its surveys has reached.
-  Mask surveyed_changes = 0;
+  /// The machines that did not answer the listing which admitted or restored it.
+  Mask unlisted_machines = 0;
+  /// The changes whose records any of its listings has reached.
+  Mask listed_changes = 0;
   /// The voters that were absent at its start or an earlier one, or had ever lost their log.
   Mask faulty_voters = 0;
 };
@@ -139,7 +139,7 @@ struct PendingWrite {
   size_t log_index = 0;
   size_t change_index = 0;
   int64_t revision = 0;
-  /// Zero before the survey.
+  /// Zero before the listing.
   Mask remaining_machines = 0;
   Mask holders = 0;
 };
@@ -184,7 +184,7 @@ class SimulatedCluster {
   std::optional<int64_t> collect_votes(size_t machine_index, ContentVersion version);
 
   // simulated_requests.cc: the guard, and the clients' requests.
-  RecordSummary survey_records(Mask machines, RaftLog* log);
+  RecordSummary list_replicas(Mask machines, RaftLog* log);
   void append_event(RaftLog& log, const proto::CatalogEvent& event);
   bool put_records(size_t node_index, const RaftLog& log, int64_t revision);
   bool is_serving(size_t machine_index);

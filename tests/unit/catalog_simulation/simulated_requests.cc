@@ -8,7 +8,7 @@
 
 namespace fidelis::simulation {
 
-RecordSummary SimulatedCluster::survey_records(Mask machines, RaftLog* log) {
+RecordSummary SimulatedCluster::list_replicas(Mask machines, RaftLog* log) {
   RecordSummary summary{.lowest_fence = machines_[*Indexes{machines}].disk.fence};
   Mask records = 0;
   for (const size_t index : Indexes{machines}) {
@@ -20,7 +20,7 @@ RecordSummary SimulatedCluster::survey_records(Mask machines, RaftLog* log) {
   }
   for (const size_t index : Indexes{records}) {
     summary.event_record_names.insert(records_[index].name);
-    if (log != nullptr) log->surveyed_changes |= records_[index].changes;
+    if (log != nullptr) log->listed_changes |= records_[index].changes;
   }
   return summary;
 }
@@ -64,7 +64,7 @@ void SimulatedCluster::run_guard(size_t machine_index) {
   if (!verify_member(machine_index) || get_log(machine_index).summary.is_refused) return;
   RaftLog& log = get_log(machine_index);
   const Mask nodes = get_reachable_machines(machine_index);
-  if (rules_.judge_catalog(log.summary, survey_records(nodes, &log)) != CatalogVerdict::kCurrent) {
+  if (rules_.judge_catalog(log.summary, list_replicas(nodes, &log)) != CatalogVerdict::kCurrent) {
     log.summary.is_refused = true;
   } else if (log.is_admitted) {
     for (const size_t index : Indexes{nodes}) {
@@ -73,7 +73,7 @@ void SimulatedCluster::run_guard(size_t machine_index) {
     }
   } else if (has_coverage(count_bits(nodes), count_bits(all_machines_ & ~nodes))) {
     log.is_admitted = true;
-    log.unsurveyed_machines = ~nodes;
+    log.unlisted_machines = ~nodes;
   }
 }
 
@@ -137,7 +137,7 @@ bool SimulatedCluster::advance_write(PendingWrite& write) {
     const ContentVersion version = get_version(write.machine_index);
     write.remaining_machines = draw_machines(nodes, kVoterCount);
     return version.revision >= write.revision &&
-           rules_.judge_catalog(log.summary, survey_records(nodes, nullptr)) ==
+           rules_.judge_catalog(log.summary, list_replicas(nodes, nullptr)) ==
                CatalogVerdict::kCurrent &&
            collect_votes(write.machine_index, version);
   }
@@ -166,7 +166,7 @@ void SimulatedCluster::recover_catalog(size_t machine_index, bool allows_incompl
   if (!has_catalog && !machines_[machine_index].process.is_disputed &&
       run_supervisor(machine_index))
     return;
-  const RecordSummary records = survey_records(nodes, nullptr);
+  const RecordSummary records = list_replicas(nodes, nullptr);
   const RecoveryStep step = rules_.plan_recovery(
       get_epoch_number(epochs_[machines_[machine_index].disk.epoch_index].membership.epoch()),
       has_catalog ? &get_log(machine_index).summary : nullptr, records);
@@ -202,13 +202,13 @@ void SimulatedCluster::restore_catalog(size_t machine_index, CatalogPosition wat
   Mask record_indexes = 0;
   for (const size_t index : Indexes{nodes}) record_indexes |= machines_[index].disk.records;
   RaftLog& log = get_log(machine_index);
-  // It has served nothing yet, so only this survey counts.
-  log.surveyed_changes = 0;
+  // It has served nothing yet, so only this listing counts.
+  log.listed_changes = 0;
   std::vector<proto::EventRecord> records;
   records.reserve(count_bits(record_indexes));
   for (const size_t index : Indexes{record_indexes}) {
     records.push_back(records_[index].content);
-    log.surveyed_changes |= records_[index].changes;
+    log.listed_changes |= records_[index].changes;
   }
   const uint32_t epoch_number = log.summary.position.epoch_number;
   for (const auto& event : merge_histories(std::move(records), watermark, epoch_number).events) {
@@ -222,7 +222,7 @@ void SimulatedCluster::restore_catalog(size_t machine_index, CatalogPosition wat
   time_ += rules_.lease_expiry_delay;
   log.summary.is_refused = false;
   log.is_admitted = true;
-  log.unsurveyed_machines = ~nodes;
+  log.unlisted_machines = ~nodes;
   log.restored_revision = std::ssize(log.events);
   ++outcome_.recovery_count;
 }

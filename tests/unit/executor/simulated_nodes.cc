@@ -134,8 +134,9 @@ CancelFunction SimulatedNodes::start_call(const std::string& address,
   if (fault == NodeFault::kKilled) {
     finish_call(now, Error{ErrorCode::kUnavailable, "connection refused"});
   } else if (fault == NodeFault::kPaused) {
-    silence_starts_.try_emplace(address, now);
-    finish_call(now + RpcClientOptions().silence_timeout, Error{ErrorCode::kUnavailable, "silent"});
+    inactivity_starts_.try_emplace(address, now);
+    finish_call(now + RpcClientOptions().inactivity_timeout,
+                Error{ErrorCode::kUnavailable, "silent"});
   } else {
     const Duration node_time =
         fault == NodeFault::kSlow ? slow_disk_time : 10ms + Duration(random() % 10'000'000);
@@ -152,9 +153,9 @@ CancelFunction SimulatedNodes::start_call(const std::string& address,
   return [this, finish_call] { finish_call(now, Error{ErrorCode::kCancelled, "cancelled"}); };
 }
 
-Duration SimulatedNodes::get_silence_duration(const std::string& address) {
-  const auto found = silence_starts_.find(address);
-  return found == silence_starts_.end() ? Duration::zero() : now - found->second;
+Duration SimulatedNodes::get_inactivity_duration(const std::string& address) {
+  const auto found = inactivity_starts_.find(address);
+  return found == inactivity_starts_.end() ? Duration::zero() : now - found->second;
 }
 
 Result<proto::GetStripesResponse> SimulatedNodes::get_stripes(

@@ -36,7 +36,7 @@ class SimulatedNodes final : public Transport {
   CancelFunction start_call(const std::string& address,
                             const google::protobuf::MessageLite& request, CallOptions options,
                             ReplyCallback callback) override;
-  Duration get_silence_duration(const std::string& address) override;
+  Duration get_inactivity_duration(const std::string& address) override;
   void report_corruption(const std::string&, const ChunkKey&) override {}
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override;
   Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest&) override;
@@ -64,7 +64,7 @@ class SimulatedNodes final : public Transport {
 
   std::multimap<TimePoint, std::function<void()>> events_;
   /// When each paused node got its first request.
-  std::map<std::string, TimePoint> silence_starts_;
+  std::map<std::string, TimePoint> inactivity_starts_;
   TimePoint link_free_time_;
 };
 

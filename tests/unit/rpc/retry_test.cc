@@ -28,7 +28,7 @@ class RetryTest : public ::testing::Test {
     CertificateAuthority::open_directory(directory_ / "ca")
         ->issue_certificate({.name = "server", .role = Role::kServer}, tls_)
         .take_value();
-    client_ = RpcClient::create_client({.tls = tls_, .silence_timeout = 1h}).take_value();
+    client_ = RpcClient::create_client({.tls = tls_, .inactivity_timeout = 1h}).take_value();
   }
   ~RetryTest() override { std::filesystem::remove_all(directory_); }
 
@@ -149,7 +149,7 @@ TEST_F(RetryTest, QueuedCallHasItsDeadlineAndIsNotTakenForInactivity) {
   for (const TimePoint deadline = Clock::now() + 30s;
        Clock::now() < std::min(deadline, inactivity_time + 500ms);
        std::this_thread::sleep_for(5ms)) {
-    if (client_->get_silence_duration(addresses_[0]) > 0ms) inactivity_time = Clock::now();
+    if (client_->get_inactivity_duration(addresses_[0]) > 0ms) inactivity_time = Clock::now();
   }
   EXPECT_GE(Clock::now(), inactivity_time + 500ms);
   release_latch_.count_down();

@@ -68,8 +68,8 @@ class RpcTest : public ::testing::Test {
     server_->start_serving();
   }
 
-  std::unique_ptr<RpcClient> create_client(Role role = Role::kReader, Duration silence = 30s) {
-    return RpcClient::create_client({issue_files("alice", role), 2, silence}).take_value();
+  std::unique_ptr<RpcClient> create_client(Role role = Role::kReader, Duration inactivity = 30s) {
+    return RpcClient::create_client({issue_files("alice", role), 2, inactivity}).take_value();
   }
 
   std::shared_ptr<ServerCall> wait_for_held_call() {
@@ -180,16 +180,16 @@ TEST_F(RpcTest, SilentServerIsUnavailable) {
   EXPECT_THAT(reply.get_error().message, HasSubstr("no response"));
 }
 
-TEST_F(RpcTest, StallOfTheClientIsNotSilenceOfTheServer) {
+TEST_F(RpcTest, StallOfTheClientIsNotInactivityOfTheServer) {
   const auto client = create_client();
   client->submit_call<proto::Empty>(address_, HoldRequest());
   std::latch done(1);
   client->start_call<EchoRequest>(address_, EchoRequest(), {}, [&](const auto&) {
     // The sleeps stall the connection's I/O thread.
     std::this_thread::sleep_for(200ms);
-    const Duration silence = client->get_silence_duration(address_);
+    const Duration inactivity = client->get_inactivity_duration(address_);
     std::this_thread::sleep_for(10ms);
-    EXPECT_EQ(client->get_silence_duration(address_), silence);
+    EXPECT_EQ(client->get_inactivity_duration(address_), inactivity);
     done.count_down();
   });
   done.wait();

@@ -188,28 +188,28 @@ TEST_F(ParityDecode, SpareSourceDetectsWrongParity) {
 TEST(HedgePolicy, TypicalLatencyIgnoresRareStragglers) {
   HedgePolicy policy;
   for (int i = 0; i < 100; ++i) policy.record_response({i % 20 == 0 ? 5000ms : 40ms}, 0);
-  EXPECT_EQ(policy.get_typical_latency(), 40ms);
+  EXPECT_EQ(policy.get_p90_latency(), 40ms);
 }
 
-TEST(HedgePolicy, SilenceLimitFollowsTheNetworkMoreThanTheDisks) {
+TEST(HedgePolicy, InactivityTimeoutFollowsTheNetworkMoreThanTheDisks) {
   const auto get_limit = [](ResponseTimes times) {
     HedgePolicy policy;
     policy.record_response(times, 0);
-    return policy.get_silence_limit();
+    return policy.get_inactivity_timeout();
   };
-  EXPECT_EQ(get_limit({.latency = 200ms, .silence = 40ms}), 250ms);
-  EXPECT_EQ(get_limit({.latency = 2s, .silence = 40ms}), 1s);
-  EXPECT_EQ(get_limit({.latency = 2s, .silence = 500ms}), 1500ms);
+  EXPECT_EQ(get_limit({.latency = 200ms, .inactivity = 40ms}), 250ms);
+  EXPECT_EQ(get_limit({.latency = 2s, .inactivity = 40ms}), 1s);
+  EXPECT_EQ(get_limit({.latency = 2s, .inactivity = 500ms}), 1500ms);
 }
 
-TEST(HedgePolicy, RacesOfSilentNodesLengthenTheSilenceLimitUntilTheyAreRepaid) {
+TEST(HedgePolicy, RacesOfSilentNodesLengthenTheInactivityTimeoutUntilTheyAreRepaid) {
   HedgePolicy policy;
   policy.record_response({10ms}, 0);
   policy.charge_budget(1e12);
-  EXPECT_EQ(policy.get_silence_limit(), 1s);
+  EXPECT_EQ(policy.get_inactivity_timeout(), 1s);
   EXPECT_FALSE(policy.take_budget({500ms, 1000, 1000}, 10ms));
   policy.record_response({10ms}, 1 << 30);
-  EXPECT_EQ(policy.get_silence_limit(), 250ms);
+  EXPECT_EQ(policy.get_inactivity_timeout(), 250ms);
 }
 
 TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {

@@ -93,7 +93,7 @@ TEST(GoldenDigest, LongSampleMajorChunksKeepTheirBytes) {
   };
   const TestTile tile = generate_realistic_tile(1, 2100, 66);
   EXPECT_EQ(get_digest(tile), "56a30cf5563d7f26305805727b84840b");
-  // The first survey omits the row of this largest GQ, so the block is encoded again.
+  // The first statistics omits the row of this largest GQ, so the block is encoded again.
   constexpr size_t kQualityColumn = 3;
   tile.cells.columns[kQualityColumn].rows[2000][5] = 120;
   EXPECT_EQ(get_digest(tile), "cc9591ef55cb3e25ce762edf59fd163b");

@@ -74,10 +74,10 @@ void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot
   add_stream(plan.sample_major_field_ids);
 }
 
-bool GroupReader::advance_opening(bool is_urgent) {
+bool GroupReader::advance_opening(bool is_blocking_output) {
   if (is_open_) return true;
-  bool has_inputs = locator_->advance_search(is_urgent);
-  for (TileStream& tile : tiles_) has_inputs &= tile.is_open(is_urgent);
+  bool has_inputs = locator_->advance_search(is_blocking_output);
+  for (TileStream& tile : tiles_) has_inputs &= tile.is_open(is_blocking_output);
   if (has_inputs) finish_opening();
   return is_open_;
 }

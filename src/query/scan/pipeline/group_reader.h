@@ -19,7 +19,7 @@ class GroupReader {
   GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages);
 
   /// Advances the opening. Returns true once windows can be requested.
-  bool advance_opening(bool is_urgent);
+  bool advance_opening(bool is_blocking_output);
 
   const GroupPlan& get_plan() const { return group_; }
   /// The methods below need an open reader.

@@ -38,9 +38,9 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
   index_read_ = context.start_index_read(sources_);
 }
 
-bool SiteLocator::advance_search(bool is_urgent) {
+bool SiteLocator::advance_search(bool is_blocking_output) {
   if (!index_read_->get_data()) {
-    if (is_urgent) index_read_->mark_urgent();
+    if (is_blocking_output) index_read_->mark_urgent();
     return false;
   }
   if (!std::exchange(has_listed_pages_, true)) {
@@ -51,7 +51,7 @@ bool SiteLocator::advance_search(bool is_urgent) {
          started_filter_count_ - finished_filter_count_ < context_.limits.decoded_page_count) {
     SitePageLoad& load = *edge_pages_[started_filter_count_];
     if (!load.has_arrived()) {
-      if (is_urgent) load.read->mark_urgent();
+      if (is_blocking_output) load.read->mark_urgent();
       break;
     }
     ++started_filter_count_;

@@ -15,7 +15,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
               std::shared_ptr<const std::string> description);
 
   /// Takes the next step if its input has arrived. Returns true once the pages are known.
-  bool advance_search(bool is_urgent);
+  bool advance_search(bool is_blocking_output);
 
   /// These are valid once advance_search() has returned true. The pages have selected sites, and
   /// are in site order.

@@ -16,9 +16,9 @@ TileStream::TileStream(BatchContext& context, SlotSources sources, const TileSam
       index_read_(context.start_index_read(sources_)),
       result_site_bytes_(result_site_bytes) {}
 
-bool TileStream::is_open(bool is_urgent) {
+bool TileStream::is_open(bool is_blocking_output) {
   if (!index_read_) return true;
-  if (is_urgent) index_read_->mark_urgent();
+  if (is_blocking_output) index_read_->mark_urgent();
   if (!index_read_->get_data()) return false;
   record_source(*std::exchange(index_read_, {})->get_data());
   return true;

@@ -36,7 +36,7 @@ class TileStream {
              double result_site_bytes);
 
   /// Whether the index has arrived, or is not needed.
-  bool is_open(bool is_urgent);
+  bool is_open(bool is_blocking_output);
   void choose_frame_size();
   /// These two describe the layout or the Cells result that last served the tile.
   uint32_t get_unit_site_count() const {

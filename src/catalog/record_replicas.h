@@ -17,10 +17,10 @@ class PutRecordRequest;
 }  // namespace proto
 
 /// Which catalog records the live nodes held at one time, and access to them. Not thread-safe.
-class RecordSurvey {
+class RecordReplicas {
  public:
   /// Asks each of `live_nodes`, and leaves out those that do not answer.
-  RecordSurvey(RpcClient& rpc_client, const std::vector<proto::HeartbeatRequest>& live_nodes);
+  RecordReplicas(RpcClient& rpc_client, const std::vector<proto::HeartbeatRequest>& live_nodes);
 
   const std::vector<proto::HeartbeatRequest>& get_nodes() const { return nodes_; }
   std::set<std::string> list_machines() const;
@@ -36,7 +36,7 @@ class RecordSurvey {
   // Each write fails with kUnavailable once a node refuses its epoch number.
 
   /// Stores a watermark on 7 machines, as far as they accept it. Errors: kUnavailable when more
-  /// than 3 machines have become unreachable since the survey.
+  /// than 3 machines have become unreachable since the listing.
   Status write_watermark(CatalogPosition position) const;
 
   /// Returns the machine list that most nodes hold; it is empty when none holds one.
@@ -48,7 +48,7 @@ class RecordSurvey {
   Result<std::vector<proto::EventRecord>> read_events() const;
   /// Brings each event's record, in order, to 7 machines, or to all that accept it; `make_record`
   /// is called only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold
-  /// a record, or when more than 3 machines have become unreachable since the survey.
+  /// a record, or when more than 3 machines have become unreachable since the listing.
   Status replicate_events(
       uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
       const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const;

@@ -1,16 +1,16 @@
-#include "catalog/record_survey.h"
+#include "catalog/record_replicas.h"
 
 #include "tests/unit/node/node_fixture.h"
 
 namespace fidelis {
 namespace {
 
-/// Real nodes, and stubs that answer the survey and then fail as a partitioned node does.
-class RecordSurveyTest : public NodeFixture {
+/// Real nodes, and stubs that answer the listing and then fail as a partitioned node does.
+class RecordReplicasTest : public NodeFixture {
  protected:
   static constexpr uint64_t kEventCount = 10;
 
-  RecordSurveyTest() {
+  RecordReplicasTest() {
     stub_->add_async_method<proto::ListRecordsRequest>(
         Access::kServerOnly,
         [](const auto&, const auto& call) { call->send_response(proto::ListRecordsResponse()); });
@@ -33,7 +33,7 @@ class RecordSurveyTest : public NodeFixture {
     }
     std::vector<proto::CatalogEvent> events(kEventCount);
     for (size_t index = 0; index < events.size(); ++index) events[index].set_sequence(index + 1);
-    return RecordSurvey(get_client(), live_nodes_).replicate_events(0, events, [](const auto&) {
+    return RecordReplicas(get_client(), live_nodes_).replicate_events(0, events, [](const auto&) {
       return proto::EventRecord();
     });
   }
@@ -44,14 +44,14 @@ class RecordSurveyTest : public NodeFixture {
       RpcServer::create_server({"127.0.0.1:0", get_tls_files(Role::kServer)}).take_value();
 };
 
-TEST_F(RecordSurveyTest, CallsAnUnreachableMachineOnceForAllEvents) {
+TEST_F(RecordReplicasTest, CallsAnUnreachableMachineOnceForAllEvents) {
   EXPECT_TRUE(replicate_events(4, 3));
   EXPECT_EQ(failed_call_count_, 3);
-  EXPECT_EQ(RecordSurvey(get_client(), live_nodes_).get_listing().event_record_names.size(),
+  EXPECT_EQ(RecordReplicas(get_client(), live_nodes_).get_listing().event_record_names.size(),
             kEventCount);
 }
 
-TEST_F(RecordSurveyTest, FailsAfterOneRoundOfCallsWhenItIsCutOff) {
+TEST_F(RecordReplicasTest, FailsAfterOneRoundOfCallsWhenItIsCutOff) {
   EXPECT_TRUE(replicate_events(1, 100).has_code(ErrorCode::kUnavailable));
   EXPECT_LE(failed_call_count_, 7);
 }

@@ -1,4 +1,4 @@
-#include "catalog/record_survey.h"
+#include "catalog/record_replicas.h"
 
 #include <fmt/format.h>
 
@@ -30,7 +30,7 @@ Buffer serialize_record(const google::protobuf::MessageLite& record) {
 
 }  // namespace
 
-RecordSurvey::RecordSurvey(RpcClient& rpc_client, const NodeList& live_nodes)
+RecordReplicas::RecordReplicas(RpcClient& rpc_client, const NodeList& live_nodes)
     : rpc_client_(rpc_client) {
   const auto replies = call_nodes<proto::ListRecordsResponse>(
       rpc_client, live_nodes, proto::ListRecordsRequest(), {.timeout = kRecordTimeout});
@@ -48,14 +48,14 @@ RecordSurvey::RecordSurvey(RpcClient& rpc_client, const NodeList& live_nodes)
   }
 }
 
-std::set<std::string> RecordSurvey::list_machines() const {
+std::set<std::string> RecordReplicas::list_machines() const {
   std::set<std::string> machines;
   for (const proto::HeartbeatRequest& node : nodes_) machines.insert(node.machine());
   return machines;
 }
 
 template <typename Record>
-std::vector<Record> RecordSurvey::read_copies(const std::string& name, size_t max_count) const {
+std::vector<Record> RecordReplicas::read_copies(const std::string& name, size_t max_count) const {
   NodeList nodes;
   if (const auto holders = holders_.find(name); holders != holders_.end()) {
     for (const size_t index : holders->second) nodes.push_back(nodes_[index]);
@@ -75,7 +75,7 @@ std::vector<Record> RecordSurvey::read_copies(const std::string& name, size_t ma
   return records;
 }
 
-RecordSummary RecordSurvey::read_summary() const {
+RecordSummary RecordReplicas::read_summary() const {
   RecordSummary summary = listing_;
   for (const auto& record : read_copies<proto::WatermarkRecord>(kWatermarkName)) {
     summary.watermark =
@@ -84,7 +84,7 @@ RecordSummary RecordSurvey::read_summary() const {
   return summary;
 }
 
-Status RecordSurvey::claim_epoch(uint32_t epoch_number) const {
+Status RecordReplicas::claim_epoch(uint32_t epoch_number) const {
   proto::ClaimEpochRequest request;
   request.set_epoch_number(epoch_number);
   const auto replies =
@@ -100,7 +100,7 @@ Status RecordSurvey::claim_epoch(uint32_t epoch_number) const {
   return {};
 }
 
-Status RecordSurvey::write_watermark(CatalogPosition position) const {
+Status RecordReplicas::write_watermark(CatalogPosition position) const {
   proto::WatermarkRecord record;
   record.set_epoch_number(position.epoch_number);
   record.set_sequence(position.sequence);
@@ -111,7 +111,7 @@ Status RecordSurvey::write_watermark(CatalogPosition position) const {
                        serialize_record(record), 0, machines, unreachable_machines);
 }
 
-std::set<std::string> RecordSurvey::read_machine_list() const {
+std::set<std::string> RecordReplicas::read_machine_list() const {
   std::map<std::set<std::string>, size_t> node_counts;
   for (const auto& record : read_copies<proto::MachineListRecord>(kMachineListName)) {
     ++node_counts[{record.machines().begin(), record.machines().end()}];
@@ -121,7 +121,7 @@ std::set<std::string> RecordSurvey::read_machine_list() const {
       ->first;
 }
 
-Status RecordSurvey::write_machine_list(uint32_t epoch_number) const {
+Status RecordReplicas::write_machine_list(uint32_t epoch_number) const {
   proto::MachineListRecord record;
   for (const std::string& machine : list_machines()) record.add_machines(machine);
   NodeList writable_nodes = nodes_;
@@ -134,7 +134,7 @@ Status RecordSurvey::write_machine_list(uint32_t epoch_number) const {
   return {};
 }
 
-Result<std::vector<proto::EventRecord>> RecordSurvey::read_events() const {
+Result<std::vector<proto::EventRecord>> RecordReplicas::read_events() const {
   std::vector names(listing_.event_record_names.begin(), listing_.event_record_names.end());
   std::ranges::sort(names, std::greater(),
                     [&](const std::string& name) { return holders_.at(name).size(); });
@@ -150,7 +150,7 @@ Result<std::vector<proto::EventRecord>> RecordSurvey::read_events() const {
   return records;
 }
 
-Status RecordSurvey::replicate_events(
+Status RecordReplicas::replicate_events(
     uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
     const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const {
   std::set<std::string> unreachable_machines;
@@ -174,9 +174,9 @@ Status RecordSurvey::replicate_events(
   return {};
 }
 
-Status RecordSurvey::spread_record(const proto::PutRecordRequest& request, const Buffer& content,
-                                   uint64_t seed, std::set<std::string>& machines,
-                                   std::set<std::string>& unreachable_machines) const {
+Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, const Buffer& content,
+                                     uint64_t seed, std::set<std::string>& machines,
+                                     std::set<std::string>& unreachable_machines) const {
   // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
   NodeList candidates = nodes_;
   std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
