@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/digest.h"
-#include "ingest/task_window.h"
+#include "base/task_window.h"
 #include "model/stripe_record.h"
 #include "reed_solomon/reed_solomon.h"
 

@@ -5,11 +5,11 @@
 #include <optional>
 
 #include "base/memory_budget.h"
+#include "base/task_window.h"
 #include "ingest/ingest_attempt.h"
 #include "ingest/ingest_options.h"
 #include "ingest/part_allocator.h"
 #include "ingest/stripe_parity.h"
-#include "ingest/task_window.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {

@@ -5,11 +5,11 @@
 #include <variant>
 #include <vector>
 
+#include "base/task_window.h"
 #include "ingest/ingest_options.h"
 #include "ingest/input_segment.h"
 #include "ingest/site_group_builder.h"
 #include "ingest/stripe_packer.h"
-#include "ingest/task_window.h"
 
 namespace fidelis {
 

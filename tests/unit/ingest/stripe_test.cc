@@ -3,8 +3,8 @@
 
 #include "base/digest.h"
 #include "base/random.h"
+#include "base/task_window.h"
 #include "ingest/stripe_parity.h"
-#include "ingest/task_window.h"
 #include "tests/support/parity.h"
 
 namespace fidelis {
