@@ -15,8 +15,8 @@ if(CCACHE_PROGRAM)
 endif()
 
 # Floating-point contraction is off so that encoded bytes do not depend on the CPU.
-add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -gline-tables-only
-                    -ffp-contract=off -fvisibility=hidden -ffunction-sections)
+add_compile_options(-Wall -Wextra -Wthread-safety -Werror -Wno-missing-field-initializers
+                    -gline-tables-only -ffp-contract=off -fvisibility=hidden -ffunction-sections)
 # The thread pool of lld can deadlock on a loaded machine, and Ninja links in parallel anyway.
 add_link_options(-fuse-ld=lld -Wl,--threads=1 -Wl,--gc-sections -Wl,--as-needed)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

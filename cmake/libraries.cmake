@@ -14,18 +14,22 @@ file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
 target_include_directories(fidelis_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
 target_link_libraries(fidelis_proto PUBLIC protobuf::libprotobuf)
 
+# Makes "<name>/..." includable by `target` and its dependents. src/ itself is on no include path,
+# so an #include of a library that is not a dependency does not compile.
+function(export_headers target name)
+  set(include_root ${PROJECT_BINARY_DIR}/libraries/${name}/src)
+  file(MAKE_DIRECTORY ${include_root})
+  file(CREATE_LINK ${PROJECT_SOURCE_DIR}/src/${name} ${include_root}/${name} SYMBOLIC)
+  target_include_directories(${target} PUBLIC ${include_root})
+endfunction()
+
 # Builds every source file under src/<name> into fidelis_<name>. The remaining arguments are its
-# dependencies.
+# dependencies, which its dependents inherit, except those after PRIVATE.
 function(add_fidelis_library name)
   file(GLOB_RECURSE source_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cc)
-  if(source_files)
-    add_library(fidelis_${name} STATIC ${source_files})
-    target_include_directories(fidelis_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
-    target_link_libraries(fidelis_${name} PUBLIC ${ARGN})
-  else()
-    add_library(fidelis_${name} INTERFACE)
-    target_link_libraries(fidelis_${name} INTERFACE ${ARGN})
-  endif()
+  add_library(fidelis_${name} STATIC ${source_files})
+  export_headers(fidelis_${name} ${name})
+  target_link_libraries(fidelis_${name} PUBLIC ${ARGN})
 endfunction()
 
 add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog_header_only ${isal_LIBRARY}
@@ -41,10 +45,10 @@ add_fidelis_library(formats fidelis_matrix ${hts_LIBRARY} ${deflate_LIBRARY} ${z
 add_fidelis_library(query fidelis_executor fidelis_formats fidelis_operators)
 add_fidelis_library(ingest fidelis_query)
 add_fidelis_library(storage fidelis_model)
-add_fidelis_library(node fidelis_query fidelis_storage)
+add_fidelis_library(node fidelis_executor fidelis_storage PRIVATE fidelis_query)
 add_fidelis_library(etcd fidelis_rpc)
 add_fidelis_library(catalog fidelis_etcd fidelis_executor)
-add_fidelis_library(maintenance fidelis_catalog fidelis_formats fidelis_operators)
+add_fidelis_library(maintenance fidelis_catalog)
 add_fidelis_library(coordinator fidelis_maintenance)
 add_fidelis_library(client fidelis_ingest)
 
@@ -56,5 +60,6 @@ endif()
 
 file(GLOB_RECURSE cli_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/cli/*.cc)
 add_executable(fidelis ${cli_files})
+export_headers(fidelis cli)
 target_compile_definitions(fidelis PRIVATE FIDELIS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(fidelis PRIVATE ${fidelis_executable_libraries})

@@ -7,8 +7,8 @@
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "base/text.h"
-#include "formats/vcf/output_header.h"
 #include "matrix/ploidy_tracker.h"
+#include "model/header_line.h"
 #include "model/info_keys.h"
 
 namespace fidelis {

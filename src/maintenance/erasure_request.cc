@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "catalog/withdrawal.h"
-#include "formats/vcf/output_header.h"
+#include "matrix/record_schema.h"
+#include "model/header_line.h"
 #include "model/stripe_record.h"
-#include "operators/genotype_counts.h"
 
 namespace fidelis {
 namespace {

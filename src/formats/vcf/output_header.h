@@ -2,29 +2,12 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "formats/vcf/output_buffer.h"
+#include "model/header_line.h"
 
 namespace fidelis {
-
-inline constexpr int32_t kNoKey = -1;
-
-/// One "##" line of a header.
-struct HeaderLine {
-  /// Without the IDX attribute and the line end.
-  std::string text;
-  /// The IDX attribute, which contig, FILTER, INFO and FORMAT lines have.
-  int32_t dictionary_index = kNoKey;
-
-  /// Returns the text between "##" and "=", such as "INFO".
-  std::string_view get_kind() const;
-  /// Returns the part of `text` that is the value of attribute `name`, or "".
-  std::string_view find_attribute(std::string_view name) const;
-};
-
-std::vector<HeaderLine> parse_header_lines(std::string_view header_text);
 
 struct OutputHeader {
   std::vector<HeaderLine> lines;

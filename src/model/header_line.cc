@@ -1,0 +1,63 @@
+#include "model/header_line.h"
+
+#include <charconv>
+
+#include "base/text.h"
+
+namespace fidelis {
+namespace {
+
+/// Returns the offset of the comma or bracket that ends the attribute value at `offset`.
+size_t find_value_end(std::string_view text, size_t offset) {
+  bool is_quoted = false;
+  for (; offset + 1 < text.size(); ++offset) {
+    if (text[offset] == ',' && !is_quoted) break;
+    if (text[offset] == '"') is_quoted = !is_quoted;
+    if (text[offset] == '\\' && is_quoted) ++offset;
+  }
+  return offset;
+}
+
+HeaderLine parse_header_line(std::string_view text) {
+  constexpr std::string_view kIndexPrefix = ",IDX=";
+  HeaderLine line{std::string(text)};
+  const std::string_view kind = line.get_kind();
+  const size_t offset = text.rfind(kIndexPrefix);
+  if (offset != std::string_view::npos &&
+      (kind == "contig" || kind == "FILTER" || kind == "INFO" || kind == "FORMAT")) {
+    const auto result = std::from_chars(text.data() + offset + kIndexPrefix.size(), text.end(),
+                                        line.dictionary_index);
+    line.text.erase(offset, result.ptr - text.data() - offset);
+  }
+  return line;
+}
+
+}  // namespace
+
+std::string_view HeaderLine::get_kind() const {
+  return std::string_view(text).substr(2, text.find('=') - 2);
+}
+
+std::string_view HeaderLine::find_attribute(std::string_view name) const {
+  const std::string_view line = text;
+  if (!line.substr(2 + get_kind().size()).starts_with("=<")) return {};
+  for (size_t start = 4 + get_kind().size(); start < line.size();) {
+    const size_t equals = line.find('=', start);
+    if (equals == std::string_view::npos) break;
+    const size_t end = find_value_end(line, equals + 1);
+    if (line.substr(start, equals - start) == name)
+      return line.substr(equals + 1, end - equals - 1);
+    start = end + 1;
+  }
+  return {};
+}
+
+std::vector<HeaderLine> parse_header_lines(std::string_view header_text) {
+  std::vector<HeaderLine> lines;
+  for (const std::string_view text : split_text(header_text, '\n')) {
+    if (text.starts_with("##")) lines.push_back(parse_header_line(text));
+  }
+  return lines;
+}
+
+}  // namespace fidelis
