@@ -34,6 +34,7 @@ endfunction()
 
 add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog_header_only ${isal_LIBRARY}
                     ${xxhash_LIBRARY} ${zstd_LIBRARY})
+target_include_directories(fidelis_base PUBLIC ${PROJECT_SOURCE_DIR}/include)
 add_fidelis_library(codec fidelis_base ${hwy_LIBRARY})
 add_fidelis_library(reed_solomon fidelis_base)
 add_fidelis_library(model fidelis_codec fidelis_proto fidelis_reed_solomon)

@@ -33,7 +33,7 @@ class OutOfMemoryError(FidelisError, MemoryError):
     """The result does not fit in memory, or an allocation failed. The client remains usable."""
 
 
-# By ErrorCode in src/base/result.h, whose values never change.
+# By ErrorCode in include/fidelis/result.h, whose values never change.
 _ERROR_CLASSES: dict[int, type[FidelisError]] = {
     1: InvalidArgumentError,
     2: NotFoundError,

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/check.h"
+#include "fidelis/check.h"
 
 namespace fidelis {
 

@@ -1,4 +1,4 @@
-#include "base/check.h"
+#include "fidelis/check.h"
 
 #include <cstdlib>
 

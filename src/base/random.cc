@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "base/check.h"
+#include "fidelis/check.h"
 
 namespace fidelis {
 

@@ -5,7 +5,7 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
-#include "executor/scan_stats.h"
+#include "fidelis/scan_stats.h"
 
 namespace fidelis {
 

@@ -12,9 +12,9 @@
 #include "executor/scan_client_options.h"
 #include "executor/scan_request.h"
 #include "executor/scan_snapshot.h"
-#include "executor/scan_stats.h"
 #include "executor/session.h"
 #include "executor/transport.h"
+#include "fidelis/scan_stats.h"
 #include "operators/opened_index.h"
 
 namespace fidelis {

@@ -6,7 +6,7 @@
 
 #include "executor/batch_tiles.h"
 #include "executor/scan_request.h"
-#include "executor/scan_stats.h"
+#include "fidelis/scan_stats.h"
 #include "proto/tile_task.pb.h"
 
 namespace fidelis {

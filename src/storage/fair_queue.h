@@ -6,7 +6,7 @@
 #include <map>
 #include <utility>
 
-#include "base/check.h"
+#include "fidelis/check.h"
 
 namespace fidelis {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/check.h"
+#include "fidelis/check.h"
 
 namespace fidelis {
 

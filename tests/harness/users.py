@@ -10,7 +10,7 @@ from harness.cluster import Cluster
 from harness.rpc import call_method, open_connection
 
 SERVERS = ["node-0", "coordinator"]
-# src/base/result.h.
+# include/fidelis/result.h.
 PERMISSION_DENIED, UNAVAILABLE, UNSUPPORTED = 6, 10, 13
 # Answered with success for any role.
 HARMLESS_METHODS = {"node-0": "ReadChunksRequest", "coordinator": "GetMembershipRequest"}

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/check.h"
+#include "fidelis/check.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {

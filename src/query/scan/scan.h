@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "executor/scan_snapshot.h"
-#include "executor/scan_stats.h"
+#include "fidelis/scan_stats.h"
 #include "matrix/row_block.h"
 
 namespace fidelis {

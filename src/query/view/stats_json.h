@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "executor/scan_stats.h"
+#include "fidelis/scan_stats.h"
 
 namespace fidelis {
 
