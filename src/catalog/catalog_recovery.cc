@@ -284,8 +284,11 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   proto::RecoverCatalogResponse response;
   if (step.kind == Kind::kNone && context.catalog.is_admitted(load->load_id)) return response;
   if (!coverage && !request.allows_incomplete()) {
-    return step.kind == Kind::kNone ? coverage.get_error()
-                                    : describe_loss(coverage.get_error().message);
+    // After a power failure the machines start one by one, so the client retries.
+    if (step.kind == Kind::kNone || context.registry.has_recent_node_start()) {
+      return coverage.get_error();
+    }
+    return describe_loss(coverage.get_error().message);
   }
   if (step.kind == Kind::kStartEpoch) {
     // The new epoch has only what the nodes hold. A catalog that is fenced cannot add to that.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kRegistrationInterval = 250ms;
 /// Longer than the nodes' heartbeat interval.
 constexpr Duration kFirstContactDuration = 1500ms;
+constexpr Duration kRecentStartDuration = 30s;
 constexpr size_t kMaxRegistrationsPerTransaction = 100;
 
 bool is_registered_as(const proto::NodeRecord& record, const proto::HeartbeatRequest& heartbeat) {
@@ -65,8 +66,11 @@ void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heart
 
 void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
   Contact& contact = contacts_[heartbeat.node_id()];
-  contact.heartbeat = heartbeat;
   contact.time = clock_.get_time();
+  if (contact.heartbeat.incarnation_id() != heartbeat.incarnation_id()) {
+    last_node_start_time_ = contact.time;
+  }
+  contact.heartbeat = heartbeat;
   if (!first_contact_time_) first_contact_time_ = contact.time;
 }
 
@@ -108,6 +112,11 @@ Status NodeRegistry::check_first_contact() const {
   if (first_contact_time_ && clock_.get_time() >= *first_contact_time_ + kFirstContactDuration)
     return {};
   return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
+}
+
+bool NodeRegistry::has_recent_node_start() const {
+  const std::lock_guard lock(mutex_);
+  return clock_.get_time() < last_node_start_time_ + kRecentStartDuration;
 }
 
 void NodeRegistry::add_endpoints(

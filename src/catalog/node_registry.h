@@ -50,6 +50,8 @@ class NodeRegistry {
   std::vector<proto::HeartbeatRequest> list_live_nodes() const;
   /// Fails with kUnavailable until every running node has had the time to send a heartbeat.
   Status check_first_contact() const;
+  /// Whether a node process has started so recently that others may still be starting.
+  bool has_recent_node_start() const;
   void add_endpoints(google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const;
 
  private:
@@ -70,6 +72,7 @@ class NodeRegistry {
   mutable std::mutex mutex_;
   /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.
   std::optional<TimePoint> first_contact_time_;
+  TimePoint last_node_start_time_ = TimePoint::min();
   std::map<uint32_t, Contact> contacts_;
   PeriodicTask registration_task_;
 };

@@ -23,6 +23,16 @@ def list_etcd_directories(cluster):
     return sorted(path.parent for path in cluster.directory.glob("machines/*/etcd/member"))
 
 
+def wait_for_machine_lists(cluster):
+    machine_count = len(cluster.get_machine_names())
+
+    def count_complete_machine_lists():
+        paths = cluster.directory.glob("machines/*/chunks/*/*/machines.record")
+        return sum(path.read_bytes().count(b"machine-") == machine_count for path in paths)
+
+    wait_until(lambda: count_complete_machine_lists() == machine_count)
+
+
 def read_visible_state(cluster):
     commands = [["batches"], ["samples"], ["freeze", "list"], ["view"], ["view", "--freeze=first"]]
     return [cluster.run_command(*command).stdout for command in commands]
@@ -148,12 +158,7 @@ def test_restarted_catalog_waits_for_all_but_three_machines(start_cluster, add_b
     cluster = start_cluster(machine_count=12)
     add_batch(cluster, "only")
     machines = cluster.get_machine_names()
-
-    def count_complete_machine_lists():
-        paths = cluster.directory.glob("machines/*/chunks/*/*/machines.record")
-        return sum(path.read_bytes().count(b"machine-") == len(machines) for path in paths)
-
-    wait_until(lambda: count_complete_machine_lists() == len(machines))
+    wait_for_machine_lists(cluster)
     cluster.stop_cluster()
     cluster.start_cluster("--no-wait", "--only", ",".join(machines[:8]))
     log_path = cluster.directory / "logs" / f"{machines[0]}.coordinator.log"
@@ -199,6 +204,26 @@ def test_delayed_copy_of_a_recovery_changes_nothing(start_cluster, add_batch, tm
         cluster.signal_machines(cluster.get_machine_names(), signal.SIGCONT)
     cluster.wait_for_chunks()
     assert read_visible_state(cluster) == expected
+
+
+def test_recovery_waits_for_machines_that_are_starting(start_cluster, add_batch):
+    cluster = start_cluster(machine_count=11)
+    add_batch(cluster, "only")
+    machines = cluster.get_machine_names()
+    wait_for_machine_lists(cluster)
+    cluster.stop_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    cluster.start_cluster("--no-wait", "--only", ",".join(machines[:7]))
+
+    def read_coverage_error():
+        error = cluster.run_command("admin", "recover-catalog", "--timeout=2", check=False).stderr
+        return "silent_machines" in error and error
+
+    assert "no coordinator completed the request within" in wait_until(read_coverage_error)
+    cluster.start_cluster("--no-wait", "--only", machines[7])
+    cluster.run_command("admin", "recover-catalog")
+    assert cluster.run_command("batches").stdout.startswith("only\t")
 
 
 def test_missing_record_stops_recovery_unless_allowed(cluster, add_batch):
