@@ -5,6 +5,8 @@
 namespace fidelis {
 namespace {
 
+using fidelis::gather_values;
+
 template <typename T>
 void append_range(std::vector<T>& output, const std::vector<T>& source, size_t first,
                   size_t count) {
@@ -12,18 +14,23 @@ void append_range(std::vector<T>& output, const std::vector<T>& source, size_t f
   output.insert(output.end(), source.begin() + first, source.begin() + first + count);
 }
 
-void append_range(ByteColumn& output, const ByteColumn& source, size_t first, size_t count) {
-  if (source.offsets.size() <= 1) return;
-  const uint32_t start = source.offsets[first];
-  const uint32_t shift = output.offsets.back() - start;
-  append_range(output.bytes, source.bytes, start, source.offsets[first + count] - start);
-  append_range(output.offsets, source.offsets, first + 1, count);
-  for (uint32_t& offset : std::span(output.offsets).last(count)) offset += shift;
+template <typename Column>
+void append_range(Column& output, const Column& source, size_t first, size_t count) {
+  output.append_values(source, first, count);
 }
 
-void append_range(InfoColumn& output, const InfoColumn& source, size_t first, size_t count) {
-  append_range(output.pair_counts, source.pair_counts, first, count);
-  append_range(output.pairs, source.pairs, first, count);
+template <typename Column>
+Column gather_values(const Column& source, std::span<const uint32_t> indexes) {
+  return source.gather_values(indexes);
+}
+
+/// Calls `visit_column` with a pointer to each member that has an element per site, except
+/// format_indexes.
+void visit_columns(const auto& visit_column) {
+  const auto visit_all = [&](auto... columns) { (visit_column(columns), ...); };
+  visit_all(&SiteBlock::positions, &SiteBlock::reference_lengths, &SiteBlock::allele_counts,
+            &SiteBlock::alleles, &SiteBlock::ids, &SiteBlock::quality_bits, &SiteBlock::filters,
+            &SiteBlock::sv_lengths, &SiteBlock::structural_info, &SiteBlock::info);
 }
 
 template <typename... Vectors>
@@ -34,14 +41,12 @@ size_t sum_capacities(const Vectors&... vectors) {
 }  // namespace
 
 size_t SiteBlock::get_memory_size() const {
-  size_t size_bytes =
-      sizeof(SiteBlock) + sum_capacities(positions, reference_lengths, allele_counts,
-                                         format_indexes, formats, quality_bits,
-                                         structural_info.pair_counts, info.pair_counts);
-  for (const ByteColumn* column :
-       {&alleles, &ids, &filters, &sv_lengths, &structural_info.pairs, &info.pairs}) {
-    size_bytes += sum_capacities(column->offsets, column->bytes);
-  }
+  size_t size_bytes = sizeof(SiteBlock) + structural_info.get_memory_size() +
+                      info.get_memory_size() +
+                      sum_capacities(positions, reference_lengths, allele_counts, format_indexes,
+                                     formats, quality_bits);
+  for (const ByteColumn* column : {&alleles, &ids, &filters, &sv_lengths})
+    size_bytes += column->get_memory_size();
   for (const RecordFormat& format : formats) size_bytes += sum_capacities(format);
   return size_bytes;
 }
@@ -54,13 +59,8 @@ uint32_t SiteBlock::add_format(const RecordFormat& format) {
 
 void SiteBlock::append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count) {
   contig_index = source.contig_index;
-  const auto append_columns = [&](auto... columns) {
-    (append_range(this->*columns, source.*columns, first_site, site_count), ...);
-  };
-  append_columns(&SiteBlock::positions, &SiteBlock::reference_lengths, &SiteBlock::allele_counts,
-                 &SiteBlock::alleles, &SiteBlock::ids, &SiteBlock::quality_bits,
-                 &SiteBlock::filters, &SiteBlock::sv_lengths, &SiteBlock::structural_info,
-                 &SiteBlock::info);
+  visit_columns(
+      [&](auto column) { append_range(this->*column, source.*column, first_site, site_count); });
 
   constexpr uint32_t kUnmapped = UINT32_MAX;
   std::vector<uint32_t> mapped_indexes(source.formats.size(), kUnmapped);
@@ -70,6 +70,14 @@ void SiteBlock::append_sites(const SiteBlock& source, uint32_t first_site, uint3
       mapped_indexes[index] = add_format(source.formats[index]);
     index = mapped_indexes[index];
   }
+}
+
+SiteBlock SiteBlock::gather_sites(std::span<const uint32_t> site_indexes) const {
+  SiteBlock result{.contig_index = contig_index,
+                   .format_indexes = gather_values(format_indexes, site_indexes),
+                   .formats = formats};
+  visit_columns([&](auto column) { result.*column = gather_values(this->*column, site_indexes); });
+  return result;
 }
 
 }  // namespace fidelis

@@ -3,36 +3,11 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/bytes.h"
+#include "codec/byte_column.h"
 #include "codec/cell_block.h"
+#include "codec/info_column.h"
 
 namespace fidelis {
-
-/// One byte string per site, stored back to back.
-struct ByteColumn {
-  /// Value i is bytes[offsets[i], offsets[i + 1]).
-  std::vector<uint32_t> offsets = {0};
-  Bytes bytes;
-
-  ByteSpan get_value(size_t site_index) const {
-    return {bytes.data() + offsets[site_index], bytes.data() + offsets[site_index + 1]};
-  }
-  /// Ends a value that consists of the bytes appended to `bytes` since the previous value.
-  void finish_value() { offsets.push_back(static_cast<uint32_t>(bytes.size())); }
-  void append_value(ByteSpan value) {
-    bytes.insert(bytes.end(), value.begin(), value.end());
-    finish_value();
-  }
-  bool operator==(const ByteColumn&) const = default;
-};
-
-/// Per site, INFO as in a BCF record: pairs of a typed key and a typed value.
-struct InfoColumn {
-  std::vector<uint16_t> pair_counts;
-  ByteColumn pairs;
-
-  bool operator==(const InfoColumn&) const = default;
-};
 
 struct RecordField {
   FieldId field_id = 0;
@@ -48,7 +23,7 @@ using RecordFormat = std::vector<RecordField>;
 /// per site, or none when it was not requested (SiteColumn in site_chunk.h). "Typed" is BCF's typed
 /// value encoding (typed_value.h). FILTER and INFO hold the dictionary indexes of the batch's
 /// header. The shared part of a BCF record is its 24 fixed bytes followed by ids, alleles, filters
-/// and info.pairs.
+/// and info.
 struct SiteBlock {
   /// Index into Manifest.contigs, which is also the header's contig dictionary.
   uint32_t contig_index = 0;
@@ -95,6 +70,8 @@ struct SiteBlock {
   uint32_t add_format(const RecordFormat& format);
   /// Appends sites [first_site, first_site + site_count) of `source`, which has the same columns.
   void append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count);
+  /// Returns the sites at `site_indexes`.
+  SiteBlock gather_sites(std::span<const uint32_t> site_indexes) const;
 
   bool operator==(const SiteBlock&) const = default;
 };

@@ -107,6 +107,8 @@ Result<std::vector<SiteBlock>> decode_site_chunk(const Buffer& chunk) {
   pages.reserve(reader->get_pages().size());
   for (uint32_t index = 0; index < reader->get_pages().size(); ++index) {
     pages.push_back(FIDELIS_TRY(reader->decode_page(index, kAllSiteColumns, fragments)));
+    interleave_info(pages.back().info);
+    interleave_info(pages.back().structural_info);
   }
   return pages;
 }

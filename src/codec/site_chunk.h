@@ -67,7 +67,7 @@ EncodedSiteChunk build_site_chunk(std::span<const EncodedSitePage> pages);
 /// the zstd version, so the result has a digest of its own even if no value was changed.
 Result<EncodedSiteChunk> encode_site_chunk(std::span<const SiteBlock> pages);
 
-/// Returns every page of a whole chunk, with all columns.
+/// Returns every page of a whole chunk, with all columns and with INFO by site.
 Result<std::vector<SiteBlock>> decode_site_chunk(const Buffer& chunk);
 
 /// Locates and decodes pages. Immutable. Invalid bytes give kCorruption, never a crash or an

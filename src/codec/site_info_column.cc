@@ -59,9 +59,52 @@ void interleave_pairs(const DictionaryColumn& key_lists,
   }
 }
 
+/// Returns false when the sites have no form by key.
+bool expand_keys(const DictionaryColumn& key_lists,
+                 const std::vector<DictionaryColumn>& pairs_by_key, InfoColumn& column) {
+  const size_t site_count = column.pair_counts.size();
+  const size_t list_count = key_lists.get_entry_count();
+  if (!fits_key_columns(pairs_by_key.size(), key_lists.size_bytes / sizeof(KeyNumber), site_count))
+    return false;
+  std::vector<std::vector<int32_t>> lists(list_count);
+  // Element key * list_count + list_index.
+  Bytes has_key(pairs_by_key.size() * list_count);
+  for (size_t index = 0; index < list_count; ++index) {
+    visit_keys(key_lists.get_entry(index), [&](KeyNumber key) {
+      lists[index].push_back(key);
+      has_key[(key * list_count) + index] = 1;
+    });
+  }
+  const std::optional<std::vector<int32_t>> order = find_common_key_order(lists);
+  if (!order) return false;
+  const uint32_t* const list_indexes = key_lists.entry_indexes.data();
+  std::vector<InfoKeyColumn> keys;
+  for (const int32_t key : *order) {
+    const DictionaryColumn& values = pairs_by_key[key];
+    if (values.entry_indexes.size() == 0) continue;
+    ByteReader first_pair(ValueCursor(values).take_value());
+    const std::optional<int32_t> key_index = read_typed_integer(first_pair);
+    if (!key_index) return false;
+    const auto write_pair = [list_indexes, is_listed = &has_key[key * list_count],
+                             cursor = ValueCursor(values)](size_t site, uint8_t* output) mutable {
+      return is_listed[list_indexes[site]] != 0 ? cursor.copy_value(output) : output;
+    };
+    keys.push_back({*key_index, build_byte_column(site_count, values.size_bytes, write_pair)});
+  }
+  column.keys = std::move(keys);
+  for (size_t site = 0; site < site_count; ++site)
+    column.pair_counts[site] = static_cast<uint16_t>(lists[list_indexes[site]].size());
+  return column.is_by_key();
+}
+
 }  // namespace
 
 Status append_info_column(Bytes& output, const InfoColumn& column) {
+  if (column.is_by_key()) {
+    InfoColumn interleaved = column;
+    interleave_info(interleaved);
+    return append_info_column(output, interleaved);
+  }
   std::unordered_map<int32_t, size_t> key_numbers;
   std::vector<std::vector<ByteSpan>> pairs_by_key;
   ByteColumn key_lists;
@@ -101,6 +144,7 @@ Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count) {
   }
   InfoColumn column;
   column.pair_counts.resize(site_count);
+  if (!pairs_by_key.empty() && expand_keys(key_lists, pairs_by_key, column)) return column;
   column.pairs.offsets.resize(site_count + 1);
   if (pairs_by_key.empty()) return column;
   column.pairs.bytes.resize(size_bytes + kCopySizeBytes);

@@ -114,14 +114,14 @@ Status append_column(Bytes& output, SiteColumn column, const SiteBlock& sites) {
 
 bool has_all_columns(const SiteBlock& sites) {
   const auto has_site_count = [&](size_t size) { return size == sites.get_site_count(); };
-  const auto is_complete = [&](const ByteColumn* column) {
-    return has_site_count(column->offsets.size() - 1);
+  const auto is_complete = [&](const InfoColumn& column) {
+    return column.is_by_key() || has_site_count(column.pairs.get_value_count());
   };
   return std::ranges::all_of(
              std::array{sites.reference_lengths.size(), sites.info.pair_counts.size(),
                         sites.structural_info.pair_counts.size()},
              has_site_count) &&
-         is_complete(&sites.info.pairs) && is_complete(&sites.structural_info.pairs);
+         is_complete(sites.info) && is_complete(sites.structural_info);
 }
 
 SitePage describe_page(const SiteBlock& sites) {

@@ -194,20 +194,11 @@ void append_byte_column(Bytes& output, const ByteColumn& column) {
 Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count) {
   const DictionaryColumn values =
       FIDELIS_TRY(read_values(reader, site_count, kMaxPageColumnSizeBytes));
-  ByteColumn column;
-  column.offsets.resize(site_count + 1);
-  if (values.size_bytes == 0) return column;
-  column.bytes.resize(values.size_bytes + kCopySizeBytes);
-  uint8_t* const start = column.bytes.data();
-  uint32_t* const offsets = column.offsets.data();
-  uint8_t* destination = start;
-  ValueCursor cursor(values);
-  for (size_t site = 0; site < site_count; ++site) {
-    destination = cursor.copy_value(destination);
-    offsets[site + 1] = static_cast<uint32_t>(destination - start);
-  }
-  column.bytes.resize(values.size_bytes);
-  return column;
+  if (values.size_bytes == 0) return ByteColumn{std::vector<uint32_t>(site_count + 1)};
+  return build_byte_column(site_count, values.size_bytes,
+                           [cursor = ValueCursor(values)](size_t, uint8_t* output) mutable {
+                             return cursor.copy_value(output);
+                           });
 }
 
 }  // namespace fidelis

@@ -10,19 +10,7 @@
 /// function of the same name, and returns kCorruption for invalid bytes.
 namespace fidelis {
 
-constexpr size_t kCopySizeBytes = 16;
 static_assert(kCopySizeBytes <= codec::Plane<uint8_t>::kSlackCount);
-
-/// Copies `size_bytes` and returns the address after them. It may read and write up to
-/// kCopySizeBytes more, because a copy of constant size is several times faster.
-inline uint8_t* copy_padded(const uint8_t* source, size_t size_bytes, uint8_t* destination) {
-  if (size_bytes <= kCopySizeBytes) [[likely]] {
-    std::memcpy(destination, source, kCopySizeBytes);
-  } else {
-    std::memcpy(destination, source, size_bytes);
-  }
-  return destination + size_bytes;
-}
 
 /// A list of byte strings in which equal ones share an entry.
 struct DictionaryColumn {
@@ -72,7 +60,8 @@ Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t ma
 void append_byte_column(Bytes& output, const ByteColumn& column);
 Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count);
 
-/// INFO, split into one list of values per key. Errors: kInvalidArgument for a malformed pair.
+/// INFO, split into one list of values per key. It is read by key where its sites allow that.
+/// Errors: kInvalidArgument for a malformed pair.
 Status append_info_column(Bytes& output, const InfoColumn& column);
 Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count);
 

@@ -42,8 +42,11 @@ std::optional<int64_t> find_sv_length(const Record& record, size_t alternate_ind
 std::string format_partner(const Record& record) {
   std::string text;
   if (record.sites.info.pair_counts.empty()) return text;
+  Bytes info;
+  record.sites.info.visit_site(record.site_index,
+                               [&](ByteSpan bytes) { append_bytes(info, bytes); });
   for (const int32_t key_index : record.schema.partner_key_indexes) {
-    ByteReader reader(record.sites.info.pairs.get_value(record.site_index));
+    ByteReader reader(info);
     while (const std::optional<InfoPair> pair = read_info_pair(reader)) {
       if (pair->key_index != key_index || pair->value.data.empty()) continue;
       const std::string value = pair->value.is_integer()

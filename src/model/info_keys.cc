@@ -23,6 +23,16 @@ bool is_recomputed_info_key(std::string_view name) {
 
 void remove_info_keys(std::span<const int32_t> key_indexes, InfoColumn& info) {
   if (key_indexes.empty()) return;
+  if (info.is_by_key()) {
+    std::erase_if(info.keys, [&](const InfoKeyColumn& key) {
+      if (!std::ranges::binary_search(key_indexes, key.key_index)) return false;
+      for (size_t site_index = 0; site_index < info.pair_counts.size(); ++site_index)
+        info.pair_counts[site_index] -= key.pairs.has_value(site_index) ? 1 : 0;
+      return true;
+    });
+    if (info.keys.empty()) info.pairs.offsets.resize(info.pair_counts.size() + 1);
+    return;
+  }
   InfoColumn kept;
   for (size_t site_index = 0; site_index < info.pair_counts.size(); ++site_index) {
     uint16_t pair_count = 0;

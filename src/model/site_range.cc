@@ -17,9 +17,17 @@ std::vector<SiteRange> find_overlapping_sites(const SiteBlock& sites,
 }
 
 SiteBlock copy_site_ranges(const SiteBlock& sites, std::span<const SiteRange> ranges) {
-  SiteBlock copy;
-  for (const auto [first, count] : ranges) copy.append_sites(sites, first, count);
-  return copy;
+  if (ranges.size() == 1) {
+    SiteBlock copy;
+    copy.append_sites(sites, ranges[0].first, ranges[0].count);
+    return copy;
+  }
+  std::vector<uint32_t> site_indexes;
+  for (const SiteRange range : ranges) {
+    for (uint32_t index = range.first; index < range.get_end(); ++index)
+      site_indexes.push_back(index);
+  }
+  return sites.gather_sites(site_indexes);
 }
 
 }  // namespace fidelis

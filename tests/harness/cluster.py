@@ -35,8 +35,13 @@ class Cluster:
         node_options: Mapping[str, object] | None = None,
         coordinator_options: Mapping[str, object] | None = None,
         environment: Mapping[str, str] | None = None,
+        program_directory: Path | None = None,
     ) -> None:
+        """`program_directory` has the programs of another version."""
         self.directory = directory
+        self.program_path = (
+            program_directory / "fidelis" if program_directory else get_program_path()
+        )
         self.machine_count = machine_count
         self.nodes_per_machine = nodes_per_machine
         self.node_options = dict(node_options or {})
@@ -80,11 +85,11 @@ class Cluster:
 
     def run_command(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[Any]:
         """Runs `fidelis ARGUMENTS` as the administrator; `options` are those of run_program."""
-        return run_program(get_program_path(), *arguments, **{"env": self.environment, **options})
+        return run_program(self.program_path, *arguments, **{"env": self.environment, **options})
 
     def start_command(self, *arguments: object, **options: Any) -> subprocess.Popen[Any]:
         """Starts `fidelis ARGUMENTS`; `options` are those of subprocess.Popen."""
-        command = [str(argument) for argument in (get_program_path(), *arguments)]
+        command = [str(argument) for argument in (self.program_path, *arguments)]
         return subprocess.Popen(command, **{"env": self.environment, **options})
 
     def ingest_batch(self, batch_name: str, *arguments: object, wait: bool = False) -> None:

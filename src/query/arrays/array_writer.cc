@@ -14,7 +14,7 @@ class ArrayWriter {
               size_t part_index, ArraySet& arrays)
       : schema_(schema),
         measured_(measured),
-        sites_(*measured.sites),
+        sites_(*measured.columns.sites),
         row_count_(sites_.get_site_count()),
         first_row_index_(first_row_index),
         part_index_(part_index),
@@ -31,8 +31,9 @@ class ArrayWriter {
     write_ids();
     write_alleles();
     write_filters();
-    write_info();
-    if (returns_stored_rows(schema_.plan)) {
+    for (const InfoPart& part : measured_.columns.info)
+      part.key_index == kNoKey ? write_mixed_info(*part.pairs) : write_info_key(part);
+    if (schema_.plan.keeps_stored_cells()) {
       for (const FieldMapping& field : schema_.plan.batches[0].fields) write_stored_field(field);
     } else {
       FIDELIS_TRY(write_record_fields());
@@ -52,12 +53,8 @@ class ArrayWriter {
             row_count_ * row_size};
   }
 
-  int32_t get_contig_index() const {
-    return schema_.plan.contig_indexes[measured_.block.contig_index];
-  }
-
   void write_numbers() const {
-    std::ranges::fill(get_rows<int32_t>(kContigArray), get_contig_index());
+    std::ranges::fill(get_rows<int32_t>(kContigArray), measured_.columns.contig_index);
     std::ranges::transform(sites_.positions, get_rows<int32_t>(kPositionArray).begin(),
                            [](int64_t position) { return static_cast<int32_t>(position + 1); });
     std::ranges::copy(sites_.reference_lengths, get_rows<uint32_t>(kLengthArray).begin());
@@ -102,8 +99,20 @@ class ArrayWriter {
     }
   }
 
-  void write_info() {
-    const ByteColumn& pairs = measured_.get_info(schema_.plan).pairs;
+  void write_info_key(const InfoPart& part) {
+    const int32_t index = find_index(schema_.info_indexes, part.key_index);
+    if (index == kNoKey || !key_writers_[index].advance_to_row(first_row_index_)) return;
+    const PaddedColumn column(*part.pairs);
+    const PairRows get_row(column);
+    for (size_t row = key_writers_[index].append_number_rows(row_count_, get_row); row < row_count_;
+         ++row) {
+      if (!part.pairs->has_value(row)) continue;
+      key_writers_[index].advance_to_row(first_row_index_ + row);
+      append_cells(index, row, get_row(row), 1);
+    }
+  }
+
+  void write_mixed_info(const ByteColumn& pairs) {
     for (size_t row = 0; row < row_count_; ++row) {
       visit_info_pairs(pairs.get_value(row), [&](const InfoPair& pair) {
         const int32_t index = find_index(schema_.info_indexes, pair.key_index);
@@ -118,10 +127,11 @@ class ArrayWriter {
   void write_stored_field(const FieldMapping& field) {
     if (field.column_index == kNoColumn) return;
     const int32_t index = schema_.format_indexes[field.key_index];
-    const CellBlock& cells = measured_.block.batches[0].cells;
+    const CellBlock& cells = *measured_.columns.cells;
     const FieldColumn& column = cells.columns[field.column_index];
     const size_t max_run_length = 1 + (KeyWriter::kStepCellCount / (1 + cells.sample_count));
-    for (size_t first = 0, end = 0; first < row_count_; first = end) {
+    size_t end = key_writers_[index].append_number_rows(row_count_, FieldRows(column));
+    for (size_t first = end; first < row_count_; first = end) {
       const FieldShape shape = column.shapes[first];
       const size_t row_size_bytes = shape.get_cell_size() * cells.sample_count;
       const size_t max_end = std::min(row_count_, first + max_run_length);
@@ -153,10 +163,11 @@ class ArrayWriter {
 
   void append_cells(int32_t key_index, size_t row, const FieldCells& cells, size_t cell_count) {
     if (key_writers_[key_index].append_cells(cells, cell_count) || !status_) return;
-    status_ = make_error(
-        ErrorCode::kFailedPrecondition, "{} at {}:{} has another type than in other records",
-        schema_.keys[key_index].name, schema_.plan.header.contig_names[get_contig_index()],
-        sites_.positions[row] + 1);
+    status_ = make_error(ErrorCode::kFailedPrecondition,
+                         "{} at {}:{} has another type than in other records",
+                         schema_.keys[key_index].name,
+                         schema_.plan.header.contig_names[measured_.columns.contig_index],
+                         sites_.positions[row] + 1);
   }
 
   const ArraySchema& schema_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "query/arrays/number_rows.h"
 #include "query/view/record_builder.h"
-#include "query/view/stored_rows.h"
 
 namespace fidelis {
 namespace {
@@ -44,9 +44,29 @@ bool has_sentinel_value(const FieldCells& cells, size_t cell_count) {
   }
 }
 
-void append_info(const OutputSite& site, InfoColumn& info) {
-  info.pair_counts.push_back(site.info_pair_count);
-  info.pairs.append_value(site.info);
+/// As measure_cells() for each of `row_count` rows, whose FieldCells `get_row` returns.
+template <typename GetRow>
+void measure_rows(const ArraySchema& schema, size_t key_index, size_t row_count, size_t cell_count,
+                  GetRow get_row, ArrayExtents& extents) {
+  const bool may_need_mask = !schema.keys[key_index].is_genotype();
+  FieldShape shape;
+  for (size_t row = 0; row < row_count; ++row) {
+    const FieldCells cells = get_row(row);
+    bool is_plain = cells.shape.type != ValueType::kChar;
+    if (may_need_mask && cells.has_integers()) {
+      is_plain = cell_count <= kMaxShortRowCellCount;
+      const IntegerReader reader(cells.shape.type);
+#pragma clang loop vectorize(disable) unroll(disable)
+      for (size_t index = 0; is_plain && index < cell_count * cells.shape.value_count; ++index)
+        is_plain = (reader.read_value(cells.data, index) | 1) != -1;
+    }
+    if (!is_plain) {
+      measure_cells(schema, key_index, cells, cell_count, extents);
+    } else if (cells.shape.value_count > 0) {
+      widen_shape(shape, cells.shape);
+    }
+  }
+  widen_shape(extents.shapes[key_index], shape);
 }
 
 void append_site(const OutputSite& site, SiteBlock& sites) {
@@ -61,11 +81,15 @@ void append_site(const OutputSite& site, SiteBlock& sites) {
 
 Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
   const auto sites = std::make_shared<SiteBlock>();
-  measured.sites = sites;
-  InfoColumn& info = measured.computed_info.emplace();
+  ColumnBatch& columns = measured.columns;
+  columns.contig_index = schema.plan.contig_indexes[measured.block.contig_index];
+  columns.sites = sites;
+  ByteColumn& info = columns.computed_pairs.emplace_back();
+  columns.info.push_back({kNoKey, &info});
   return visit_block_records(schema.plan, measured.block, [&](const OutputRecord& record) {
     append_site(record.site, *sites);
-    append_info(record.site, info);
+    columns.info_pair_counts.push_back(record.site.info_pair_count);
+    info.append_value(record.site.info);
     const CellSegment* segment = record.segments.data();
     for (const OutputField& field : record.fields) {
       const int32_t index = schema.format_indexes[field.key_index];
@@ -78,56 +102,36 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
   });
 }
 
-Result<InfoColumn> compute_subset_info(const ViewPlan& plan, const RowBlock& block) {
-  InfoColumn info;
-  Bytes& bytes = info.pairs.bytes;
-  FIDELIS_TRY(StoredRows(plan, block).visit_rows([&](const StoredRow& row) {
-    const size_t offset = info.pairs.offsets.back();
-    const size_t max_end = offset + get_max_subset_info_size(row.site);
-    if (bytes.size() < max_end) bytes.resize(2 * max_end);
-    uint8_t* end = bytes.data() + offset;
-    info.pair_counts.push_back(
-        write_subset_info(end, plan.info_actions, row.site.info, row.allele_counts));
-    info.pairs.offsets.push_back(end - bytes.data());
-    return Status();
-  }));
-  bytes.resize(info.pairs.offsets.back());
-  return info;
-}
-
 Status measure_stored_rows(const ArraySchema& schema, MeasuredBlock& measured) {
-  const ViewPlan& plan = schema.plan;
-  FIDELIS_TRY(plan.check_contig_index(measured.block.contig_index));
-  const BatchRows& rows = measured.block.batches[0];
-  measured.sites = rows.sites;
-  if (plan.site_mode == SiteMode::kSubset) {
-    measured.computed_info = FIDELIS_TRY(compute_subset_info(plan, measured.block));
-  }
-  for (const FieldMapping& field : plan.batches[0].fields) {
+  measured.columns = FIDELIS_TRY(make_column_batch(schema.plan, measured.block));
+  const CellBlock& cells = *measured.columns.cells;
+  for (const FieldMapping& field : schema.plan.batches[0].fields) {
     if (field.column_index == kNoColumn) continue;
-    const int32_t index = schema.format_indexes[field.key_index];
-    const FieldColumn& column = rows.cells.columns[field.column_index];
-    for (size_t site = 0; site < column.shapes.size(); ++site) {
-      measure_cells(schema, index, {column.shapes[site], column.rows[site]},
-                    rows.cells.sample_count, measured.extents);
-    }
+    measure_rows(schema, schema.format_indexes[field.key_index], cells.site_count,
+                 cells.sample_count, FieldRows(cells.columns[field.column_index]),
+                 measured.extents);
   }
   return {};
 }
 
 void measure_sites(const ArraySchema& schema, MeasuredBlock& measured) {
   ArrayExtents& extents = measured.extents;
-  extents.row_count = measured.sites->get_site_count();
-  for (const uint32_t allele_count : measured.sites->allele_counts) {
-    extents.allele_count = std::max(extents.allele_count, allele_count);
-  }
-  const ByteColumn& pairs = measured.get_info(schema.plan).pairs;
-  for (size_t row = 0; row < extents.row_count; ++row) {
-    visit_info_pairs(pairs.get_value(row), [&](const InfoPair& pair) {
-      const int32_t index = find_index(schema.info_indexes, pair.key_index);
-      if (index == kNoKey) return;
-      measure_cells(schema, index, {pair.value.shape, pair.value.data.data()}, 1, extents);
-    });
+  extents.row_count = measured.columns.get_row_count();
+  if (extents.row_count == 0) return;
+  extents.allele_count =
+      std::max<uint32_t>(1, std::ranges::max(measured.columns.sites->allele_counts));
+  for (const auto [key_index, pairs] : measured.columns.info) {
+    if (const int32_t index = find_index(schema.info_indexes, key_index); index != kNoKey) {
+      const PaddedColumn column(*pairs);
+      measure_rows(schema, index, extents.row_count, 1, PairRows(column), extents);
+    }
+    for (size_t row = 0; key_index == kNoKey && row < extents.row_count; ++row) {
+      visit_info_pairs(pairs->get_value(row), [&](const InfoPair& pair) {
+        const int32_t index = find_index(schema.info_indexes, pair.key_index);
+        if (index == kNoKey) return;
+        measure_cells(schema, index, {pair.value.shape, pair.value.data.data()}, 1, extents);
+      });
+    }
   }
 }
 
@@ -146,7 +150,7 @@ Result<MeasuredBlock> measure_block(const ArraySchema& schema, RowBlock block) {
   MeasuredBlock measured{.block = std::move(block),
                          .extents = {.shapes = std::vector<FieldShape>(schema.keys.size()),
                                      .needs_mask = std::vector<bool>(schema.keys.size())}};
-  FIDELIS_TRY(returns_stored_rows(schema.plan) ? measure_stored_rows(schema, measured)
+  FIDELIS_TRY(schema.plan.keeps_stored_cells() ? measure_stored_rows(schema, measured)
                                                : measure_records(schema, measured));
   measure_sites(schema, measured);
   return measured;

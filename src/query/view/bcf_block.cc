@@ -1,30 +1,19 @@
 #include "query/view/bcf_block.h"
 
 #include "formats/vcf/bcf_encoder.h"
+#include "query/view/column_batch.h"
 #include "query/view/record_builder.h"
-#include "query/view/stored_rows.h"
 
 namespace fidelis {
 namespace {
 
-/// A copy of this constant size is one load and one store.
-constexpr size_t kWordBytes = 16;
-static_assert(kWordBytes >= kMaxKeyPrefixBytes && kWordBytes <= Buffer::kPaddingBytes);
-
-/// Copies a `value` of a column that ends at `column_end`. May overwrite kWordBytes.
-uint8_t* copy_value(ByteSpan value, const uint8_t* column_end, uint8_t* output) {
-  if (value.size() > kWordBytes || column_end - value.data() < ptrdiff_t{kWordBytes}) [[unlikely]] {
-    return copy_bytes(value, output);
-  }
-  std::memcpy(output, value.data(), kWordBytes);
-  return output + value.size();
-}
+static_assert(kCopySizeBytes >= kMaxKeyPrefixBytes && kCopySizeBytes <= Buffer::kPaddingBytes);
 
 struct FieldTemplate {
-  std::array<uint8_t, kWordBytes> prefix{};
+  std::array<uint8_t, kCopySizeBytes> prefix{};
   size_t prefix_size_bytes = 0;
   size_t row_size_bytes = 0;
-  /// By site.
+  /// By row.
   const uint8_t* const* rows = nullptr;
 };
 
@@ -32,7 +21,7 @@ struct FieldTemplate {
 struct FormatTemplate {
   std::vector<FieldTemplate> fields;
   size_t size_bytes = 0;
-  /// The bytes that write_fields() needs; 0 when the rows are large enough to stay where they are.
+  /// Less than `size_bytes` when some rows are large enough to stay where they are.
   size_t copied_size_bytes = 0;
 };
 
@@ -45,84 +34,77 @@ FormatTemplate make_format_template(std::span<const StoredField> fields, size_t 
     entry.row_size_bytes = field.shape.get_cell_size() * sample_count;
     entry.rows = rows;
     result.size_bytes += entry.prefix_size_bytes + entry.row_size_bytes;
+    result.copied_size_bytes += entry.prefix_size_bytes;
+    if (entry.row_size_bytes < OutputBuffer::kMinReferenceBytes)
+      result.copied_size_bytes += entry.row_size_bytes;
   }
-  if (result.size_bytes < OutputBuffer::kMinReferenceBytes)
-    result.copied_size_bytes = result.size_bytes;
   return result;
 }
 
-/// May overwrite kWordBytes more.
-uint8_t* write_fields(const FormatTemplate& format, size_t site_index, uint8_t* output) {
+/// May overwrite kCopySizeBytes more.
+uint8_t* write_fields(const FormatTemplate& format, size_t row_index, uint8_t* output) {
   for (const FieldTemplate& field : format.fields) {
-    const size_t row_size_bytes = field.row_size_bytes;
-    const uint8_t* const row = field.rows[site_index];
-    uint8_t* const cells = output + field.prefix_size_bytes;
-    std::memcpy(output, field.prefix.data(), kWordBytes);
-    if (row_size_bytes <= kWordBytes) {
-      std::memcpy(cells, row, kWordBytes);
-    } else {
-      std::memcpy(cells, row, row_size_bytes);
-    }
-    output = cells + row_size_bytes;
+    std::memcpy(output, field.prefix.data(), kCopySizeBytes);
+    output =
+        copy_padded(field.rows[row_index], field.row_size_bytes, output + field.prefix_size_bytes);
   }
   return output;
 }
 
-void append_field_references(const FormatTemplate& format, size_t site_index,
-                             OutputBuffer& output) {
+void append_field_references(const FormatTemplate& format, size_t row_index, OutputBuffer& output) {
   for (const FieldTemplate& field : format.fields) {
     output.append_bytes(ByteSpan(field.prefix).first(field.prefix_size_bytes));
-    output.append_reference({field.rows[site_index], field.row_size_bytes});
+    output.append_reference({field.rows[row_index], field.row_size_bytes});
   }
 }
 
-size_t get_max_site_size(const OutputSite& site) {
-  return kBcfFixedSizeBytes + site.id.size() + site.alleles.size() + site.filters.size() +
-         get_max_subset_info_size(site);
-}
-
-/// Serves one batch whose samples keep their order, without an OutputRecord per row.
-Status append_stored_rows(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output) {
-  StoredRows rows(plan, block);
+/// Serves one batch whose samples keep their order.
+Status append_columns(const ViewPlan& plan, const ColumnBatch& batch, OutputBuffer& output) {
+  const SiteBlock& sites = *batch.sites;
+  ColumnJoiner joiner;
+  for (const ByteColumn* column : {&sites.ids, &sites.alleles, &sites.filters})
+    joiner.add_column(*column);
+  for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs);
   std::vector<FormatTemplate> formats;
-  for (const auto& fields : rows.get_formats())
+  size_t max_copied_size = 0;
+  for (const std::vector<StoredField>& fields : batch.formats) {
     formats.push_back(make_format_template(fields, plan.sample_count));
-  const SiteBlock& sites = *block.batches[0].sites;
-  const uint8_t* const ids_end = std::to_address(sites.ids.bytes.end());
-  const uint8_t* const alleles_end = std::to_address(sites.alleles.bytes.end());
-  const uint8_t* const filters_end = std::to_address(sites.filters.bytes.end());
-  const std::span<const InfoAction> info_actions = plan.info_actions;
+    max_copied_size = std::max(max_copied_size, formats.back().copied_size_bytes);
+  }
+  const size_t row_count = batch.get_row_count();
   const size_t sample_count = plan.header.sample_names.size();
-  return rows.visit_rows([&](const StoredRow& row) -> Status {
-    const FormatTemplate& format = formats[row.format_index];
-    OutputSite site = row.site;
-    uint8_t* const start =
-        output.reserve_bytes(get_max_site_size(site) + format.copied_size_bytes + kWordBytes);
-    uint8_t* end = copy_value(site.id, ids_end, start + kBcfFixedSizeBytes);
-    end = copy_value(site.alleles, alleles_end, end);
-    end = copy_value(site.filters, filters_end, end);
-    if (rows.recomputes_info()) {
-      site.info_pair_count = write_subset_info(end, info_actions, site.info, row.allele_counts);
-    } else {
-      end = copy_bytes(site.info, end);
-    }
+  const size_t max_size_bytes = joiner.get_size_bytes() +
+                                (row_count * (kBcfFixedSizeBytes + max_copied_size)) +
+                                kCopySizeBytes;
+  // This covers what append_field_references() copies, so the storage does not move again.
+  uint8_t* end = output.reserve_bytes(max_size_bytes);
+  for (size_t row = 0; row < row_count; ++row) {
+    const FormatTemplate& format = formats[sites.format_indexes[row]];
+    const OutputSite site = batch.get_site_numbers(row);
+    uint8_t* const start = end;
+    end = joiner.write_row(row, start + kBcfFixedSizeBytes);
     const BcfRecordSizes sizes{static_cast<size_t>(end - start), format.size_bytes,
                                format.fields.size(), sample_count};
-    if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(plan.header, site, sizes);
+    if (!fits_bcf_limits(site, sizes)) [[unlikely]]
+      return make_bcf_limit_error(plan.header, batch.get_site_numbers(row), sizes);
     write_bcf_fixed_words(start, site, sizes);
-    output.commit_bytes(format.copied_size_bytes > 0 ? write_fields(format, row.site_index, end)
-                                                     : end);
-    if (format.copied_size_bytes == 0) append_field_references(format, row.site_index, output);
-    return {};
-  });
+    if (format.copied_size_bytes == format.size_bytes) [[likely]] {
+      end = write_fields(format, row, end);
+      continue;
+    }
+    output.commit_bytes(end);
+    append_field_references(format, row, output);
+    end = output.reserve_bytes(0);
+  }
+  output.commit_bytes(end);
+  return {};
 }
 
 }  // namespace
 
 Status append_bcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output) {
   if (plan.keeps_stored_cells() && !plan.header.has_absolute_phases()) {
-    FIDELIS_TRY(plan.check_contig_index(block.contig_index));
-    FIDELIS_TRY(append_stored_rows(plan, block, output));
+    FIDELIS_TRY(append_columns(plan, FIDELIS_TRY(make_column_batch(plan, block)), output));
   } else {
     FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) {
       return append_bcf_record(plan.header, record, output);

@@ -47,38 +47,4 @@ inline size_t get_max_pair_size(size_t value_count) {
   return 1;
 }
 
-/// Bounds what write_subset_info() writes.
-inline size_t get_max_subset_info_size(const OutputSite& site) {
-  return site.info.size() + (site.info_pair_count * get_max_pair_size(site.allele_count));
-}
-
-/// Writes the stored `info` of a single batch as SiteMode::kSubset returns it, and advances
-/// `output`. Returns the number of pairs written.
-[[gnu::always_inline]] inline uint32_t write_subset_info(uint8_t*& output,
-                                                         std::span<const InfoAction> actions,
-                                                         ByteSpan info,
-                                                         std::span<const uint32_t> allele_counts) {
-  uint32_t pair_count = 0;
-  // The pairs that are kept are copied in runs.
-  const uint8_t* run_start = info.data();
-  const uint8_t* run_end = run_start;
-  [[clang::always_inline]] visit_info_pairs(
-      info, [&](const InfoPair& pair) __attribute__((always_inline)) {
-        // A single batch keeps its dictionary indexes.
-        const InfoAction action = find_info_action(actions, pair.key_index);
-        run_end = pair.bytes.data() + pair.bytes.size();
-        if (action == InfoAction::kCopy) {
-          ++pair_count;
-          return;
-        }
-        if (run_start != pair.bytes.data())
-          output = copy_bytes({run_start, pair.bytes.data()}, output);
-        run_start = run_end;
-        if (action == InfoAction::kDrop) return;
-        pair_count += write_computed_pair(output, pair.key_index, action, allele_counts);
-      });
-  output = copy_bytes({run_start, run_end}, output);
-  return pair_count;
-}
-
 }  // namespace fidelis

@@ -77,8 +77,9 @@ void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> alle
   for (size_t index = 0; copies_pairs_ && index < row.sources.size(); ++index) {
     const SiteSource& source = row.sources[index];
     const InfoColumn& info = plan_.options.get_info_column(get_sites(block_, source));
-    visit_info_pairs(info.pairs.get_value(source.site_index),
-                     [&](const InfoPair& pair) { add_pair(row, index, pair); });
+    info.visit_site(source.site_index, [&](ByteSpan pairs) {
+      visit_info_pairs(pairs, [&](const InfoPair& pair) { add_pair(row, index, pair); });
+    });
   }
   size_t max_size_bytes = 4 * get_max_pair_size(row.allele_count);
   for (const Candidate& candidate : candidates_) {

@@ -7,40 +7,42 @@
 #include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
 #include "query/view/cell_merger.h"
+#include "query/view/column_batch.h"
 #include "query/view/info_merger.h"
 #include "query/view/site_merger.h"
-#include "query/view/stored_rows.h"
 
 namespace fidelis {
 namespace {
 
 Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
                             const std::function<Status(const OutputRecord&)>& visit_record) {
-  StoredRows rows(plan, block);
+  const ColumnBatch batch = FIDELIS_TRY(make_column_batch(plan, block));
+  const SiteBlock& sites = *batch.sites;
+  ColumnJoiner joiner;
+  for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs);
+  const ByteColumn info = joiner.join_rows(batch.get_row_count());
   ScratchArena arena;
   OutputRecord record{.segment_sample_counts = {plan.sample_count}};
   uint32_t format_index = std::numeric_limits<uint32_t>::max();
-  return rows.visit_rows([&](const StoredRow& row) {
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
     arena.release_bytes();
-    const std::vector<StoredField>& fields = rows.get_formats()[row.format_index];
-    if (std::exchange(format_index, row.format_index) != row.format_index) {
+    const std::vector<StoredField>& fields = batch.formats[sites.format_indexes[row]];
+    if (std::exchange(format_index, sites.format_indexes[row]) != sites.format_indexes[row]) {
       record.fields.clear();
       for (const StoredField& stored : fields) record.fields.push_back(stored.field);
       record.segments.resize(fields.size());
     }
     CellSegment* segment = record.segments.data();
-    for (const StoredField& stored : fields) *segment++ = {stored.rows[row.site_index], false};
+    for (const StoredField& stored : fields) *segment++ = {stored.rows[row], false};
     if (!plan.sample_order.empty()) reorder_samples(plan.sample_order, arena, record);
-    record.site = row.site;
-    if (rows.recomputes_info()) {
-      uint8_t* const start = arena.allocate_bytes(get_max_subset_info_size(row.site));
-      uint8_t* end = start;
-      record.site.info_pair_count =
-          write_subset_info(end, plan.info_actions, row.site.info, row.allele_counts);
-      record.site.info = {start, end};
-    }
-    return visit_record(record);
-  });
+    record.site = batch.get_site_numbers(row);
+    record.site.id = sites.ids.get_value(row);
+    record.site.alleles = sites.alleles.get_value(row);
+    record.site.filters = sites.filters.get_value(row);
+    record.site.info = info.get_value(row);
+    FIDELIS_TRY(visit_record(record));
+  }
+  return {};
 }
 
 /// Builds the records of SiteMode::kMerged.
@@ -117,8 +119,8 @@ class RecordBuilder {
 
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
                            const std::function<Status(const OutputRecord&)>& visit_record) {
-  FIDELIS_TRY(plan.check_contig_index(block.contig_index));
   if (plan.site_mode != SiteMode::kMerged) return visit_stored_records(plan, block, visit_record);
+  FIDELIS_TRY(plan.check_contig_index(block.contig_index));
   RecordBuilder builder(plan, block, visit_record);
   return visit_matrix_rows(*plan.matrix, block,
                            [&](const MatrixRow& row) { return builder.visit_row(row); });

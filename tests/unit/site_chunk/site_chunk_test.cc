@@ -222,6 +222,8 @@ TEST(SiteChunk, InvalidColumnsUnderAValidChecksumGiveAnErrorOrConsistentSites) {
       const SiteBlock& sites = decoded->at(0);
       ASSERT_TRUE(std::ranges::is_sorted(sites.positions));
       ASSERT_EQ(sites.info.pairs.offsets.back(), sites.info.pairs.bytes.size());
+      for (const InfoKeyColumn& key : sites.info.keys)
+        ASSERT_EQ(key.pairs.offsets.back(), key.pairs.bytes.size());
       ASSERT_LT(std::ranges::max(sites.format_indexes), sites.formats.size());
     }
   }

@@ -1,0 +1,89 @@
+#include "query/view/allele_count_table.h"
+
+#include <array>
+
+#include "matrix/allele_counts.h"
+#include "matrix/local_alleles.h"
+
+namespace fidelis {
+namespace {
+
+/// This many int8 codes and the allele count make a 64-bit key. Its padding is a missing call.
+constexpr size_t kMaxKeyCodeCount = 6;
+constexpr size_t kCacheIndexBits = 8;
+constexpr uint64_t kHashFactor = 0x9e3779b97f4a7c15;
+
+struct CachedEntry {
+  /// No key has all bits set, because -1 is not a GT code.
+  uint64_t key = ~uint64_t{0};
+  uint32_t entry_index = 0;
+};
+
+[[gnu::noinline]] uint32_t add_entry(AlleleCountTable& table, const FieldCells& genotypes,
+                                     size_t sample_count, size_t allele_count) {
+  const TypedValue codes = genotypes.get_cells(sample_count);
+  if (codes.is_integer()) {
+    table.counts.resize(table.counts.size() + allele_count);
+    add_calls(codes, std::span(table.counts).last(allele_count));
+  }
+  table.offsets.push_back(table.counts.size());
+  return table.get_entry_count() - 1;
+}
+
+}  // namespace
+
+AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields) {
+  AlleleCountTable table{std::vector<uint32_t>(cells.site_count)};
+  const size_t sample_count = cells.sample_count;
+  const auto column = std::ranges::find(cells.columns, fields.genotype, &FieldColumn::field_id);
+  if (column == cells.columns.end()) {
+    ScratchArena arena;
+    for (uint32_t site = 0; site < cells.site_count; ++site) {
+      arena.release_bytes();
+      table.entry_indexes[site] = add_entry(table, read_genotypes(cells, site, fields, arena),
+                                            sample_count, cells.allele_counts[site]);
+    }
+    return table;
+  }
+  std::array<CachedEntry, size_t{1} << kCacheIndexBits> cache;
+  const FieldShape* const shapes = column->shapes.data();
+  uint8_t* const* const rows = column->rows.data();
+  const uint16_t* const allele_counts = cells.allele_counts.data();
+  uint32_t* const entry_indexes = table.entry_indexes.data();
+  for (size_t site = 0, site_count = cells.site_count; site < site_count; ++site) {
+    const FieldCells genotypes{shapes[site], rows[site]};
+    const size_t code_count = genotypes.shape.value_count * sample_count;
+    if (genotypes.shape.type != ValueType::kInt8 || code_count - 1 >= kMaxKeyCodeCount) {
+      entry_indexes[site] = add_entry(table, genotypes, sample_count, allele_counts[site]);
+      continue;
+    }
+    const uint64_t key =
+        (load_unaligned<uint64_t>(genotypes.data) << (64 - (8 * code_count))) | allele_counts[site];
+    CachedEntry& cached = cache[(key * kHashFactor) >> (64 - kCacheIndexBits)];
+    if (cached.key != key) [[unlikely]]
+      cached = {key, add_entry(table, genotypes, sample_count, allele_counts[site])};
+    entry_indexes[site] = cached.entry_index;
+  }
+  return table;
+}
+
+std::vector<uint32_t> find_carrier_sites(const AlleleCountTable& table,
+                                         std::span<const uint16_t> allele_counts) {
+  Bytes has_carrier(table.get_entry_count());
+  for (size_t index = 0; index < has_carrier.size(); ++index) {
+    const std::span<const uint32_t> counts = table.get_entry(index);
+    // An entry without genotypes leaves the decision to the site's allele count.
+    has_carrier[index] =
+        may_have_carrier(counts.empty() ? 2 : counts.size(), counts, !counts.empty());
+  }
+  std::vector<uint32_t> sites(allele_counts.size());
+  size_t count = 0;
+  for (uint32_t site = 0; site < allele_counts.size(); ++site) {
+    sites[count] = site;
+    count += has_carrier[table.entry_indexes[site]] & (allele_counts[site] > 1);
+  }
+  sites.resize(count);
+  return sites;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "matrix/record_schema.h"
+
+namespace fidelis {
+
+/// The calls of each allele at each site of one batch. With a few samples most sites share an
+/// entry, so that whatever follows from the counts is computed a few times per block.
+struct AlleleCountTable {
+  /// By site.
+  std::vector<uint32_t> entry_indexes;
+  /// Entry i is counts[offsets[i], offsets[i + 1]).
+  std::vector<uint32_t> offsets = {0};
+  std::vector<uint32_t> counts;
+
+  size_t get_entry_count() const { return offsets.size() - 1; }
+  /// One count per allele; empty for a record without genotypes.
+  std::span<const uint32_t> get_entry(size_t entry_index) const {
+    return {counts.data() + offsets[entry_index], counts.data() + offsets[entry_index + 1]};
+  }
+};
+
+/// Buffer::kPaddingBytes after each row of `cells` must be readable.
+AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields);
+
+/// Returns the sites for which may_have_carrier() holds. `allele_counts` has one element per site.
+std::vector<uint32_t> find_carrier_sites(const AlleleCountTable& table,
+                                         std::span<const uint16_t> allele_counts);
+
+}  // namespace fidelis

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "formats/vcf/output_record.h"
+#include "query/view/view_plan.h"
+
+namespace fidelis {
+
+/// Whole INFO pairs of each row.
+struct InfoPart {
+  /// kNoKey when a row may have several pairs, of any keys.
+  int32_t key_index = kNoKey;
+  const ByteColumn* pairs = nullptr;
+};
+
+/// A returned field of a stored FORMAT.
+struct StoredField {
+  OutputField field;
+  /// Its cells, by row.
+  const uint8_t* const* rows = nullptr;
+};
+
+/// The output rows of a block, by column, with the indexes of the output header. The BCF writer and
+/// the arrays work on these: for a few samples, an OutputRecord per row costs several times the
+/// decoding. It refers to the cells of its block.
+struct ColumnBatch {
+  int32_t contig_index = 0;
+  /// One site per row. Its INFO is the stored one.
+  std::shared_ptr<const SiteBlock> sites;
+  /// A row's INFO is the concatenation of its values in these.
+  std::vector<InfoPart> info;
+  std::vector<uint16_t> info_pair_counts;
+  /// One site per row; null for merged rows.
+  const CellBlock* cells = nullptr;
+  /// By SiteBlock::formats.
+  std::vector<std::vector<StoredField>> formats;
+
+  /// These own what is not part of the block.
+  std::list<ByteColumn> computed_pairs;
+  std::unique_ptr<CellBlock> gathered_cells;
+
+  size_t get_row_count() const { return info_pair_counts.size(); }
+  /// Leaves the spans empty.
+  OutputSite get_site_numbers(size_t row_index) const {
+    return {.contig_index = contig_index,
+            .position = sites->positions[row_index],
+            .reference_length = sites->reference_lengths[row_index],
+            .quality_bits = sites->quality_bits[row_index],
+            .allele_count = sites->allele_counts[row_index],
+            .info_pair_count = info_pair_counts[row_index]};
+  }
+};
+
+/// For a `plan` whose mode is not SiteMode::kMerged: drops the rows that its shard and filters
+/// exclude, and recomputes INFO. Errors: those of ViewPlan::check_contig_index().
+Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& block);
+
+}  // namespace fidelis
