@@ -70,6 +70,7 @@ RangeFetcher::~RangeFetcher() {
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
+  transport_.update_nodes(endpoints);
   std::set<std::string_view> machines;
   std::set<std::string_view> failed_machines;
   for (const proto::NodeEndpoint& endpoint : endpoints) {
@@ -126,7 +127,9 @@ CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Ve
                                           Deliver deliver) {
   message.set_traffic_class(traffic_class_);
   message.set_scan_id(scan_id_);
-  return transport_.start_call(
+  const bool is_small = traffic_class_ == proto::TRAFFIC_CLASS_SCAN && !call->reads_tile_pages &&
+                        call->size_bytes <= Transport::kMaxSmallCallBytes;
+  return (transport_.*(is_small ? &Transport::start_small_call : &Transport::start_call))(
       call->node->endpoint.address(), message, {.timeout = kRequestTimeout},
       [this, call, verify, deliver, loop = loop_, get_time = resources_.get_time,
        start_time = call->start_time](Result<Reply<Buffer>> raw_reply) {
@@ -246,9 +249,12 @@ void RangeFetcher::queue_call(Node& node) {
     return send_message<proto::ReadChunksResponse>(call, make_read_message(*request), verify,
                                                    deliver);
   };
-  unsent_calls_.emplace(node.queued_output_fraction,
-                        Call{&node, std::exchange(node.queued_reads, {}),
-                             request->page_count * kPageBytes, std::move(send_request)});
+  const bool reads_tile_pages = std::ranges::any_of(
+      request->parts, [](const RequestPart& part) { return part.kind != ChunkKind::kSite; });
+  unsent_calls_.emplace(
+      node.queued_output_fraction,
+      Call{&node, std::exchange(node.queued_reads, {}), request->page_count * kPageBytes,
+           std::move(send_request), reads_tile_pages});
 }
 
 void RangeFetcher::send_call(Call unsent_call) {

@@ -91,6 +91,8 @@ class RangeFetcher {
     /// Of the response; an estimate for a task.
     uint64_t size_bytes = 0;
     std::function<CancelFunction(CallIterator)> send_request;
+    /// Larger reads from the node are then likely to follow.
+    bool reads_tile_pages = false;
     /// These are set when the call is sent.
     TimePoint start_time;
     CancelFunction cancel;

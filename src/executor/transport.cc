@@ -1,5 +1,7 @@
 #include "executor/transport.h"
 
+#include "executor/relay_router.h"
+
 namespace fidelis {
 namespace {
 
@@ -15,6 +17,12 @@ class SessionTransport final : public Transport {
                             ReplyCallback callback) override {
     return session_->get_rpc_client().start_raw_call(address, request, std::move(options),
                                                      std::move(callback));
+  }
+  void update_nodes(const NodeEndpoints& nodes) override { relay_router_.assign_relays(nodes); }
+  CancelFunction start_small_call(const std::string& address,
+                                  const google::protobuf::MessageLite& request, CallOptions options,
+                                  ReplyCallback callback) override {
+    return relay_router_.start_call(address, request, std::move(options), std::move(callback));
   }
   Duration get_inactivity_duration(const std::string& address) override {
     return session_->get_rpc_client().get_inactivity_duration(address);
@@ -37,6 +45,7 @@ class SessionTransport final : public Transport {
 
  private:
   const std::shared_ptr<Session> session_;
+  RelayRouter relay_router_{session_->get_rpc_client()};
 };
 
 }  // namespace

@@ -19,6 +19,8 @@ class Transport {
  public:
   using ReplyCallback = std::function<void(Result<Reply<Buffer>>)>;
 
+  static constexpr uint64_t kMaxSmallCallBytes = 64 << 10;
+
   virtual ~Transport() = default;
 
   /// These two are as in RpcClient.
@@ -27,6 +29,16 @@ class Transport {
                                     CallOptions options, ReplyCallback callback) = 0;
   virtual Duration get_inactivity_duration(const std::string& address) = 0;
   virtual void report_corruption(const std::string& address, const ChunkKey& chunk) = 0;
+
+  /// Takes the node list of a coordinator's response.
+  virtual void update_nodes(const NodeEndpoints&) {}
+  /// As start_call(), for a user's read with a response of about kMaxSmallCallBytes or less that no
+  /// large read from the node is likely to follow. It may pass through another node.
+  virtual CancelFunction start_small_call(const std::string& address,
+                                          const google::protobuf::MessageLite& request,
+                                          CallOptions options, ReplyCallback callback) {
+    return start_call(address, request, std::move(options), std::move(callback));
+  }
 
   /// These block. The first two call a coordinator, and the last is recover_chunk().
   virtual Result<proto::GetStripesResponse> get_stripes(

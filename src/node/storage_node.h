@@ -3,6 +3,7 @@
 #include "node/degraded_read_log.h"
 #include "node/heartbeat_sender.h"
 #include "node/node_config.h"
+#include "node/relay_service.h"
 #include "node/task_service.h"
 #include "node/write_service.h"
 #include "rpc/metrics_endpoint.h"
@@ -44,6 +45,7 @@ class StorageNode {
   std::unique_ptr<HttpServer> metrics_endpoint_;
   std::unique_ptr<HeartbeatSender> heartbeat_sender_;
   std::unique_ptr<ChunkScrubber> scrubber_;
+  std::unique_ptr<RelayService> relay_service_;
   std::unique_ptr<WriteService> write_service_;
   ThreadPool control_pool_;
   ThreadPool build_pool_;

@@ -25,6 +25,11 @@ constexpr Duration kHandshakeQueueTimeout = 10s;
 constexpr Duration kDescriptorPollInterval = 10ms;
 constexpr Duration kDescriptorTimeout = 500ms;
 
+Error make_inactivity_error(Duration timeout) {
+  return make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
+                    convert_to_seconds(timeout));
+}
+
 }  // namespace
 
 ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
@@ -36,16 +41,17 @@ ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<Tl
       inactivity_timer_(context) {}
 
 void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                                  Callback callback) {
+                                  Duration inactivity_timeout, Callback callback) {
   if (is_stopped_) {
     callback(Error{ErrorCode::kCancelled, "the client is closing"});
     return;
   }
   if (pending_calls_.empty()) restart_inactivity();
-  PendingCall& call = pending_calls_
-                          .emplace(call_id, PendingCall{std::move(callback),
-                                                        asio::steady_timer(context_, deadline)})
-                          .first->second;
+  PendingCall& call =
+      pending_calls_
+          .emplace(call_id, PendingCall{std::move(callback), asio::steady_timer(context_, deadline),
+                                        inactivity_timeout})
+          .first->second;
   call.timer.async_wait([self = shared_from_this(), call_id](error_code error) {
     if (error) return;
     self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
@@ -224,9 +230,14 @@ void ClientConnection::check_inactivity() {
   if (now > stall_start_.load())
     inactivity_start_ = std::max(now - inactivity, keepalive_delay_end_);
   watch_inactivity();
-  if (inactivity < inactivity_timeout_) return;
-  fail_connection(make_error(ErrorCode::kUnavailable, "no response for {:.1f} s",
-                             convert_to_seconds(inactivity_timeout_)));
+  if (inactivity >= inactivity_timeout_) {
+    return fail_connection(make_inactivity_error(inactivity_timeout_));
+  }
+  for (auto next = pending_calls_.begin(); next != pending_calls_.end();) {
+    const auto& [call_id, call] = *next++;
+    if (inactivity < call.inactivity_timeout) continue;
+    cancel_call(call_id, make_inactivity_error(call.inactivity_timeout).add_context(address_));
+  }
 }
 
 }  // namespace fidelis

@@ -20,7 +20,8 @@ class ClientConnection : public Channel::Listener,
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
                    std::string address, Duration inactivity_timeout);
 
-  void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline, Callback callback);
+  void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
+                  Duration inactivity_timeout, Callback callback);
   /// Fails a pending call with `error` and tells the server.
   void cancel_call(uint64_t call_id, const Error& error);
   /// Fails the pending calls and all later ones.
@@ -37,6 +38,7 @@ class ClientConnection : public Channel::Listener,
   struct PendingCall {
     Callback callback;
     boost::asio::steady_timer timer;
+    Duration inactivity_timeout;
   };
 
   void open_channel();

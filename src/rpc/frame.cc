@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <typeinfo>
+#include <map>
+#include <mutex>
+#include <typeindex>
 
 #include "base/byte_io.h"
 
@@ -39,7 +41,7 @@ Status check_header(const FrameHeader& header) {
 
 /// Returns `request.GetTypeName()` for a top-level message. That function would first build the
 /// descriptors of the message's file and of its imports, which takes a millisecond.
-std::string get_method_name(const google::protobuf::MessageLite& request) {
+std::string demangle_type_name(const google::protobuf::MessageLite& request) {
   const std::unique_ptr<char, decltype(&std::free)> class_name(
       abi::__cxa_demangle(typeid(request).name(), nullptr, nullptr, nullptr), std::free);
   FIDELIS_CHECK(class_name != nullptr);
@@ -81,6 +83,19 @@ Result<EncodedFrame> encode_message_frame(FrameHeader header, std::string_view m
 }
 
 }  // namespace
+
+const std::string& get_method_name(const google::protobuf::MessageLite& request) {
+  struct NameCache {
+    std::mutex mutex;
+    std::map<std::type_index, std::string> names;
+  };
+  // Never destroyed, because I/O threads may send while the process exits.
+  static auto* const cache = new NameCache;
+  const std::lock_guard lock(cache->mutex);
+  std::string& name = cache->names[typeid(request)];
+  if (name.empty()) name = demangle_type_name(request);
+  return name;
+}
 
 Duration RequestHeader::get_timeout() const {
   return 1ms * std::clamp<int64_t>(timeout_milliseconds, 0, kMaxCallTimeout / 1ms);

@@ -52,6 +52,9 @@ struct Frame {
   Error get_error() const;
 };
 
+/// Returns the full name of the protobuf type of `request`. Thread-safe.
+const std::string& get_method_name(const google::protobuf::MessageLite& request);
+
 /// A frame ready to be sent.
 using EncodedFrame = std::vector<Buffer>;
 

@@ -105,6 +105,10 @@ FIDELIS_METHOD(GetInventoryRequest, kRead, kNormal);
 FIDELIS_METHOD(GetDescriptorsRequest, kRead, kNormal);
 FIDELIS_METHOD(GetNodeStatsRequest, kRead, kNormal);
 
+// Nodes: relaying. These are not of kScan, so they cannot be nested.
+FIDELIS_METHOD(RelayCallRequest, kRead, kNormal);
+FIDELIS_METHOD(DelegatedCallRequest, kRead, kNormal);
+
 // Nodes: catalog records.
 FIDELIS_METHOD(PutRecordRequest, kIdempotentWrite, kControl);
 FIDELIS_METHOD(ClaimEpochRequest, kIdempotentWrite, kControl);

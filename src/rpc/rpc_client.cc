@@ -71,12 +71,14 @@ CancelFunction RpcClient::start_raw_call(const std::string& address,
   const RequestHeader header{std::chrono::ceil<std::chrono::milliseconds>(timeout).count(),
                              options.request_id};
   boost::asio::post(
-      *peer.context, [connection = peer.connection, call_id, callback = std::move(callback),
-                      deadline = Clock::now() + timeout,
-                      frame = encode_request_frame(call_id, header, request,
-                                                   std::move(options.attachment))]() mutable {
+      *peer.context,
+      [connection = peer.connection, call_id, callback = std::move(callback),
+       deadline = Clock::now() + timeout, inactivity_timeout = options.inactivity_timeout,
+       frame = encode_request_frame(call_id, header, request,
+                                    std::move(options.attachment))]() mutable {
         if (!frame) return callback(frame.get_error());
-        connection->start_call(call_id, frame.take_value(), deadline, std::move(callback));
+        connection->start_call(call_id, frame.take_value(), deadline, inactivity_timeout,
+                               std::move(callback));
       });
   return [context = peer.context, weak_connection = std::weak_ptr(peer.connection), call_id] {
     boost::asio::post(*context, [weak_connection, call_id] {
@@ -85,6 +87,11 @@ CancelFunction RpcClient::start_raw_call(const std::string& address,
       }
     });
   };
+}
+
+bool RpcClient::has_called(const std::string& address) const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->peers.contains(address);
 }
 
 Duration RpcClient::get_inactivity_duration(const std::string& address) const {

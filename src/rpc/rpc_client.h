@@ -26,6 +26,8 @@ struct CallOptions {
   Duration timeout = 30s;
   Attachment attachment;
   RequestId request_id;
+  /// Fails this call earlier than RpcClientOptions::inactivity_timeout, and keeps the connection.
+  Duration inactivity_timeout = Duration::max();
 };
 
 /// Cancels a call: its callback gets kCancelled unless it has completed, and the server is told.
@@ -81,6 +83,9 @@ class RpcClient {
   /// live peer sends keepalives even while its disk is busy, so this tells paused from slow.
   /// A stall of this process adds at most 150 ms.
   Duration get_inactivity_duration(const std::string& address) const;
+
+  /// Whether a call to `address` has ever been started.
+  bool has_called(const std::string& address) const;
 
   template <typename Response>
   static Result<Reply<Response>> parse_reply(Result<Reply<Buffer>> raw) {

@@ -8,6 +8,7 @@
 #include "rpc/io_threads.h"
 #include "rpc/request_queue.h"
 #include "rpc/server_connection.h"
+#include "rpc/server_trust.h"
 
 namespace fidelis {
 
@@ -137,9 +138,10 @@ RpcServer::RpcServer(std::shared_ptr<State> state) : state_(std::move(state)) {}
 RpcServer::~RpcServer() { stop_serving(); }
 
 void RpcServer::add_raw_method(const MethodInfo& method, Access access, RawHandler handler) {
-  const bool is_new = state_->handler_table.methods
-                          .emplace(method.name, HandlerTable::Method{access, std::move(handler)})
-                          .second;
+  const bool is_new =
+      state_->handler_table.methods
+          .emplace(method.name, HandlerTable::Method{&method, access, std::move(handler)})
+          .second;
   FIDELIS_CHECK(is_new);
 }
 
@@ -165,6 +167,18 @@ void RpcServer::add_blocking_method(const MethodInfo& method, Access access, Thr
                                       request.size() + call->get_attachment().size(),
                                       std::bind_front(answer_call, request, call));
                  });
+}
+
+Status RpcServer::dispatch_scan_read(std::string_view method_name, Buffer request,
+                                     std::shared_ptr<ServerCall> call) {
+  FIDELIS_TRY(check_connection_peer(call->get_peer()));
+  const auto* method =
+      FIDELIS_TRY(state_->handler_table.authorize_method(call->get_peer(), method_name));
+  if (method->info->kind != MethodKind::kRead || method->info->priority != MethodPriority::kScan) {
+    return make_error(ErrorCode::kPermissionDenied, "{} is not a read of a scan", method_name);
+  }
+  method->handler(std::move(request), std::move(call));
+  return {};
 }
 
 void RpcServer::set_write_executor(WriteExecutor executor) {

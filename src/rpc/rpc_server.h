@@ -87,6 +87,11 @@ class RpcServer {
                         });
   }
 
+  /// Handles a read of MethodPriority::kScan as if the peer of `call` had sent it to this server.
+  /// After an error, `call` has not been answered. Call it on an I/O thread.
+  Status dispatch_scan_read(std::string_view method_name, Buffer request,
+                            std::shared_ptr<ServerCall> call);
+
   /// Every call of a MethodKind::kWrite passes through `executor`. Set it before start_serving().
   void set_write_executor(WriteExecutor executor);
 

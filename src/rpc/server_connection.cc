@@ -22,6 +22,21 @@ constexpr size_t kMaxUnsentBytes = 32 << 20;
 
 }  // namespace
 
+Result<const HandlerTable::Method*> HandlerTable::authorize_method(const PeerIdentity& peer,
+                                                                   std::string_view name) const {
+  const auto found = methods.find(name);
+  if (found == methods.end()) {
+    return make_error(ErrorCode::kUnsupported, "unknown method {}", name);
+  }
+  if ((static_cast<uint8_t>(found->second.access) & static_cast<uint8_t>(peer.role)) == 0) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: user \"{}\" with role {} may not send {}", peer.name,
+                      get_role_name(peer.role), name);
+  }
+  if (authorizer) FIDELIS_TRY(authorizer(peer));
+  return &found->second;
+}
+
 /// Used on any thread, so it reaches its connection only by posting to the event loop.
 class ServerConnection::Call : public ServerCall {
  public:
@@ -124,7 +139,7 @@ void ServerConnection::handle_frame(Frame frame) {
     return channel_->send_frame(
         encode_error_frame(call_id, status.get_error(), frame.header.version));
   }
-  const auto method = authorize_method(frame.get_method());
+  const auto method = handler_table_.authorize_method(*peer_, frame.get_method());
   if (method.has_code(ErrorCode::kPermissionDenied) && handler_table_.refusal_observer) {
     handler_table_.refusal_observer(*peer_, frame.get_method(), method.get_error());
   }
@@ -146,21 +161,6 @@ void ServerConnection::handle_close(const Error&) {
 bool ServerConnection::is_accepting_frames() const {
   return open_calls_.size() < kMaxOpenCallCount && open_call_bytes_ < kMaxOpenCallBytes &&
          channel_->get_unsent_bytes() < kMaxUnsentBytes;
-}
-
-Result<const HandlerTable::Method*> ServerConnection::authorize_method(
-    std::string_view name) const {
-  const auto found = handler_table_.methods.find(name);
-  if (found == handler_table_.methods.end()) {
-    return make_error(ErrorCode::kUnsupported, "unknown method {}", name);
-  }
-  if ((static_cast<uint8_t>(found->second.access) & static_cast<uint8_t>(peer_->role)) == 0) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "permission denied: user \"{}\" with role {} may not send {}", peer_->name,
-                      get_role_name(peer_->role), name);
-  }
-  if (handler_table_.authorizer) FIDELIS_TRY(handler_table_.authorizer(*peer_));
-  return &found->second;
 }
 
 void ServerConnection::finish_call(uint64_t call_id, EncodedFrame reply) {

@@ -13,9 +13,15 @@ namespace fidelis {
 /// Immutable while the server runs.
 struct HandlerTable {
   struct Method {
+    const MethodInfo* info;
     Access access;
     RpcServer::RawHandler handler;
   };
+
+  /// Returns the method if `peer` may call it. Errors: kUnsupported; kPermissionDenied; those of
+  /// `authorizer`.
+  Result<const Method*> authorize_method(const PeerIdentity& peer, std::string_view name) const;
+
   std::map<std::string, Method, std::less<>> methods;
   std::function<Status(const PeerIdentity&)> authorizer;
   RpcServer::RefusalObserver refusal_observer;
@@ -52,7 +58,6 @@ class ServerConnection : public Channel::Listener,
     size_t size_bytes;
   };
 
-  Result<const HandlerTable::Method*> authorize_method(std::string_view name) const;
   void finish_call(uint64_t call_id, EncodedFrame reply);
   void schedule_keepalive(Duration extra_delay = {});
 
