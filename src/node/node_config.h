@@ -17,7 +17,7 @@ struct NodeConfig {
   std::filesystem::path data_directory;
   ChunkStoreOptions store;
   /// Each decrypts and encrypts about 1 GB/s.
-  uint64_t io_thread_count = 2;
+  uint64_t io_thread_count = std::min(get_cpu_count(), 4U);
   /// Chunks that are rebuilt or transposed at once; each takes one core.
   uint64_t build_thread_count = 2;
   /// The compressed bytes that one build keeps in RAM. The others go to temporary files.

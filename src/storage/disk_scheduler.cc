@@ -11,6 +11,8 @@ constexpr uint64_t kBackgroundSizeDivisor = 4;
 /// the device's queue and a background request (journal/tail-latency.md).
 constexpr Duration kMaxDeviceQueueTime = 50ms;
 constexpr Duration kMaxBackgroundRequestTime = 20ms;
+/// A fast disk needs more requests in parallel to reach its rate (journal/node-throughput.md).
+constexpr Duration kMinDeviceQueueTime = 4ms;
 constexpr uint64_t kMinBackgroundRequestBytes = 64 << 10;
 /// Bounds the share that a client gains by declaring its reads degraded.
 constexpr uint32_t kMaxAmplification = 32;
@@ -58,15 +60,17 @@ uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class
     const uint64_t min_bytes =
         std::max(kMinBackgroundRequestBytes, 2 * options_.request_cost_bytes);
     const std::lock_guard lock(mutex_);
-    size_bytes = std::max(rate_.estimate_bytes(kMaxBackgroundRequestTime, size_bytes),
-                          std::min(min_bytes, size_bytes));
+    size_bytes = std::clamp(rate_.estimate_bytes(kMaxBackgroundRequestTime).value_or(size_bytes),
+                            std::min(min_bytes, size_bytes), size_bytes);
   }
   return std::max<uint64_t>(1, size_bytes / kPageBytes);
 }
 
-std::optional<DiskScheduler::Request> DiskScheduler::audit_request() {
-  const uint64_t max_occupied_bytes = rate_.estimate_bytes(
-      kMaxDeviceQueueTime, kFullSizeRequestCount * options_.request_size_bytes);
+std::optional<DiskScheduler::Request> DiskScheduler::admit_request() {
+  const uint64_t full_size_bytes = kFullSizeRequestCount * options_.request_size_bytes;
+  const uint64_t max_occupied_bytes =
+      std::clamp(full_size_bytes, rate_.estimate_bytes(kMinDeviceQueueTime).value_or(0),
+                 rate_.estimate_bytes(kMaxDeviceQueueTime).value_or(full_size_bytes));
   if (active_request_count_ >= options_.queue_depth || queue_.is_empty() ||
       (active_request_count_ > 0 && occupied_bytes_ >= max_occupied_bytes)) {
     return std::nullopt;
@@ -78,7 +82,7 @@ std::optional<DiskScheduler::Request> DiskScheduler::audit_request() {
 }
 
 void DiskScheduler::start_workers() {
-  while (auto request = audit_request()) {
+  while (auto request = admit_request()) {
     workers_.submit_task(
         [this, request = std::move(*request)]() mutable { run_worker(std::move(request)); });
   }
@@ -91,7 +95,7 @@ void DiskScheduler::run_worker(Request request) {
     const std::lock_guard lock(mutex_);
     --active_request_count_;
     occupied_bytes_ -= request.occupied_bytes;
-    auto next_request = audit_request();
+    auto next_request = admit_request();
     if (!next_request) return;
     request = std::move(*next_request);
     start_workers();

@@ -29,7 +29,7 @@ struct DiskFlow {
 struct DiskSchedulerOptions {
   /// The most requests at the device at once.
   uint64_t queue_depth = 8;
-  /// The largest request. About twice this is at the device at once, or less on a slow disk, which
+  /// The largest request. About twice this is at the device at once, but 4 to 50 ms of work, which
   /// bounds the wait of a newly arrived lookup.
   uint64_t request_size_bytes = 1 << 20;
   /// What the disk could transfer in the time that starting one request takes.
@@ -67,7 +67,7 @@ class DiskScheduler {
   using UserQueues = FairQueue<std::string, ScanQueues>;
 
   /// These two need `mutex_`.
-  std::optional<Request> audit_request();
+  std::optional<Request> admit_request();
   void start_workers();
   void run_worker(Request request);
 

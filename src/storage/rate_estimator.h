@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -19,13 +20,10 @@ class RateEstimator {
     busy_seconds_ = (busy_seconds_ * kDecay) + convert_to_seconds(last_end_time_ - busy_since);
   }
 
-  /// Returns what the device transfers in `duration`, but at most `max_bytes`, which is also the
-  /// result before the first transfer.
-  uint64_t estimate_bytes(Duration duration, uint64_t max_bytes) const {
-    if (busy_seconds_ <= 0) return max_bytes;
-    return static_cast<uint64_t>(
-        std::min(size_bytes_ / busy_seconds_ * convert_to_seconds(duration),
-                 static_cast<double>(max_bytes)));
+  /// Returns what the device transfers in `duration`, or nothing before the first transfer.
+  std::optional<uint64_t> estimate_bytes(Duration duration) const {
+    if (busy_seconds_ <= 0) return std::nullopt;
+    return static_cast<uint64_t>(size_bytes_ / busy_seconds_ * convert_to_seconds(duration));
   }
 
  private:

@@ -1,6 +1,7 @@
 #include "storage/disk_scheduler.h"
 
 #include <future>
+#include <latch>
 
 #include "tests/unit/storage/test_support.h"
 
@@ -126,15 +127,31 @@ TEST(DiskScheduler, SlowDiskGetsOneLargeRequestAtATime) {
   EXPECT_EQ(order, "em");
 }
 
+TEST(DiskScheduler, FastDiskGetsLargeRequestsUpToTheQueueDepth) {
+  const DiskSchedulerOptions options;
+  std::latch all_started(static_cast<ptrdiff_t>(options.queue_depth));
+  std::atomic<uint64_t> parallel_count = 0;
+  {
+    DiskScheduler scheduler(options);
+    scheduler.record_transfer(kLargeBytes, {}, TimePoint() + 300us);
+    for (uint64_t index = 0; index < options.queue_depth; ++index) {
+      scheduler.submit_request({proto::TRAFFIC_CLASS_SCAN}, kLargeBytes, [&] {
+        all_started.count_down();
+        parallel_count += wait_until([&] { return all_started.try_wait(); });
+      });
+    }
+  }
+  EXPECT_EQ(parallel_count, options.queue_depth);
+}
+
 TEST(RateEstimator, CountsOverlappingTimeOnceAndIdleTimeNotAtAll) {
   RateEstimator estimator;
-  EXPECT_EQ(estimator.estimate_bytes(1s, 5000), 5000);
+  EXPECT_EQ(estimator.estimate_bytes(1s), std::nullopt);
   const TimePoint start_time;
   estimator.record_transfer(1000, start_time, start_time + 1s);
   estimator.record_transfer(1000, start_time, start_time + 2s);
   estimator.record_transfer(1000, start_time + 10s, start_time + 11s);
-  EXPECT_NEAR(estimator.estimate_bytes(2s, 5000), 2000, 1);
-  EXPECT_EQ(estimator.estimate_bytes(1min, 5000), 5000);
+  EXPECT_NEAR(estimator.estimate_bytes(2s).value_or(0), 2000, 1);
 }
 
 }  // namespace
