@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "matrix/field_cells.h"
-
 namespace fidelis {
 namespace {
 
@@ -78,6 +76,15 @@ void update_formats(BatchRows& rows) {
 }
 
 }  // namespace
+
+FieldCells narrow_integer_type(const FieldCells& cells, uint32_t sample_count,
+                               ScratchArena& arena) {
+  const FieldShape shape{find_narrowest_shape(cells, sample_count).type, cells.shape.value_count};
+  if (shape == cells.shape) return cells;
+  uint8_t* const output = arena.allocate_bytes(sample_count * shape.get_cell_size());
+  write_narrowed_cells(cells, shape, sample_count, output);
+  return {shape, output};
+}
 
 void narrow_shapes(BatchRows& rows) {
   const uint32_t sample_count = rows.cells.sample_count;

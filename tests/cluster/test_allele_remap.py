@@ -1,5 +1,7 @@
 """Row identity, and the values that depend on the alleles of a row."""
 
+import struct
+
 import pytest
 
 from harness.literal_batches import COMMON_KEYS, LiteralBatches
@@ -139,3 +141,24 @@ def test_non_reference_keeps_rows_without_genotypes(batches):
     assert batches.view_cells("--non-reference", "-G") == ["10 G", "30 G"]
     batches.add_batch(["10 A G . . GT 0/0", "20 A G . . GT 0/0"])
     assert batches.view_cells("--non-reference", "-G") == ["10 G", "30 G"]
+
+
+def list_genotype_types(batches, *options):
+    data = batches.cluster.run_command("view", "-Ou", *options, text=False).stdout
+    offset = 9 + int.from_bytes(data[5:9], "little")
+    types = set()
+    while offset < len(data):
+        site_size, fields_size = struct.unpack_from("<II", data, offset)
+        # GT is the first field, and its key takes two bytes.
+        types.add(data[offset + 8 + site_size + 2] & 7)
+        offset += 8 + site_size + fields_size
+    return types
+
+
+def test_genotypes_have_the_narrowest_bcf_type(batches):
+    alternates = ",".join("A" + "C" * length for length in range(1, 71))
+    batches.add_batch([f"10 A {alternates} . . GT:GQ 0/70:5 1/2:20"])
+    batches.add_batch(["10 A AC . . GT:GQ 0/1:20"])
+    assert list_genotype_types(batches, "--split-alleles") == {1}
+    assert list_genotype_types(batches, "--merge-alleles") == {2}
+    assert list_genotype_types(batches, "--merge-alleles", "-s", f"^{batches.names[0]}-0") == {1}

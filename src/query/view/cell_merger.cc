@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "matrix/shape_narrowing.h"
 #include "query/view/allele_remap.h"
 #include "query/view/cell_conversion.h"
 #include "query/view/local_allele_remap.h"
@@ -22,6 +23,16 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
   for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
   for (const BatchField& field : derived_fields) {
     if (field.cells.shape.value_count > 0) source_fields_.push_back(field);
+  }
+  for (BatchField& field : source_fields_) {
+    // PLINK 2 reads only 8-bit GT, which a record of 64 alleles does not have before it is split.
+    if (field.cells.shape.type == ValueType::kInt8 ||
+        field.key_index != plan_.header.genotype_key_index || !field.cells.has_integers()) {
+      continue;
+    }
+    field.cells =
+        narrow_integer_type(field.cells, plan_.batches[field.batch_index].sample_count, arena_);
+    field.is_temporary = true;
   }
   FIDELIS_TRY(choose_shapes(record));
   convert_segments(record);
