@@ -5,8 +5,6 @@
 namespace fidelis {
 namespace {
 
-using fidelis::gather_values;
-
 template <typename T>
 void append_range(std::vector<T>& output, const std::vector<T>& source, size_t first,
                   size_t count) {
@@ -20,8 +18,12 @@ void append_range(Column& output, const Column& source, size_t first, size_t cou
 }
 
 template <typename Column>
-Column gather_values(const Column& source, std::span<const uint32_t> indexes) {
-  return source.gather_values(indexes);
+Column gather_column(const Column& source, std::span<const uint32_t> indexes) {
+  if constexpr (requires { source.gather_values(indexes); }) {
+    return source.gather_values(indexes);
+  } else {
+    return gather_values(source, indexes);
+  }
 }
 
 /// Calls `visit_column` with a pointer to each member that has an element per site, except
@@ -76,7 +78,7 @@ SiteBlock SiteBlock::gather_sites(std::span<const uint32_t> site_indexes) const 
   SiteBlock result{.contig_index = contig_index,
                    .format_indexes = gather_values(format_indexes, site_indexes),
                    .formats = formats};
-  visit_columns([&](auto column) { result.*column = gather_values(this->*column, site_indexes); });
+  visit_columns([&](auto column) { result.*column = gather_column(this->*column, site_indexes); });
   return result;
 }
 

@@ -36,6 +36,9 @@ struct ScanRequest {
   bool returns_alternate_counts = false;
   /// kSiteCore is always read, and so are the columns of the row key when batches are merged.
   SiteColumnMask site_columns = kAllSiteColumns;
+  /// Lets a scan of one batch without context omit rows at which no selected sample has an ALT
+  /// allele in GT. It may keep any of them.
+  bool needs_only_carrier_rows = false;
   /// Makes a site-only scan list the tile slots in ScanBatch::slots too.
   bool lists_tile_slots = false;
   /// False leaves ScanBatch::sample_names empty, which saves fetching them.

@@ -1,6 +1,7 @@
 #include "operators/tile_task.h"
 
 #include "operators/calls_operator.h"
+#include "operators/carriers_operator.h"
 #include "operators/cells_operator.h"
 #include "operators/counts_operator.h"
 #include "operators/sites_operator.h"
@@ -20,6 +21,8 @@ Result<Bytes> run_operator(const proto::TileTask& task, const SelectedTile& tile
       return run_counts_operator(task.counts(), tile);
     case proto::TileTask::kCalls:
       return run_calls_operator(task.calls(), tile);
+    case proto::TileTask::kCarriers:
+      return run_carriers_operator(task.carriers(), tile);
     default:
       return make_error(ErrorCode::kInvalidArgument, "the task has no operator");
   }

@@ -44,6 +44,7 @@ Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResou
   for (const ScanBatch& batch : snapshot.batches) {
     const RecordSchema& schema = schemas.emplace_back(make_record_schema(*batch.manifest));
     if (snapshot.batches.size() == 1) continue;
+    request.needs_only_carrier_rows = false;
     // The columns of the row key.
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
     if (!schema.partner_key_indexes.empty()) request.site_columns |= kSiteInfo;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "query/view/allele_count_table.h"
+#include "matrix/allele_count_table.h"
 #include "query/view/computed_info.h"
 
 namespace fidelis {

@@ -11,6 +11,8 @@ bool ViewOptions::includes_field(std::string_view name) const {
 void ViewOptions::configure_request(ScanRequest& request) const {
   request.field_names = field_names;
   request.returns_alternate_counts = false;
+  // A split row also depends on the records around it.
+  request.needs_only_carrier_rows = is_non_reference_only && row_form != RowForm::kSplit;
   if (reads_genotypes() && !includes_field("GT")) request.field_names->emplace_back("GT");
   // The names of listed samples give the column order.
   request.loads_sample_names = (request.loads_sample_names || request.names_samples()) &&

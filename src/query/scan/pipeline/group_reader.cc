@@ -35,18 +35,23 @@ GroupReader::GroupReader(BatchContext& context, const GroupPlan& group, SitePage
       pages_(pages),
       description_(describe_group(*context.plan.batch->manifest, group)),
       locator_(std::make_shared<SiteLocator>(context, group, description_)) {
-  for (size_t i = 0; i < group.tile_slots.size(); ++i) {
-    open_tile(context.plan.tiles[i], *group.tile_slots[i]);
+  if (!searches_carriers_) open_tiles(group.estimated_site_count, group.region_count);
+}
+
+void GroupReader::open_tiles(uint32_t site_count, uint32_t run_count) {
+  for (size_t i = 0; i < group_.tile_slots.size(); ++i) {
+    open_tile(context_.plan.tiles[i], *group_.tile_slots[i], site_count, run_count);
   }
 }
 
-void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located) {
+void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located,
+                            uint32_t site_count, uint32_t run_count) {
   const BatchPlan& plan = context_.plan;
   const auto make_shape = [&](std::span<const FieldId> field_ids) {
     TileReadShape shape = make_read_shape(*plan.batch->manifest, located.slot().site_group_index(),
                                           samples, field_ids);
-    shape.selected_site_count = group_.estimated_site_count;
-    shape.site_run_count = group_.region_count;
+    shape.selected_site_count = site_count;
+    shape.site_run_count = run_count;
     shape.max_decoded_site_count = std::max(
         1.0,
         std::max(context_.limits.max_segment_size_bytes, context_.limits.max_stage_size_bytes) /
@@ -76,20 +81,36 @@ void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot
 
 bool GroupReader::advance_opening(bool is_blocking_output) {
   if (is_open_) return true;
-  bool has_inputs = locator_->advance_search(is_blocking_output);
+  bool has_inputs = has_selection_ || advance_selection(is_blocking_output);
   for (TileStream& tile : tiles_) has_inputs &= tile.is_open(is_blocking_output);
   if (has_inputs) finish_opening();
   return is_open_;
 }
 
-void GroupReader::finish_opening() {
-  is_open_ = true;
-  page_loads_ = locator_->take_pages();
+bool GroupReader::advance_selection(bool is_blocking_output) {
+  if (!carrier_search_) {
+    if (!locator_->advance_search(is_blocking_output)) return false;
+    page_loads_ = locator_->take_pages();
+    if (searches_carriers_) carrier_search_.emplace(context_, group_, page_loads_, description_);
+  }
+  if (carrier_search_) {
+    if (!carrier_search_->advance_search(is_blocking_output)) return false;
+    carrier_search_->narrow_pages(page_loads_);
+    carrier_search_.reset();
+  }
   for (const SitePageLoad& load : page_loads_) {
     for (const SiteRange& range : load.ranges) {
       selection_.add_range({load.page.first_site_index + range.first, range.count});
     }
   }
+  // The sites of a page lie in one codec unit or two, and so cost the disk about one range.
+  if (searches_carriers_ && get_site_count() > 0) open_tiles(get_site_count(), page_loads_.size());
+  has_selection_ = true;
+  return true;
+}
+
+void GroupReader::finish_opening() {
+  is_open_ = true;
   if (get_site_count() == 0) return;
   for (TileStream& tile : tiles_) tile.choose_frame_size();
   update_unit_site_count();

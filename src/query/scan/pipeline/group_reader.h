@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "query/scan/pipeline/carrier_search.h"
 #include "query/scan/pipeline/row_queue.h"
 #include "query/scan/pipeline/site_locator.h"
 #include "query/scan/pipeline/site_page_queue.h"
@@ -15,7 +16,8 @@ namespace fidelis {
 /// windows of compressed bytes, and turns each window that has arrived into segments.
 class GroupReader {
  public:
-  /// Starts reading the site index and the tile indexes, in one round trip.
+  /// Starts reading the site index and the tile indexes, in one round trip. With a CarrierSearch,
+  /// the tiles are opened after it, because their sources depend on its result.
   GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages);
 
   /// Advances the opening. Returns true once windows can be requested.
@@ -47,7 +49,10 @@ class GroupReader {
     bool has_arrived = false;
   };
 
-  void open_tile(const TileSamples& samples, const proto::LocatedSlot& located);
+  bool advance_selection(bool is_blocking_output);
+  void open_tiles(uint32_t site_count, uint32_t run_count);
+  void open_tile(const TileSamples& samples, const proto::LocatedSlot& located, uint32_t site_count,
+                 uint32_t run_count);
   void finish_opening();
   void update_unit_site_count();
   double estimate_site_size() const;
@@ -63,6 +68,9 @@ class GroupReader {
   SitePageQueue& pages_;
   const std::shared_ptr<const std::string> description_;
   const std::shared_ptr<SiteLocator> locator_;
+  const bool searches_carriers_ = CarrierSearch::is_useful(context_, group_);
+  std::optional<CarrierSearch> carrier_search_;
+  bool has_selection_ = false;
   SiteSelection selection_;
   /// A deque, because their reads point to them.
   std::deque<TileStream> tiles_;

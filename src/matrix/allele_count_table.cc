@@ -1,4 +1,4 @@
-#include "query/view/allele_count_table.h"
+#include "matrix/allele_count_table.h"
 
 #include <array>
 
