@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "executor/chunk_access.h"
 #include "executor/node_health.h"
 #include "model/stripe_record.h"
 #include "operators/tile_task.h"
@@ -14,6 +15,7 @@ struct ChunkLocation {
   ChunkKey chunk;
   ChunkKind kind = ChunkKind::kSampleMajor;
   uint32_t node_id = 0;
+  ChunkAccess access;
 
   bool operator==(const ChunkLocation&) const = default;
 };

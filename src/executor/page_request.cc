@@ -77,6 +77,7 @@ proto::ReadChunksRequest make_read_message(const PageRequest& request) {
     proto::ChunkRead& read = *message.add_reads();
     *read.mutable_chunk_id() = make_chunk_id(part.chunk);
     read.set_amplification(part.amplification);
+    part.access.fill_message(*read.mutable_access());
     for (const PageRun& run : part.runs) {
       read.add_first_pages(run.pages.first_page);
       read.add_page_counts(run.pages.page_count);

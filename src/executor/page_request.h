@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "executor/chunk_access.h"
 #include "model/page_format.h"
 #include "model/range_sizes.h"
 #include "proto/node.pb.h"
@@ -27,6 +28,7 @@ struct RequestPart {
   uint64_t page_count = 0;
   /// As in proto::ChunkRead.
   uint32_t amplification = 1;
+  ChunkAccess access;
 };
 
 struct PageRequest {

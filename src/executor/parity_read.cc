@@ -165,4 +165,25 @@ void ParityRead::finish_read(Result<ChunkFragments> fragments) {
   callback_(std::move(fragments));
 }
 
+std::function<Result<RecoveredChunk>()> make_recovery_task(FetchContext& context,
+                                                           const LocatedStripe& record,
+                                                           uint32_t slot_index,
+                                                           TransferOptions options) {
+  proto::Stripe stripe = record.stripe;
+  bool has_hidden_chunk = false;
+  for (proto::Slot& slot : *stripe.mutable_slots()) {
+    for (proto::Chunk* chunk : {slot.mutable_primary(), slot.mutable_secondary()}) {
+      if (chunk->node_id() == 0 || context.fetcher.is_node_healthy(chunk->node_id())) continue;
+      chunk->set_node_id(0);
+      has_hidden_chunk = true;
+    }
+  }
+  return [transport = context.resources.transport, nodes = record.nodes, stripe = std::move(stripe),
+          slot_index, options = std::move(options), has_hidden_chunk]() -> Result<RecoveredChunk> {
+    auto recovered = transport->recover_primary(*nodes, stripe, slot_index, options);
+    if (recovered || !has_hidden_chunk) return recovered;
+    return Error{ErrorCode::kUnavailable, recovered.get_error().message};
+  };
+}
+
 }  // namespace fidelis

@@ -64,4 +64,11 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   bool is_stalled_ = false;
 };
 
+/// Returns a call of recover_chunk() for the primary of `slot_index`, which may run on any thread.
+/// It reads no chunk of a suspect node, and fails with kUnavailable if those were needed.
+std::function<Result<RecoveredChunk>()> make_recovery_task(FetchContext& context,
+                                                           const LocatedStripe& record,
+                                                           uint32_t slot_index,
+                                                           TransferOptions options);
+
 }  // namespace fidelis

@@ -180,6 +180,7 @@ std::shared_ptr<TaskRead> RangeFetcher::start_task(const ChunkLocation& location
                        amplification = order.amplification](CallIterator call) {
     proto::RunTaskRequest message;
     *message.mutable_chunk_id() = make_chunk_id(location.chunk);
+    location.access.fill_message(*message.mutable_access());
     message.set_index_size_bytes(index_size_bytes);
     *message.mutable_task() = *task;
     message.set_amplification(amplification);

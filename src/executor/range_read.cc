@@ -15,6 +15,7 @@ std::vector<RequestPart> RangeRead::plan_parts(std::span<const ByteRange> ranges
   }
   RequestPlan plan =
       plan_requests(location_.chunk, location_.kind, runs_, reusable_runs, max_page_count);
+  for (RequestPart& part : plan.parts) part.access = location_.access;
   pending_part_count_ = plan.parts.size();
   reused_runs_ = std::move(plan.reused_runs);
   if (reused_runs_.empty()) return std::move(plan.parts);

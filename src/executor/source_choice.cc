@@ -91,8 +91,8 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
     add_layout(Source::kPrimary, 1.0 * shape.selected_sample_count / shape.tile_sample_count,
                1.0 * shape.site_run_count * shape.selected_sample_count, 1);
     const RankedSource primary = sources.back();
-    sources.push_back({Source::kParity, kParityCostFactor * primary.cost_bytes, false,
-                       primary.repeated_decode_bytes});
+    sources.push_back({Source::kParity, kParityCostFactor * primary.cost_bytes,
+                       primary.runs_on_node, primary.repeated_decode_bytes});
   }
   // A tie goes to the position-major chunk, whose order is that of the output.
   std::ranges::sort(sources, {}, [](const RankedSource& ranked) {

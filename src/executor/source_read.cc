@@ -1,5 +1,7 @@
 #include "executor/source_read.h"
 
+#include "executor/decoder_choice.h"
+
 namespace fidelis {
 
 std::shared_ptr<SlotState> share_slot_state(const ScanBatch& batch,
@@ -28,16 +30,25 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
                 get_chunk_kind(state.slot, source.source == Source::kSecondary),
                 chunk_.node_id()},
       recovered_chunk_(state.recovered_chunk),
-      data_{source.source, Digest::parse_bytes(chunk_.digest())} {}
+      data_{source.source, Digest::parse_bytes(chunk_.digest())} {
+  if (source.source == Source::kParity &&
+      (runs_on_node_ || prefers_decoder_node(state.slot, source.cost_bytes))) {
+    decoder_node_ids_ = rank_decoder_nodes(record_->stripe, state.slot_index);
+  }
+}
 
 SourceRead::~SourceRead() {
   *is_cancelled_ = true;
   context_.free_task_input_bytes += reserved_bytes_;
 }
 
-const NodeRead* SourceRead::get_node_read() const {
+const NodeRead* SourceRead::find_pending_read() const {
   if (task_read_) return task_read_.get();
   return range_read_.get();
+}
+
+const NodeRead* SourceRead::get_node_read() const {
+  return is_direct(data_.source) ? find_pending_read() : nullptr;
 }
 
 bool SourceRead::is_stalled() const {
@@ -45,9 +56,48 @@ bool SourceRead::is_stalled() const {
   return (read != nullptr && read->is_stalled()) || (parity_read_ && parity_read_->is_stalled());
 }
 
+bool SourceRead::check_progress(TimePoint /*now*/) {
+  if (const NodeRead* const read = find_pending_read(); read != nullptr && read->is_stalled()) {
+    fail_read(make_error(ErrorCode::kUnavailable, "decoder node_id={} does not answer",
+                         location_.node_id));
+  }
+  return is_served_by_node();
+}
+
 void SourceRead::start_read() {
-  if (runs_on_node_ && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
-  if (!runs_on_node_ || !plan_.make_task) return fetch_index();
+  if (!is_direct(data_.source)) {
+    choose_decoder();
+    if (is_served_by_node()) context_.watch_read(weak_from_this());
+  }
+  start_first_step();
+}
+
+void SourceRead::choose_decoder() {
+  location_.node_id = 0;
+  location_.access.reconstruction = data_.source == Source::kParity
+                                        ? proto::RECONSTRUCTION_PARITY
+                                        : proto::RECONSTRUCTION_RECOVERY;
+  for (; location_.node_id == 0 && !decoder_node_ids_.empty(); decoder_node_ids_.pop_front()) {
+    const uint32_t node_id = decoder_node_ids_.front();
+    if (context_.fetcher.is_node_healthy(node_id)) location_.node_id = node_id;
+  }
+}
+
+void SourceRead::fail_read(const Error& error) {
+  if (is_direct(data_.source) || !is_served_by_node()) return callback_(error);
+  // A decoder that answers has read the same chunks that any other would.
+  if (context_.fetcher.is_node_healthy(location_.node_id)) decoder_node_ids_.clear();
+  task_read_.reset();
+  range_read_.reset();
+  context_.free_task_input_bytes += std::exchange(reserved_bytes_, 0);
+  choose_decoder();
+  start_first_step();
+}
+
+void SourceRead::start_first_step() {
+  const bool sends_tasks = runs_on_node_ && is_served_by_node();
+  if (sends_tasks && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
+  if (!sends_tasks || !plan_.make_task) return fetch_index();
   pending_bytes_ = plan_.estimated_result_bytes + 1;
   task_read_ = context_.fetcher.start_task(
       location_, chunk_.index_size_bytes(), plan_.make_task(), pending_bytes_,
@@ -57,14 +107,16 @@ void SourceRead::start_read() {
 
 void SourceRead::finish_node_task(TaskOutcome outcome) {
   task_read_.reset();
-  if (!outcome) return callback_(outcome.get_error());
+  if (!outcome) return fail_read(outcome.get_error());
   std::optional<TaskResult> result = outcome.take_value();
   if (!result) return fetch_index();
   finish_task(std::move(*result));
 }
 
 void SourceRead::fetch_index() {
-  if (data_.source == Source::kRecovery && recovered_chunk_.empty()) return start_recovery();
+  if (data_.source == Source::kRecovery && !is_served_by_node() && recovered_chunk_.empty()) {
+    return start_recovery();
+  }
   const auto found = state_.indexes.find(data_.digest);
   const std::optional<OpenedIndex> index =
       found != state_.indexes.end() ? found->second
@@ -76,40 +128,29 @@ void SourceRead::fetch_index() {
 
 void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order) {
   pending_bytes_ = sum_range_sizes(ranges);
-  auto callback = bind_weakly(*this, next_step);
-  if (data_.source == Source::kRecovery) {
-    context_.loop->post_event(std::bind_front(callback, ChunkFragments(recovered_chunk_)));
-  } else if (ranges.empty()) {
+  auto callback = bind_weakly(*this, [next_step, node_id = location_.node_id](
+                                         SourceRead& read, Result<ChunkFragments> fragments) {
+    // A successor may have kept the read from a replaced decoder alive.
+    if (read.location_.node_id == node_id) (read.*next_step)(std::move(fragments));
+  });
+  if (ranges.empty()) {
     context_.loop->post_event(std::bind_front(callback, ChunkFragments()));
+  } else if (is_served_by_node()) {
+    range_read_ = context_.fetcher.start_read(location_, ranges, callback, std::move(order));
   } else if (data_.source == Source::kParity) {
     parity_read_ =
         ParityRead::start_read(context_, record_, state_.slot_index, std::move(ranges), callback);
   } else {
-    range_read_ = context_.fetcher.start_read(location_, ranges, callback, std::move(order));
+    context_.loop->post_event(std::bind_front(callback, ChunkFragments(recovered_chunk_)));
   }
 }
 
 void SourceRead::start_recovery() {
-  // A chunk on a suspect node is tried only if the others do not suffice, in a later round.
-  proto::Stripe stripe = record_->stripe;
-  bool has_hidden_chunk = false;
-  for (proto::Slot& slot : *stripe.mutable_slots()) {
-    for (proto::Chunk* chunk : {slot.mutable_primary(), slot.mutable_secondary()}) {
-      if (chunk->node_id() == 0 || context_.fetcher.is_node_healthy(chunk->node_id())) continue;
-      chunk->set_node_id(0);
-      has_hidden_chunk = true;
-    }
-  }
-  const TransferOptions options{context_.traffic_class,
-                                [is_cancelled = is_cancelled_] { return is_cancelled->load(); }};
   context_.loop->offload_task(
       context_.resources.recovery_pool,
-      [transport = context_.resources.transport, nodes = record_->nodes, stripe = std::move(stripe),
-       slot_index = state_.slot_index, options, has_hidden_chunk]() -> Result<RecoveredChunk> {
-        auto recovered = transport->recover_primary(*nodes, stripe, slot_index, options);
-        if (recovered || !has_hidden_chunk) return recovered;
-        return Error{ErrorCode::kUnavailable, recovered.get_error().message};
-      },
+      make_recovery_task(context_, *record_, state_.slot_index,
+                         {context_.traffic_class,
+                          [is_cancelled = is_cancelled_] { return is_cancelled->load(); }}),
       bind_weakly(*this, &SourceRead::finish_recovery));
 }
 
@@ -122,7 +163,7 @@ void SourceRead::finish_recovery(Result<RecoveredChunk> recovered) {
 }
 
 void SourceRead::open_index(Result<ChunkFragments> fragments) {
-  if (!fragments) return callback_(fragments.get_error());
+  if (!fragments) return fail_read(fragments.get_error());
   auto index = OpenedIndex::open_index(location_.kind == ChunkKind::kSite, *fragments,
                                        chunk_.index_size_bytes());
   if (!index) return callback_(index.get_error());
@@ -164,7 +205,7 @@ void SourceRead::fetch_planned_ranges() {
 }
 
 void SourceRead::finish_read(Result<ChunkFragments> fragments) {
-  if (!fragments) return callback_(fragments.get_error());
+  if (!fragments) return fail_read(fragments.get_error());
   if (runs_task_on_pages()) {
     range_read_.reset();
     return context_.loop->offload_task(

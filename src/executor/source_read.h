@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -69,8 +70,9 @@ struct ReadPlan {
 
 /// One attempt to read a slot from one source: a task on its node, or else the index unless it is
 /// cached, then the planned ranges. It keeps the slot's version from its start, so the two always
-/// match. Destroying it cancels it.
-class SourceRead : public std::enable_shared_from_this<SourceRead> {
+/// match. A parity source asks the stripe's decoder nodes in turn, and then decodes in the client.
+/// Destroying it cancels it.
+class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceRead> {
  public:
   using Callback = std::function<void(Result<SlotData>)>;
 
@@ -78,7 +80,7 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   /// `amplification` is as in proto::ChunkRead.
   SourceRead(FetchContext& context, SlotState& state, const RankedSource& source,
              uint32_t amplification, const ReadPlan& plan, Callback callback);
-  ~SourceRead();
+  ~SourceRead() override;
 
   /// The callback runs as a later event.
   void start_read();
@@ -93,9 +95,19 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   /// Whether it waits for a node that has failed or gone silent.
   bool is_stalled() const;
 
+  /// Replaces a decoder node that has gone silent.
+  bool check_progress(TimePoint now) override;
+
  private:
   using Step = void (SourceRead::*)(Result<ChunkFragments>);
 
+  /// Whether a node serves the read, from its disk or by reconstruction.
+  bool is_served_by_node() const { return location_.node_id != 0 || is_direct(data_.source); }
+  const NodeRead* find_pending_read() const;
+  /// Takes the next healthy decoder node, or else the client.
+  void choose_decoder();
+  void start_first_step();
+  void fail_read(const Error& error);
   void fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order = {});
   void finish_node_task(TaskOutcome outcome);
   void fetch_index();
@@ -116,7 +128,10 @@ class SourceRead : public std::enable_shared_from_this<SourceRead> {
   const Callback callback_;
   const std::shared_ptr<const LocatedStripe> record_;
   const proto::Chunk chunk_;
-  const ChunkLocation location_;
+  /// Its node is 0 while the client reconstructs the chunk.
+  ChunkLocation location_;
+  /// The decoder nodes that have not been tried.
+  std::deque<uint32_t> decoder_node_ids_;
   Buffer recovered_chunk_;
   SlotData data_;
   uint64_t pending_bytes_ = 0;

@@ -119,7 +119,7 @@ class TaskExecutor::State {
     SlotSources sources{share_slot_state(batch, located, tile->second.state),
                         rank_tile_sources(located.slot(), pending->shape, request_.layout),
                         std::move(description)};
-    for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = is_direct(ranked.source);
+    for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = true;
     auto read = SlotRead::start_read(
         fetch, std::make_shared<const SlotSources>(std::move(sources)),
         {.make_task = [task = pending->task] { return task; },
@@ -137,7 +137,7 @@ class TaskExecutor::State {
   void finish_task(FetchContext& fetch, TaskIterator pending, const SlotData* data) {
     if (!fetch.get_status()) return;
     if (data != nullptr && data->task_result) {
-      stats_.client_task_count += data->index.tile != nullptr;
+      stats_.fallback_task_count += data->index.tile != nullptr || !is_direct(data->source);
       stats_.reads.useful_bytes += data->task_result->useful_bytes;
       pending->promise.set_value(data->task_result->bytes);
     } else if (fetch.accept_batch_withdrawal(

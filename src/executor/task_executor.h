@@ -15,8 +15,8 @@ struct ScanResources;
 
 struct TaskStats {
   ScanStats reads;
-  /// Tasks that ran in the client, on pages or after a parity decode.
-  uint64_t client_task_count = 0;
+  /// Tasks that ran in the client or after a parity decode.
+  uint64_t fallback_task_count = 0;
 };
 
 /// The operator's result. It has no value when the batch has been withdrawn and the request
@@ -24,7 +24,8 @@ struct TaskStats {
 using TaskFuture = std::future<Result<std::optional<Buffer>>>;
 
 /// Runs tile tasks outside a scan, with a scan's choice of source, failover and hedging. A task
-/// runs on the node of either of its tile's chunks, or else in the client. Thread-safe.
+/// runs on the node of either of its tile's chunks, or else on one that decodes its parity.
+/// Thread-safe.
 class TaskExecutor {
  public:
   /// `snapshot` is that of `request`, and lists the tile slots. All must outlive the executor.

@@ -11,6 +11,15 @@ void DegradedReadLog::record_read(const ChunkKey& key, uint64_t size_bytes) {
   bytes_read_[key] += size_bytes;
 }
 
+bool DegradedReadLog::record_reconstruction(ChunkKey key, uint64_t size_bytes) {
+  key.is_secondary = true;
+  const std::lock_guard lock(mutex_);
+  bytes_read_[key] += size_bytes * kMaxDataSlotCount;
+  if (Clock::now() < next_prompt_time_) return false;
+  next_prompt_time_ = Clock::now() + 1s;
+  return true;
+}
+
 google::protobuf::RepeatedPtrField<proto::DegradedChunk> DegradedReadLog::take_report() {
   using Entry = std::pair<ChunkKey, uint64_t>;
   std::unique_lock lock(mutex_);

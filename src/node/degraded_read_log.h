@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/time.h"
 #include "model/stripe_record.h"
 #include "proto/coordinator.pb.h"
 
@@ -15,6 +16,10 @@ class DegradedReadLog {
   static constexpr size_t kMaxReportedChunkCount = 4;
 
   void record_read(const ChunkKey& key, uint64_t size_bytes);
+  /// Counts a read of a primary that was computed from other slots. It is reported as a read of the
+  /// secondary, which makes the leader build the primary. Returns whether a report should be sent
+  /// now, which holds at most once a second.
+  bool record_reconstruction(ChunkKey key, uint64_t size_bytes);
 
   /// Returns the chunks with the most bytes read, the most first, and resets all counts.
   google::protobuf::RepeatedPtrField<proto::DegradedChunk> take_report();
@@ -22,6 +27,7 @@ class DegradedReadLog {
  private:
   std::mutex mutex_;
   std::map<ChunkKey, uint64_t> bytes_read_;
+  TimePoint next_prompt_time_;
 };
 
 }  // namespace fidelis

@@ -2,6 +2,8 @@
 
 #include <sys/resource.h>
 
+#include "node/reconstruction_service.h"
+
 namespace fidelis {
 namespace {
 
@@ -113,6 +115,7 @@ Result<proto::GetNodeStatsResponse> get_node_stats(const NodeContext& context,
   if (request.drops_cache()) {
     context.store.get_reader().clear_cache();
     context.indexes.clear_entries();
+    context.reconstruction.clear_cache();
   }
   proto::GetNodeStatsResponse response;
   for (int index = 0; index < proto::TrafficClass_ARRAYSIZE; ++index) {

@@ -10,6 +10,12 @@
 
 namespace fidelis {
 
+class ReconstructionService;
+
+/// The opened indexes of the chunks that tasks have used, by chunk and StoredChunk::file_id. That
+/// is 0 for a reconstructed chunk.
+using IndexCache = LruCache<std::pair<ChunkKey, uint64_t>, OpenedIndex>;
+
 /// What a node's services share. All of it outlives every handler and pool task.
 struct NodeContext {
   RpcServer& server;
@@ -24,8 +30,8 @@ struct NodeContext {
   ThreadPool& build_pool;
   /// For scrubs and stripe verifications.
   ThreadPool& verify_pool;
-  /// The opened indexes of the chunks that tasks have used, by StoredChunk::file_id.
-  LruCache<uint64_t, OpenedIndex>& indexes;
+  IndexCache& indexes;
+  ReconstructionService& reconstruction;
   uint32_t node_id;
   /// Changes when the process starts.
   uint64_t incarnation_id;

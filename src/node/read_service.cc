@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "node/connection_quota.h"
+#include "node/reconstruction_service.h"
 
 namespace fidelis {
 namespace {
@@ -112,7 +113,8 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
     page_read.callback = [responder, read_index](PagesResult pages) {
       responder->set_result(read_index, std::move(pages));
     };
-    start_chunk_read(context, make_chunk_key(read.chunk_id()), std::move(page_read));
+    start_chunk_read(context, make_chunk_key(read.chunk_id()), read.access().reconstruction(),
+                     std::move(page_read));
   }
   return {};
 }
@@ -179,7 +181,11 @@ void record_read_response(proto::TrafficClass traffic_class, size_t size_bytes,
   }
 }
 
-void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadRequest request) {
+void start_chunk_read(const NodeContext& context, const ChunkKey& key,
+                      proto::Reconstruction reconstruction, PageReadRequest request) {
+  if (reconstruction != proto::RECONSTRUCTION_NONE) {
+    return context.reconstruction.start_read(key, reconstruction, std::move(request));
+  }
   const auto chunk = context.store.find_chunk(key);
   if (!chunk) return request.callback(chunk.get_error());
   if ((*chunk)->health == ChunkHealth::kWrongContent) {

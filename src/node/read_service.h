@@ -2,6 +2,7 @@
 
 #include "node/degraded_read_log.h"
 #include "node/node_context.h"
+#include "proto/chunk_access.pb.h"
 
 namespace fidelis {
 
@@ -15,8 +16,10 @@ double get_scan_request_seconds();
 void record_read_response(proto::TrafficClass traffic_class, size_t size_bytes,
                           TimePoint start_time);
 
-/// Fills in `request.chunk` and starts the read. A failed read makes the scrubber look at the file.
-void start_chunk_read(const NodeContext& context, const ChunkKey& key, PageReadRequest request);
+/// Reads a stored chunk, or reconstructs its pages. A failed read makes the scrubber look at the
+/// file.
+void start_chunk_read(const NodeContext& context, const ChunkKey& key,
+                      proto::Reconstruction reconstruction, PageReadRequest request);
 
 /// Verifies the `pages` that a read of `runs` gave, and returns one fragment per run.
 /// Errors: kCorruption, which also makes the scrubber look at the file.

@@ -76,13 +76,30 @@ Status StorageNode::start_components() {
       [this] { return make_heartbeat(); });
   scrubber_ = std::make_unique<ChunkScrubber>(*store_, config_.file_check_interval,
                                               [this] { heartbeat_sender_->trigger_heartbeat(); });
+  reconstruction_ = std::make_unique<ReconstructionService>(
+      make_session_transport(session_),
+      ReconstructionOptions{.cache_size_bytes = config_.store.reader.cache_size_bytes / 2,
+                            .spill_directory = store_->get_directory(),
+                            .recovery_memory_bytes = config_.build_memory_bytes,
+                            .report_demand = [this](const ChunkKey& key, uint64_t size_bytes) {
+                              if (degraded_reads_.record_reconstruction(key, size_bytes)) {
+                                heartbeat_sender_->trigger_heartbeat();
+                              }
+                            }});
 
-  const NodeContext context{*server_,        session_->get_rpc_client(),
-                            *store_,         *scrubber_,
-                            records_,        control_pool_,
-                            build_pool_,     verify_pool_,
-                            indexes_,        config_.node_id,
-                            incarnation_id_, config_.build_memory_bytes};
+  const NodeContext context{*server_,
+                            session_->get_rpc_client(),
+                            *store_,
+                            *scrubber_,
+                            records_,
+                            control_pool_,
+                            build_pool_,
+                            verify_pool_,
+                            indexes_,
+                            *reconstruction_,
+                            config_.node_id,
+                            incarnation_id_,
+                            config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);
@@ -100,6 +117,7 @@ Status StorageNode::start_components() {
 
 StorageNode::~StorageNode() {
   if (server_) server_->stop_serving();
+  if (reconstruction_) reconstruction_->stop_service();
   // The callbacks of reads use the scrubber, which is destroyed before the store.
   if (store_) store_->get_reader().wait_for_pending_reads();
 }

@@ -3,6 +3,7 @@
 #include "node/degraded_read_log.h"
 #include "node/heartbeat_sender.h"
 #include "node/node_config.h"
+#include "node/reconstruction_service.h"
 #include "node/relay_service.h"
 #include "node/task_service.h"
 #include "node/write_service.h"
@@ -34,7 +35,7 @@ class StorageNode {
   const uint64_t incarnation_id_;
   RecordStore records_;
   DegradedReadLog degraded_reads_;
-  LruCache<uint64_t, OpenedIndex> indexes_{config_.store.reader.cache_size_bytes / 4};
+  IndexCache indexes_{config_.store.reader.cache_size_bytes / 4};
   /// Only the heartbeat thread uses these.
   std::filesystem::file_time_type certificate_file_time_;
   int64_t certificate_expiry_unix_seconds_ = 0;
@@ -46,6 +47,7 @@ class StorageNode {
   std::unique_ptr<HeartbeatSender> heartbeat_sender_;
   std::unique_ptr<ChunkScrubber> scrubber_;
   std::unique_ptr<RelayService> relay_service_;
+  std::unique_ptr<ReconstructionService> reconstruction_;
   std::unique_ptr<WriteService> write_service_;
   ThreadPool control_pool_;
   ThreadPool build_pool_;

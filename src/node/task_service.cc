@@ -54,14 +54,15 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     auto reservation = service_.quota_->reserve_bytes(call_->get_connection_id(), size_bytes);
     if (!reservation) return make_allocation_error();
     reservation_ = reservation.take_value();
-    if (flow.amplification > 1) service_.degraded_reads_.record_read(key_, size_bytes);
+    if (flow.amplification > 1 && file_id_ != 0)
+      service_.degraded_reads_.record_read(key_, size_bytes);
     const auto store_pages = [run = shared_from_this(), cpu_time,
                               step](Result<std::vector<Buffer>> pages) {
       if (!pages) return run->fail_task(pages.get_error());
       run->pages_ = pages.take_value();
       run->queue_step(cpu_time, step);
     };
-    start_chunk_read(context_, key_,
+    start_chunk_read(context_, key_, request_.access().reconstruction(),
                      {.runs = runs_,
                       .flow = std::move(flow),
                       .is_cancelled = [call = call_] { return call->is_cancelled(); },
@@ -74,8 +75,10 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   }
 
   Status find_index() {
-    file_id_ = FIDELIS_TRY(context_.store.find_chunk(key_))->file_id;
-    if (const auto cached = context_.indexes.find_value(file_id_)) {
+    if (request_.access().reconstruction() == proto::RECONSTRUCTION_NONE) {
+      file_id_ = FIDELIS_TRY(context_.store.find_chunk(key_))->file_id;
+    }
+    if (const auto cached = context_.indexes.find_value({key_, file_id_})) {
       index_ = *cached;
       return read_input();
     }
@@ -87,7 +90,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
     index_ = FIDELIS_TRY(OpenedIndex::open_index(request_.task().has_sites(), fragments,
                                                  request_.index_size_bytes()));
-    context_.indexes.insert_value(file_id_, index_, index_.get_memory_size());
+    context_.indexes.insert_value({key_, file_id_}, index_, index_.get_memory_size());
     return read_input();
   }
 

@@ -241,9 +241,9 @@ def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
     def check_queries():
         options = ("-r", regions, "--stats", store.stats_path)
         assert store.cluster.run_command("count", *options).stdout == expected_counts
-        client_task_count = json.loads(store.stats_path.read_text())["fallback_tile_count"]
+        fallback_task_count = json.loads(store.stats_path.read_text())["fallback_tile_count"]
         assert_same_records(store.cluster.view_records(*options), expected)
-        return json.loads(store.stats_path.read_text()) | {"client_task_count": client_task_count}
+        return json.loads(store.stats_path.read_text()) | {"fallback_task_count": fallback_task_count}
 
     # Neither an index nor a page of a tile crosses the network, and nodes select the sites too.
     stats = wait_for_unhedged_scan(check_queries)
@@ -260,7 +260,9 @@ def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
         damage_every_page(path)
     stats = check_queries()
     assert stats["parity_read_count"] > 0
-    assert stats["client_task_count"] > 0
+    # A node decodes the parity and runs the tasks, so none of its sources reaches the client.
+    assert stats["fallback_task_count"] > 0 == stats["bytes_read"]["parity"]
+    assert 0 < stats["bytes_read"]["sample_major"] < 10 * stats["useful_bytes"]
 
 
 def test_fields_without_a_position_major_copy(start_cluster, reference):

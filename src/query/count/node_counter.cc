@@ -104,11 +104,11 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
 }
 
 CountStats NodeCounter::finish_counting() {
-  const auto& [reads, client_task_count] = executor_.finish_tasks();
+  const auto& [reads, fallback_task_count] = executor_.finish_tasks();
   const uint64_t boundary_bytes = std::min(boundary_bytes_.load(), reads.task_result_bytes);
   return {.tile_request_count = reads.node_task_count,
           .count_bytes = reads.task_result_bytes - boundary_bytes,
-          .fallback_tile_count = client_task_count,
+          .fallback_tile_count = fallback_task_count,
           .fallback_bytes = reads.bytes_read.get_total() - reads.task_result_bytes,
           .boundary_bytes = boundary_bytes,
           .has_withdrawn_samples = reads.has_withdrawn_samples};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/decoder_choice.h"
 #include "executor/slot_read.h"
 #include "tests/unit/executor/simulated_nodes.h"
 
@@ -77,7 +78,7 @@ class FailoverSimulation {
         std::make_shared<std::string>("simulation")};
     const bool runs_on_node = nodes->random() % 3 != 0;
     for (RankedSource& ranked : sources.ranking) {
-      ranked.runs_on_node = runs_on_node && is_direct(ranked.source);
+      ranked.runs_on_node = runs_on_node;
     }
     auto read = SlotRead::start_read(
         context, std::make_shared<SlotSources>(std::move(sources)),
@@ -115,6 +116,20 @@ TEST(FailoverSimulation, ThreeFaultsChangeNoResultAndNeedNoTimeout) {
   }
   EXPECT_GE(parity_read_count, 3 * 3 * 5);
   EXPECT_GT(declined_task_count, 0);
+}
+
+TEST(FailoverSimulation, LostTileIsDecodedOnANodeAndInTheClientOnlyAfterItsError) {
+  for (const NodeFault fault :
+       {NodeFault::kNone, NodeFault::kKilled, NodeFault::kPaused, NodeFault::kCorrupt}) {
+    SCOPED_TRACE(static_cast<int>(fault));
+    FailoverSimulation simulation(2, 1);
+    simulation.inject_fault(0, false, NodeFault::kKilled);
+    simulation.inject_fault(0, true, NodeFault::kKilled);
+    simulation.nodes->faults[rank_decoder_nodes(simulation.nodes->stripes[0], 0).front()] = fault;
+    EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 1.5);
+    EXPECT_EQ(simulation.stats.parity_read_count, 1);
+    EXPECT_EQ(simulation.stats.bytes_read.parity > 0, fault == NodeFault::kCorrupt);
+  }
 }
 
 TEST(FailoverSimulation, SeedDeterminesTheRun) {

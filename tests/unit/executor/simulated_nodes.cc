@@ -86,13 +86,33 @@ SimulatedNodes::SimulatedNodes(uint64_t seed, uint32_t node_count, uint32_t stri
   }
 }
 
+uint32_t SimulatedNodes::find_decode_error(const proto::ChunkId& chunk_id,
+                                           const proto::ChunkAccess& access) const {
+  if (access.reconstruction() == proto::RECONSTRUCTION_NONE) return 0;
+  const proto::Stripe& stripe = stripes[chunk_id.stripe_index()];
+  uint32_t source_count = 0;
+  ErrorCode code = ErrorCode::kCorruption;
+  for (uint32_t index = 0; index < get_slot_count(stripe); ++index) {
+    const auto found = faults.find(get_chunk(stripe, index, false).node_id());
+    const NodeFault fault = found != faults.end() ? found->second : NodeFault::kNone;
+    if (fault == NodeFault::kKilled || fault == NodeFault::kPaused) {
+      code = ErrorCode::kUnavailable;
+    } else if (fault != NodeFault::kCorrupt && index != chunk_id.slot_index()) {
+      ++source_count;
+    }
+  }
+  return source_count >= get_data_slot_count(stripe) ? 0 : static_cast<uint32_t>(code);
+}
+
 Reply<Buffer> SimulatedNodes::read_chunks(const proto::ReadChunksRequest& request, NodeFault fault,
                                           Duration node_time) const {
   proto::ReadChunksResponse response;
   response.set_node_microseconds(node_time / 1us);
   Bytes attachment;
   for (const proto::ChunkRead& read : request.reads()) {
-    response.add_outcomes();
+    proto::ReadOutcome& outcome = *response.add_outcomes();
+    outcome.set_error_code(find_decode_error(read.chunk_id(), read.access()));
+    if (outcome.error_code() != 0) continue;
     const ChunkKey key = make_chunk_key(read.chunk_id());
     const Buffer payload =
         SimulatedStripe::get_stripe().payloads.at({key.slot_index, key.is_secondary});
@@ -111,7 +131,8 @@ Reply<Buffer> SimulatedNodes::run_task(const proto::RunTaskRequest& request, Nod
   proto::RunTaskResponse response;
   response.set_node_microseconds(node_time / 1us);
   response.set_is_declined(fault == NodeFault::kShortOfCpu);
-  if (response.is_declined()) return {serialize_response(response)};
+  response.set_error_code(find_decode_error(request.chunk_id(), request.access()));
+  if (response.is_declined() || response.error_code() != 0) return {serialize_response(response)};
   const ChunkKey key = make_chunk_key(request.chunk_id());
   const Buffer result = SimulatedStripe::get_stripe()
                             .run_task(request.task(), key.slot_index, key.is_secondary)

@@ -57,6 +57,9 @@ class SimulatedNodes final : public Transport {
   Duration transfer_time{};
 
  private:
+  /// Returns the ErrorCode of a reconstruction that lacks sources, else 0.
+  uint32_t find_decode_error(const proto::ChunkId& chunk_id,
+                             const proto::ChunkAccess& access) const;
   Reply<Buffer> read_chunks(const proto::ReadChunksRequest& request, NodeFault fault,
                             Duration node_time) const;
   Reply<Buffer> run_task(const proto::RunTaskRequest& request, NodeFault fault,

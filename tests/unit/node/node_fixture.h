@@ -8,7 +8,8 @@
 
 namespace fidelis {
 
-/// Nodes in this process, with a stub coordinator that only answers heartbeats and lists the users.
+/// Nodes in this process, with a stub coordinator that answers heartbeats, and lists the users and
+/// one stripe.
 class NodeFixture : public testing::Test {
  protected:
   NodeFixture() {
@@ -26,6 +27,11 @@ class NodeFixture : public testing::Test {
     coordinator_->add_async_method<proto::GetAccessListRequest>(
         Access::kServerOnly,
         [users](const auto&, const auto& call) { call->send_response(users); });
+    coordinator_->add_async_method<proto::GetStripesRequest>(
+        Access::kAnyRole, [this](const auto&, const auto& call) {
+          const std::lock_guard lock(catalog_mutex_);
+          call->send_response(catalog_);
+        });
     coordinator_->start_serving();
   }
 
@@ -56,6 +62,8 @@ class NodeFixture : public testing::Test {
       nodes_.push_back(StorageNode::start_node(config).take_value());
       proto::NodeEndpoint& endpoint = *endpoints_.Add();
       endpoint.set_node_id(node_id);
+      endpoint.set_machine(std::to_string(node_id));
+      endpoint.set_is_live(true);
       endpoint.set_address(format_address(nodes_.back()->get_port()));
       get_client()
           .call_method<proto::Empty>(endpoint.address(), proto::RefreshAccessRequest())
@@ -87,6 +95,13 @@ class NodeFixture : public testing::Test {
     }
   }
 
+  void publish_stripe(const proto::Stripe& stripe) {
+    const std::lock_guard lock(catalog_mutex_);
+    catalog_.Clear();
+    *catalog_.add_stripes() = stripe;
+    *catalog_.mutable_nodes() = endpoints_;
+  }
+
   std::filesystem::path get_primary_path(const TestStripe& stripe, uint32_t slot_index) const {
     return get_data_directory(get_chunk(stripe.record, slot_index, false).node_id()) /
            format_chunk_file_name({make_chunk_key(stripe.record, slot_index, false), 1});
@@ -106,6 +121,8 @@ class NodeFixture : public testing::Test {
   ScratchDirectory directory_;
   CertificateAuthority authority_ =
       CertificateAuthority::open_directory(directory_.get_path() / "authority").take_value();
+  std::mutex catalog_mutex_;
+  proto::GetStripesResponse catalog_;
   std::unique_ptr<RpcServer> coordinator_;
   std::vector<std::unique_ptr<StorageNode>> nodes_;
   NodeEndpoints endpoints_;

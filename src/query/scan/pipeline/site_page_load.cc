@@ -35,7 +35,7 @@ std::shared_ptr<SlotRead> start_sites_task(FetchContext& context, SlotSources so
     task->mutable_sites()->add_region_starts(start);
     task->mutable_sites()->add_region_ends(end);
   }
-  for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = is_direct(ranked.source);
+  for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = true;
   return SlotRead::start_read(
       context, std::make_shared<const SlotSources>(std::move(sources)),
       {.plan_ranges = make_plan_function({request.page_index()}, request.columns()),

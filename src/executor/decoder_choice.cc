@@ -1,0 +1,34 @@
+#include "executor/decoder_choice.h"
+
+#include <algorithm>
+
+#include "executor/source_choice.h"
+#include "model/stripe_record.h"
+
+namespace fidelis {
+namespace {
+
+/// Of one tile. A larger read outlasts the node's cache, so no other scan shares its decode, and it
+/// would keep that node's link and cores from the lookups.
+constexpr double kMaxNodeDecodedBytes = 8 << 20;
+
+}  // namespace
+
+std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t slot_index) {
+  std::deque<uint32_t> node_ids;
+  for (uint32_t index = 0; index < get_slot_count(stripe); ++index) {
+    const uint32_t node_id = get_chunk(stripe, index, false).node_id();
+    if (index != slot_index && node_id != 0) node_ids.push_back(node_id);
+  }
+  const uint64_t slot_hash =
+      mix_bits(stripe.attempt_id() ^ mix_bits(uint64_t{stripe.stripe_index()} << 8 | slot_index));
+  std::ranges::sort(node_ids, {}, [&](uint32_t node_id) { return mix_bits(slot_hash ^ node_id); });
+  return node_ids;
+}
+
+bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes) {
+  return slot.kind() == proto::SLOT_KIND_SITE ||
+         cost_bytes <= kParityCostFactor * kMaxNodeDecodedBytes;
+}
+
+}  // namespace fidelis

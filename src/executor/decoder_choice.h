@@ -1,0 +1,17 @@
+#pragma once
+
+#include <deque>
+
+#include "proto/stripe.pb.h"
+
+/// Chooses the machine that reconstructs a lost primary (journal/node-parity.md).
+namespace fidelis {
+
+/// Returns the nodes of the stripe's other primaries, in an order that depends only on the slot
+/// and the nodes' IDs, so that all clients share the first one's cache.
+std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t slot_index);
+
+/// Whether a node should decode the pages of a parity source with RankedSource::cost_bytes.
+bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes);
+
+}  // namespace fidelis

@@ -1,0 +1,317 @@
+#include "node/reconstruction_service.h"
+
+#include "base/allocation_failure.h"
+#include "base/metrics.h"
+#include "codec/spill_store.h"
+#include "executor/parity_read.h"
+
+namespace fidelis {
+namespace {
+
+/// The pages of one decode, which reads up to 18 times as many.
+constexpr size_t kMaxDecodePageCount = 256;
+constexpr size_t kMaxSourceBytes = size_t{64} << 20;
+/// Further reads wait while this many pages are being decoded.
+constexpr size_t kMaxPendingPageCount = 4 * kMaxDecodePageCount;
+/// A waiting read is overtaken by those that arrive within this time per page that it is longer.
+constexpr Duration kPageDeferral = 200us;
+/// For how long a stripe's record and the failure of a recovery are reused.
+constexpr Duration kReuseTime = 1s;
+constexpr unsigned kDecodeThreadCount = 2;
+
+Metric& get_page_counter(const char* source) {
+  return get_counter("fidelis_node_reconstructed_pages_total",
+                     "Pages of lost chunks that this node has served, by where it took them from.",
+                     {{"source", source}});
+}
+
+Result<std::shared_ptr<const LocatedStripe>> fetch_record(Transport& transport,
+                                                          const ChunkKey& key) {
+  proto::GetStripesRequest request;
+  request.set_attempt_id(key.attempt_id);
+  request.add_stripe_indexes(key.stripe_index);
+  proto::GetStripesResponse response = FIDELIS_TRY(transport.get_stripes(request));
+  if (response.stripes_size() != 1 ||
+      !validate_stripe_chunk(response.stripes(0), key.slot_index, false) ||
+      make_chunk_key(response.stripes(0), key.slot_index, false) != key) {
+    return make_error(ErrorCode::kNotFound, "not a current primary: {}", format_chunk_key(key));
+  }
+  return std::make_shared<const LocatedStripe>(
+      LocatedStripe{std::move(*response.mutable_stripes(0)),
+                    std::make_shared<const NodeEndpoints>(std::move(*response.mutable_nodes()))});
+}
+
+/// Keeps the outcome of the latest whole-chunk recovery. Not thread-safe.
+class RecoveredChunkCache {
+ public:
+  Result<ChunkFragments> load_ranges(const ChunkKey& key, std::span<const ByteRange> ranges,
+                                     const std::function<Result<RecoveredChunk>()>& recover) {
+    if (!chunk_ || key != key_ || (!*chunk_ && Clock::now() > end_time_ + kReuseTime)) {
+      chunk_.reset();
+      chunk_.emplace(recover());
+      key_ = key;
+      end_time_ = Clock::now();
+    }
+    if (!*chunk_) return chunk_->get_error();
+    const ByteSource& payload = (*chunk_)->payload;
+    ChunkFragments fragments;
+    for (const ByteRange& range : clip_ranges(ranges, payload.get_size())) {
+      fragments.add_fragment(range.offset, FIDELIS_TRY(payload.load_range(range)));
+    }
+    return fragments;
+  }
+
+ private:
+  ChunkKey key_;
+  std::optional<Result<RecoveredChunk>> chunk_;
+  TimePoint end_time_;
+};
+
+}  // namespace
+
+struct ReconstructionService::Read {
+  Read(const ChunkKey& chunk_key, proto::Reconstruction mode, PageReadRequest page_request)
+      : key(chunk_key), reconstruction(mode), request(std::move(page_request)) {}
+  ~Read() { finish_read(Error{ErrorCode::kUnavailable, "the decoder has dropped the read"}); }
+
+  void finish_read(Result<std::vector<Buffer>> result) {
+    if (request.callback) std::exchange(request.callback, {})(std::move(result));
+  }
+  void deliver_page(size_t index, Buffer page) {
+    pages[index] = std::move(page);
+    if (--missing_page_count == 0) finish_read(std::move(pages));
+  }
+
+  ChunkKey key;
+  proto::Reconstruction reconstruction;
+  /// Its callback is empty once it has run.
+  PageReadRequest request;
+  std::vector<Buffer> pages;
+  size_t missing_page_count = 0;
+};
+
+/// The state of the control thread.
+class ReconstructionService::Decoder {
+ public:
+  explicit Decoder(ReconstructionService& service) : service_(service) {}
+  ~Decoder() {
+    is_cancelled_ = true;
+    context_.loop->close_queue();
+  }
+
+  const std::shared_ptr<EventLoop>& get_loop() const { return context_.loop; }
+
+  void add_read(std::shared_ptr<Read> read) {
+    Chunk& chunk = chunks_[read->key];
+    if (chunk.record && Clock::now() < chunk.record_time + kReuseTime) {
+      return queue_read(std::move(read), chunk.record);
+    }
+    const ChunkKey key = read->key;
+    chunk.waiting_reads.push_back(std::move(read));
+    if (chunk.waiting_reads.size() > 1) return;
+    context_.loop->offload_task(
+        resources_.coordinator_pool,
+        [transport = service_.transport_, key] { return fetch_record(*transport, key); },
+        [this, key](const auto& record) { apply_record(key, record); });
+  }
+
+  void run_events() {
+    while (!queued_reads_.empty() && page_waiters_.size() < kMaxPendingPageCount) {
+      const auto [read, record] = std::move(queued_reads_.extract(queued_reads_.begin()).mapped());
+      if (!read->request.is_cancelled()) start_read(read, record);
+    }
+    context_.run_events(/*waits_for_event=*/true);
+    std::erase_if(chunks_, [now = Clock::now()](const auto& entry) {
+      return entry.second.waiting_reads.empty() && now >= entry.second.record_time + kReuseTime;
+    });
+  }
+
+ private:
+  using Record = std::shared_ptr<const LocatedStripe>;
+  struct Chunk {
+    Record record;
+    TimePoint record_time;
+    /// Not empty while the record is being fetched.
+    std::vector<std::shared_ptr<Read>> waiting_reads;
+  };
+  struct Decode {
+    /// Ascending pages of one chunk.
+    std::vector<PageKey> pages;
+    uint64_t chunk_size_bytes = 0;
+    std::shared_ptr<ParityRead> parity_read;
+  };
+  using DecodeIterator = std::list<Decode>::iterator;
+
+  void apply_record(const ChunkKey& key, const Result<Record>& record) {
+    Chunk& chunk = chunks_.at(key);
+    if (record) {
+      context_.fetcher.update_nodes(*(*record)->nodes);
+      chunk.record = *record;
+      chunk.record_time = Clock::now();
+    }
+    for (std::shared_ptr<Read>& read : std::exchange(chunk.waiting_reads, {})) {
+      record ? queue_read(std::move(read), *record) : read->finish_read(record.get_error());
+    }
+  }
+
+  void queue_read(std::shared_ptr<Read> read, Record record) {
+    const uint64_t page_count =
+        get_page_count(get_chunk(record->stripe, read->key.slot_index, false).size_bytes());
+    for (const PageRange& run : read->request.runs) {
+      if (run.get_end_page() > page_count) {
+        return read->finish_read(
+            make_error(ErrorCode::kInvalidArgument, "end_page={} exceeds page_count={}: {}",
+                       run.get_end_page(), page_count, format_chunk_key(read->key)));
+      }
+      read->missing_page_count += run.page_count;
+    }
+    if (read->missing_page_count == 0) return read->finish_read(std::vector<Buffer>());
+    service_.options_.report_demand(read->key, read->missing_page_count * kPageBytes);
+    const TimePoint rank =
+        Clock::now() + (static_cast<int64_t>(read->missing_page_count) * kPageDeferral);
+    queued_reads_.emplace(rank, std::pair(std::move(read), std::move(record)));
+  }
+
+  void start_read(const std::shared_ptr<Read>& read, const Record& record) {
+    static Metric& cached_counter = get_page_counter("cache");
+    static Metric& shared_counter = get_page_counter("shared_decode");
+    static Metric& decoded_counter = get_page_counter("decode");
+    read->pages.resize(read->missing_page_count);
+    std::vector<PageKey> new_pages;
+    size_t index = 0;
+    for (const PageRange& run : read->request.runs) {
+      for (uint64_t page = run.first_page; page < run.get_end_page(); ++page, ++index) {
+        const PageKey key{read->key, read->reconstruction, page};
+        if (std::optional<Buffer> cached = service_.pages_.find_value(key)) {
+          cached_counter.add_value();
+          read->deliver_page(index, std::move(*cached));
+          continue;
+        }
+        auto& waiters = page_waiters_[key];
+        (waiters.empty() ? decoded_counter : shared_counter).add_value();
+        if (waiters.empty()) new_pages.push_back(key);
+        waiters.emplace_back(read, index);
+      }
+    }
+    std::ranges::sort(new_pages);
+    for (std::span<const PageKey> pages = new_pages; !pages.empty();) {
+      const size_t page_count = std::min(pages.size(), kMaxDecodePageCount);
+      start_decode(pages.first(page_count), record);
+      pages = pages.subspan(page_count);
+    }
+  }
+
+  void start_decode(std::span<const PageKey> pages, const Record& record) {
+    const ChunkKey& key = pages.front().chunk;
+    const auto decode = decodes_.insert(
+        decodes_.end(), {{pages.begin(), pages.end()},
+                         get_chunk(record->stripe, key.slot_index, false).size_bytes()});
+    std::vector<PageRange> runs;
+    for (const PageKey& page : pages) runs.push_back({page.page_index, 1});
+    std::vector<ByteRange> ranges;
+    for (const PageRange& run : coalesce_runs(runs, 0)) ranges.push_back(run.get_payload_range());
+    auto callback = [this, decode](const Result<ChunkFragments>& fragments) {
+      finish_decode(decode, fragments);
+    };
+    if (pages.front().reconstruction == proto::RECONSTRUCTION_PARITY) {
+      decode->parity_read =
+          ParityRead::start_read(context_, record, key.slot_index, std::move(ranges), callback);
+      return;
+    }
+    auto recover = make_recovery_task(context_, *record, key.slot_index,
+                                      {.is_cancelled = [this] { return is_cancelled_.load(); },
+                                       .storage = spill_store_.get_storage()});
+    context_.loop->offload_task(
+        recovery_pool_,
+        [this, key, ranges = std::move(ranges), recover = std::move(recover)] {
+          return recovered_chunk_.load_ranges(key, ranges, recover);
+        },
+        callback);
+  }
+
+  void finish_decode(DecodeIterator decode, const Result<ChunkFragments>& fragments) {
+    for (const PageKey& key : decode->pages) {
+      const auto waiters = page_waiters_.extract(key);
+      if (!fragments) {
+        for (const auto& [read, index] : waiters.mapped()) read->finish_read(fragments.get_error());
+        continue;
+      }
+      ByteRange range = PageRange{key.page_index, 1}.get_payload_range();
+      range.size = std::min(range.size, decode->chunk_size_bytes - range.offset);
+      const Buffer page =
+          seal_pages(key.chunk, key.page_index, {fragments->find_range(range), range.size});
+      service_.pages_.insert_value(key, page, kPageBytes);
+      for (const auto& [read, index] : waiters.mapped()) read->deliver_page(index, page);
+    }
+    decodes_.erase(decode);
+  }
+
+  ReconstructionService& service_;
+  ScanResources resources_{service_.transport_,
+                           [] { return Clock::now(); },
+                           ClientLink::get_process_link(),
+                           {.thread_pool = std::make_shared<ThreadPool>(kDecodeThreadCount)}};
+  ScanStats stats_;
+  FetchContext context_{resources_, std::make_shared<EventLoop>(), {}, kMaxSourceBytes, stats_};
+  std::map<ChunkKey, Chunk> chunks_;
+  std::multimap<TimePoint, std::pair<std::shared_ptr<Read>, Record>> queued_reads_;
+  /// For each page of `decodes_`: the reads that need it, and its index in each.
+  std::map<PageKey, std::vector<std::pair<std::shared_ptr<Read>, size_t>>> page_waiters_;
+  std::list<Decode> decodes_;
+
+  std::atomic<bool> is_cancelled_ = false;
+  SpillStore spill_store_{service_.options_.spill_directory,
+                          service_.options_.recovery_memory_bytes};
+  /// Belongs to the thread of `recovery_pool_`.
+  RecoveredChunkCache recovered_chunk_;
+  ThreadPool recovery_pool_{1};
+};
+
+ReconstructionService::ReconstructionService(std::shared_ptr<Transport> transport,
+                                             ReconstructionOptions options)
+    : transport_(std::move(transport)),
+      options_(std::move(options)),
+      pages_(options_.cache_size_bytes) {}
+
+ReconstructionService::~ReconstructionService() { stop_service(); }
+
+void ReconstructionService::start_read(const ChunkKey& key, proto::Reconstruction reconstruction,
+                                       PageReadRequest request) {
+  const auto read = std::make_shared<Read>(key, reconstruction, std::move(request));
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) return;
+  arrived_reads_.push_back(read);
+  if (loop_) loop_->wake_thread();
+  if (!thread_.joinable()) thread_ = std::thread([this] { run_control_thread(); });
+}
+
+void ReconstructionService::clear_cache() { pages_.clear_entries(); }
+
+void ReconstructionService::stop_service() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  const auto dropped_reads = std::exchange(arrived_reads_, {});
+  if (loop_) loop_->wake_thread();
+  lock.unlock();
+  if (thread_.joinable()) thread_.join();
+}
+
+void ReconstructionService::run_control_thread() {
+  const auto run_decoder = [this]() -> Status {
+    Decoder decoder(*this);
+    std::unique_lock lock(mutex_);
+    loop_ = decoder.get_loop();
+    while (!is_stopping_) {
+      auto reads = std::exchange(arrived_reads_, {});
+      lock.unlock();
+      for (std::shared_ptr<Read>& read : reads) decoder.add_read(std::move(read));
+      decoder.run_events();
+      lock.lock();
+    }
+    return {};
+  };
+  // A failed allocation fails the pending reads, and the next ones get a new decoder.
+  while (!catch_allocation_failure(run_decoder)) clear_cache();
+}
+
+}  // namespace fidelis

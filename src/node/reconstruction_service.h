@@ -1,0 +1,72 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/lru_cache.h"
+#include "executor/event_loop.h"
+#include "executor/transport.h"
+#include "proto/chunk_access.pb.h"
+#include "storage/chunk_reader.h"
+
+namespace fidelis {
+
+struct ReconstructionOptions {
+  size_t cache_size_bytes = 0;
+  /// A whole-chunk recovery keeps `recovery_memory_bytes` in memory, and the rest in files there.
+  std::filesystem::path spill_directory;
+  size_t recovery_memory_bytes = 0;
+  /// Called for each read of a chunk that the catalog lists, with the bytes that it requests.
+  std::function<void(const ChunkKey&, uint64_t size_bytes)> report_demand;
+};
+
+/// Computes pages of primaries that this node does not store. It caches them, and concurrent reads
+/// share the decode of each page. It takes the stripe's record from a coordinator, never from the
+/// reader. Its own reads are of stored chunks only, so two decoders never wait for each other.
+/// Thread-safe.
+class ReconstructionService {
+ public:
+  ReconstructionService(std::shared_ptr<Transport> transport, ReconstructionOptions options);
+  ~ReconstructionService();
+
+  /// As ChunkReader::start_read(), without `request.chunk`. A read waits while others hold the
+  /// memory, a short one less. Errors: kNotFound unless `key` is a current primary;
+  /// kInvalidArgument for pages past its end; kUnavailable; those of ParityRead or recover_chunk().
+  void start_read(const ChunkKey& key, proto::Reconstruction reconstruction,
+                  PageReadRequest request);
+
+  void clear_cache();
+
+  /// Fails the pending reads and all later ones with kUnavailable.
+  void stop_service();
+
+ private:
+  struct PageKey {
+    ChunkKey chunk;
+    proto::Reconstruction reconstruction;
+    uint64_t page_index;
+
+    auto operator<=>(const PageKey&) const = default;
+  };
+  struct Read;
+  class Decoder;
+
+  void run_control_thread();
+
+  const std::shared_ptr<Transport> transport_;
+  const ReconstructionOptions options_;
+  /// With their checksums.
+  LruCache<PageKey, Buffer> pages_;
+  std::mutex mutex_;
+  /// Of the control thread, once that runs.
+  std::shared_ptr<EventLoop> loop_;
+  std::vector<std::shared_ptr<Read>> arrived_reads_;
+  bool is_stopping_ = false;
+  /// Starts with the first read.
+  std::thread thread_;
+};
+
+}  // namespace fidelis

@@ -1,0 +1,105 @@
+#include "base/metrics.h"
+#include "executor/parity_read.h"
+#include "tests/unit/node/tile_stripe_fixture.h"
+
+namespace fidelis {
+namespace {
+
+class ReconstructionTest : public TileStripeFixture {
+ protected:
+  static double count_pages(const char* source) {
+    return get_counter("fidelis_node_reconstructed_pages_total", "", {{"source", source}})
+        .get_value();
+  }
+
+  ByteRange get_whole_range(uint32_t slot_index) const {
+    return {0, stripe_.payloads[slot_index].size()};
+  }
+
+  Result<Bytes> read_tile(uint32_t slot_index, proto::Reconstruction reconstruction) {
+    return read_range(locate_decoder(slot_index, reconstruction), get_whole_range(slot_index));
+  }
+
+  ChunkFragments decode_in_client(uint32_t slot_index) {
+    const auto record = std::make_shared<LocatedStripe>(LocatedStripe{stripe_.record});
+    return run_fetcher<Result<ChunkFragments>>(Role::kServer,
+                                               [&](FetchContext& context, auto callback) {
+                                                 return ParityRead::start_read(
+                                                     context, record, slot_index,
+                                                     {get_whole_range(slot_index)}, callback);
+                                               })
+        .take_value();
+  }
+};
+
+TEST_F(ReconstructionTest, EveryOperatorGivesTheSameBytesOnEveryMachineAndFromEverySource) {
+  const uint32_t index_size_bytes = tiles_[1].sample_major.index_size_bytes;
+  const proto::Chunk& secondary = get_chunk(stripe_.record, 1, true);
+  const ChunkFragments primary_pages(
+      Buffer::copy_from(read_range(locate_chunk(1, false), get_whole_range(1)).take_value()));
+  const ChunkFragments secondary_pages(Buffer::copy_from(
+      read_range(locate_chunk(1, true), {0, secondary.size_bytes()}).take_value()));
+  const ChunkFragments decoded_pages = decode_in_client(1);
+  for (const proto::TileTask& task : make_tasks()) {
+    SCOPED_TRACE(task.operation_case());
+    const Bytes expected = run_local_task(task, primary_pages, index_size_bytes);
+    EXPECT_EQ(run_local_task(task, secondary_pages, secondary.index_size_bytes()), expected);
+    EXPECT_EQ(run_local_task(task, decoded_pages, index_size_bytes), expected);
+    for (const ChunkLocation& location : {locate_chunk(1, false), locate_chunk(1, true),
+                                          locate_decoder(1, proto::RECONSTRUCTION_PARITY),
+                                          locate_decoder(1, proto::RECONSTRUCTION_RECOVERY)}) {
+      EXPECT_EQ(run_node_task(location, task).take_value(), expected);
+    }
+  }
+}
+
+TEST_F(ReconstructionTest, ConcurrentAndLaterReadsShareOneDecodeOfEachPage) {
+  nodes_[0].reset();
+  const uint64_t page_count = get_page_count(stripe_.payloads[0].size());
+  const double decoded_count = count_pages("decode");
+  proto::ReadChunksRequest request;
+  proto::ChunkRead& read = *request.add_reads();
+  *read.mutable_chunk_id() = make_chunk_id(stripe_.record, 0, false);
+  read.mutable_access()->set_reconstruction(proto::RECONSTRUCTION_PARITY);
+  read.add_first_pages(0);
+  read.add_page_counts(page_count);
+  std::vector<std::future<Result<Reply<proto::ReadChunksResponse>>>> replies(8);
+  for (auto& reply : replies) {
+    reply = get_client().submit_call<proto::ReadChunksResponse>(get_address(7), request);
+  }
+  const Buffer expected = seal_pages(make_chunk_key(read.chunk_id()), 0, stripe_.payloads[0]);
+  for (auto& reply : replies) {
+    EXPECT_EQ(copy_bytes(reply.get().take_value().attachment), copy_bytes(expected));
+  }
+  nodes_[1].reset();
+  nodes_[2].reset();
+  nodes_[3].reset();
+  EXPECT_EQ(read_tile(0, proto::RECONSTRUCTION_PARITY).take_value(), stripe_.payloads[0]);
+  EXPECT_EQ(count_pages("decode") - decoded_count, page_count);
+}
+
+TEST_F(ReconstructionTest, CorruptSourcesAreReplaced) {
+  for (const uint32_t slot_index : {0, 1, 3}) corrupt_primary(stripe_, slot_index);
+  EXPECT_EQ(read_tile(0, proto::RECONSTRUCTION_PARITY).take_value(), stripe_.payloads[0]);
+}
+
+TEST_F(ReconstructionTest, FourCorruptPrimariesAreRefusedByParityAndRecoveredFromSecondaries) {
+  for (const uint32_t slot_index : {0, 1, 3, 4}) corrupt_primary(stripe_, slot_index);
+  EXPECT_TRUE(read_tile(0, proto::RECONSTRUCTION_PARITY).has_code(ErrorCode::kCorruption));
+  EXPECT_EQ(read_tile(0, proto::RECONSTRUCTION_RECOVERY).take_value(), stripe_.payloads[0]);
+}
+
+TEST_F(ReconstructionTest, OnlyPagesOfCurrentPrimariesAreDecoded) {
+  const ChunkLocation valid = locate_decoder(0, proto::RECONSTRUCTION_PARITY);
+  std::vector<ChunkLocation> locations(3, valid);
+  locations[0].chunk.is_secondary = true;
+  locations[1].chunk.version = 1;
+  locations[2].chunk.slot_index = 6;
+  for (const ChunkLocation& location : locations) {
+    EXPECT_TRUE(read_range(location, {0, 1}).has_code(ErrorCode::kNotFound));
+  }
+  EXPECT_TRUE(read_range(valid, {1 << 20, 1}).has_code(ErrorCode::kInvalidArgument));
+}
+
+}  // namespace
+}  // namespace fidelis
