@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <set>
 
 #include "codec/site_page.h"
 #include "codec/typed_value.h"
@@ -116,34 +117,35 @@ Status ReferenceIndex::compare_batches(ScanClient& scan_client,
 
 Status ReferenceIndex::scan_batches(ScanClient& scan_client,
                                     std::vector<uint64_t>& checked_attempt_ids) const {
-  ScanRequest request = make_site_request();
-  std::vector<uint64_t> attempt_ids;
-  for (const proto::BatchSummary& batch : FIDELIS_TRY(list_batches(scan_client.get_session()))) {
-    if (std::ranges::count(checked_attempt_ids, batch.attempt_id()) > 0) continue;
-    request.batch_names.push_back(batch.name());
-    attempt_ids.push_back(batch.attempt_id());
-  }
-  if (attempt_ids.empty()) return {};
+  const std::set<uint64_t> checked_ids(checked_attempt_ids.begin(), checked_attempt_ids.end());
+  auto batches = FIDELIS_TRY(list_batches(scan_client.get_session()));
+  std::erase_if(batches, [&](const proto::BatchSummary& batch) {
+    return checked_ids.contains(batch.attempt_id());
+  });
+  if (batches.empty()) return {};
   // An unknown contig would fail the request.
-  RegionSet::RangesByContig ranges =
+  const RegionSet::RangesByContig ranges =
       list_ranges(FIDELIS_TRY(list_contigs(scan_client.get_session())));
-  if (!ranges.empty()) {
-    request.regions = RegionSet(std::move(ranges));
-    const auto scan = FIDELIS_TRY(scan_client.open_scan(std::move(request)));
-    const ScanSnapshot& snapshot = scan->get_snapshot();
-    const auto compare_block = [&](RowBlock& block) -> Result<std::monostate> {
-      for (size_t index = 0; index < block.batches.size(); ++index) {
-        FIDELIS_TRY(compare_sites(snapshot.contigs[block.contig_index].name(),
-                                  *block.batches[index].sites,
-                                  snapshot.batches[index].manifest->batch_name()));
-      }
-      return std::monostate();
-    };
-    FIDELIS_TRY(
-        scan->run_scan<std::monostate>(compare_block, [](std::monostate) { return Status(); }));
+  // A scan of several batches would merge their rows, in more than linear time.
+  for (const proto::BatchSummary& batch : batches) {
+    if (!ranges.empty()) FIDELIS_TRY(scan_batch(scan_client, batch.name(), ranges));
+    checked_attempt_ids.push_back(batch.attempt_id());
   }
-  checked_attempt_ids.insert(checked_attempt_ids.end(), attempt_ids.begin(), attempt_ids.end());
   return {};
+}
+
+Status ReferenceIndex::scan_batch(ScanClient& scan_client, const std::string& batch_name,
+                                  const RegionSet::RangesByContig& ranges) const {
+  ScanRequest request = make_site_request();
+  request.regions = RegionSet(ranges);
+  request.batch_names = {batch_name};
+  const auto scan = FIDELIS_TRY(scan_client.open_scan(std::move(request)));
+  const auto compare_block = [&](RowBlock& block) -> Result<std::monostate> {
+    FIDELIS_TRY(compare_sites(scan->get_snapshot().contigs[block.contig_index].name(),
+                              *block.batches.front().sites, batch_name));
+    return std::monostate();
+  };
+  return scan->run_scan<std::monostate>(compare_block, [](std::monostate) { return Status(); });
 }
 
 }  // namespace fidelis

@@ -42,6 +42,8 @@ class ReferenceIndex {
 
   Result<std::shared_ptr<const SiteBlock>> load_page(const Page& page) const;
   Status scan_batches(ScanClient& scan_client, std::vector<uint64_t>& checked_attempt_ids) const;
+  Status scan_batch(ScanClient& scan_client, const std::string& batch_name,
+                    const RegionSet::RangesByContig& ranges) const;
   RegionSet::RangesByContig list_ranges(const std::vector<proto::Contig>& known_contigs) const;
 
   SpillStore& store_;
