@@ -4,16 +4,66 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
 #include <cmath>
 #include <cstdlib>
+#include <cstring>
 #include <numeric>
 #include <string>
+#include <utility>
 
 namespace fidelis {
 namespace {
 
-bool is_digit(char character) { return character >= '0' && character <= '9'; }
+constexpr size_t kWindowSize = 64;
+using CharacterVector = uint8_t __attribute__((ext_vector_type(kWindowSize)));
+using BitVector = bool __attribute__((ext_vector_type(kWindowSize)));
+
+/// Bit i of a mask describes character i of a window of the sample columns.
+struct CharacterMasks {
+  uint64_t field_ends = 0;
+  uint64_t value_separators = 0;
+  uint64_t digits = 0;
+  uint64_t points = 0;
+  uint64_t signs = 0;
+  uint64_t exponents = 0;
+  uint64_t tabs = 0;
+};
+
+/// A `text` that is shorter than a window is the last, and gets a tab.
+CharacterMasks classify_characters(std::string_view text) {
+  CharacterVector window = 0;
+  if (text.size() >= kWindowSize) {
+    std::memcpy(&window, text.data(), kWindowSize);
+  } else {
+    std::ranges::copy(text, reinterpret_cast<char*>(&window)).out[0] = '\t';
+  }
+  const auto make_mask = [](const auto& matches) {
+    return __builtin_bit_cast(uint64_t, __builtin_convertvector(matches, BitVector));
+  };
+  return {.field_ends = make_mask((window == ':') | (window == '\t')),
+          .value_separators = make_mask((window == ',') | (window == '/') | (window == '|')),
+          .digits = make_mask((window >= '0') & (window <= '9')),
+          .points = make_mask(window == '.'),
+          .signs = make_mask((window == '-') | (window == '+')),
+          .exponents = make_mask((window == 'e') | (window == 'E')),
+          .tabs = make_mask(window == '\t')};
+}
+
+bool has_unusual_values(const CharacterMasks& previous, const CharacterMasks& window) {
+  const auto find_successors = [&](uint64_t CharacterMasks::* mask) {
+    return window.*mask << 1 | previous.*mask >> (kWindowSize - 1);
+  };
+  // Leaves the starts of runs of 10 digits, which may not fit in 32 bits.
+  __uint128_t digit_runs = __uint128_t{window.digits} << kWindowSize | previous.digits;
+  for (const int length : {1, 2, 4, 2}) digit_runs &= digit_runs >> length;
+  return digit_runs != 0 ||
+         (window.value_separators & find_successors(&CharacterMasks::field_ends)) != 0 ||
+         (~window.digits & find_successors(&CharacterMasks::signs)) != 0 ||
+         (window.exponents & (find_successors(&CharacterMasks::digits) |
+                              find_successors(&CharacterMasks::points))) != 0;
+}
 
 NumberStatus check_integer(std::string_view text) {
   int32_t value = 0;
@@ -50,7 +100,6 @@ NumberStatus check_numbers(std::string_view values, bool is_float) {
 }
 
 SampleColumnSummary summarize_sample_columns(std::string_view text) {
-  constexpr size_t kMaxSafeDigitCount = 9;
   SampleColumnSummary summary;
   // htslib refuses a line with more fields. Only the first `field_count` are initialized.
   std::array<size_t, 256> field_sizes;
@@ -58,30 +107,27 @@ SampleColumnSummary summarize_sample_columns(std::string_view text) {
   size_t field_index = 0;
   size_t field_start = 0;
   size_t value_count = 1;
-  const auto get_character = [&](size_t offset) {
-    return offset < text.size() ? text[offset] : '\t';
-  };
-  for (size_t offset = 0; offset <= text.size(); ++offset) {
-    const size_t digits_start = offset;
-    while (is_digit(get_character(offset))) ++offset;
-    summary.has_unusual_values |= offset - digits_start > kMaxSafeDigitCount;
-    const char character = get_character(offset);
-    if (character == ':' || character == '\t') {
+  CharacterMasks previous{.field_ends = UINT64_MAX};
+  // A branch per character would be mispredicted several times in each cell.
+  for (size_t offset = 0; offset <= text.size(); offset += kWindowSize) {
+    const CharacterMasks window = classify_characters(text.substr(offset));
+    summary.has_unusual_values |= has_unusual_values(std::exchange(previous, window), window);
+    summary.sample_count += std::popcount(window.tabs);
+    uint64_t separators = window.value_separators;
+    for (uint64_t ends = window.field_ends; ends != 0; ends &= ends - 1) {
+      const int end = std::countr_zero(ends);
+      const uint64_t own_separators = separators & (ends - 1) & ~ends;
+      separators ^= own_separators;
+      value_count += std::popcount(own_separators);
       if (field_index == field_count) field_sizes[field_count++] = 0;
-      field_sizes[field_index] = std::max(
-          {field_sizes[field_index], offset + 1 - field_start, sizeof(int32_t) * value_count});
-      summary.sample_count += character == '\t';
-      field_index = character == '\t' ? 0 : std::min(field_index + 1, field_sizes.size() - 1);
-      field_start = offset + 1;
+      field_sizes[field_index] = std::max({field_sizes[field_index], offset + end + 1 - field_start,
+                                           sizeof(int32_t) * value_count});
+      const size_t is_inside_cell = ~window.tabs >> end & 1;
+      field_index = is_inside_cell * std::min(field_index + 1, field_sizes.size() - 1);
+      field_start = offset + end + 1;
       value_count = 1;
-    } else if (character == ',' || character == '/' || character == '|') {
-      summary.has_unusual_values |= offset == field_start;
-      ++value_count;
-    } else if (character == '-' || character == '+') {
-      summary.has_unusual_values |= !is_digit(get_character(offset + 1));
-    } else if (character == 'e' || character == 'E') {
-      summary.has_unusual_values |= offset > digits_start || get_character(offset - 1) == '.';
     }
+    value_count += std::popcount(separators);
   }
   summary.max_decoded_size_bytes =
       summary.sample_count *
