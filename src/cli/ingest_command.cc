@@ -153,7 +153,7 @@ Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
 
 void add_tuning_options(CLI::App& command, IngestOptions& options) {
   const CLI::AsSizeValue parse_size(/*kb_is_1000=*/false);
-  command.add_option("--threads", options.thread_count, "Threads per stage; default one per CPU");
+  command.add_option("--threads", options.thread_count, "Default one per CPU");
   command
       .add_option("--memory-limit", options.memory_limit_bytes,
                   "Such as 8G; default half of the RAM, at most 64G")
@@ -171,7 +171,8 @@ void add_tuning_options(CLI::App& command, IngestOptions& options) {
       ->option_text("SIZE");
   command.add_option(
       "--write-window", options.write_window,
-      "Stripes that are written at one time; default 2, or 4 for all parts together");
+      "Machines that are written at one time, in stripes of up to 20; default 2, or 4 for all "
+      "parts together");
 }
 
 void add_part_options(CLI::App& command, IngestArguments& arguments) {

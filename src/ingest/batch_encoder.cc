@@ -21,16 +21,17 @@ uint32_t fit_block_site_count(const GeometryParameters& geometry, const MemoryPl
 
 BatchEncoder::BatchEncoder(const GeometryParameters& geometry, uint32_t sample_group_count,
                            const MemoryPlan& memory, TileConsumer consumer, SpillStore& store,
-                           SpillStore& cell_store)
+                           SpillStore& cell_store, ThreadPool& thread_pool)
     : sample_group_starts_(make_sample_groups(geometry.sample_count, sample_group_count)),
       max_segment_memory_bytes_(memory.segment_bytes),
       max_task_bytes_(2 * memory.segment_bytes / memory.thread_count),
       cell_store_(cell_store),
+      thread_pool_(thread_pool),
       assembler_(fit_block_site_count(geometry, memory, sample_group_starts_),
                  memory.segment_bytes),
       estimator_(sample_group_starts_),
       cutter_(geometry, sample_group_starts_.size() - 1),
-      pipeline_(sample_group_starts_.size() - 1, memory, std::move(consumer), store) {}
+      pipeline_(sample_group_starts_.size() - 1, memory, std::move(consumer), store, thread_pool) {}
 
 Status BatchEncoder::add_records(const RecordBlocks& records, std::vector<FieldSpec> fields) {
   schema_.fields = std::move(fields);
@@ -60,7 +61,7 @@ Status BatchEncoder::add_block(AssembledBlock records) {
     cutter_.end_group();
     ends_group = true;
   }
-  if (sites_ == nullptr) sites_ = std::make_shared<SiteGroupBuilder>(pipeline_.get_thread_pool());
+  if (sites_ == nullptr) sites_ = std::make_shared<SiteGroupBuilder>(thread_pool_);
   for (const RecordRun& run : records.runs) sites_->add_run(run);
 
   if (segment_ == nullptr) segment_ = std::make_shared<InputSegment>(sample_group_starts_);

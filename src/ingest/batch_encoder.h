@@ -14,10 +14,10 @@ namespace fidelis {
 class BatchEncoder {
  public:
   /// `store` holds the encoded segments and the tiles, and `cell_store` the cells that exceed the
-  /// memory plan. Both must outlive the encoder.
+  /// memory plan. They and `thread_pool` must outlive the encoder.
   BatchEncoder(const GeometryParameters& geometry, uint32_t sample_group_count,
                const MemoryPlan& memory, TileConsumer consumer, SpillStore& store,
-               SpillStore& cell_store);
+               SpillStore& cell_store, ThreadPool& thread_pool);
 
   const std::vector<uint32_t>& get_sample_group_starts() const { return sample_group_starts_; }
 
@@ -37,6 +37,7 @@ class BatchEncoder {
   const size_t max_task_bytes_;
   size_t task_bytes_ = 0;
   SpillStore& cell_store_;
+  ThreadPool& thread_pool_;
   /// Has the fields that any record has had so far.
   TileSchema schema_;
   BlockAssembler assembler_;

@@ -83,7 +83,7 @@ Status BatchProfile::check_callable_contigs(const std::vector<HeaderContig>& con
                     ranges[0].contig(), contigs[0].name);
 }
 
-Status BatchProfile::add_records(const PrefetchedRecords& records) {
+Status BatchProfile::add_records(const InputRecords& records) {
   contigs_.insert(contigs_.end(), records.new_contigs.begin(), records.new_contigs.end());
   proto::Manifest header;
   for (const HeaderKey& key : records.format_keys) header.add_format_keys()->set_name(key.name);

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "ingest/ingest_options.h"
-#include "ingest/record_prefetcher.h"
+#include "ingest/input_records.h"
 #include "matrix/ploidy_tracker.h"
 #include "matrix/record.h"
 #include "matrix/scratch_arena.h"
@@ -24,7 +24,7 @@ class BatchProfile {
   Status check_callable_contigs(const std::vector<HeaderContig>& contigs) const;
 
   /// Errors: kInvalidArgument for an indel that is not left-aligned, where unlisted is reference.
-  Status add_records(const PrefetchedRecords& records);
+  Status add_records(const InputRecords& records);
 
   /// Has only the unlisted policy and the callable ranges.
   const proto::Manifest& get_declaration() const { return declaration_; }

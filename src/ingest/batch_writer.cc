@@ -9,7 +9,7 @@ namespace fidelis {
 
 BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader,
                          const proto::BeginIngestResponse& cluster, IngestAttempt& attempt,
-                         PartAllocator& allocator, ScanClient& scan_client)
+                         PartAllocator& allocator, ScanClient& scan_client, ThreadPool& thread_pool)
     : options_(options),
       memory_plan_(plan_memory(options)),
       geometry_{.sample_count = static_cast<uint32_t>(reader.get_sample_names().size()),
@@ -23,12 +23,13 @@ BatchWriter::BatchWriter(const IngestOptions& options, const BatchReader& reader
       attempt_(attempt),
       allocator_(allocator),
       scan_client_(scan_client),
+      thread_pool_(thread_pool),
       chunk_store_(options.spill_directory, memory_plan_.chunk_store_bytes),
       cell_store_(options.spill_directory, 0),
       reference_store_(options.spill_directory, memory_plan_.reference_store_bytes),
       reference_index_(reference_store_),
-      stripe_writer_(attempt, allocator, cluster.max_data_slot_count(), options.write_window,
-                     memory_plan_, chunk_store_) {}
+      stripe_writer_(attempt, allocator, cluster.max_data_slot_count(), plan_write_window(options),
+                     memory_plan_, chunk_store_, thread_pool) {}
 
 Status BatchWriter::start_encoder(const RecordBlocks& first_blocks) {
   if (!first_blocks.empty()) {
@@ -42,11 +43,11 @@ Status BatchWriter::start_encoder(const RecordBlocks& first_blocks) {
       geometry_, sample_group_count, memory_plan_,
       TileConsumer{.consume_site_group = std::bind_front(&BatchWriter::add_site_group, this),
                    .consume_tile = std::bind_front(&BatchWriter::add_chunk, this)},
-      chunk_store_, cell_store_);
+      chunk_store_, cell_store_, thread_pool_);
   return {};
 }
 
-Status BatchWriter::add_records(const PrefetchedRecords& records) {
+Status BatchWriter::add_records(const InputRecords& records) {
   for (const HeaderContig& contig : records.new_contigs) contig_names_.push_back(contig.name);
   FIDELIS_TRY(check_position_fields(records.format_keys, options_));
   if (!encoder_) FIDELIS_TRY(start_encoder(records.blocks));

@@ -2,7 +2,7 @@
 
 #include "ingest/batch_encoder.h"
 #include "ingest/ingest_options.h"
-#include "ingest/record_prefetcher.h"
+#include "ingest/input_records.h"
 #include "ingest/reference_index.h"
 #include "ingest/stripe_writer.h"
 
@@ -14,10 +14,10 @@ class BatchWriter {
  public:
   BatchWriter(const IngestOptions& options, const BatchReader& reader,
               const proto::BeginIngestResponse& cluster, IngestAttempt& attempt,
-              PartAllocator& allocator, ScanClient& scan_client);
+              PartAllocator& allocator, ScanClient& scan_client, ThreadPool& thread_pool);
 
   /// Records without blocks end the input; every stripe is durable when that call returns.
-  Status add_records(const PrefetchedRecords& records);
+  Status add_records(const InputRecords& records);
 
   /// A ReferenceCheck for after the end of the input.
   Result<std::vector<uint64_t>> check_references();
@@ -39,6 +39,7 @@ class BatchWriter {
   IngestAttempt& attempt_;
   PartAllocator& allocator_;
   ScanClient& scan_client_;
+  ThreadPool& thread_pool_;
   std::vector<uint64_t> checked_attempt_ids_;
   std::vector<std::string> contig_names_;
   std::vector<proto::SiteGroup> site_groups_;

@@ -27,6 +27,8 @@ constexpr unsigned kDefaultWriteWindow = 2;
 /// At most 80 machines.
 constexpr unsigned kDefaultPartWriteWindow = 4;
 constexpr unsigned kMaxWriteWindow = 64;
+/// A stripe is then written to 4 machines at a time, which still fill a host's link.
+constexpr int64_t kMaxStripesPerUnit = 5;
 constexpr unsigned kMaxThreadCount = 1024;
 
 Status check_range(std::string_view name, uint64_t value, uint64_t min_value, uint64_t max_value) {
@@ -66,16 +68,23 @@ Result<IngestOptions> complete_options(IngestOptions options) {
   return options;
 }
 
+WriteWindow plan_write_window(const IngestOptions& options) {
+  const auto stripes_per_unit = static_cast<unsigned>(
+      std::clamp<int64_t>(options.part.value_or(IngestPart()).count / 2, 1, kMaxStripesPerUnit));
+  return {options.write_window * stripes_per_unit, stripes_per_unit};
+}
+
 MemoryPlan plan_memory(const IngestOptions& options) {
   const uint64_t limit = options.memory_limit_bytes - kReservedBytes;
-  const uint64_t thread_count = options.thread_count;
   const uint64_t thread_bytes = kThreadBytes + options.samples_per_tile * kSampleSegmentBytes;
-  return {.thread_count = static_cast<unsigned>(
-              std::clamp<uint64_t>(limit / 2 / thread_bytes, 1, thread_count)),
-          .read_size_bytes = std::min(limit / 128, std::max<uint64_t>(thread_count, 4) * kMebibyte),
+  const auto thread_count = std::clamp<uint64_t>(limit / 2 / thread_bytes, 1, options.thread_count);
+  // Segments and tiles have different allocators, so each may retain a chunk store's worth.
+  const uint64_t spare_bytes = limit / 2 - std::min(limit / 2, thread_count * thread_bytes);
+  return {.thread_count = static_cast<unsigned>(thread_count),
+          .read_size_bytes = std::min(limit / 256, std::max<uint64_t>(thread_count, 4) * kMebibyte),
           .block_bytes = limit / 64,
           .segment_bytes = limit / 8,
-          .chunk_store_bytes = limit / 8,
+          .chunk_store_bytes = limit / 8 + spare_bytes / 2,
           .reference_store_bytes = std::min(limit / 128, 16 * kMebibyte),
           .transfer_bytes = std::min(limit / 16, 48 * kMebibyte),
           .max_tile_size_bytes = limit / 48};

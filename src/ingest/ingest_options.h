@@ -41,7 +41,7 @@ struct IngestOptions {
   uint64_t extent_size_bytes = 0;
   uint64_t memory_limit_bytes = 0;
   unsigned thread_count = 0;
-  /// The most stripes that are written at one time, by all parts together.
+  /// The most machines that are written at one time by all parts together, in whole stripes.
   unsigned write_window = 0;
   std::filesystem::path spill_directory;
 
@@ -52,6 +52,17 @@ struct IngestOptions {
 /// Returns `options` with the defaults that do not depend on the batch filled in.
 /// Errors: kInvalidArgument for a value out of range; those of creating a spill file.
 Result<IngestOptions> complete_options(IngestOptions options);
+
+/// Each unit of `write_window` is divided between several stripes, which are each written to that
+/// much fewer machines at a time. More hosts then send at once to the same number of machines.
+struct WriteWindow {
+  /// Of all parts together.
+  unsigned stripe_count = 1;
+  unsigned stripes_per_unit = 1;
+};
+
+/// `options` comes from complete_options(). All parts of a batch divide the window alike.
+WriteWindow plan_write_window(const IngestOptions& options);
 
 /// How an ingest divides its memory limit. The rest is for the allocator.
 struct MemoryPlan {

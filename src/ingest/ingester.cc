@@ -36,13 +36,13 @@ class Ingester::Execution {
   Execution(const std::shared_ptr<Session>& session, IngestOptions options, IngestAttempt& attempt)
       : options_(std::move(options)),
         attempt_(attempt),
-        allocator_(attempt, options_.write_window),
-        read_pool_(std::make_shared<ThreadPool>(options_.thread_count)),
-        scan_client_(session, {.thread_pool = read_pool_, .site_cache_bytes = 0}) {}
+        allocator_(attempt, plan_write_window(options_).stripe_count),
+        thread_pool_(std::make_shared<ThreadPool>(plan_memory(options_).thread_count)),
+        scan_client_(session, {.thread_pool = thread_pool_, .site_cache_bytes = 0}) {}
 
   Result<IngestStats> run_ingest() {
     profile_ = FIDELIS_TRY(BatchProfile::create_profile(options_));
-    reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *read_pool_));
+    reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *thread_pool_));
     FIDELIS_TRY(profile_.check_callable_contigs(reader_->get_header().get_contigs()));
     if (options_.part) reader_->start_raw_digest();
     const proto::BeginIngestResponse cluster =
@@ -53,7 +53,8 @@ class Ingester::Execution {
         !cluster.committed_content_digest().empty() || !cluster.finished_part_digest().empty();
     if (!stats_.was_already_stored) {
       if (options_.part) FIDELIS_TRY(join_batch());
-      writer_.emplace(options_, *reader_, cluster, attempt_, allocator_, scan_client_);
+      writer_.emplace(options_, *reader_, cluster, attempt_, allocator_, scan_client_,
+                      *thread_pool_);
     }
     FIDELIS_TRY(read_input());
     if (writer_) {
@@ -110,18 +111,17 @@ class Ingester::Execution {
     const auto input_size = static_cast<double>(reader_->get_input_size().value_or(0));
     stats_.sample_count = reader_->get_sample_names().size();
     reader_->limit_line_expansion(plan_memory(options_).segment_bytes);
-    prefetcher_.emplace(*reader_, plan_memory(options_).read_size_bytes);
-    for (bool is_at_end = false; !is_at_end;) {
-      const PrefetchedRecords records = FIDELIS_TRY(prefetcher_->take_records());
+    const auto add_records = [&](const InputRecords& records) -> Status {
       FIDELIS_TRY(attempt_.check_active());
-      is_at_end = records.blocks.empty();
       for (const auto& block : records.blocks) stats_.site_count += block->cells.site_count;
       stats_.input_bytes = records.consumed_bytes;
       FIDELIS_TRY(profile_.add_records(records));
       if (writer_) FIDELIS_TRY(writer_->add_records(records));
       if (options_.progress) options_.progress(static_cast<double>(stats_.input_bytes), input_size);
-    }
-    prefetcher_.reset();
+      return {};
+    };
+    FIDELIS_TRY(
+        consume_input_records(*reader_, plan_memory(options_).read_size_bytes, add_records));
     warn_about_added_names(reader_->get_header().get_added_names());
     stats_.write_seconds = get_elapsed_seconds(start_time_);
     return {};
@@ -216,13 +216,13 @@ class Ingester::Execution {
   IngestAttempt& attempt_;
   PartAllocator allocator_;
   IngestStats stats_;
-  const std::shared_ptr<ThreadPool> read_pool_;
+  /// Runs every computation: reading, encoding, verification, parity and the REF comparison.
+  const std::shared_ptr<ThreadPool> thread_pool_;
   ScanClient scan_client_;
   std::unique_ptr<BatchReader> reader_;
   BatchProfile profile_;
   proto::PartDescription part_;
   std::optional<BatchWriter> writer_;
-  std::optional<RecordPrefetcher> prefetcher_;
 };
 
 Ingester::Ingester(std::shared_ptr<Session> session, IngestOptions options)

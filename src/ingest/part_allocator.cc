@@ -1,7 +1,6 @@
 #include "ingest/part_allocator.h"
 
 #include <string>
-#include <thread>
 
 #include "rpc/retry_policy.h"
 
@@ -54,7 +53,8 @@ Result<uint32_t> PartAllocator::allocate_stripe() {
   proto::AllocateIndexesRequest request;
   request.set_stripe_count(count + 1);
   request.set_write_window(write_window_);
-  for (Backoff backoff(10ms, 500ms);; std::this_thread::sleep_for(backoff.take_delay())) {
+  std::unique_lock wait_lock(wait_mutex_);
+  for (Backoff backoff(10ms, 500ms);; stripe_recorded_.wait_for(wait_lock, backoff.take_delay())) {
     FIDELIS_TRY(attempt_.check_active());
     const auto response =
         FIDELIS_TRY(attempt_.call_as_writer<proto::AllocateIndexesResponse>(request));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -12,8 +13,8 @@
 namespace fidelis {
 
 /// Issues the indexes that stored chunks contain, on which all parts of a batch must agree. An
-/// ingest without parts takes them from local counters. Only allocate_stripe() is thread-safe, but
-/// different methods may run concurrently.
+/// ingest without parts takes them from local counters. Only allocate_stripe() and
+/// notify_stripe_recorded() are thread-safe, but different methods may run concurrently.
 class PartAllocator {
  public:
   PartAllocator(IngestAttempt& attempt, unsigned write_window)
@@ -32,6 +33,8 @@ class PartAllocator {
 
   /// Blocks while the stripes of all parts fill the write window.
   Result<uint32_t> allocate_stripe();
+  /// Makes a blocked allocate_stripe() ask again at once.
+  void notify_stripe_recorded() { stripe_recorded_.notify_all(); }
   /// Not concurrently with allocate_stripe().
   const std::vector<uint32_t>& get_stripe_indexes() const { return stripe_indexes_; }
 
@@ -42,6 +45,8 @@ class PartAllocator {
   std::vector<uint32_t> site_group_indexes_;
   std::mutex stripe_mutex_;
   std::vector<uint32_t> stripe_indexes_;
+  std::mutex wait_mutex_;
+  std::condition_variable stripe_recorded_;
 };
 
 }  // namespace fidelis

@@ -13,6 +13,8 @@ namespace {
 
 /// The 6 targets of a range stay in the L2 cache.
 constexpr uint64_t kRangeSizeBytes = uint64_t{96} << 10;
+/// As many as one thread can keep up with, which digests and stores their results in order.
+constexpr unsigned kMaxRangeTaskCount = 6;
 
 Result<SlotDecoder> create_verifier(uint32_t data_slot_count, size_t size_bytes) {
   std::vector<uint32_t> slots(data_slot_count + kParitySlotCount);
@@ -71,7 +73,7 @@ Result<StripeWithParity> add_verified_parity(const PendingStripe& chunks, SpillS
     writers.push_back(FIDELIS_TRY(store.create_writer(size_bytes)));
   std::vector<DigestBuilder> digests(chunks.size() + kParitySlotCount);
   TaskWindow<std::vector<Buffer>> ranges(
-      thread_pool, thread_pool.get_max_thread_count(),
+      thread_pool, std::min(thread_pool.get_max_thread_count(), kMaxRangeTaskCount),
       [&](const std::vector<Buffer>& slots) -> Status {
         for (size_t index = 0; index < slots.size(); ++index)
           digests[index].add_bytes(slots[index]);

@@ -13,8 +13,6 @@ namespace {
 constexpr size_t kMaxQueuedStripeCount = 8;
 /// Threads beyond the write window compute parity, place and record while others write.
 constexpr unsigned kExtraStripeThreadCount = 4;
-/// As many as one thread can keep up with, which digests and stores their results in order.
-constexpr unsigned kMaxParityThreadCount = 6;
 /// How long a placement may look for other nodes before the failed ones are tried again.
 constexpr Duration kExclusionTimeout = 2s;
 
@@ -30,17 +28,21 @@ struct StripeWriter::PreparedStripe {
 };
 
 StripeWriter::StripeWriter(IngestAttempt& attempt, PartAllocator& allocator,
-                           uint32_t data_slot_count, unsigned write_window,
-                           const MemoryPlan& memory, SpillStore& store)
+                           uint32_t data_slot_count, WriteWindow window, const MemoryPlan& memory,
+                           SpillStore& store, ThreadPool& thread_pool)
     : attempt_(attempt),
       allocator_(allocator),
       store_(store),
+      concurrent_chunk_count_(
+          std::max(1U, (data_slot_count + kParitySlotCount) / window.stripes_per_unit)),
+      // The other chunks of a whole stripe keep the link busy while a node stores a part.
+      pending_part_count_(window.stripes_per_unit == 1 ? 1 : 2),
       packer_(data_slot_count),
       transfer_budget_(memory.transfer_bytes),
-      write_window_(write_window),
-      parity_pool_(std::min(memory.thread_count, kMaxParityThreadCount)),
-      transfer_pool_(write_window * (data_slot_count + kParitySlotCount)),
-      stripe_pool_(write_window + kExtraStripeThreadCount),
+      write_window_(window.stripe_count),
+      parity_pool_(thread_pool),
+      transfer_pool_(window.stripe_count * concurrent_chunk_count_),
+      stripe_pool_(window.stripe_count + kExtraStripeThreadCount),
       stripe_tasks_(stripe_pool_, kMaxQueuedStripeCount, [this](const proto::Stripe& record) {
         add_to_totals(record);
         return Status();
@@ -85,6 +87,7 @@ Result<proto::Stripe> StripeWriter::store_stripe(const PendingStripe& chunks) {
   *request.mutable_stripe() = stripe.placement.stripe();
   FIDELIS_TRY(
       attempt_.get_session().call_coordinator<proto::Empty>(request, attempt_.get_retry_timeout()));
+  allocator_.notify_stripe_recorded();
   hit_failpoint("ingest.stripe_recorded");
   return request.stripe();
 }
@@ -127,11 +130,14 @@ Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& 
   proto::Stripe& record = *stripe.placement.mutable_stripe();
   const MemoryBudget::Reservation window_slot(write_window_, 1);
   std::vector<Status> outcomes(get_slot_count(record));
-  FIDELIS_TRY(transfer_pool_.run_parallel(outcomes.size(), [&](size_t slot_index) -> Status {
-    if (stripe.durable_node_ids[slot_index] != get_chunk(record, slot_index, false).node_id()) {
-      outcomes[slot_index] = FIDELIS_TRY(write_slot(stripe, slot_index));
+  std::atomic<uint32_t> next_slot_index = 0;
+  FIDELIS_TRY(transfer_pool_.run_parallel(concurrent_chunk_count_, [&](size_t) -> Status {
+    for (uint32_t index = next_slot_index++; index < outcomes.size(); index = next_slot_index++) {
+      if (stripe.durable_node_ids[index] == get_chunk(record, index, false).node_id()) continue;
+      outcomes[index] = FIDELIS_TRY(write_slot(stripe, index));
+      FIDELIS_TRY(attempt_.check_active());
     }
-    return attempt_.check_active();
+    return {};
   }));
   std::optional<Error> write_error;
   for (uint32_t slot_index = 0; slot_index < outcomes.size(); ++slot_index) {
@@ -150,8 +156,8 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
   const proto::Chunk& chunk = get_chunk(record, slot_index, false);
   const std::string address =
       FIDELIS_TRY(find_node_address(stripe.placement.nodes(), chunk.node_id()));
-  const MemoryBudget::Reservation memory(transfer_budget_,
-                                         std::min(chunk.size_bytes(), kTransferPartBytes));
+  const MemoryBudget::Reservation memory(
+      transfer_budget_, std::min(chunk.size_bytes(), pending_part_count_ * kTransferPartBytes));
   const ByteSource& source = slot_index < stripe.chunks.size()
                                  ? stripe.chunks[slot_index].payload
                                  : stripe.parity_chunks[slot_index - stripe.chunks.size()];
@@ -162,12 +168,11 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
     return bytes;
   });
   written_bytes_ += payload.get_size();
-  // The other chunks of the write window keep the link busy while a node stores a part.
   Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
                                /*is_secondary=*/false, payload,
                                {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
                                 .is_cancelled = [this] { return !attempt_.check_active(); },
-                                .max_pending_part_count = 1});
+                                .max_pending_part_count = pending_part_count_});
   FIDELIS_TRY(load_status);
   hit_failpoint("ingest.chunk_written");
   return outcome;

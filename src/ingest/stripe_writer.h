@@ -30,10 +30,10 @@ struct StripeTotals {
 /// early once the attempt has failed.
 class StripeWriter {
  public:
-  /// At most `write_window` stripes are being written at any time. `store` holds the parity, and
-  /// must outlive the writer.
+  /// `thread_pool` computes the parity, and `store` holds it. Both must outlive the writer.
   StripeWriter(IngestAttempt& attempt, PartAllocator& allocator, uint32_t data_slot_count,
-               unsigned write_window, const MemoryPlan& memory, SpillStore& store);
+               WriteWindow window, const MemoryPlan& memory, SpillStore& store,
+               ThreadPool& thread_pool);
 
   /// Blocks while too many stripes are waiting.
   Status add_chunk(PendingChunk chunk);
@@ -55,13 +55,17 @@ class StripeWriter {
   IngestAttempt& attempt_;
   PartAllocator& allocator_;
   SpillStore& store_;
+  /// Of one stripe: its chunks that are written at one time, and the pending calls of each.
+  const unsigned concurrent_chunk_count_;
+  const unsigned pending_part_count_;
   StripePacker packer_;
   StripeTotals totals_;
   std::atomic<uint64_t> written_bytes_ = 0;
   MemoryBudget transfer_budget_;
   /// One unit per stripe that is being written.
   MemoryBudget write_window_;
-  ThreadPool parity_pool_;
+  ThreadPool& parity_pool_;
+  /// These threads wait for nodes and coordinators.
   ThreadPool transfer_pool_;
   ThreadPool stripe_pool_;
   TaskWindow<proto::Stripe> stripe_tasks_;

@@ -7,7 +7,9 @@
 namespace fidelis {
 namespace {
 
-/// Segments yield to every other task, so that stripes are written while input is encoded.
+/// Reading and parity have serial steps, so they go first, and these long tasks fill the other
+/// threads. Tiles precede segments, so that stripes are written while input is encoded.
+constexpr Duration kTileDeferral = 1min;
 constexpr Duration kSegmentDeferral = 1h;
 /// More segment tasks than this, or than one per sample group, would only take memory.
 constexpr size_t kSegmentTasksPerThread = 2;
@@ -27,15 +29,16 @@ struct TilePipeline::OpenTile {
 };
 
 TilePipeline::TilePipeline(size_t sample_group_count, const MemoryPlan& memory,
-                           TileConsumer consumer, SpillStore& store)
+                           TileConsumer consumer, SpillStore& store, ThreadPool& thread_pool)
     : sample_group_count_(sample_group_count),
       consumer_(std::move(consumer)),
       storage_(store.get_storage()),
       min_segment_cost_(memory.segment_bytes /
                         std::max(sample_group_count, kSegmentTasksPerThread * memory.thread_count)),
-      thread_pool_(memory.thread_count),
-      tile_tasks_(thread_pool_, sample_group_count + (4 * size_t{memory.thread_count}),
-                  [this](GroupOutput output) { return consume_output(std::move(output)); }),
+      thread_pool_(thread_pool),
+      tile_tasks_(
+          thread_pool_, sample_group_count + (4 * size_t{memory.thread_count}),
+          [this](GroupOutput output) { return consume_output(std::move(output)); }, kTileDeferral),
       segment_tasks_(
           thread_pool_, memory.segment_bytes,
           [](const Continuation& continuation) { return continuation(); }, kSegmentDeferral) {}

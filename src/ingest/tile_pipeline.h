@@ -25,19 +25,18 @@ struct TileConsumer {
 /// Not thread-safe.
 class TilePipeline {
  public:
-  /// `store` holds the encoded segments and the tiles, and must outlive the pipeline.
+  /// `store` holds the encoded segments and the tiles. It and `thread_pool` must outlive the
+  /// pipeline, whose tasks yield to the others of the pool.
   TilePipeline(size_t sample_group_count, const MemoryPlan& memory, TileConsumer consumer,
-               SpillStore& store);
+               SpillStore& store, ThreadPool& thread_pool);
   ~TilePipeline() { is_stopping_ = true; }
 
-  /// Tasks that others submit run before the waiting segments.
-  ThreadPool& get_thread_pool() { return thread_pool_; }
   /// Whether the current site group has had a segment, which has fixed its schema.
   bool has_open_tiles() const { return !open_tiles_.empty(); }
 
   /// `segment` has kSegmentSiteCount sites.
   Status add_segment(const TileSchema& schema, const std::shared_ptr<const InputSegment>& segment);
-  /// `last_segment` may be shorter, or null. With a tile for each thread, it waits for them.
+  /// `last_segment` may be shorter, or null.
   Status end_site_group(const TileSchema& schema,
                         const std::shared_ptr<const InputSegment>& last_segment,
                         std::shared_ptr<SiteGroupBuilder> sites);
@@ -67,7 +66,7 @@ class TilePipeline {
 
   std::atomic<bool> is_stopping_ = false;
   const size_t min_segment_cost_;
-  ThreadPool thread_pool_;
+  ThreadPool& thread_pool_;
   TaskWindow<GroupOutput> tile_tasks_;
   TaskWindow<Continuation> segment_tasks_;
 };

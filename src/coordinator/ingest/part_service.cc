@@ -36,12 +36,8 @@ Result<bool> add_indexes(const proto::AllocateIndexesRequest& request, PartSet& 
     allocation.set_site_group_count(allocation.site_group_count() + 1);
     has_changed = true;
   }
-  size_t window_stripe_count = 0;
-  for (const proto::PartWriter& other : allocation.writers()) {
-    window_stripe_count += other.window_stripe_indexes_size();
-  }
   if (std::cmp_greater_equal(writer.stripe_indexes_size(), request.stripe_count()) ||
-      window_stripe_count >= request.write_window()) {
+      !has_window_capacity(allocation, writer, request.write_window())) {
     return has_changed;
   }
   const uint32_t stripe_index = allocation.stripe_count();

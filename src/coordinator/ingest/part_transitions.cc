@@ -89,6 +89,16 @@ Result<PartSet> get_writer_parts(const CatalogSnapshot& snapshot, uint64_t attem
                     writer_id, batch->record.batch_name());
 }
 
+bool has_window_capacity(const proto::PartAllocation& allocation, const proto::PartWriter& writer,
+                         uint32_t write_window) {
+  const int reserved_count = writer.window_stripe_indexes().empty() ? 0 : 1;
+  size_t stripe_count = 0;
+  for (const proto::PartWriter& other : allocation.writers()) {
+    stripe_count += std::max(other.window_stripe_indexes_size(), reserved_count);
+  }
+  return stripe_count < write_window;
+}
+
 void add_window_release(PartSet parts, uint64_t writer_id, uint32_t stripe_index,
                         Transaction& transaction) {
   auto& indexes = *parts.find_writer(writer_id)->mutable_window_stripe_indexes();

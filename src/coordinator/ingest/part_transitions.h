@@ -26,6 +26,11 @@ void add_writer(PartSet parts, const proto::BeginIngestRequest& request, Transac
 Result<PartSet> get_writer_parts(const CatalogSnapshot& snapshot, uint64_t attempt_id,
                                  uint64_t writer_id);
 
+/// A writer gets a further stripe only if the window still has one for each writer without any.
+/// Otherwise a few hosts would fill it, and their links would limit the batch.
+bool has_window_capacity(const proto::PartAllocation& allocation, const proto::PartWriter& writer,
+                         uint32_t write_window);
+
 /// Adds the removal of a stripe from the write window, guarded by the lease of its writer.
 void add_window_release(PartSet parts, uint64_t writer_id, uint32_t stripe_index,
                         Transaction& transaction);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/random.h"
+#include "ingest/ingest_options.h"
 
 namespace fidelis {
 namespace {
@@ -139,6 +140,15 @@ TEST(Geometry, SiteCountOfAGroupIsBounded) {
   GeometryParameters parameters = make_parameters(10, 7, kMebibyte);
   parameters.extent_size_bytes = kMebibyte;
   EXPECT_EQ(cut_batch(parameters, kMebibyte, kBlockCount).size(), 3);
+}
+
+TEST(WriteWindowTest, MorePartsWriteMoreStripesToTheSameNumberOfMachines) {
+  for (const auto [part_count, stripe_count] : {std::pair(1, 4), {3, 4}, {8, 16}, {1000, 20}}) {
+    const WriteWindow window =
+        plan_write_window({.part = IngestPart{1, part_count}, .write_window = 4});
+    EXPECT_EQ(window.stripe_count, stripe_count);
+    EXPECT_EQ(window.stripe_count / window.stripes_per_unit, 4);
+  }
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/byte_io.h"
-#include "base/task_future.h"
 #include "formats/vcf/genotype_phase.h"
 #include "model/vcf_version.h"
 
@@ -17,6 +16,7 @@ namespace {
 constexpr size_t kSliceSizeBytes = size_t{256} << 10;
 /// Ordinary VCF lines are parsed into up to twice their size.
 constexpr size_t kMaxExpansionRatio = 4;
+constexpr size_t kDecodeTaskCount = 2;
 
 std::string get_input_name(const std::string& path) { return path == "-" ? "stdin" : path; }
 
@@ -29,22 +29,21 @@ std::span<RawRecord> take_records(std::span<RawRecord>& records, size_t size_byt
   return std::exchange(records, records.subspan(count)).first(count);
 }
 
-/// Concatenates the lists that `function` returns for slices of `records`. The error is that of the
-/// first slice that fails, so that a message does not depend on thread timing.
+/// Returns what `function` returns for each slice of `records`. The error is that of the first
+/// slice that fails, so that a message does not depend on thread timing.
 template <typename T, typename Function>
 Result<std::vector<T>> map_slices(ThreadPool& thread_pool, std::span<RawRecord> records,
                                   Function function) {
   std::vector<std::span<RawRecord>> slices;
   while (!records.empty()) slices.push_back(take_records(records, kSliceSizeBytes));
-  std::vector<Result<std::vector<T>>> results(slices.size(), std::vector<T>());
+  std::vector<Result<T>> results(slices.size(), T());
   FIDELIS_TRY(thread_pool.run_parallel(slices.size(), [&](size_t index) {
     results[index] = function(slices[index]);
     return Status();
   }));
   std::vector<T> values;
-  for (Result<std::vector<T>>& result : results) {
-    for (T& value : FIDELIS_TRY(result)) values.push_back(std::move(value));
-  }
+  values.reserve(results.size());
+  for (Result<T>& result : results) values.push_back(FIDELIS_TRY(std::move(result)));
   return values;
 }
 
@@ -53,6 +52,11 @@ void add_text(DigestBuilder& builder, const std::string& text) {
 }
 
 }  // namespace
+
+BatchReader::BatchReader(ThreadPool& thread_pool)
+    : thread_pool_(thread_pool),
+      decode_tasks_(thread_pool, kDecodeTaskCount,
+                    std::bind_front(&BatchReader::add_slices, this)) {}
 
 Result<std::unique_ptr<BatchReader>> BatchReader::open_files(const std::vector<std::string>& paths,
                                                              ThreadPool& thread_pool) {
@@ -131,6 +135,7 @@ Status BatchReader::start_input(Input& input) {
                              has_vcf_version(input.file->get_meta_lines(), kPhasePrefixVersion)};
   text_parser_.reset();
   raw_ = {};
+  is_input_read_ = false;
   order_checker_.start_file(get_input_name(input.path), source_->number_unit);
   return {};
 }
@@ -164,31 +169,10 @@ Error make_phase_conflict_error(const std::string& file_name) {
                     file_name);
 }
 
-Status BatchReader::digest_pending_records(Input& input) {
-  const auto digest_slice = [](std::span<const RawRecord> records) {
-    std::vector<Digest> digests;
-    for (const RawRecord& record : records) digests.push_back(compute_digest(record.bytes));
-    return digests;
-  };
-  const auto digests =
-      FIDELIS_TRY(map_slices<Digest>(thread_pool_, pending_records_, digest_slice));
-  for (const Digest& digest : digests) input.raw_digest.add_bytes(digest.bytes);
-  return {};
-}
-
-Result<RawRecords> BatchReader::take_raw_records(InputFile& file, size_t size_bytes) {
-  Result<RawRecords> raw = next_raw_.valid() ? next_raw_.get() : file.read_records(size_bytes);
-  // Reading a pipe ahead would delay an error until its writer continues.
-  if (raw && !raw->records.empty() && file.get_stream().get_file_size()) {
-    next_raw_ = start_task<Result<RawRecords>>(
-        split_thread_, [&file, size_bytes] { return file.read_records(size_bytes); });
-  }
-  return raw;
-}
-
 Status BatchReader::fill_pending_records(Input& input, size_t size_bytes) {
   const uint64_t previous_consumed_bytes = raw_.consumed_bytes;
-  raw_ = FIDELIS_TRY(take_raw_records(*input.file, size_bytes));
+  raw_ = FIDELIS_TRY(input.file->read_records(size_bytes));
+  is_input_read_ = raw_.records.empty();
   pending_records_ = raw_.records;
   const uint64_t read_bytes = raw_.consumed_bytes - previous_consumed_bytes;
   consumed_bytes_ += read_bytes;
@@ -200,34 +184,89 @@ Status BatchReader::fill_pending_records(Input& input, size_t size_bytes) {
                       "the stream has a header but no records, so its producer may have failed; "
                       "ingest a file if that is intended");
   }
-  if (raw_header_digest_) FIDELIS_TRY(digest_pending_records(input));
   return input.file->is_bcf() ? Status() : inspect_pending_lines();
 }
 
 Result<RecordBlocks> BatchReader::read_input(Input& input, size_t size_bytes) {
   if (!source_) FIDELIS_TRY(start_input(input));
-  if (pending_records_.empty()) FIDELIS_TRY(fill_pending_records(input, size_bytes));
-  const bool is_bcf = input.file->is_bcf();
-  const std::span<RawRecord> records =
-      take_records(pending_records_, kMaxExpansionRatio * size_bytes);
-  RecordBlocks blocks;
-  for (RecordBlock& block : FIDELIS_TRY(decode_slices(records, is_bcf))) {
-    input.has_stored_phase_bits |= block.has_stored_phase_bits;
-    input.defines_phase_bits |=
-        block.has_input_phase_bits && (!is_bcf || source_->has_absolute_phases);
-    FIDELIS_TRY(order_checker_.check_block(block, header_.get_contigs()));
-    input.record_digest.add_bytes(
-        {block.record_digests.front().bytes.data(), block.record_digests.size() * sizeof(Digest)});
-    block.file_index = static_cast<uint32_t>(input_index_);
-    block.input_size_bytes = record_input_size_bytes_ * block.cells.site_count;
-    blocks.push_back(std::make_shared<const RecordBlock>(std::move(block)));
+  while (decoded_blocks_.empty() && !is_input_read_) {
+    const Status status =
+        pending_records_.empty() ? fill_pending_records(input, size_bytes) : Status();
+    if (status && !is_input_read_) FIDELIS_TRY(submit_pending_records(size_bytes));
+    // An error in earlier records precedes `status`. Reading a pipe ahead would delay such an
+    // error until its writer continues.
+    if (!status || is_input_read_ || !input.file->get_stream().get_file_size()) {
+      FIDELIS_TRY(decode_tasks_.consume_all());
+    }
+    FIDELIS_TRY(status);
   }
+  if (decoded_blocks_.empty()) return RecordBlocks();
+  RecordBlocks blocks = std::move(decoded_blocks_.front());
+  decoded_blocks_.pop_front();
   return blocks;
 }
 
+Status BatchReader::submit_pending_records(size_t size_bytes) {
+  const std::span<RawRecord> records =
+      take_records(pending_records_, kMaxExpansionRatio * size_bytes);
+  return decode_tasks_.submit_task(
+      1, [this, records = std::vector(records.begin(), records.end()), storage = raw_.storage,
+          input_size_bytes = record_input_size_bytes_]() mutable {
+        return map_slices<DecodedSlice>(thread_pool_, records, [&](auto slice) {
+          return decode_slice(slice, storage, input_size_bytes);
+        });
+      });
+}
+
+Result<BatchReader::DecodedSlice> BatchReader::decode_slice(std::span<const RawRecord> records,
+                                                            const Buffer& storage,
+                                                            double record_input_size_bytes) const {
+  DecodedSlice slice;
+  if (raw_header_digest_) {
+    for (const RawRecord& record : records)
+      slice.raw_digests.push_back(compute_digest(record.bytes));
+  }
+  if (text_parser_ == nullptr) {
+    slice.blocks = FIDELIS_TRY(decode_records(records, storage, *source_));
+  } else {
+    const RawRecords parsed = FIDELIS_TRY(text_parser_->parse_lines(records));
+    slice.blocks = FIDELIS_TRY(decode_records(parsed.records, parsed.storage, *source_));
+  }
+  for (RecordBlock& block : slice.blocks) {
+    block.input_size_bytes = record_input_size_bytes * block.cells.site_count;
+  }
+  return slice;
+}
+
+Status BatchReader::add_slices(std::vector<DecodedSlice> slices) {
+  Input& input = inputs_[input_index_];
+  RecordBlocks& blocks = decoded_blocks_.emplace_back();
+  for (DecodedSlice& slice : slices) {
+    for (const Digest& digest : slice.raw_digests) input.raw_digest.add_bytes(digest.bytes);
+    for (RecordBlock& block : slice.blocks) {
+      input.has_stored_phase_bits |= block.has_stored_phase_bits;
+      input.defines_phase_bits |=
+          block.has_input_phase_bits && (!input.file->is_bcf() || source_->has_absolute_phases);
+      FIDELIS_TRY(order_checker_.check_block(block, header_.get_contigs()));
+      input.record_digest.add_bytes({block.record_digests.front().bytes.data(),
+                                     block.record_digests.size() * sizeof(Digest)});
+      block.file_index = static_cast<uint32_t>(input_index_);
+      blocks.push_back(std::make_shared<const RecordBlock>(std::move(block)));
+    }
+  }
+  return {};
+}
+
 Status BatchReader::inspect_pending_lines() {
-  const auto undeclared_names = FIDELIS_TRY(map_slices<UndeclaredName>(
-      thread_pool_, pending_records_, [&](auto lines) { return inspect_lines(lines, header_); }));
+  const auto inspect_slice = [&](std::span<RawRecord> lines) {
+    return inspect_lines(lines, header_);
+  };
+  std::vector<UndeclaredName> undeclared_names;
+  for (const std::vector<UndeclaredName>& names :
+       FIDELIS_TRY(map_slices<std::vector<UndeclaredName>>(thread_pool_, pending_records_,
+                                                           inspect_slice))) {
+    undeclared_names.insert(undeclared_names.end(), names.begin(), names.end());
+  }
   for (const RawRecord& line : pending_records_) {
     if (line.get_max_decoded_size() <= max_line_expansion_bytes_) continue;
     return make_error(ErrorCode::kResourceExhausted,
@@ -240,6 +279,7 @@ Status BatchReader::inspect_pending_lines() {
                       line.get_max_decoded_size(), max_line_expansion_bytes_);
   }
   if (!undeclared_names.empty()) {
+    FIDELIS_TRY(decode_tasks_.consume_all());
     const auto add_names = [&] { return declare_names(undeclared_names); };
     FIDELIS_TRY(extend_header_ ? extend_header_(header_, add_names) : add_names());
   }
@@ -262,16 +302,6 @@ Status BatchReader::declare_names(const std::vector<UndeclaredName>& names) {
     if (!status) return add_line_number(status.get_error(), name.line_number);
   }
   return {};
-}
-
-Result<std::vector<RecordBlock>> BatchReader::decode_slices(std::span<RawRecord> records,
-                                                            bool is_bcf) {
-  return map_slices<RecordBlock>(
-      thread_pool_, records, [&](auto slice) -> Result<std::vector<RecordBlock>> {
-        if (is_bcf) return decode_records(slice, raw_.storage, *source_);
-        const RawRecords parsed = FIDELIS_TRY(text_parser_->parse_lines(slice));
-        return decode_records(parsed.records, parsed.storage, *source_);
-      });
 }
 
 std::vector<uint32_t> BatchReader::get_contig_order() const {

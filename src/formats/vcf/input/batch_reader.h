@@ -1,12 +1,13 @@
 #pragma once
 
+#include <deque>
 #include <functional>
-#include <future>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/task_window.h"
 #include "formats/vcf/input/line_inspection.h"
 #include "formats/vcf/input/order_checker.h"
 #include "formats/vcf/input/record_decoder.h"
@@ -94,17 +95,25 @@ class BatchReader {
     bool has_phase_prefixes() const { return has_stored_phase_bits && defines_phase_bits; }
   };
 
-  explicit BatchReader(ThreadPool& thread_pool) : thread_pool_(thread_pool) {}
+  struct DecodedSlice {
+    std::vector<RecordBlock> blocks;
+    /// Per record, after start_raw_digest().
+    std::vector<Digest> raw_digests;
+  };
+
+  explicit BatchReader(ThreadPool& thread_pool);
   Status add_input(const std::string& path);
   Result<std::vector<uint32_t>> match_samples(const InputFile& file) const;
   Status start_input(Input& input);
-  Result<RawRecords> take_raw_records(InputFile& file, size_t size_bytes);
   Result<RecordBlocks> read_input(Input& input, size_t size_bytes);
   Status fill_pending_records(Input& input, size_t size_bytes);
   Status inspect_pending_lines();
   Status declare_names(const std::vector<UndeclaredName>& names);
-  Status digest_pending_records(Input& input);
-  Result<std::vector<RecordBlock>> decode_slices(std::span<RawRecord> records, bool is_bcf);
+  Status submit_pending_records(size_t size_bytes);
+  /// Thread-safe while `source_` and `text_parser_` do not change.
+  Result<DecodedSlice> decode_slice(std::span<const RawRecord> records, const Buffer& storage,
+                                    double record_input_size_bytes) const;
+  Status add_slices(std::vector<DecodedSlice> slices);
 
   ThreadPool& thread_pool_;
   BatchHeader header_;
@@ -126,9 +135,10 @@ class BatchReader {
   /// The part of `raw_` that is not decoded yet.
   std::span<RawRecord> pending_records_;
   double record_input_size_bytes_ = 0;
-  /// Finding the ends of short records is serial, so it overlaps the parsing of the previous ones.
-  std::future<Result<RawRecords>> next_raw_;
-  ThreadPool split_thread_{1};
+  bool is_input_read_ = false;
+  std::deque<RecordBlocks> decoded_blocks_;
+  /// Finding the ends of records is serial, so it overlaps the decoding of the previous ones.
+  TaskWindow<std::vector<DecodedSlice>> decode_tasks_;
 };
 
 }  // namespace fidelis

@@ -7,16 +7,64 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/task_window.h"
+
 namespace fidelis {
 namespace {
 
 constexpr size_t kReadSizeBytes = size_t{1} << 20;
 constexpr size_t kMinStorageBytes = size_t{128} << 10;
+/// Room for the pending bytes, which are less than a BGZF block.
+constexpr size_t kHeadroomBytes = size_t{64} << 10;
 
 }  // namespace
 
+/// Reads a range of a file in pieces, one task each.
+class RawInput::ReadAhead {
+ public:
+  ReadAhead(std::shared_ptr<const File> file, uint64_t offset, uint64_t end_offset,
+            size_t window_bytes, ThreadPool& thread_pool)
+      : file_(std::move(file)),
+        offset_(offset),
+        end_offset_(end_offset),
+        remaining_bytes_(end_offset - offset),
+        reads_(thread_pool, window_bytes / kReadSizeBytes, [this](Buffer piece) {
+          piece_ = std::move(piece);
+          return Status();
+        }) {}
+
+  bool has_pieces() const { return remaining_bytes_ > 0; }
+
+  /// The content follows kHeadroomBytes.
+  Result<Buffer> take_piece() {
+    // Each read beyond the window, also an empty one at the end, consumes the oldest.
+    while (piece_.empty()) {
+      const ByteRange range{offset_, std::min<uint64_t>(kReadSizeBytes, end_offset_ - offset_)};
+      offset_ = range.get_end();
+      FIDELIS_TRY(reads_.submit_task(1, [this, range] { return read_piece(range); }));
+    }
+    remaining_bytes_ -= piece_.size() - kHeadroomBytes;
+    return std::exchange(piece_, {});
+  }
+
+ private:
+  Result<Buffer> read_piece(ByteRange range) const {
+    if (range.size == 0) return Buffer();
+    Buffer piece = Buffer::allocate_recycled(kHeadroomBytes + range.size);
+    FIDELIS_TRY(file_->read_at(range.offset, piece.get_span().subspan(kHeadroomBytes)));
+    return piece;
+  }
+
+  const std::shared_ptr<const File> file_;
+  uint64_t offset_;
+  const uint64_t end_offset_;
+  uint64_t remaining_bytes_;
+  Buffer piece_;
+  TaskWindow<Buffer> reads_;
+};
+
 RawInput::RawInput(std::string path, std::optional<File> file)
-    : path_(std::move(path)), file_(std::move(file)) {
+    : path_(std::move(path)), file_(file ? std::make_shared<File>(std::move(*file)) : nullptr) {
   struct stat status{};
   if (fstat(get_descriptor(), &status) == 0 && S_ISREG(status.st_mode)) {
     file_size_ = status.st_size;
@@ -26,10 +74,19 @@ RawInput::RawInput(std::string path, std::optional<File> file)
   }
 }
 
+RawInput::RawInput(RawInput&& other) noexcept = default;
+RawInput::~RawInput() = default;
+
 Status RawInput::fill_pending(size_t size_bytes) {
+  while (end_ - start_ < size_bytes && read_ahead_ != nullptr && read_ahead_->has_pieces()) {
+    append_piece(FIDELIS_TRY(read_ahead_->take_piece()));
+  }
   if (end_ - start_ >= size_bytes) return {};
-  if (start_ + size_bytes > storage_.size())
-    replace_storage(std::max(2 * size_bytes, kMinStorageBytes));
+  if (start_ + size_bytes > storage_.size()) {
+    // Reads start short, because only the header may be needed.
+    replace_storage(std::max(2 * size_bytes,
+                             std::clamp(2 * storage_.size(), kMinStorageBytes, kReadSizeBytes)));
+  }
   while (end_ - start_ < size_bytes && !is_at_end_) {
     const size_t capacity = std::min(storage_.size() - end_, kReadSizeBytes);
     end_ += FIDELIS_TRY(read_once({storage_.data() + end_, capacity}));
@@ -37,23 +94,24 @@ Status RawInput::fill_pending(size_t size_bytes) {
   return {};
 }
 
-Status RawInput::prefetch_pending(size_t size_bytes, ThreadPool& thread_pool) {
-  const uint64_t first_offset = consumed_bytes_ + (end_ - start_);
-  const uint64_t end_offset = std::min(consumed_bytes_ + size_bytes, file_size_.value_or(0));
-  if (!file_ || end_offset <= first_offset) return {};
-  if (start_ + size_bytes > storage_.size()) replace_storage(2 * size_bytes);
-  const MutableByteSpan bytes(storage_.data() + end_, end_offset - first_offset);
-  const size_t read_count = (bytes.size() + kReadSizeBytes - 1) / kReadSizeBytes;
-  FIDELIS_TRY(thread_pool.run_parallel(read_count, [&](size_t index) {
-    const size_t offset = index * kReadSizeBytes;
-    return file_->read_at(first_offset + offset,
-                          bytes.subspan(offset, std::min(kReadSizeBytes, bytes.size() - offset)));
-  }));
-  if (lseek(get_descriptor(), static_cast<off_t>(end_offset), SEEK_SET) < 0) {
+Status RawInput::start_read_ahead(size_t size_bytes, ThreadPool& thread_pool) {
+  const uint64_t offset = consumed_bytes_ + (end_ - start_);
+  if (read_ahead_ != nullptr || file_ == nullptr || file_size_.value_or(0) <= offset) return {};
+  // What a growing file has beyond its first size is read by fill_pending() itself.
+  if (lseek(get_descriptor(), static_cast<off_t>(*file_size_), SEEK_SET) < 0) {
     return make_errno_error("lseek", path_);
   }
-  end_ += bytes.size();
+  read_ahead_ = std::make_unique<ReadAhead>(file_, offset, *file_size_, size_bytes, thread_pool);
   return {};
+}
+
+void RawInput::append_piece(const Buffer& piece) {
+  const ByteSpan pending = get_pending();
+  FIDELIS_CHECK(pending.size() <= kHeadroomBytes);
+  start_ = kHeadroomBytes - pending.size();
+  end_ = piece.size();
+  std::ranges::copy(pending, piece.data() + start_);
+  storage_ = piece;
 }
 
 Result<size_t> RawInput::read_into(MutableByteSpan destination) {
@@ -70,7 +128,6 @@ Result<size_t> RawInput::read_into(MutableByteSpan destination) {
 Buffer RawInput::take_pending(size_t size_bytes) {
   Buffer bytes = storage_.get_slice(start_, size_bytes);
   consume_pending(size_bytes);
-  replace_storage(storage_.size());
   return bytes;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -14,11 +15,15 @@ class RawInput {
  public:
   /// Without `file` it reads stdin.
   RawInput(std::string path, std::optional<File> file);
+  RawInput(RawInput&& other) noexcept;
+  ~RawInput();
 
   /// Makes `size_bytes` pending, or fewer at the end of the input. It may move the pending bytes.
   Status fill_pending(size_t size_bytes);
-  /// Does the same on `thread_pool` for a regular file, and nothing for another input.
-  Status prefetch_pending(size_t size_bytes, ThreadPool& thread_pool);
+  /// Makes fill_pending() read a regular file `size_bytes` ahead on `thread_pool`, which must
+  /// outlive this and must not run its caller. It has no effect on another input, or a second time.
+  /// Then fill_pending() takes at most 64 KiB, and read_into() may not be called.
+  Status start_read_ahead(size_t size_bytes, ThreadPool& thread_pool);
   /// Consumes bytes into `destination` until it is full or the input ends. Returns their count.
   Result<size_t> read_into(MutableByteSpan destination);
 
@@ -27,7 +32,7 @@ class RawInput {
     start_ += size_bytes;
     consumed_bytes_ += size_bytes;
   }
-  /// Consumes and returns `size_bytes` without copying them.
+  /// Consumes and returns `size_bytes` without copying them. compact_pending() may not follow it.
   Buffer take_pending(size_t size_bytes);
   /// Moves the pending bytes to the front, so that the storage does not grow.
   void compact_pending();
@@ -37,18 +42,23 @@ class RawInput {
   std::optional<uint64_t> get_file_size() const { return file_size_; }
 
  private:
+  class ReadAhead;
+
   int get_descriptor() const;
+  /// `piece` has kHeadroomBytes before its content.
+  void append_piece(const Buffer& piece);
   void replace_storage(size_t size_bytes);
   Result<size_t> read_once(MutableByteSpan destination);
 
   std::string path_;
-  std::optional<File> file_;
+  std::shared_ptr<const File> file_;
   std::optional<uint64_t> file_size_;
   Buffer storage_;
   size_t start_ = 0;
   size_t end_ = 0;
   uint64_t consumed_bytes_ = 0;
   bool is_at_end_ = false;
+  std::unique_ptr<ReadAhead> read_ahead_;
 };
 
 }  // namespace fidelis
