@@ -12,6 +12,9 @@ from concurrent_ingest import add_ingest_option
 from loaded_store import make_parser
 from scenarios.command_line import GENE_COMMANDS, run_cold_lookup, run_sparse_gene
 from scenarios.hot_region import run_hot_region
+from scenarios.ingest_input import add_ingest_input_options
+from scenarios.ingest_parts import add_ingest_parts_options, run_ingest_parts
+from scenarios.ingest_speed import add_ingest_speed_options, run_ingest_speed
 from scenarios.local_faults import FAULTS
 from scenarios.query_mix import run_capacity, run_network_bytes
 from scenarios.tail_latency import run_tail_latency
@@ -24,18 +27,20 @@ SCENARIOS = {
     "sparse-gene": run_sparse_gene,
     "hot-region": run_hot_region,
     "tail-latency": run_tail_latency,
+    "ingest": run_ingest_parts,
+    "ingest-speed": run_ingest_speed,
 }
 
 
 def add_scenario_options(parser: argparse.ArgumentParser) -> None:
     add_option = parser.add_argument_group("scenarios").add_argument
     add_option("--warmup-seconds", type=float, default=15, help="load before each measurement")
-    add_option("--rate", type=float, help="tail-latency: queries/s; None for half of saturation")
+    add_option("--rate", type=float, help="open-loop queries/s; None for half of saturation")
     add_option("--faults", nargs="*", choices=FAULTS, default=[], help="tail-latency")
     add_option("--skip-healthy", action="store_true", help="tail-latency: run only the faults")
     add_option("--queries", type=int, default=2400, help="network-bytes: queries of all users")
     add_option("--lookups", type=int, default=20, help="cold-lookup: variants")
-    add_option("--repeats", type=int, default=3, help="sparse-gene: runs of each command")
+    add_option("--repeats", type=int, default=3, help="sparse-gene, ingest-speed: runs of each")
     commands = list(GENE_COMMANDS)
     add_option("--commands", nargs="+", choices=commands, default=commands, help="sparse-gene")
     add_option("--hot-scans", type=int, default=80, help="hot-region: concurrent scans")
@@ -52,6 +57,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_ingest_option(parser)
     add_scenario_options(parser)
+    add_ingest_input_options(parser)
+    add_ingest_parts_options(parser)
+    add_ingest_speed_options(parser)
     add_option = parser.add_argument_group("local cluster").add_argument
     add_option("--node-options", type=json.loads, default={}, help="JSON object of node keys")
     add_option = parser.add_argument_group("existing cluster").add_argument

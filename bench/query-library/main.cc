@@ -1,10 +1,8 @@
 // Times one query through the C++ library, for bench/query_interfaces.py. Each line on stdin runs
-// it once and prints the seconds, so that the caller can alternate with other interfaces. With
-// --ingest it stores one batch through the library instead, for bench/ingest_speed.py.
+// it once and prints the seconds, so that the caller can alternate with other interfaces.
 #include <CLI/CLI.hpp>
 #include <iostream>
 
-#include "ingest/ingester.h"
 #include "query/arrays/array_scan.h"
 #include "query/selection/selection.h"
 
@@ -15,7 +13,6 @@ struct Arguments {
   Selection selection;
   ViewOptions view{.includes_info = false};
   unsigned thread_count = get_cpu_count();
-  IngestOptions ingest;
 };
 
 Status run_query(const View& view, ThreadPool& pool, const std::string& mode) {
@@ -38,13 +35,10 @@ Status run_queries(const std::shared_ptr<Session>& session, const Arguments& arg
   return {};
 }
 
-Status run_benchmark(Arguments arguments) {
+Status run_benchmark(const Arguments& arguments) {
   const std::shared_ptr<Session> session = FIDELIS_TRY(Session::create_session(
       FIDELIS_TRY(SessionConfig::load_file("")), choose_io_thread_count(arguments.thread_count)));
-  if (arguments.ingest.paths.empty()) return run_queries(session, arguments);
-  arguments.ingest.thread_count = arguments.thread_count;
-  FIDELIS_TRY(Ingester(session, std::move(arguments.ingest)).ingest_batch());
-  return {};
+  return run_queries(session, arguments);
 }
 
 }  // namespace
@@ -57,10 +51,8 @@ int main(int argument_count, char** values) {
   application.add_option("--samples", arguments.selection.sample_names)->delimiter(',');
   application.add_option("--fields", arguments.view.field_names)->delimiter(',');
   application.add_option("--threads", arguments.thread_count);
-  application.add_option("--ingest", arguments.ingest.paths, "Files of the batch to store");
-  application.add_option("--batch", arguments.ingest.batch_name, "Name of that batch");
   CLI11_PARSE(application, argument_count, values);
-  const fidelis::Status status = fidelis::run_benchmark(std::move(arguments));
+  const fidelis::Status status = fidelis::run_benchmark(arguments);
   if (!status) std::cerr << status.get_error().message << '\n';
   return status ? 0 : 1;
 }

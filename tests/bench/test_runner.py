@@ -18,12 +18,15 @@ SCENARIOS = (
     "sparse-gene",
     "hot-region",
     "tail-latency",
+    "ingest",
+    "ingest-speed",
 )
 QUERY_COUNT = 60
 TINY_OPTIONS = (
     *("--batches=2", "--samples=60", "--sites=1200", "--genes=4", "--users=4", "--hot-scans=2"),
     *("--seconds=1", "--warmup-seconds=0", "--rate=20", "--other-rate=20"),
     *(f"--queries={QUERY_COUNT}", "--lookups=3", "--repeats=2"),
+    *("--ingest-samples=50", "--part-genes=2", "--gene-sites=100", "--ingest-cores=2"),
 )
 
 
@@ -40,7 +43,7 @@ def run_scenarios(output_path, *arguments, check=True):
 
 def test_every_scenario_on_a_local_cluster(tmp_path):
     path = tmp_path / "results.json"
-    run_scenarios(path, *SCENARIOS, "--machines=10", "--faults=kill")
+    run_scenarios(path, *SCENARIOS, "--machines=10", "--faults=kill", "--parts", 2)
 
     results = json.loads(path.read_text())
     figures = results["figures"]
@@ -59,6 +62,9 @@ def test_every_scenario_on_a_local_cluster(tmp_path):
         assert counts[0] == counts[1] > 0
     assert figures["tail-latency/kill"]["classes"]["all"]["mean_degraded_read_count"] > 0
     assert figures["tail-latency/kill"]["ingest_count"] > 0
+    assert figures["ingest/2"]["cells_per_second"] > 0
+    assert figures["ingest/storage"]["stored_to_one_layout"] > 2
+    assert figures["ingest-speed/1"]["speed_to_bcftools"] > 0
 
     table = run_script("compare_results.py", "--baseline", path, "--candidate", path, path).stdout
     assert "| cold-lookup.query_count | 3 | 3, 3 | 1.00 |" in table.splitlines()

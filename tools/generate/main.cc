@@ -21,6 +21,7 @@ struct Options {
   CohortOptions cohort;
   uint32_t batch_index = 0;
   std::optional<uint32_t> gene_index;
+  uint32_t written_gene_count = 1;
   std::string output_path = "-";
   std::string output_type = "b";
   int compression_level = 6;
@@ -32,13 +33,14 @@ Status write_batch(const Options& options) {
   uint32_t next_site = 0;
   uint32_t end_site_index = options.cohort.site_count;
   if (options.gene_index) {
-    if (*options.gene_index >= cohort.get_genes().size()) {
+    const uint64_t last_index = uint64_t{*options.gene_index} + options.written_gene_count - 1;
+    if (last_index >= cohort.get_genes().size()) {
       return make_error(ErrorCode::kInvalidArgument, "gene_index={} must be below gene_count={}",
-                        *options.gene_index, cohort.get_genes().size());
+                        last_index, cohort.get_genes().size());
     }
-    const Gene& gene = cohort.get_genes()[*options.gene_index];
-    next_site = gene.first_site_index;
-    end_site_index = next_site + gene.site_count;
+    const Gene& last_gene = cohort.get_genes()[last_index];
+    next_site = cohort.get_genes()[*options.gene_index].first_site_index;
+    end_site_index = last_gene.first_site_index + last_gene.site_count;
   }
   std::vector<uint32_t> sample_indexes(options.cohort.samples_per_batch);
   std::iota(sample_indexes.begin(), sample_indexes.end(),
@@ -92,6 +94,11 @@ int main(int argument_count, char** arguments) {
                          "Batches of one cohort have different samples and site lists");
   application.add_option("--gene-index", options.gene_index,
                          "Write only this gene's sites; genes are numbered in genome order");
+  application
+      .add_option("--written-genes", options.written_gene_count,
+                  "Write this many genes from --gene-index on, such as one part of a batch")
+      ->check(CLI::PositiveNumber)
+      ->needs("--gene-index");
   application.add_option("-o,--output", options.output_path, "Output file; default stdout");
   application.add_option("-O,--output-type", options.output_type, "b (BGZF) or u (uncompressed)")
       ->check(CLI::IsMember({"b", "u"}));
