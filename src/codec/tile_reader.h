@@ -9,6 +9,8 @@
 
 namespace fidelis {
 
+struct PackedDestination;
+
 enum class Layout : uint8_t { kSampleMajor, kPositionMajor };
 
 /// As in PLINK 2.
@@ -67,6 +69,11 @@ class TileReader {
   virtual Status decode_alternate_counts(const TileSelection& selection,
                                          const ChunkFragments& fragments, int8_t* output,
                                          size_t row_stride) const = 0;
+
+  /// As decode_alternate_counts(), in the form of pack_genotypes().
+  virtual Status decode_packed_genotypes(const TileSelection& selection,
+                                         const ChunkFragments& fragments,
+                                         const PackedDestination& destination) const = 0;
 };
 
 }  // namespace fidelis

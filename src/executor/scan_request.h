@@ -51,7 +51,7 @@ struct ScanRequest {
   bool is_ordered = true;
   /// Bounds the buffered compressed bytes and decoded blocks. A scan always takes what it needs
   /// for one codec unit of each selected tile and for one position, whatever the limit.
-  size_t memory_limit_bytes = std::min(uint64_t{4} << 30, get_memory_limit() / 4);
+  size_t memory_limit_bytes = get_memory_limit() / 4;
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
 
   bool names_samples() const { return !sample_names.empty() && !excludes_samples; }

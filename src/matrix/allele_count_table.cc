@@ -67,6 +67,20 @@ AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fi
   return table;
 }
 
+AlleleCountTable count_site_alleles(std::span<const PackedRow> rows,
+                                    std::span<const uint16_t> allele_counts) {
+  AlleleCountTable table;
+  for (uint32_t site = 0; site < rows.size(); ++site) {
+    if (!rows[site].words.empty()) {
+      table.counts.resize(table.counts.size() + allele_counts[site]);
+      add_calls(rows[site], std::span(table.counts).last(allele_counts[site]));
+    }
+    table.offsets.push_back(table.counts.size());
+    table.entry_indexes.push_back(site);
+  }
+  return table;
+}
+
 std::vector<uint32_t> find_carrier_sites(const AlleleCountTable& table,
                                          std::span<const uint16_t> allele_counts) {
   Bytes has_carrier(table.get_entry_count());

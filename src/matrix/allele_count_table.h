@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/packed_genotypes.h"
 #include "matrix/record_schema.h"
 
 namespace fidelis {
@@ -25,6 +26,9 @@ struct AlleleCountTable {
 
 /// Buffer::kPaddingBytes after each row of `cells` must be readable.
 AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields);
+/// Both arguments have one element per site.
+AlleleCountTable count_site_alleles(std::span<const PackedRow> rows,
+                                    std::span<const uint16_t> allele_counts);
 
 /// Returns the sites for which may_have_carrier() holds. `allele_counts` has one element per site.
 std::vector<uint32_t> find_carrier_sites(const AlleleCountTable& table,

@@ -58,4 +58,14 @@ void internal::add_many_calls(const TypedValue& codes, std::span<uint32_t> count
   }
 }
 
+void add_calls(const PackedRow& row, std::span<uint32_t> counts) {
+  const WordTally tally = tally_words(row.words);
+  counts[0] += tally.count_alleles() - tally.count_alternates();
+  if (counts.size() > 1) counts[1] += tally.count_alternates();
+  for (const ListedCode& value : row.listed_codes) {
+    const auto allele_index = static_cast<uint32_t>(decode_allele(value.code));
+    if (allele_index < counts.size()) ++counts[allele_index];
+  }
+}
+
 }  // namespace fidelis

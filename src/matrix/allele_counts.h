@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "codec/typed_value.h"
+#include "codec/packed_genotypes.h"
 #include "matrix/genotype_code.h"
 
 /// The definition of AC, AN and AF.
@@ -41,6 +41,9 @@ inline void add_calls(const TypedValue& codes, std::span<uint32_t> counts) {
     if (allele_index < counts.size()) ++counts[allele_index];
   }
 }
+
+/// The same for packed calls.
+void add_calls(const PackedRow& row, std::span<uint32_t> counts);
 
 /// Returns AF, or nothing when AN is 0.
 inline std::optional<double> compute_allele_frequency(uint32_t copy_count,

@@ -1,6 +1,7 @@
 #include "operators/calls_operator.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <utility>
 
@@ -18,35 +19,66 @@ constexpr size_t kSampleStream = 1;
 constexpr size_t kFirstFieldStream = 2;
 constexpr size_t kMaxStreamBytes = size_t{1} << 31;
 
+/// The alleles that a request asks for at each of its sites.
+class RequestedAlleles {
+ public:
+  explicit RequestedAlleles(const proto::CallsOperator& request) : request_(request) {}
+
+  std::span<const uint32_t> take_site_alleles() {
+    const uint32_t* const first = request_.allele_indexes().data() + next_allele_index_;
+    const uint32_t count = request_.allele_counts(next_site_index_++);
+    next_allele_index_ += count;
+    return {first, count};
+  }
+
+ private:
+  const proto::CallsOperator& request_;
+  int next_site_index_ = 0;
+  size_t next_allele_index_ = 0;
+};
+
 class CallsWriter {
  public:
-  explicit CallsWriter(const proto::CallsOperator& request)
+  CallsWriter(const proto::CallsOperator& request, std::span<const uint32_t> site_indexes)
       : request_(request),
         call_fields_(decode_call_fields(request.call_fields())),
-        streams_(kFirstFieldStream + 1 + request.returned_field_ids_size()) {}
+        streams_(kFirstFieldStream + 1 + request.returned_field_ids_size()),
+        remaining_sites_(site_indexes),
+        alleles_(request) {}
 
-  /// Takes the selected sites in order.
-  Status add_site(const CellBlock& cells, uint32_t site_index) {
+  /// Takes the sites in order; those that are left out have no carrier. `row` is that of `cells`.
+  Status add_site(uint32_t site_index, const CellBlock& cells, uint32_t row) {
+    skip_sites(site_index);
+    remaining_sites_ = remaining_sites_.subspan(1);
     arena_.release_bytes();
-    fields_.assign(1, read_genotypes(cells, site_index, call_fields_, arena_));
+    fields_.assign(1, read_genotypes(cells, row, call_fields_, arena_));
     for (const uint32_t field_id : request_.returned_field_ids()) {
-      fields_.push_back(find_field_cells(cells, site_index, field_id));
+      fields_.push_back(find_field_cells(cells, row, field_id));
     }
-    GenotypeCounts counts({&cells.allele_counts[site_index], 1}, /*lists_carriers=*/true);
-    counts.add_genotypes(0, fields_[0], cells.sample_count, 0);
+    const uint32_t allele_count = cells.allele_counts[row];
+    const PackedRow genotypes = packer_.pack_row(fields_[0].get_cells(cells.sample_count),
+                                                 cells.sample_count, allele_count);
     uint32_t previous_index = 0;
-    for (uint32_t remaining = request_.allele_counts(next_site_index_++); remaining > 0;
-         --remaining) {
-      const uint32_t allele_index = request_.allele_indexes(next_allele_index_++);
+    for (const uint32_t allele_index : alleles_.take_site_alleles()) {
       if (allele_index <= std::exchange(previous_index, allele_index) ||
-          allele_index > counts.carriers.size()) {
+          allele_index >= allele_count) {
         return make_error(ErrorCode::kInvalidArgument,
                           "allele_indexes must ascend from 1 to {}: allele_index={}",
-                          counts.carriers.size(), allele_index);
+                          allele_count - 1, allele_index);
       }
-      add_carriers(counts.carriers[allele_index - 1]);
+      carriers_.clear();
+      append_carriers(genotypes, allele_index, 0, carriers_);
+      add_carriers(carriers_);
     }
     return {};
+  }
+
+  /// Gives the remaining sites before `end_site_index` no carriers.
+  void skip_sites(uint32_t end_site_index) {
+    for (; !remaining_sites_.empty() && remaining_sites_[0] < end_site_index;
+         remaining_sites_ = remaining_sites_.subspan(1)) {
+      for (size_t count = alleles_.take_site_alleles().size(); count > 0; --count) add_carriers({});
+    }
   }
 
   Bytes finish_result() const {
@@ -79,9 +111,41 @@ class CallsWriter {
   std::vector<Bytes> streams_;
   std::vector<FieldCells> fields_;
   ScratchArena arena_;
-  int next_site_index_ = 0;
-  int next_allele_index_ = 0;
+  GenotypePacker packer_;
+  std::vector<uint32_t> carriers_;
+  std::span<const uint32_t> remaining_sites_;
+  RequestedAlleles alleles_;
 };
+
+/// Returns the sites at which the stored GT may have a carrier of a requested allele; a mask only
+/// removes carriers. GT decodes 30 times faster than the other fields, which only these sites need.
+Result<std::vector<uint32_t>> list_carrier_sites(const proto::CallsOperator& request,
+                                                 const SelectedTile& tile, FieldId genotype_id) {
+  constexpr std::array<uint32_t, 1> kFirstAlternate = {1};
+  std::vector<uint32_t> carrier_sites;
+  RequestedAlleles requested(request);
+  const size_t word_count = count_genotype_words(tile.selection.sample_indexes.size());
+  std::vector<GenotypeWord> words;
+  std::vector<ListedCode> listed_codes;
+  TileSelection slice{{}, tile.selection.sample_indexes, {&genotype_id, 1}};
+  for (std::span<const uint32_t> remaining = tile.selection.site_indexes; !remaining.empty();) {
+    slice.site_indexes = take_unit_sites(remaining, tile.reader.get_aligned_site_count());
+    words.resize(slice.site_indexes.size() * word_count);
+    listed_codes.clear();
+    FIDELIS_TRY(tile.reader.decode_packed_genotypes(slice, tile.fragments,
+                                                    {words.data(), word_count, &listed_codes}));
+    auto listed = listed_codes.begin();
+    for (size_t site = 0; site < slice.site_indexes.size(); ++site) {
+      bool may_have_carrier = !std::ranges::equal(requested.take_site_alleles(), kFirstAlternate);
+      for (const GenotypeWord& word : std::span(words).subspan(site * word_count, word_count))
+        may_have_carrier |= (word.first_alternates | word.last_alternates) != 0;
+      for (; listed != listed_codes.end() && listed->site_index == site; ++listed)
+        may_have_carrier = true;
+      if (may_have_carrier) carrier_sites.push_back(slice.site_indexes[site]);
+    }
+  }
+  return carrier_sites;
+}
 
 }  // namespace
 
@@ -102,12 +166,21 @@ Result<Bytes> run_calls_operator(const proto::CallsOperator& request, const Sele
     return make_error(ErrorCode::kInvalidArgument,
                       "field_ids lacks one of call_fields or of the ascending returned_field_ids");
   }
-  CallsWriter writer(request);
-  FIDELIS_TRY(tile.decode_slices([&](std::span<const uint32_t>, const CellBlock& cells) -> Status {
-    for (uint32_t site = 0; site < cells.site_count; ++site)
-      FIDELIS_TRY(writer.add_site(cells, site));
-    return {};
-  }));
+  SelectedTile carrier_tile = tile;
+  std::vector<uint32_t> carrier_sites;
+  const std::optional<FieldId> genotype_id = decode_call_fields(request.call_fields()).genotype;
+  if (genotype_id && field_ids.size() > 1) {
+    carrier_sites = FIDELIS_TRY(list_carrier_sites(request, tile, *genotype_id));
+    carrier_tile.selection.site_indexes = carrier_sites;
+  }
+  CallsWriter writer(request, tile.selection.site_indexes);
+  FIDELIS_TRY(carrier_tile.decode_slices(
+      [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) -> Status {
+        for (uint32_t row = 0; row < cells.site_count; ++row)
+          FIDELIS_TRY(writer.add_site(site_indexes[row], cells, row));
+        return {};
+      }));
+  writer.skip_sites(UINT32_MAX);
   return writer.finish_result();
 }
 

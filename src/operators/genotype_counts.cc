@@ -2,103 +2,68 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "matrix/local_alleles.h"
 
 namespace fidelis {
 namespace {
 
-/// Finds the carriers of a site, and their zygosity.
-class SampleClassifier {
+/// Adds the calls of one site to a GenotypeCounts.
+class SiteCounter {
  public:
-  SampleClassifier(GenotypeCounts& counts, uint32_t site_index, uint32_t first_sample_index)
-      : counts_(counts),
-        first_allele_(counts.allele_offsets[site_index]),
-        alternate_count_(
-            static_cast<int32_t>(counts.allele_offsets[site_index + 1] - first_allele_)),
+  SiteCounter(GenotypeCounts& counts, uint32_t site_index, uint32_t first_sample_index)
+      : site_(counts.sites[site_index]),
+        alleles_(std::span(counts.alleles)
+                     .first(counts.allele_offsets[site_index + 1])
+                     .subspan(counts.allele_offsets[site_index])),
+        carriers_(counts.carriers.empty()
+                      ? nullptr
+                      : counts.carriers.data() + counts.allele_offsets[site_index]),
         first_sample_index_(first_sample_index) {}
 
-  /// Returns the number of called samples.
-  uint32_t add_samples(const FieldCells& genotypes, uint32_t sample_count) {
-    const auto [type, ploidy] = genotypes.shape;
-    if (type == ValueType::kInt8 && ploidy == 2) {
-      add_diploid_int8_cells(genotypes.data, sample_count);
-    } else if (type == ValueType::kInt8) {
-      add_cells<int8_t>(genotypes.data, ploidy, sample_count);
-    } else if (type == ValueType::kInt16) {
-      add_cells<int16_t>(genotypes.data, ploidy, sample_count);
-    } else {
-      add_cells<int32_t>(genotypes.data, ploidy, sample_count);
+  uint32_t get_allele_count() const { return alleles_.size() + 1; }
+
+  void add_row(const PackedRow& row) {
+    const WordTally tally = tally_words(row.words);
+    site_.add_tally({tally.diploid_count + tally.haploid_count, tally.count_alleles()});
+    if (!alleles_.empty()) {
+      alleles_[0].add_tally({tally.count_alternates(), tally.heterozygous_count,
+                             tally.homozygous_count, tally.hemizygous_count});
     }
-    return called_sample_count_;
+    for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();)
+      add_listed_cell(take_listed_cell(codes));
+    if (carriers_ == nullptr) return;
+    for (uint32_t index = 0; index < alleles_.size(); ++index)
+      append_carriers(row, index + 1, first_sample_index_, carriers_[index]);
   }
 
  private:
-  template <typename Code>
-  void add_cells(const uint8_t* codes, uint32_t ploidy, uint32_t sample_count) {
-    for (uint32_t sample = 0; sample < sample_count; ++sample) {
-      add_cell<Code>(codes + (size_t{sample} * ploidy * sizeof(Code)), ploidy, sample);
-    }
-  }
-
-  /// Nearly all calls are 0/0, so this tests 4 of them at once and visits only the others.
-  void add_diploid_int8_cells(const uint8_t* codes, uint32_t sample_count) {
-    constexpr uint64_t kWithoutPhases = 0xfefefefefefefefe;
-    constexpr uint64_t kAllReference = 0x0202020202020202;
-    uint32_t visited_count = 0;
-    uint32_t sample = 0;
-    for (; sample + 4 <= sample_count; sample += 4) {
-      uint64_t differences =
-          (load_unaligned<uint64_t>(codes + (2 * size_t{sample})) & kWithoutPhases) ^ kAllReference;
-      for (; differences != 0; ++visited_count) {
-        const uint32_t lane = std::countr_zero(differences) / 16;
-        differences &= ~(uint64_t{0xffff} << (16 * lane));
-        add_cell<int8_t>(codes + (2 * size_t{sample + lane}), 2, sample + lane);
-      }
-    }
-    called_sample_count_ += sample - visited_count;
-    for (; sample < sample_count; ++sample)
-      add_cell<int8_t>(codes + (2 * size_t{sample}), 2, sample);
-  }
-
-  template <typename Code>
-  [[gnu::always_inline]] void add_cell(const uint8_t* codes, uint32_t ploidy, uint32_t sample) {
-    const auto get_allele = [&](uint32_t index) {
-      const int32_t allele = decode_allele(load_unaligned<Code>(codes + (index * sizeof(Code))));
-      return allele <= alternate_count_ ? allele : -1;
+  void add_listed_cell(std::span<const ListedCode> cell) {
+    const auto get_allele = [this](const ListedCode& value) {
+      const int32_t allele = decode_allele(value.code);
+      return allele <= std::ssize(alleles_) ? allele : -1;
     };
-    uint32_t called_count = 0;
-    for (uint32_t index = 0; index < ploidy; ++index) called_count += get_allele(index) >= 0;
-    called_sample_count_ += called_count != 0;
-    for (uint32_t index = 0; index < ploidy; ++index) {
-      const int32_t allele = get_allele(index);
-      if (allele <= 0) continue;
-      uint32_t copy_count = 0;
-      bool is_first_copy = true;
-      for (uint32_t other = 0; other < ploidy; ++other) {
-        copy_count += get_allele(other) == allele;
-        is_first_copy &= other >= index || get_allele(other) != allele;
-      }
-      if (is_first_copy) add_carrier(first_allele_ + allele - 1, copy_count, called_count, sample);
+    const auto called_count = static_cast<uint32_t>(
+        std::ranges::count_if(cell, [](int32_t allele) { return allele >= 0; }, get_allele));
+    site_.add_tally({called_count != 0, called_count});
+    for (auto value = cell.begin(); value != cell.end(); ++value) {
+      const int32_t allele = get_allele(*value);
+      if (allele <= 0 || std::ranges::find(cell, allele, get_allele) != value) continue;
+      const auto copy_count = static_cast<uint32_t>(std::ranges::count(cell, allele, get_allele));
+      alleles_[allele - 1].add_tally(
+          {.copy_count = copy_count,
+           .heterozygous_count = copy_count < called_count,
+           .homozygous_count = copy_count == called_count && called_count > 1,
+           .hemizygous_count = called_count == 1});
     }
   }
 
-  void add_carrier(size_t allele_offset, uint32_t copy_count, uint32_t called_count,
-                   uint32_t sample) {
-    counts_.alleles[allele_offset].add_tally(
-        {.heterozygous_count = copy_count < called_count,
-         .homozygous_count = copy_count == called_count && called_count > 1,
-         .hemizygous_count = called_count == 1});
-    if (!counts_.carriers.empty()) {
-      counts_.carriers[allele_offset].push_back(first_sample_index_ + sample);
-    }
-  }
-
-  GenotypeCounts& counts_;
-  const uint32_t first_allele_;
-  const int32_t alternate_count_;
+  SiteTally& site_;
+  const std::span<AlleleTally> alleles_;
+  /// Null unless carriers are listed.
+  std::vector<uint32_t>* const carriers_;
   const uint32_t first_sample_index_;
-  uint32_t called_sample_count_ = 0;
 };
 
 }  // namespace
@@ -124,16 +89,34 @@ void GenotypeCounts::add_genotypes(uint32_t site_index, const CellBlock& cells,
 
 void GenotypeCounts::add_genotypes(uint32_t site_index, const FieldCells& genotypes,
                                    uint32_t sample_count, uint32_t first_sample_index) {
-  if (!genotypes.has_integers()) return;
-  const uint32_t first_allele = allele_offsets[site_index];
-  std::vector<uint32_t> copy_counts(1 + allele_offsets[site_index + 1] - first_allele);
-  add_calls(genotypes.get_cells(sample_count), copy_counts);
-  for (size_t index = 0; index < copy_counts.size(); ++index) {
-    sites[site_index].called_allele_count += copy_counts[index];
-    if (index > 0) alleles[first_allele + index - 1].copy_count += copy_counts[index];
+  thread_local GenotypePacker packer;
+  SiteCounter counter(*this, site_index, first_sample_index);
+  counter.add_row(
+      packer.pack_row(genotypes.get_cells(sample_count), sample_count, counter.get_allele_count()));
+}
+
+void append_carriers(const PackedRow& row, uint32_t allele_index, uint32_t first_sample_index,
+                     std::vector<uint32_t>& carriers) {
+  const ptrdiff_t first_index = std::ssize(carriers);
+  uint32_t word_start = first_sample_index;
+  for (size_t index = 0; allele_index == 1 && index < row.words.size(); ++index) {
+    const GenotypeWord& word = row.words[index];
+    for (uint64_t bits = word.first_alternates | word.last_alternates; bits != 0; bits &= bits - 1)
+      carriers.push_back(word_start + std::countr_zero(bits));
+    word_start += row.word_sample_counts[index];
   }
-  sites[site_index].called_sample_count +=
-      SampleClassifier(*this, site_index, first_sample_index).add_samples(genotypes, sample_count);
+  if (row.listed_codes.empty()) return;
+  const ptrdiff_t first_listed_index = std::ssize(carriers);
+  for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
+    const std::span<const ListedCode> cell = take_listed_cell(codes);
+    const auto is_copy = [=](const ListedCode& value) {
+      return std::cmp_equal(decode_allele(value.code), allele_index);
+    };
+    if (std::ranges::any_of(cell, is_copy))
+      carriers.push_back(first_sample_index + cell[0].sample_index);
+  }
+  if (first_listed_index != first_index && first_listed_index != std::ssize(carriers))
+    std::sort(carriers.begin() + first_index, carriers.end());
 }
 
 }  // namespace fidelis

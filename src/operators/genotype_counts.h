@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/packed_genotypes.h"
 #include "matrix/allele_counts.h"
 #include "matrix/field_cells.h"
 #include "matrix/record_schema.h"
@@ -57,5 +58,10 @@ struct GenotypeCounts {
   /// Sample indexes, in the order in which they were added. Empty unless carriers are listed.
   std::vector<std::vector<uint32_t>> carriers;
 };
+
+/// Appends the samples of `row` that carry its ALT allele `allele_index`, in ascending order and
+/// numbered from `first_sample_index`.
+void append_carriers(const PackedRow& row, uint32_t allele_index, uint32_t first_sample_index,
+                     std::vector<uint32_t>& carriers);
 
 }  // namespace fidelis

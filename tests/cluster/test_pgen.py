@@ -104,6 +104,8 @@ def check_pgen_equals_import(store, directory, *selection, source_format="bcf"):
     [
         ["--batch=a"],
         ["--batch=a,b"],
+        ["--batch=a,b", "--unlisted=reference", "--layout=sample"],
+        ["--batch=a", "-s", "^a3,a700", "--non-reference"],
         ["--batch=a,b", "--merge-alleles", "--unlisted=reference"],
         ["--batch=b", "--split-alleles", "--non-reference"],
         ["-s", "b_7,a5,b_1"],

@@ -2,6 +2,7 @@
 
 #include "codec/chunk/unit_decoder.h"
 #include "codec/field/genotype_output.h"
+#include "codec/field/packed_output.h"
 
 namespace fidelis::codec {
 namespace {
@@ -206,17 +207,45 @@ Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFrag
       });
 }
 
+Result<std::vector<ChunkReader::PlannedField>> ChunkReader::plan_genotype_field(
+    const TileSelection& selection) const {
+  std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
+  if (selection.field_ids.size() > 1 ||
+      (!fields.empty() && roles_[fields.back().index] != FieldRole::kGenotype)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the output needs GT as the only field: field_count={} first_field_id={}",
+                      selection.field_ids.size(), selection.field_ids[0]);
+  }
+  return fields;
+}
+
+Status ChunkReader::decode_packed_genotypes(const TileSelection& selection,
+                                            const ChunkFragments& fragments,
+                                            const PackedDestination& destination) const {
+  const ScratchScope scratch_scope;
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_genotype_field(selection));
+  if (fields.empty() || get_header().is_sample_major() ||
+      selection.sample_indexes.size() != get_sample_count()) {
+    // The codec's words are not those of the destination.
+    const CellBlock cells = FIDELIS_TRY(decode_block(selection, fragments));
+    pack_genotypes(cells, 0, cells.site_count, destination);
+    return {};
+  }
+  return visit_units(
+      selection, fragments, fields,
+      [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
+        store_packed_genotypes(decoder.get_grid(), *FIDELIS_TRY(decoder.decode_field(field.index)),
+                               decoder.get_allele_counts(), part.rows, part.first_site_index,
+                               destination);
+        return {};
+      });
+}
+
 Status ChunkReader::decode_alternate_counts(const TileSelection& selection,
                                             const ChunkFragments& fragments, int8_t* output,
                                             size_t row_stride) const {
   const ScratchScope scratch_scope;
-  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
-  if (selection.field_ids.size() > 1 ||
-      (!fields.empty() && roles_[fields.back().index] != FieldRole::kGenotype)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "ALT counts need GT as the only field: field_count={} first_field_id={}",
-                      selection.field_ids.size(), selection.field_ids[0]);
-  }
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_genotype_field(selection));
   for (size_t site = 0; site < selection.site_indexes.size() && fields.empty(); ++site)
     std::fill_n(output + site * row_stride, selection.sample_indexes.size(),
                 kMissingAlternateCount);
@@ -241,7 +270,7 @@ Status ChunkReader::read_shapes(const TileSelection& selection, const ChunkFragm
       {selection.site_indexes, {&kAnySample, 1}}, fragments, fields,
       [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
         for (size_t index = 0; index < part.rows.size() && field.index == 0; ++index)
-          output.allele_counts.push_back(decoder.get_allele_count(part.rows[index]));
+          output.allele_counts.push_back(decoder.get_allele_counts()[part.rows[index]]);
         if (!field.column) return {};
         const FieldPlanes& planes = *FIDELIS_TRY(decoder.decode_shapes(field.index));
         FieldShape* shape = &output.columns[*field.column].shapes[part.first_site_index];

@@ -26,6 +26,8 @@ class ChunkReader final : public TileReader {
                                  const ChunkFragments& fragments) const override;
   Status decode_alternate_counts(const TileSelection& selection, const ChunkFragments& fragments,
                                  int8_t* output, size_t row_stride) const override;
+  Status decode_packed_genotypes(const TileSelection& selection, const ChunkFragments& fragments,
+                                 const PackedDestination& destination) const override;
 
  private:
   /// A field that a selection needs, as an index into the header's.
@@ -37,6 +39,8 @@ class ChunkReader final : public TileReader {
 
   /// Validates `selection`, and returns the fields to decode in coding order.
   Result<std::vector<PlannedField>> plan_fields(const TileSelection& selection) const;
+  /// The same for a selection of only GT. The result is empty if the tile lacks the field.
+  Result<std::vector<PlannedField>> plan_genotype_field(const TileSelection& selection) const;
   /// Calls `visit(decoder, field, part)` for each of `fields` in each part of the selection.
   template <typename Visitor>
   Status visit_units(const TileSelection& selection, const ChunkFragments& fragments,

@@ -42,7 +42,8 @@ class UnitDecoder {
   UnitDecoder(const UnitDecoder& first_decoder, uint32_t first_site);
 
   const Grid& get_grid() const { return grid_; }
-  uint16_t get_allele_count(size_t row) const { return order_.allele_counts[row]; }
+  /// By row.
+  const int32_t* get_allele_counts() const { return order_.allele_counts.data(); }
   /// Returns the row of each of `sites`, which are indexes in the tile.
   Plane<uint32_t> find_rows(std::span<const uint32_t> sites) const;
 

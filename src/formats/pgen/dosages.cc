@@ -19,23 +19,25 @@ double read_first_value(const TypedValue& cells, size_t sample_index) {
   return value <= kEndOfVectorInt32 ? std::nan("") : value;
 }
 
-/// Gives `calls` one element of `heterozygotes` per word.
-void expand_heterozygotes(HardCalls& calls) {
-  std::vector<Heterozygotes> expanded(calls.words.size());
-  for (size_t index = 0; index < expanded.size(); ++index) expanded[index].word_index = index;
-  for (const Heterozygotes& masks : calls.heterozygotes) expanded[masks.word_index] = masks;
-  calls.heterozygotes = std::move(expanded);
+/// Returns the number of alleles, missing ones included, in the GT cell of `sample_index`.
+uint32_t count_call_alleles(const TypedValue& cells, size_t sample_index) {
+  const uint32_t max_ploidy = cells.is_integer() ? cells.shape.value_count : 0;
+  uint32_t ploidy = 0;
+  while (ploidy < max_ploidy &&
+         cells.get_integer((sample_index * max_ploidy) + ploidy) != kEndOfVectorInt32) {
+    ++ploidy;
+  }
+  return ploidy;
 }
 
 void apply_dosage(uint32_t sample_index, int value, HardCalls& calls,
                   std::vector<Dosage>& dosages) {
   const uint64_t bit = get_sample_bit(sample_index);
-  uint64_t& word = calls.words[sample_index / kSamplesPerWord];
-  Heterozygotes& masks = calls.heterozygotes[sample_index / kSamplesPerWord];
+  Heterozygotes& masks = calls.get_heterozygotes()[sample_index / kSamplesPerWord];
   const int copy_count = (value + (kOneCopy / 2)) / kOneCopy;
   const int distance = std::abs(value - (copy_count * kOneCopy));
   const int category = distance <= kMaxHardCallDistance ? copy_count : kMissingCall;
-  word = (word & ~(bit * kMissingCall)) | (bit * category);
+  calls.set_category(sample_index, static_cast<Category>(category));
   int phase_difference = 0;
   if (category == kOneAlternate) {
     masks.all |= bit;
@@ -54,11 +56,9 @@ void apply_dosage(uint32_t sample_index, int value, HardCalls& calls,
 Status load_dosages(const TypedValue& cells, const TypedValue& genotypes, uint32_t allele_count,
                     HardCalls& calls, std::vector<Dosage>& dosages) {
   dosages.clear();
-  if (cells.data.empty()) return {};
   if (cells.shape.type == ValueType::kChar) {
     return make_error(ErrorCode::kUnsupported, "PGEN needs a numeric DS, not Type=String");
   }
-  expand_heterozygotes(calls);
   for (uint32_t sample_index = 0; sample_index < calls.sample_count; ++sample_index) {
     const double dosage = read_first_value(cells, sample_index);
     if (std::isnan(dosage)) continue;

@@ -1,114 +1,133 @@
 #include "formats/pgen/hard_calls.h"
 
 #include <algorithm>
-#include <array>
 
+#include "codec/simd/dispatch.h"
 #include "matrix/genotype_code.h"
 
 namespace fidelis::pgen {
 namespace {
 
-using CodeVector = int8_t __attribute__((ext_vector_type(16)));
-using Comparison = decltype(CodeVector{} != 0);
-using LaneFlags = bool __attribute__((ext_vector_type(16)));
-/// The diploid int8 cells of one word.
-using WordCodes = std::array<CodeVector, 4>;
+/// Appends runs of up to 64 samples to the two planes of a HardCalls.
+class PlaneWriter {
+ public:
+  PlaneWriter(HardCalls& calls, size_t sample_index)
+      : low_words_(calls.low_words.data()),
+        high_words_(calls.high_words.data()),
+        sample_index_(sample_index),
+        low_(low_words_[sample_index / kSamplesPerWord]),
+        high_(high_words_[sample_index / kSamplesPerWord]) {}
 
-uint64_t pack_lane_flags(Comparison comparison) {
-  return std::bit_cast<uint16_t>(__builtin_convertvector(comparison, LaneFlags));
-}
-
-/// Returns, for each code, whether it has `bit`.
-uint64_t extract_bit_plane(const WordCodes& codes, int8_t bit) {
-  uint64_t plane = 0;
-  for (size_t index = 0; index < codes.size(); ++index)
-    plane |= pack_lane_flags((codes[index] & bit) != 0) << (sizeof(CodeVector) * index);
-  return plane;
-}
-
-/// Returns false, and changes nothing, if a code exceeds `max_code`, which is at most that of
-/// ALT 1.
-bool load_biallelic_word(const uint8_t* cells, int8_t max_code, size_t word_index,
-                         HardCalls& calls) {
-  const auto codes = load_unaligned<WordCodes>(cells + (word_index * sizeof(WordCodes)));
-  constexpr int8_t kReferenceCode = encode_allele(0);
-  CodeVector differences = 0;
-  for (const CodeVector vector : codes) differences |= vector ^ kReferenceCode;
-  if (pack_lane_flags((differences & int8_t{~1}) != 0) == 0) return true;
-  Comparison is_too_high = 0;
-  for (const CodeVector vector : codes) is_too_high |= vector > max_code;
-  if (pack_lane_flags(is_too_high) != 0) return false;
-
-  const uint64_t phased = extract_bit_plane(codes, 1) >> 1;
-  const uint64_t alternates = extract_bit_plane(codes, encode_allele(1));
-  const uint64_t alleles = alternates | extract_bit_plane(codes, kReferenceCode);
-  // Only the end of a vector has both the sign bit and the phase bit.
-  const uint64_t haploid = phased & (extract_bit_plane(codes, INT8_MIN) >> 1);
-  const uint64_t called = alleles & ((alleles >> 1) | haploid) & kAllSamplesMask;
-  const uint64_t first = alternates & called;
-  const uint64_t second = ((alternates >> 1) & called) | (first & haploid);
-  const uint64_t heterozygous = first ^ second;
-  calls.words[word_index] = heterozygous | ((first & second) * kTwoAlternates) |
-                            ((called ^ kAllSamplesMask) * kMissingCall);
-  if (heterozygous != 0) {
-    calls.heterozygotes.push_back(
-        {word_index, heterozygous, heterozygous & phased, heterozygous & phased & first});
+  /// The bits after `sample_count` are zero.
+  [[gnu::always_inline]] void append_bits(uint64_t low, uint64_t high, size_t sample_count) {
+    const size_t shift = sample_index_ % kSamplesPerWord;
+    low_words_[sample_index_ / kSamplesPerWord] = low_ |= low << shift;
+    high_words_[sample_index_ / kSamplesPerWord] = high_ |= high << shift;
+    sample_index_ += sample_count;
+    if (__builtin_unpredictable(shift + sample_count < kSamplesPerWord)) return;
+    low_ = low >> 1 >> (kSamplesPerWord - 1 - shift);
+    high_ = high >> 1 >> (kSamplesPerWord - 1 - shift);
   }
-  return true;
-}
 
-void load_general_word(const TypedValue& cells, uint32_t allele_count, size_t word_index,
-                       HardCalls& calls) {
-  Heterozygotes& heterozygotes = calls.heterozygotes.emplace_back(Heterozygotes{word_index});
-  const size_t end = std::min(calls.sample_count, (word_index + 1) * kSamplesPerWord);
-  for (size_t sample_index = word_index * kSamplesPerWord; sample_index < end; ++sample_index) {
-    const uint64_t bit = get_sample_bit(sample_index);
-    const uint32_t ploidy = count_call_alleles(cells, sample_index);
-    const size_t value_index = sample_index * cells.shape.value_count;
-    const bool is_supported = ploidy == 1 || ploidy == 2;
-    const int32_t last_code = is_supported ? cells.get_integer(value_index + ploidy - 1) : 0;
-    const uint32_t first = decode_allele(is_supported ? cells.get_integer(value_index) : 0);
-    const uint32_t second = decode_allele(last_code);
-    const auto [lower, higher] = std::minmax(first, second);
-    if (higher >= allele_count) {
-      calls.words[word_index] |= bit * kMissingCall;
-      continue;
-    }
-    calls.words[word_index] |= bit * (std::min(first, 1U) + std::min(second, 1U));
-    if (higher > 1)
-      calls.rare_calls.push_back({static_cast<uint32_t>(sample_index), lower, higher});
-    if (first == second) continue;
-    heterozygotes.all |= bit;
-    if ((last_code & 1) == 0) continue;
-    heterozygotes.phased |= bit;
-    if (first > second) heterozygotes.swapped |= bit;
+  /// Returns the index of the next sample.
+  [[gnu::always_inline]] size_t finish_planes() const {
+    low_words_[sample_index_ / kSamplesPerWord] = low_;
+    high_words_[sample_index_ / kSamplesPerWord] = high_;
+    return sample_index_;
   }
-}
+
+ private:
+  uint64_t* low_words_;
+  uint64_t* high_words_;
+  size_t sample_index_;
+  uint64_t low_;
+  uint64_t high_;
+};
 
 }  // namespace
 
-void HardCalls::load_genotypes(const TypedValue& cells, uint32_t allele_count) {
-  words.assign((sample_count + kSamplesPerWord - 1) / kSamplesPerWord, 0);
-  heterozygotes.clear();
+HardCalls::HardCalls(size_t row_sample_count)
+    : sample_count(row_sample_count),
+      low_words(get_word_count() + 1),
+      high_words(get_word_count() + 1) {}
+
+void HardCalls::clear_calls() {
+  appended_word_count_ = appended_sample_count_ = 0;
+  low_words[0] = high_words[0] = 0;
   rare_calls.clear();
-  const size_t vector_word_count =
-      cells.shape == FieldShape{ValueType::kInt8, 2} ? sample_count / kSamplesPerWord : 0;
-  const auto max_code = static_cast<int8_t>(encode_allele(allele_count > 1 ? 1 : 0, true));
-  for (size_t index = 0, word_count = words.size(); index < word_count; ++index) {
-    if (index >= vector_word_count ||
-        !load_biallelic_word(cells.data.data(), max_code, index, *this))
-      load_general_word(cells, allele_count, index, *this);
+}
+
+Heterozygotes* HardCalls::extend_heterozygotes(size_t word_count) {
+  appended_word_count_ += word_count;
+  if (heterozygotes_.size() < appended_word_count_) heterozygotes_.resize(appended_word_count_);
+  return heterozygotes_.data() + (appended_word_count_ - word_count);
+}
+
+void HardCalls::append_calls(const PackedRow& row, uint32_t allele_count) {
+  const size_t first_sample_index = appended_sample_count_;
+  Heterozygotes* const masks = extend_heterozygotes(row.words.size());
+  appended_sample_count_ = codec::run_vectorized(
+      [this, masks, first_sample_index, words = row.words, counts = row.word_sample_counts] {
+        PlaneWriter writer(*this, first_sample_index);
+        for (size_t index = 0; index < words.size(); ++index) {
+          const GenotypeWord word = words[index];
+          const size_t count = counts[index];
+          const uint64_t missing = word.get_called() ^ get_sample_mask(count);
+          const uint64_t heterozygous = word.first_alternates ^ word.last_alternates;
+          writer.append_bits(heterozygous | missing,
+                             (word.first_alternates & word.last_alternates) | missing, count);
+          const uint64_t phased = heterozygous & word.flags;
+          masks[index] = {heterozygous, phased, phased & word.first_alternates};
+        }
+        return writer.finish_planes();
+      });
+  size_t word_index = 0;
+  uint32_t word_start = 0;
+  for (std::span<const ListedCode> codes = row.listed_codes; !codes.empty();) {
+    const std::span<const ListedCode> cell = take_listed_cell(codes);
+    while (cell[0].sample_index >= word_start + row.word_sample_counts[word_index])
+      word_start += row.word_sample_counts[word_index++];
+    add_listed_cell(cell, first_sample_index, allele_count, masks[word_index],
+                    get_sample_bit(cell[0].sample_index - word_start));
   }
 }
 
-uint32_t count_call_alleles(const TypedValue& cells, size_t sample_index) {
-  const uint32_t max_ploidy = cells.is_integer() ? cells.shape.value_count : 0;
-  uint32_t ploidy = 0;
-  while (ploidy < max_ploidy &&
-         cells.get_integer((sample_index * max_ploidy) + ploidy) != kEndOfVectorInt32) {
-    ++ploidy;
+void HardCalls::add_listed_cell(std::span<const ListedCode> cell, size_t first_sample_index,
+                                uint32_t allele_count, Heterozygotes& masks, uint64_t bit) {
+  const size_t ploidy = std::ranges::find(cell, kEndOfVectorInt32, &ListedCode::code) - cell.begin();
+  if (ploidy != 1 && ploidy != 2) return;
+  const int32_t last_code = cell[ploidy - 1].code;
+  const uint32_t first = decode_allele(cell[0].code);
+  const uint32_t last = decode_allele(last_code);
+  const auto [lower, higher] = std::minmax(first, last);
+  if (higher >= allele_count) return;
+  const auto sample_index = static_cast<uint32_t>(first_sample_index + cell[0].sample_index);
+  set_category(sample_index, static_cast<Category>(std::min(first, 1U) + std::min(last, 1U)));
+  if (higher > 1) rare_calls.push_back({sample_index, lower, higher});
+  if (first == last) return;
+  masks.all |= bit;
+  if ((last_code & 1) == 0) return;
+  masks.phased |= bit;
+  if (first > last) masks.swapped |= bit;
+}
+
+void HardCalls::append_missing_calls(size_t count) {
+  const size_t word_count = count_genotype_words(count);
+  std::fill_n(extend_heterozygotes(word_count), word_count, Heterozygotes());
+  PlaneWriter writer(*this, appended_sample_count_);
+  for (size_t first = 0; first < count; first += kSamplesPerWord) {
+    const size_t run_count = std::min(kSamplesPerWord, count - first);
+    writer.append_bits(get_sample_mask(run_count), get_sample_mask(run_count), run_count);
   }
-  return ploidy;
+  appended_sample_count_ = writer.finish_planes();
+}
+
+void HardCalls::set_category(size_t sample_index, Category category) {
+  const uint64_t bit = get_sample_bit(sample_index);
+  uint64_t& low = low_words[sample_index / kSamplesPerWord];
+  uint64_t& high = high_words[sample_index / kSamplesPerWord];
+  low = (low & ~bit) | (bit * (category & 1));
+  high = (high & ~bit) | (bit * (category / 2));
 }
 
 }  // namespace fidelis::pgen

@@ -1,33 +1,56 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 
-#include "base/bytes.h"
+#include "base/byte_io.h"
+#include "codec/simd/dispatch.h"
 
 namespace fidelis::pgen {
 
 /// Appends small values to `output`, from its next byte on and with the first in the lowest bits.
+/// They are complete after finish_array(), and nothing else may be appended before.
 class PackedArrayWriter {
  public:
   explicit PackedArrayWriter(Bytes& output) : output_(output) {}
 
-  /// `bit_count` is 0, 1, 2, 4 or 8, and the same in each call.
-  void append_value(uint32_t value, uint32_t bit_count) {
-    if (bit_count == 0) return;
-    if (bit_offset_ == 0) output_.push_back(0);
-    output_.back() |= value << bit_offset_;
-    bit_offset_ = (bit_offset_ + bit_count) % 8;
+  /// `bit_count` is at most 64, and the higher bits of `value` are zero.
+  void append_value(uint64_t value, uint32_t bit_count) {
+    pending_bits_ |= value << pending_count_;
+    pending_count_ += bit_count;
+    if (pending_count_ < 64) return;
+    append_fixed(output_, pending_bits_);
+    pending_count_ -= 64;
+    pending_bits_ = pending_count_ == 0 ? 0 : value >> (bit_count - pending_count_);
   }
 
   /// Appends the bits of `bits` that `mask` selects.
   void append_masked_bits(uint64_t bits, uint64_t mask) {
-    for (; mask != 0; mask &= mask - 1) append_value((bits & mask & -mask) != 0 ? 1 : 0, 1);
+    append_value(extract_bits(bits, mask), std::popcount(mask));
   }
 
+  void finish_array();
+
  private:
+  uint64_t extract_bits(uint64_t bits, uint64_t mask) const {
+    uint64_t result = 0;
+#if defined(__x86_64__)
+    if (has_bmi2_) {
+      // The intrinsic would need a copy of each caller for that target.
+      asm volatile("pext %2, %1, %0" : "=r"(result) : "r"(bits), "r"(mask));
+      return result;
+    }
+#endif
+    for (uint64_t bit = 1; mask != 0; mask &= mask - 1, bit <<= 1)
+      result |= (bits & mask & -mask) != 0 ? bit : 0;
+    return result;
+  }
+
   Bytes& output_;
-  uint32_t bit_offset_ = 0;
+  uint64_t pending_bits_ = 0;
+  uint32_t pending_count_ = 0;
+  const bool has_bmi2_ = codec::get_simd_level() != codec::SimdLevel::kBaseline;
 };
 
 /// A longer list saves little, and PLINK 2 refuses one with more than an eighth of the samples.

@@ -1,8 +1,8 @@
 #include "formats/pgen/record_encoder.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <optional>
 
 #include "formats/pgen/packed_lists.h"
 
@@ -11,37 +11,30 @@ namespace {
 
 constexpr uint32_t kMaxAlleleCount = 255;
 
-/// The bits of a record's type. A sparse main track adds the Category of the unlisted samples.
-constexpr uint8_t kSparseCallsType = 0x04;
+/// The bits of a record's type.
 constexpr uint8_t kRareCallsType = 0x08;
 constexpr uint8_t kPhasesType = 0x10;
 constexpr uint8_t kSparseDosagesType = 0x20;
 constexpr uint8_t kDenseDosagesType = 0x60;
 constexpr uint8_t kDosagePhasesType = 0x80;
 
+/// `field` is an element of `record.fields`.
+TypedValue get_segment_cells(const OutputRecord& record, const OutputField& field,
+                             size_t segment_index) {
+  return {field.shape,
+          {record.get_segment(&field - record.fields.data(), segment_index).data,
+           record.segment_sample_counts[segment_index] * field.shape.get_cell_size()}};
+}
+
 /// Returns the cells of all samples, which are copied to `storage` if they are not adjacent.
 TypedValue gather_cells(const OutputRecord& record, int32_t key_index, Bytes& storage) {
   const auto field = std::ranges::find(record.fields, key_index, &OutputField::key_index);
   if (field == record.fields.end()) return {};
-  const auto get_cells = [&](size_t index) {
-    return ByteSpan(record.get_segment(field - record.fields.begin(), index).data,
-                    record.segment_sample_counts[index] * field->shape.get_cell_size());
-  };
-  if (record.segment_sample_counts.size() == 1) return {field->shape, get_cells(0)};
+  if (record.segment_sample_counts.size() == 1) return get_segment_cells(record, *field, 0);
   storage.clear();
   for (size_t index = 0; index < record.segment_sample_counts.size(); ++index)
-    append_bytes(storage, get_cells(index));
+    append_bytes(storage, get_segment_cells(record, *field, index).data);
   return {field->shape, storage};
-}
-
-/// Returns the number of samples outside `category`, unless a difflist of them is too long.
-std::optional<size_t> measure_difflist(const HardCalls& calls, Category category) {
-  size_t length = 0;
-  for (size_t index = 0; index < calls.words.size(); ++index) {
-    length += std::popcount(calls.find_other_samples(index, category));
-    if (length > get_max_difflist_length(calls.sample_count)) return std::nullopt;
-  }
-  return length;
 }
 
 /// Returns 0, 1, 2, 4 or 8.
@@ -61,13 +54,15 @@ uint8_t append_patch_set(const HardCalls& calls, Category category, uint32_t all
   if (patches.empty()) return kEmptyFormat;
   PackedArrayWriter flags(output);
   auto patch = patches.begin();
-  for (size_t index = 0; index < calls.words.size(); ++index) {
+  for (size_t index = 0; index < calls.get_word_count(); ++index) {
     uint64_t patched = 0;
     for (; patch != patches.end() && patch->sample_index / kSamplesPerWord == index; ++patch)
       patched |= get_sample_bit(patch->sample_index);
+    // The bits after the last sample are those of kTwoReferences.
     flags.append_masked_bits(
-        patched, calls.get_existing_samples(index) ^ calls.find_other_samples(index, category));
+        patched, ~find_other_samples(calls.low_words[index], calls.high_words[index], category));
   }
+  flags.finish_array();
   PackedArrayWriter alleles(output);
   for (const RareCall& call : patches) {
     if (category == kOneAlternate) {
@@ -78,6 +73,7 @@ uint8_t append_patch_set(const HardCalls& calls, Category category, uint32_t all
     alleles.append_value(call.lower_allele - 1, bit_count);
     if (allele_count > 3) alleles.append_value(call.higher_allele - 1, bit_count);
   }
+  alleles.finish_array();
   return kBitArrayFormat;
 }
 
@@ -92,19 +88,28 @@ uint8_t append_rare_call_track(const HardCalls& calls, uint32_t allele_count, By
 }
 
 uint8_t append_phase_track(std::span<const Heterozygotes> heterozygotes, Bytes& output) {
-  if (std::ranges::none_of(heterozygotes, &Heterozygotes::phased)) return 0;
-  const bool are_all_phased = std::ranges::all_of(
-      heterozygotes, [](const Heterozygotes& masks) { return masks.phased == masks.all; });
+  const auto [phased, unphased] = codec::run_vectorized([=] {
+    std::array<uint64_t, 2> unions{};
+    for (const Heterozygotes& masks : heterozygotes) {
+      unions[0] |= masks.phased;
+      unions[1] |= masks.phased ^ masks.all;
+    }
+    return unions;
+  });
+  if (phased == 0) return 0;
+  const bool are_all_phased = unphased == 0;
   if (!are_all_phased) {
     PackedArrayWriter flags(output);
     flags.append_value(1, 1);
     for (const Heterozygotes& masks : heterozygotes)
       flags.append_masked_bits(masks.phased, masks.all);
+    flags.finish_array();
   }
   PackedArrayWriter phases(output);
   if (are_all_phased) phases.append_value(0, 1);
   for (const Heterozygotes& masks : heterozygotes)
     phases.append_masked_bits(masks.swapped, masks.phased);
+  phases.finish_array();
   return kPhasesType;
 }
 
@@ -112,6 +117,7 @@ uint8_t append_dosage_phase_tracks(std::span<const Dosage> dosages, Bytes& outpu
   if (std::ranges::none_of(dosages, &Dosage::phase_difference)) return 0;
   PackedArrayWriter flags(output);
   for (const Dosage& dosage : dosages) flags.append_value(dosage.phase_difference != 0 ? 1 : 0, 1);
+  flags.finish_array();
   for (const Dosage& dosage : dosages) {
     if (dosage.phase_difference != 0) append_fixed(output, dosage.phase_difference);
   }
@@ -124,7 +130,35 @@ RecordEncoder::RecordEncoder(const OutputHeader& header)
     : genotype_key_index_(header.genotype_key_index),
       dosage_key_index_(static_cast<int32_t>(std::ranges::find(header.key_names, "DS") -
                                              header.key_names.begin())),
-      calls_{.sample_count = header.sample_names.size()} {}
+      calls_(header.sample_names.size()) {}
+
+Status RecordEncoder::load_calls(const OutputRecord& record) {
+  const uint32_t allele_count = record.site.allele_count;
+  const auto append_row = [&](const PackedRow& row, uint32_t sample_count) {
+    row.words.empty() ? calls_.append_missing_calls(sample_count)
+                      : calls_.append_calls(row, allele_count);
+  };
+  calls_.clear_calls();
+  const TypedValue dosage_cells = gather_cells(record, dosage_key_index_, dosage_cells_);
+  if (!dosage_cells.data.empty()) {
+    const TypedValue genotypes = gather_cells(record, genotype_key_index_, genotype_cells_);
+    append_row(packer_.pack_row(genotypes, calls_.sample_count, allele_count), calls_.sample_count);
+    return load_dosages(dosage_cells, genotypes, allele_count, calls_, dosages_);
+  }
+  dosages_.clear();
+  const auto field = std::ranges::find(record.fields, genotype_key_index_, &OutputField::key_index);
+  for (size_t index = 0; index < record.segment_sample_counts.size(); ++index) {
+    const uint32_t sample_count = record.segment_sample_counts[index];
+    if (!record.packed_rows.empty() && record.packed_rows[index] != nullptr) {
+      append_row(*record.packed_rows[index], sample_count);
+      continue;
+    }
+    const TypedValue cells =
+        field == record.fields.end() ? TypedValue() : get_segment_cells(record, *field, index);
+    append_row(packer_.pack_row(cells, sample_count, allele_count), sample_count);
+  }
+  return {};
+}
 
 Status RecordEncoder::append_record(const OutputRecord& record, EncodedRecords& output) {
   const uint32_t allele_count = record.site.allele_count;
@@ -133,44 +167,16 @@ Status RecordEncoder::append_record(const OutputRecord& record, EncodedRecords& 
                       "allele_count={} exceeds the {} of PLINK 2; use --split-alleles",
                       allele_count, kMaxAlleleCount);
   }
-  const TypedValue genotypes = gather_cells(record, genotype_key_index_, genotype_cells_);
-  calls_.load_genotypes(genotypes, allele_count);
-  FIDELIS_TRY(load_dosages(gather_cells(record, dosage_key_index_, dosage_cells_), genotypes,
-                           allele_count, calls_, dosages_));
+  FIDELIS_TRY(load_calls(record));
   const size_t start = output.bytes.size();
-  uint8_t type = append_main_track(output.bytes);
+  uint8_t type = main_track_.append_track(calls_, output.bytes);
   type |= append_rare_call_track(calls_, allele_count, output.bytes);
-  type |= append_phase_track(calls_.heterozygotes, output.bytes);
+  type |= append_phase_track(calls_.get_heterozygotes(), output.bytes);
   type |= append_dosage_tracks(output.bytes);
   type |= append_dosage_phase_tracks(dosages_, output.bytes);
   output.types.push_back(type);
   output.sizes.push_back(output.bytes.size() - start);
   return {};
-}
-
-uint8_t RecordEncoder::append_main_track(Bytes& output) {
-  for (const Category common : {kTwoReferences, kMissingCall, kTwoAlternates}) {
-    const std::optional<size_t> length = measure_difflist(calls_, common);
-    if (!length) continue;
-    sample_indexes_.resize(*length);
-    packed_categories_.assign((*length + 3) / 4, 0);
-    uint32_t* const sample_indexes = sample_indexes_.data();
-    uint8_t* const categories = packed_categories_.data();
-    for (size_t word_index = 0, count = 0; count < *length; ++word_index) {
-      const uint64_t word = calls_.words[word_index];
-      for (uint64_t mask = calls_.find_other_samples(word_index, common); mask != 0;
-           mask &= mask - 1) {
-        const int shift = std::countr_zero(mask);
-        categories[count / 4] |= ((word >> shift) & 3) << (2 * (count % 4));
-        sample_indexes[count++] = (word_index * kSamplesPerWord) + (shift / 2);
-      }
-    }
-    append_difflist(sample_indexes_, packed_categories_, calls_.sample_count, output);
-    return kSparseCallsType | common;
-  }
-  append_bytes(output, {reinterpret_cast<const uint8_t*>(calls_.words.data()),
-                        (calls_.sample_count + 3) / 4});
-  return 0;
 }
 
 uint8_t RecordEncoder::append_dosage_tracks(Bytes& output) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "formats/pgen/dosages.h"
+#include "formats/pgen/main_track.h"
 #include "formats/vcf/output_header.h"
 #include "formats/vcf/output_record.h"
 
@@ -25,18 +26,19 @@ class RecordEncoder {
   Status append_record(const OutputRecord& record, EncodedRecords& output);
 
  private:
-  /// Each returns its bits of the record type.
-  uint8_t append_main_track(Bytes& output);
+  Status load_calls(const OutputRecord& record);
+  /// Returns its bits of the record type.
   uint8_t append_dosage_tracks(Bytes& output);
 
   const int32_t genotype_key_index_;
   const int32_t dosage_key_index_;
   HardCalls calls_;
   std::vector<Dosage> dosages_;
+  GenotypePacker packer_;
+  MainTrackEncoder main_track_;
   /// Scratch storage.
   Bytes genotype_cells_;
   Bytes dosage_cells_;
-  Bytes packed_categories_;
   std::vector<uint32_t> sample_indexes_;
 };
 

@@ -8,6 +8,8 @@
 
 namespace fidelis {
 
+struct PackedRow;
+
 inline constexpr uint32_t kMissingFloatBits = 0x7f800001;
 
 /// The first eight columns of a record. The spans are typed values as in BCF, and the indexes are
@@ -48,6 +50,8 @@ struct OutputRecord {
   std::vector<uint32_t> segment_sample_counts;
   /// Field by field, with one element per segment.
   std::vector<CellSegment> segments;
+  /// Empty, or one element per segment. One that is not null replaces the segment's GT cells.
+  std::vector<const PackedRow*> packed_rows;
 
   const CellSegment& get_segment(size_t field_index, size_t segment_index) const {
     return segments[(field_index * segment_sample_counts.size()) + segment_index];

@@ -1,11 +1,10 @@
 #include "query/calls/call_scan.h"
 
 #include <algorithm>
-#include <deque>
 #include <utility>
 
 #include "base/allocation_failure.h"
-#include "base/task_future.h"
+#include "base/task_window.h"
 #include "executor/scan_resources.h"
 
 namespace fidelis {
@@ -16,7 +15,10 @@ constexpr unsigned kMaxPendingFetchCount = 4;
 /// A fetch holds its cells up to four times: compressed, by tile, joined and remapped. Together the
 /// fetches get half of the memory limit.
 constexpr uint64_t kFetchLimitDivisor = uint64_t{2} * 4 * kMaxPendingFetchCount;
-/// The codec units at both ends of a fetch are decoded twice, so it should span many.
+/// The client formats one fetch while the nodes decode the next, so a gene should take several.
+/// But each has a task per tile, and decodes the codec units at its ends again.
+constexpr uint64_t kFetchBytesPerTile = 32 << 10;
+constexpr uint64_t kMinFetchBytes = 6 << 20;
 constexpr uint64_t kMaxFetchBytes = 64 << 20;
 /// About the size of a row's or a record's structures, and of each of its columns.
 constexpr uint64_t kRecordOverheadBytes = 256;
@@ -31,23 +33,28 @@ uint64_t estimate_output_bytes(const BatchCalls& calls) {
   return size_bytes;
 }
 
+uint64_t choose_fetch_size(const ScanSnapshot& snapshot, uint64_t memory_limit_bytes) {
+  uint64_t tile_count = 0;
+  for (const ScanBatch& batch : snapshot.batches)
+    tile_count += batch.manifest->sample_group_starts_size() - 1;
+  return std::min(memory_limit_bytes / kFetchLimitDivisor,
+                  std::clamp(tile_count * kFetchBytesPerTile, kMinFetchBytes, kMaxFetchBytes));
+}
+
 /// Cuts the alleles into fetches, and their calls into blocks, both of a bounded size.
 class CallPipeline {
  public:
-  CallPipeline(CallFetcher& fetcher, size_t column_count, uint64_t memory_limit_bytes,
+  CallPipeline(CallFetcher& fetcher, const CountScan& scan, size_t column_count,
                ThreadPool& thread_pool, const CallScan::ProcessFunction& process)
       : fetcher_(fetcher),
         record_overhead_bytes_(kRecordOverheadBytes + (column_count * kColumnOverheadBytes)),
-        max_fetch_bytes_(std::min(memory_limit_bytes / kFetchLimitDivisor, kMaxFetchBytes)),
-        max_block_count_(std::min(memory_limit_bytes / 8 / kCallBlockBytes,
-                                  uint64_t{2} * thread_pool.get_max_thread_count())),
-        thread_pool_(thread_pool),
+        max_fetch_bytes_(
+            choose_fetch_size(scan.get_snapshot(), scan.get_request().memory_limit_bytes)),
         process_(process),
-        fetch_pool_(kMaxPendingFetchCount) {}
-
-  ~CallPipeline() {
-    for (const auto& block : blocks_) block.wait();
-  }
+        blocks_(thread_pool,
+                std::min(scan.get_request().memory_limit_bytes / 8 / kCallBlockBytes,
+                         uint64_t{2} * thread_pool.get_max_thread_count()),
+                [](const Scan::ConsumeFunction& consume) { return consume(); }) {}
 
   Status add_alleles(std::span<const AlleleCount> alleles) {
     for (const AlleleCount& allele : alleles) {
@@ -56,40 +63,29 @@ class CallPipeline {
         open_fetch_bytes_ += record_overhead_bytes_ +
                              (record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes));
       }
-      if (open_fetch_bytes_ < max_fetch_bytes_) continue;
-      start_fetch();
-      if (fetches_.size() == kMaxPendingFetchCount) FIDELIS_TRY(finish_fetch());
+      if (open_fetch_bytes_ >= max_fetch_bytes_) FIDELIS_TRY(start_fetch());
     }
     return {};
   }
 
   /// Returns the number of calls delivered in all.
   Result<uint64_t> finish_calls() {
-    start_fetch();
-    while (!fetches_.empty()) FIDELIS_TRY(finish_fetch());
-    FIDELIS_TRY(finish_blocks(0));
+    FIDELIS_TRY(start_fetch());
+    FIDELIS_TRY(fetches_.consume_all());
+    FIDELIS_TRY(blocks_.consume_all());
     return call_count_;
   }
 
  private:
-  template <typename Value>
-  static Value take_first_result(std::deque<std::future<Value>>& futures) {
-    std::future<Value> future = std::move(futures.front());
-    futures.pop_front();
-    return catch_allocation_failure([&] { return future.get(); });
-  }
-
-  void start_fetch() {
+  Status start_fetch() {
     open_fetch_bytes_ = 0;
-    fetches_.push_back(start_task<Result<FetchedCalls>>(
-        fetch_pool_, [this, rows = std::exchange(open_rows_, {})]() mutable {
-          return fetcher_.fetch_calls(std::move(rows));
-        }));
+    return fetches_.submit_task(1, [this, rows = std::exchange(open_rows_, {})]() mutable {
+      return fetcher_.fetch_calls(std::move(rows));
+    });
   }
 
-  Status finish_fetch() {
-    const auto fetched =
-        std::make_shared<const FetchedCalls>(FIDELIS_TRY(take_first_result(fetches_)));
+  Status cut_blocks(FetchedCalls fetched_calls) {
+    const auto fetched = std::make_shared<const FetchedCalls>(std::move(fetched_calls));
     std::vector<CallRun> runs;
     uint64_t block_bytes = 0;
     for (const BatchCalls& calls : fetched->calls) {
@@ -105,36 +101,26 @@ class CallPipeline {
         FIDELIS_TRY(start_block(fetched, std::exchange(runs, {})));
       }
     }
-    return runs.empty() ? Status() : start_block(fetched, std::move(runs));
+    if (!runs.empty()) FIDELIS_TRY(start_block(fetched, std::move(runs)));
+    return blocks_.consume_finished();
   }
 
   Status start_block(const std::shared_ptr<const FetchedCalls>& owner, std::vector<CallRun> runs) {
-    blocks_.push_back(start_task<Result<Scan::ConsumeFunction>>(
-        thread_pool_, [this, owner, runs = std::move(runs)] { return process_(runs); }));
-    return finish_blocks(max_block_count_);
-  }
-
-  Status finish_blocks(size_t remaining_count) {
-    while (blocks_.size() > remaining_count) {
-      const Scan::ConsumeFunction consume = FIDELIS_TRY(take_first_result(blocks_));
-      FIDELIS_TRY(consume());
-    }
-    return {};
+    return blocks_.submit_task(1, [this, owner, runs = std::move(runs)] { return process_(runs); });
   }
 
   CallFetcher& fetcher_;
   const uint64_t record_overhead_bytes_;
   const uint64_t max_fetch_bytes_;
-  const uint64_t max_block_count_;
-  ThreadPool& thread_pool_;
   const CallScan::ProcessFunction& process_;
   std::vector<AlleleCount> open_rows_;
   uint64_t open_fetch_bytes_ = 0;
-  std::deque<std::future<Result<FetchedCalls>>> fetches_;
-  std::deque<std::future<Result<Scan::ConsumeFunction>>> blocks_;
   uint64_t call_count_ = 0;
+  TaskWindow<Scan::ConsumeFunction> blocks_;
   /// Its threads mostly wait for the nodes.
-  ThreadPool fetch_pool_;
+  ThreadPool fetch_pool_{kMaxPendingFetchCount};
+  TaskWindow<FetchedCalls> fetches_{fetch_pool_, kMaxPendingFetchCount,
+                                    std::bind_front(&CallPipeline::cut_blocks, this)};
 };
 
 }  // namespace
@@ -157,12 +143,11 @@ Result<CallScanStats> CallScan::run_scan(const ProcessFunction& process,
                                          const ProgressCallback& progress) {
   ScanResources& resources = client_->get_resources();
   CallFetcher fetcher(resources, counts_, schema_);
-  CallPipeline pipeline(fetcher, schema_.columns.size(), counts_.get_request().memory_limit_bytes,
-                        *resources.options.thread_pool, process);
+  CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), *resources.options.thread_pool, process);
   CallScanStats stats;
   stats.counts = FIDELIS_TRY(
       counts_.run_scan(std::bind_front(&CallPipeline::add_alleles, &pipeline), progress));
-  stats.call_count = FIDELIS_TRY(pipeline.finish_calls());
+  stats.call_count = FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_calls(); }));
   stats.tasks = fetcher.finish_tasks();
   stats.counts.has_withdrawn_samples |= stats.tasks.reads.has_withdrawn_samples;
   return stats;

@@ -1,10 +1,9 @@
 #include "query/count/count.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "base/allocation_failure.h"
-#include "base/task_future.h"
+#include "base/task_window.h"
 #include "matrix/frequency_filter.h"
 #include "query/count/allele_group.h"
 #include "query/scan/matrix_scan.h"
@@ -69,8 +68,7 @@ class CountPipeline {
         group_row_count_(choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
                                                 memory_limit_bytes)),
         max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
-        consume_(consume),
-        pool_(kMaxPendingGroupCount) {}
+        consume_(consume) {}
 
   Status add_alleles(BlockAlleles alleles) {
     for (std::span<AlleleRow> remaining = alleles.rows; !remaining.empty();) {
@@ -82,34 +80,28 @@ class CountPipeline {
            {std::make_move_iterator(rows.begin()), std::make_move_iterator(rows.end())}});
       open_row_count_ += rows.size();
       if (open_row_count_ < group_row_count_) break;
-      start_group();
-      if (groups_.size() == kMaxPendingGroupCount) FIDELIS_TRY(finish_group());
+      FIDELIS_TRY(start_group());
     }
     return {};
   }
 
   /// Returns the number of alleles delivered in all.
   Result<uint64_t> finish_groups() {
-    start_group();
-    while (!groups_.empty()) FIDELIS_TRY(finish_group());
+    FIDELIS_TRY(start_group());
+    FIDELIS_TRY(groups_.consume_all());
     return allele_count_;
   }
 
  private:
-  void start_group() {
+  Status start_group() {
     open_row_count_ = 0;
-    groups_.push_back(start_task<Result<AlleleGroup>>(
-        pool_, [this, parts = std::exchange(open_parts_, {})]() mutable {
-          return catch_allocation_failure([&] {
-            return AlleleGroup::count_alleles(plan_, sample_groups_, counter_,
-                                              needs_exact_counts(options_), std::move(parts));
-          });
-        }));
+    return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
+      return AlleleGroup::count_alleles(plan_, sample_groups_, counter_,
+                                        needs_exact_counts(options_), std::move(parts));
+    });
   }
 
-  Status finish_group() {
-    AlleleGroup group = FIDELIS_TRY(groups_.front().get());
-    groups_.pop_front();
+  Status deliver_group(AlleleGroup group) {
     do {
       alleles_.clear();
       uint64_t carrier_count = 0;
@@ -152,10 +144,11 @@ class CountPipeline {
   const AlleleConsumer& consume_;
   std::vector<BlockAlleles> open_parts_;
   uint64_t open_row_count_ = 0;
-  std::deque<std::future<Result<AlleleGroup>>> groups_;
   std::vector<AlleleCount> alleles_;
   uint64_t allele_count_ = 0;
-  ThreadPool pool_;
+  ThreadPool pool_{kMaxPendingGroupCount};
+  TaskWindow<AlleleGroup> groups_{pool_, kMaxPendingGroupCount,
+                                  std::bind_front(&CountPipeline::deliver_group, this)};
 };
 
 }  // namespace
@@ -194,7 +187,7 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
   };
   FIDELIS_TRY(scan->run_scan<BlockAlleles>(
       split_block, std::bind_front(&CountPipeline::add_alleles, &pipeline), progress));
-  const uint64_t allele_count = FIDELIS_TRY(pipeline.finish_groups());
+  const uint64_t allele_count = FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_groups(); }));
 
   CountStats stats = counter.finish_counting();
   stats.site_bytes = scan->get_stats().bytes_read.get_total();

@@ -14,6 +14,8 @@ const ScanStats& Scan::get_stats() const { return execution_->get_stats(); }
 
 void Scan::include_context() { execution_->include_context(); }
 
+void Scan::pack_genotypes() { execution_->pack_genotypes(); }
+
 void Scan::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
   execution_->add_preceding_reads(stats, start_time);
 }

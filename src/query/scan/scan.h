@@ -28,6 +28,9 @@ class Scan {
 
   /// Makes each block include its context (see RowBlock). Call it before run_scan().
   void include_context();
+  /// Makes each block have BatchRows::packed_rows in place of cells. Call it before run_scan(), and
+  /// only if GT is the only field of every batch.
+  void pack_genotypes();
   /// Counts the reads of `stats`, which prepared this scan from `start_time` on, as its own. Call
   /// it before run_scan().
   void add_preceding_reads(const ScanStats& stats, TimePoint start_time);

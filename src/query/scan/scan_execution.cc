@@ -64,9 +64,6 @@ Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResou
     }
     scan->plans_.push_back(plan.take_value());
   }
-  scan->limits_ = choose_scan_limits(scan->plans_, scan->request_.memory_limit_bytes,
-                                     scan->snapshot_.nodes.size(),
-                                     resources.options.thread_pool->get_max_thread_count());
   scan->stats_.plan_seconds = get_elapsed_seconds(start_time);
   return scan;
 }
@@ -79,6 +76,13 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
       start_time_(start_time),
       results_(request_.is_ordered),
       segment_sizes_(snapshot_.batches.size()) {}
+
+void ScanExecution::pack_genotypes() {
+  for (BatchPlan& plan : plans_) {
+    FIDELIS_CHECK(plan.batch->selects_only_genotypes());
+    plan.packs_genotypes = true;
+  }
+}
 
 void ScanExecution::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
   start_time_ = start_time;
@@ -105,6 +109,8 @@ void ScanExecution::run_stage(const Function& function) {
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
                                    const ProgressCallback& progress) {
   FIDELIS_CHECK(!std::exchange(has_run_, true));
+  limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
+                               resources_.options.thread_pool->get_max_thread_count());
   const auto control_promise = std::make_shared<std::promise<void>>();
   const std::future<void> control_end = control_promise->get_future();
   resources_.control_pool.submit_task([&, control_promise] {

@@ -31,6 +31,7 @@ class ScanExecution {
   const ScanSnapshot& get_snapshot() const { return snapshot_; }
   const ScanStats& get_stats() const { return stats_; }
   void include_context() { includes_context_ = true; }
+  void pack_genotypes();
   void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
   Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);
   /// Thread-safe.

@@ -41,6 +41,7 @@ void keep_rows(std::span<const uint32_t> rows, ColumnBatch& batch, AlleleCountTa
     cells->columns.push_back(
         {column.field_id, gather_values(column.shapes, rows), gather_values(column.rows, rows)});
   }
+  if (!batch.packed_rows.empty()) batch.packed_rows = gather_values(batch.packed_rows, rows);
   batch.gathered_cells = std::move(cells);
   batch.cells = batch.gathered_cells.get();
   counts.entry_indexes = gather_values(counts.entry_indexes, rows);
@@ -151,10 +152,14 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
   const BatchRows& rows = block.batches[0];
   ColumnBatch batch{.contig_index = plan.contig_indexes[block.contig_index],
                     .sites = rows.sites,
-                    .cells = &rows.cells};
+                    .cells = &rows.cells,
+ .packed_rows = rows.packed_rows};
   AlleleCountTable counts;
-  if (plan.counts_alleles || plan.options.is_non_reference_only)
-    counts = count_site_alleles(rows.cells, plan.matrix->batches[0].schema.fields);
+  if (plan.counts_alleles || plan.options.is_non_reference_only) {
+    counts = rows.packed_rows.empty()
+                 ? count_site_alleles(rows.cells, plan.matrix->batches[0].schema.fields)
+                 : count_site_alleles(rows.packed_rows, rows.sites->allele_counts);
+  }
   if (const auto selected = select_rows(plan, block, counts)) keep_rows(*selected, batch, counts);
   add_info(plan, counts, batch);
   add_formats(plan.batches[0], batch);

@@ -35,6 +35,8 @@ struct ColumnBatch {
   std::vector<uint16_t> info_pair_counts;
   /// One site per row; null for merged rows.
   const CellBlock* cells = nullptr;
+  /// By row, after Scan::pack_genotypes().
+  std::vector<PackedRow> packed_rows;
   /// By SiteBlock::formats.
   std::vector<std::vector<StoredField>> formats;
 

@@ -18,6 +18,15 @@ uint32_t encode_number(double value, ValueType type) {
   return std::isnan(value) ? 1U << ((8 * get_value_size(type)) - 1) : static_cast<int32_t>(value);
 }
 
+FieldCells unpack_cells(const PackedRow& row, ScratchArena& arena) {
+  if (row.words.empty()) return {};
+  std::vector<int32_t> codes;
+  const TypedValue cells = unpack_genotypes(row, codes);
+  uint8_t* const copy = arena.allocate_bytes(cells.data.size());
+  std::ranges::copy(cells.data, copy);
+  return {cells.shape, copy};
+}
+
 }  // namespace
 
 void DerivedCells::derive_cells(const MatrixRow& row) {
@@ -64,8 +73,11 @@ SiteTally DerivedCells::add_genotypes(uint32_t batch_index, const Derivation& de
   }
   evidence_cells_.clear();
   for (const Evidence& evidence : derivation.evidence) {
-    evidence_cells_.push_back(read_evidence_cells(block_.batches[batch_index].cells,
-                                                  evidence.site_key, rules.schema.fields, arena_));
+    const BatchRows& rows = block_.batches[batch_index];
+    evidence_cells_.push_back(
+        rows.packed_rows.empty()
+            ? read_evidence_cells(rows.cells, evidence.site_key, rules.schema.fields, arena_)
+            : EvidenceCells{unpack_cells(rows.packed_rows[evidence.site_key], arena_)});
   }
   calls_.resize(rules.sample_count);
   derive_calls(derivation, evidence_cells_, 0, calls_);

@@ -1,5 +1,7 @@
 #include "query/view/pgen_output.h"
 
+#include <algorithm>
+
 #include "formats/output_file.h"
 #include "formats/pgen/pgen_file.h"
 #include "formats/vcf/vcf_formatter.h"
@@ -37,6 +39,26 @@ OutputHeader make_pvar_header(const OutputHeader& header) {
   return result;
 }
 
+/// Makes the scan of `view` return packed GT, unless calls are masked, remapped or reordered, or
+/// need another field. Returns the plan for the scan's blocks.
+ViewPlan choose_genotype_form(const View& view) {
+  ViewPlan plan = view.plan;
+  const auto computes_genotypes = [](const BatchRules& batch) {
+    return batch.schema.fields.computes_genotypes();
+  };
+  if (plan.matrix->row_form != RowForm::kStored || !plan.sample_order.empty() ||
+      !plan.options.includes_field(kGenotypeFieldName) ||
+      std::ranges::any_of(plan.matrix->batches, computes_genotypes) ||
+      !std::ranges::all_of(view.scan->get_snapshot().batches, &ScanBatch::selects_only_genotypes)) {
+    return plan;
+  }
+  view.scan->pack_genotypes();
+  for (BatchMapping& batch : plan.batches) {
+    for (FieldMapping& field : batch.fields) field.column_index = kNoColumn;
+  }
+  return plan;
+}
+
 Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_header,
                                const RowBlock& block) {
   PgenBlock result;
@@ -71,8 +93,9 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
   OutputBuffer header_text;
   append_vcf_header(pvar_header, header_text);
   FIDELIS_TRY(pvar_file.write_buffer(header_text));
+  const ViewPlan plan = choose_genotype_form(view);
   FIDELIS_TRY(view.scan->run_scan<PgenBlock>(
-      [&](RowBlock& block) { return encode_block(view.plan, pvar_header, block); },
+      [&](RowBlock& block) { return encode_block(plan, pvar_header, block); },
       [&](const PgenBlock& block) -> Status {
         FIDELIS_TRY(pgen_file.append_records(block.records));
         return pvar_file.write_buffer(block.variant_lines);

@@ -35,6 +35,7 @@ Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
     CellSegment* segment = record.segments.data();
     for (const StoredField& stored : fields) *segment++ = {stored.rows[row], false};
     if (!plan.sample_order.empty()) reorder_samples(plan.sample_order, arena, record);
+    if (!batch.packed_rows.empty()) record.packed_rows.assign(1, &batch.packed_rows[row]);
     record.site = batch.get_site_numbers(row);
     record.site.id = sites.ids.get_value(row);
     record.site.alleles = sites.alleles.get_value(row);
@@ -85,10 +86,20 @@ class RecordBuilder {
       return status.get_error().add_context(fmt::format(
           "{}:{}", plan_.header.contig_names[record_.site.contig_index], row.position + 1));
     }
+    set_packed_rows(row);
     return visit_record_(record_);
   }
 
  private:
+  void set_packed_rows(const MatrixRow& row) {
+    if (block_.batches[row.sources[0].batch_index].packed_rows.empty()) return;
+    record_.packed_rows.assign(block_.batches.size(), nullptr);
+    for (const SiteSource& source : row.sources) {
+      record_.packed_rows[source.batch_index] =
+          &block_.batches[source.batch_index].packed_rows[source.site_index];
+    }
+  }
+
   Result<bool> is_rare_row(const MatrixRow& row, const AbsentSamples& absent_samples) const {
     const SiteSource& source = row.sources[0];
     if (allele_counts_.empty() || row.allele_count < 2 ||

@@ -38,7 +38,7 @@ GenotypeCounts count_cells(const CellBlock& cells, uint16_t allele_count) {
 
 std::vector<int> make_random_alleles(uint64_t seed) {
   std::mt19937_64 random(seed);
-  std::vector<int> alleles(2 * (1 + (random() % 70)));
+  std::vector<int> alleles(2 * (1 + (random() % 200)));
   for (int& allele : alleles)
     allele = random() % 3 == 0 ? static_cast<int>(random() % 6) + kEnd : 0;
   return alleles;

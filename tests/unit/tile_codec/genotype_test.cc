@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <random>
 
+#include "codec/packed_genotypes.h"
 #include "codec/simd/dispatch.h"
 #include "codec/typed_value.h"
 #include "tests/unit/tile_codec/test_tile.h"
@@ -92,6 +93,58 @@ std::vector<uint32_t> pick_indexes(uint32_t count) {
   return indexes;
 }
 
+/// Returns the values of `cell` without what packing omits.
+std::vector<int32_t> normalize_call(const TypedValue& cell) {
+  std::vector<int32_t> codes;
+  for (size_t index = 0; index < cell.shape.value_count; ++index)
+    codes.push_back(cell.get_integer(index));
+  if (std::ranges::none_of(codes, [](int32_t code) { return code >= 2; })) return {};
+  while (codes.back() == kEndOfVectorInt32) codes.pop_back();
+  codes[0] &= ~1;
+  return codes;
+}
+
+/// Checks the packed form of the first column of `expected`, from the tile and from the cells.
+void check_packed_genotypes(const TileReader& reader, const TileSelection& selection,
+                            const ChunkFragments& fragments, const CellBlock& expected) {
+  const uint32_t sample_count = expected.sample_count;
+  const size_t word_count = count_genotype_words(sample_count);
+  std::vector<GenotypeWord> words(expected.site_count * word_count);
+  std::vector<ListedCode> codes;
+  RC_ASSERT(reader.decode_packed_genotypes(selection, fragments, {words.data(), word_count, &codes})
+                .is_ok());
+  GenotypePacker packer;
+  auto next_code = codes.begin();
+  for (uint32_t site = 0; site < expected.site_count; ++site) {
+    const auto get_cell = [](const TypedValue& cells, size_t sample) {
+      const size_t cell_size = cells.shape.get_cell_size();
+      return TypedValue{cells.shape, cells.data.subspan(sample * cell_size, cell_size)};
+    };
+    const FieldShape shape = expected.columns[0].shapes[site];
+    const TypedValue cells{shape,
+                           {expected.columns[0].rows[site], shape.get_cell_size() * sample_count}};
+    const PackedRow row = packer.pack_row(cells, sample_count, expected.allele_counts[site]);
+    const auto site_words = std::span(words).subspan(site * word_count, word_count);
+    if (row.words.empty()) {
+      RC_ASSERT(shape.value_count == 0U);
+      RC_ASSERT(std::ranges::count(site_words, GenotypeWord()) == std::ssize(site_words));
+      continue;
+    }
+    RC_ASSERT(std::ranges::equal(site_words, row.words));
+    for (const ListedCode& code : row.listed_codes) {
+      const bool is_equal =
+          next_code != codes.end() && *next_code == ListedCode{site, code.sample_index, code.code};
+      RC_ASSERT(is_equal);
+      ++next_code;
+    }
+    std::vector<int32_t> storage;
+    const TypedValue unpacked = unpack_genotypes(row, storage);
+    for (uint32_t sample = 0; sample < sample_count; ++sample)
+      RC_ASSERT(normalize_call(get_cell(unpacked, sample)) == normalize_call(get_cell(cells, sample)));
+  }
+  RC_ASSERT(next_code - codes.begin() == std::ssize(codes));
+}
+
 TEST(Genotypes, EveryKindOfCellDecodesAsBcfAndAsAlternateCounts) {
   EXPECT_TRUE(rc::check([] {
     const uint32_t sample_count = *rc::gen::element(1U, 17U, 64U, 150U, 300U);
@@ -120,6 +173,8 @@ TEST(Genotypes, EveryKindOfCellDecodesAsBcfAndAsAlternateCounts) {
                                               counts.data(), row_stride)
                     .is_ok());
       RC_ASSERT(counts == count_alternates(expected));
+      check_packed_genotypes(*open_reader(chunk, summary), selection.get_view(),
+                             ChunkFragments(chunk), expected);
     }
   }));
 }

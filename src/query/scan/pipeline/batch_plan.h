@@ -46,6 +46,8 @@ struct BatchPlan {
   const ScanBatch* batch = nullptr;
   /// As lacks_symbolic_spans().
   bool has_unknown_ends = false;
+  /// As Scan::pack_genotypes().
+  bool packs_genotypes = false;
   /// Empty when no field is read.
   std::vector<TileSamples> tiles;
   /// ScanBatch::field_ids, split by whether the position-major chunks hold them.

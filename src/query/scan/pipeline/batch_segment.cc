@@ -62,6 +62,7 @@ BatchSegment::BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
     if (tile.stage) stages_.push_back(tile.stage.get());
   }
   allocation_job_.set_job_count(1);
+  join_job_.set_job_count(1);
   jobs_.set_job_count(job_list_.size());
 }
 
@@ -84,7 +85,7 @@ void BatchSegment::help_decode() {
   Status status = finish_step(allocation_job_, [this](size_t) { allocate_cells(); });
   if (status) status = finish_step(page_jobs_, [this](size_t index) { populate_page(index); });
   jobs_.run_unclaimed_jobs(
-      [&](size_t job_index) { return status ? run_job(job_list_[job_index]) : status; });
+      [&](size_t job_index) { return status ? run_job(job_index) : status; });
 }
 
 /// Threads that fault on one huge page together each clear a page, and all but one discard it.
@@ -95,7 +96,12 @@ void BatchSegment::populate_page(size_t page_index) {
 
 Status BatchSegment::wait_for_cells() {
   FIDELIS_TRY(allocation_job_.wait_for_jobs());
-  return describe_error(jobs_.wait_for_jobs());
+  FIDELIS_TRY(describe_error(jobs_.wait_for_jobs()));
+  if (!packed_rows_) return {};
+  return join_job_.finish_jobs([this](size_t) {
+    packed_rows_->join_parts();
+    return Status();
+  });
 }
 
 Status BatchSegment::describe_error(const Status& status) const {
@@ -113,11 +119,22 @@ void BatchSegment::allocate_cells() {
     cells_.allele_counts.insert(cells_.allele_counts.end(), allele_counts,
                                 allele_counts + range.count);
   }
-  cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
+  plan_.packs_genotypes ? allocate_packed_rows() : lay_out_cells();
   // Every job writes to every page. The last page job covers an unaligned end.
   if (job_list_.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
     page_jobs_.set_job_count(((cells_.storage.size() - 2) / kHugePageBytes) + 2);
   }
+}
+
+void BatchSegment::allocate_packed_rows() {
+  std::vector<size_t> sample_counts;
+  for (const Job& job : job_list_) sample_counts.push_back(job.sample_count);
+  packed_rows_ = std::make_shared<PackedRows>(sites_, sample_counts);
+  cells_.storage = packed_rows_->get_storage();
+}
+
+void BatchSegment::lay_out_cells() {
+  cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
   uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {
     FieldColumn& column = cells_.columns.emplace_back(
@@ -135,14 +152,21 @@ void BatchSegment::allocate_cells() {
   }
 }
 
-Status BatchSegment::run_job(const Job& job) const {
+Status BatchSegment::run_job(size_t job_index) const {
+  const Job& job = job_list_[job_index];
   const TileInput& input = job.tile->input;
+  const auto sample_indexes =
+      std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
+  if (packed_rows_) {
+    const PackedDestination destination = packed_rows_->get_destination(job_index);
+    if (!job.tile->stage) return input.pack_genotypes(site_indexes_, sample_indexes, destination);
+    job.tile->stage->pack_genotypes(site_indexes_, destination);
+    return {};
+  }
   const CellBlock& output = input.field_ids.size() == cells_.columns.size()
                                 ? cells_
                                 : partial_cells_.at(input.field_ids.front());
   if (job.tile->stage) return job.tile->stage->copy_cells(site_indexes_.front(), output);
-  const auto sample_indexes =
-      std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
   return input.decode_cells(site_indexes_, sample_indexes, output,
                             input.samples->first_output_sample + job.first_sample);
 }

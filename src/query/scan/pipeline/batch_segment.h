@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "query/scan/pipeline/packed_rows.h"
 #include "query/scan/pipeline/selected_sites.h"
 #include "query/scan/pipeline/staged_tile.h"
 
@@ -34,6 +35,8 @@ class BatchSegment {
 
   /// Complete after wait_for_cells().
   CellBlock& get_cells() { return cells_; }
+  /// Null unless BatchPlan::packs_genotypes is set; the cells then have no columns.
+  const std::shared_ptr<PackedRows>& get_packed_rows() const { return packed_rows_; }
   size_t get_job_count() const { return job_list_.size(); }
   uint32_t get_site_count() const { return cells_.site_count; }
   uint64_t get_size_bytes(const RowSizeModel& model) const {
@@ -49,8 +52,10 @@ class BatchSegment {
   };
 
   void allocate_cells();
+  void allocate_packed_rows();
+  void lay_out_cells();
   void populate_page(size_t page_index);
-  Status run_job(const Job& job) const;
+  Status run_job(size_t job_index) const;
   Status describe_error(const Status& status) const;
 
   const BatchPlan& plan_;
@@ -65,8 +70,11 @@ class BatchSegment {
   SharedJobs allocation_job_;
   /// One per huge page of the cells.
   SharedJobs page_jobs_;
+  /// One job, which completes `packed_rows_`.
+  SharedJobs join_job_;
   std::vector<uint32_t> site_indexes_;
   CellBlock cells_;
+  std::shared_ptr<PackedRows> packed_rows_;
   /// Some columns of `cells_`, for the fields that come from different chunks. By first FieldId.
   std::map<FieldId, CellBlock> partial_cells_;
 };

@@ -71,6 +71,15 @@ void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice
   }
 }
 
+void add_packed_rows(BatchRows& rows, std::span<const RowSlice> slices) {
+  for (const RowSlice& slice : slices) {
+    const std::shared_ptr<PackedRows>& source = slice.segment->get_packed_rows();
+    const auto added = source->get_rows().subspan(slice.first_segment_site, slice.sites.range.count);
+    rows.packed_rows.insert(rows.packed_rows.end(), added.begin(), added.end());
+    rows.packed_storage.push_back(source);
+  }
+}
+
 void add_site_runs(std::vector<SiteRun>& runs, const SiteSlice& slice) {
   const uint32_t group = slice.page->site_group_index;
   auto site_indexes =
@@ -119,6 +128,10 @@ Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
   // Last, so that the cells are still in the cache when the block is processed.
   FIDELIS_TRY(decode_segments(slices, thread_pool, max_thread_count));
   for (size_t i = 0; i < block.batches.size(); ++i) {
+    if (!slices.batches[i].empty() && slices.batches[i].front().segment->get_packed_rows()) {
+      add_packed_rows(block.batches[i], slices.batches[i]);
+      continue;
+    }
     add_cells(block.batches[i], snapshot.batches[i], slices.batches[i],
               slices.own_positions.has_value());
     if (has_withdrawn_samples(snapshot.batches[i])) narrow_shapes(block.batches[i]);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace fidelis {
 namespace {
@@ -185,13 +186,17 @@ void GroupReader::request_pages(uint32_t end_rank, double output_fraction) {
 }
 
 bool GroupReader::check_arrival(Window& window) {
-  if (window.has_arrived) return true;
-  window.has_arrived = true;
-  for (size_t i = 0; i < tiles_.size(); ++i) {
-    window.has_arrived &= tiles_[i].check_arrival(*window.tile_reads[i]);
+  if (window.arrived_count == tiles_.size()) return true;
+  // The first pass marks every pending read as blocking the output. Later ones stop at the first.
+  const bool visits_all_reads = !std::exchange(window.is_blocking_output, true);
+  for (size_t i = window.arrived_count; i < tiles_.size(); ++i) {
+    const bool has_arrived = tiles_[i].check_arrival(*window.tile_reads[i]);
+    if (has_arrived && i == window.arrived_count) ++window.arrived_count;
+    if (!has_arrived && !visits_all_reads) return false;
   }
-  if (window.has_arrived) update_unit_site_count();
-  return window.has_arrived;
+  if (window.arrived_count < tiles_.size()) return false;
+  update_unit_site_count();
+  return true;
 }
 
 uint32_t GroupReader::choose_segment_end(const Window& window) const {
@@ -228,6 +233,7 @@ std::vector<SegmentTile> GroupReader::make_segment_tiles(const Window& window, R
       1.0 * context_.limits.max_stage_size_bytes / stage_size_bytes * (ranks.end - ranks.first)));
 
   std::vector<SegmentTile> tiles;
+  tiles.reserve(tiles_.size());
   for (size_t i = 0; i < tiles_.size(); ++i) {
     const bool has_longer_unit = tiles_[i].get_unit_site_count() > unit_site_count_;
     tiles.push_back(tiles_[i].make_segment_tile(*window.tile_reads[i], ranks,

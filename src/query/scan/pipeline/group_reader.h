@@ -46,7 +46,9 @@ class GroupReader {
     uint64_t size_bytes;
     /// One per element of `tiles_`.
     std::vector<std::shared_ptr<TileRead>> tile_reads;
-    bool has_arrived = false;
+    /// The leading reads that have arrived.
+    size_t arrived_count = 0;
+    bool is_blocking_output = false;
   };
 
   bool advance_selection(bool is_blocking_output);

@@ -21,6 +21,12 @@ uint64_t estimate_site_size(const BatchPlan& plan) {
   return kSiteColumnBytes + plan.batch->field_ids.size() * (sizeof(FieldShape) + sizeof(void*));
 }
 
+/// Returns RowSizeModel::sample_count. Packed GT takes a quarter of its usual 2 bytes a cell.
+uint64_t count_modeled_samples(const BatchPlan& plan) {
+  const uint64_t sample_count = plan.batch->sample_indexes.size();
+  return plan.packs_genotypes ? (sample_count / 4) + (plan.tiles.size() * 8) : sample_count;
+}
+
 /// The tiles and the site chunk of a site group.
 uint64_t count_sources(const BatchPlan& plan) { return plan.tiles.size() + 1; }
 
@@ -57,15 +63,15 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
   uint64_t long_unit_weight = 0;
   size_t batch_count = 0;
   for (const BatchPlan& plan : plans) {
-    limits.row_model.sample_count += plan.batch->sample_indexes.size();
+    limits.row_model.sample_count += count_modeled_samples(plan);
     if (plan.spans.empty()) continue;
     limits.row_model.site_size_bytes += estimate_site_size(plan);
     source_count += count_sources(plan);
     long_unit_weight += weigh_long_units(plan);
     ++batch_count;
   }
-  // Four stages take half of the limit. The rest covers a segment's successor, which is allocated
-  // before it is freed, and the memory that the allocators retain.
+  // The prefetch takes a quarter of the limit, and three stages an eighth each. The rest covers a
+  // segment's successor, which is allocated before it is freed, and what the allocators retain.
   const uint64_t stage_bytes = memory_limit_bytes / 8;
   limits.target_block_size_bytes =
       std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
@@ -81,7 +87,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     const double share = std::min(1.0, 1.0 * sources / std::max<uint64_t>(source_count, 1));
     const auto take_share = [&](uint64_t total) { return static_cast<uint64_t>(total * share); };
     limits.batches.push_back({
-        .max_prefetch_size_bytes = take_share(stage_bytes),
+        .max_prefetch_size_bytes = take_share(2 * stage_bytes),
         .source_count = sources,
         .prefetch_source_count = share * std::max<uint64_t>(node_count, source_count),
         .decoder_prefetch_size_bytes = take_share(kPrefetchBytesPerThread * thread_count),
@@ -94,7 +100,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
             plan.spans.empty() ? 0
                                : static_cast<uint64_t>(1.0 * stage_bytes * weigh_long_units(plan) /
                                                        long_unit_weight),
-        .row_model = {plan.batch->sample_indexes.size(), estimate_site_size(plan)},
+        .row_model = {count_modeled_samples(plan), estimate_site_size(plan)},
     });
   }
   return limits;

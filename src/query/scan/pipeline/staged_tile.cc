@@ -38,10 +38,21 @@ Result<CellBlock> TileInput::decode_block(std::span<const uint32_t> site_indexes
   return block;
 }
 
+Status TileInput::pack_genotypes(std::span<const uint32_t> site_indexes,
+                                 std::span<const uint32_t> sample_indexes,
+                                 const PackedDestination& destination) const {
+  const TileSelection selection{site_indexes, sample_indexes, field_ids};
+  if (!cells)
+    return data->index.tile->decode_packed_genotypes(selection, data->fragments, destination);
+  fidelis::pack_genotypes(FIDELIS_TRY(cells->decode_block(selection)), 0, site_indexes.size(),
+                          destination);
+  return {};
+}
+
 size_t choose_samples_per_job(const TileInput& input, size_t site_count) {
   constexpr size_t kJobCellCount = 256 << 10;
-  // Jobs then write whole cache lines of a row.
-  constexpr size_t kSampleAlignment = 64;
+  // Jobs then write whole cache lines of a row, or whole words of packed GT.
+  constexpr size_t kSampleAlignment = GenotypeWord::kSampleCount;
   if (input.cells || input.data->index.tile->get_layout() == Layout::kPositionMajor) {
     return input.samples->sample_indexes.size();
   }
@@ -66,10 +77,25 @@ void StagedTile::help_decode() {
   });
 }
 
-Status StagedTile::copy_cells(uint32_t first_site_index, const CellBlock& output) const {
-  const size_t first_site =
+size_t StagedTile::find_first_row(uint32_t first_site_index, size_t site_count) const {
+  const size_t row =
       std::ranges::lower_bound(site_indexes_, first_site_index) - site_indexes_.begin();
-  FIDELIS_CHECK(first_site + output.site_count <= site_indexes_.size());
+  FIDELIS_CHECK(row + site_count <= site_indexes_.size());
+  return row;
+}
+
+void StagedTile::pack_genotypes(std::span<const uint32_t> site_indexes,
+                                PackedDestination destination) const {
+  const size_t first_row = find_first_row(site_indexes.front(), site_indexes.size());
+  for (const CellBlock& part : parts_) {
+    fidelis::pack_genotypes(part, first_row, site_indexes.size(), destination);
+    destination.words += count_genotype_words(part.sample_count);
+    destination.first_sample_index += part.sample_count;
+  }
+}
+
+Status StagedTile::copy_cells(uint32_t first_site_index, const CellBlock& output) const {
+  const size_t first_site = find_first_row(first_site_index, output.site_count);
   for (size_t column = 0; column < output.columns.size(); ++column) {
     const FieldColumn& target = output.columns[column];
     for (uint32_t site = 0; site < output.site_count; ++site) {

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/packed_genotypes.h"
 #include "executor/source_read.h"
 #include "operators/cells_operator.h"
 #include "query/scan/pipeline/batch_plan.h"
@@ -27,6 +28,10 @@ struct TileInput {
   /// As TileReader::decode_block().
   Result<CellBlock> decode_block(std::span<const uint32_t> site_indexes,
                                  std::span<const uint32_t> sample_indexes) const;
+  /// As TileReader::decode_packed_genotypes().
+  Status pack_genotypes(std::span<const uint32_t> site_indexes,
+                        std::span<const uint32_t> sample_indexes,
+                        const PackedDestination& destination) const;
 };
 
 /// Decoded cells of a tile whose unit is longer than the scan's segments, which is the case when
@@ -43,8 +48,13 @@ class StagedTile {
   /// Copies the staged sites from `first_site_index` on into all sites of `output`, which has the
   /// input's fields. Errors: kCorruption when a shape differs.
   Status copy_cells(uint32_t first_site_index, const CellBlock& output) const;
+  /// Packs the GT of `site_indexes`, which are consecutive among the staged sites.
+  void pack_genotypes(std::span<const uint32_t> site_indexes, PackedDestination destination) const;
 
  private:
+  /// Returns the row of `first_site_index`, which `site_count` staged sites start with.
+  size_t find_first_row(uint32_t first_site_index, size_t site_count) const;
+
   const TileInput input_;
   const std::vector<uint32_t> site_indexes_;
   size_t samples_per_job_;
