@@ -143,7 +143,8 @@ void pack_genotypes(const CellBlock& cells, uint32_t first_site_index, uint32_t 
 
 TypedValue unpack_genotypes(const PackedRow& row, std::vector<int32_t>& storage) {
   std::span<const ListedCode> codes = row.listed_codes;
-  const size_t value_count = codes.empty() ? 2 : std::max<size_t>(2, take_listed_cell(codes).size());
+  const size_t value_count =
+      codes.empty() ? 2 : std::max<size_t>(2, take_listed_cell(codes).size());
   storage.assign(value_count * std::reduce(row.word_sample_counts.begin(),
                                            row.word_sample_counts.end(), size_t{0}),
                  kEndOfVectorInt32);

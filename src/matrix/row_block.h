@@ -39,7 +39,8 @@ struct BatchRows {
   std::vector<SiteRun> site_runs;
   /// Keeps the rows of `cells` alive.
   std::vector<Buffer> cell_storage;
-  /// After Scan::pack_genotypes(), one per site in place of `cells`, and what keeps them alive.
+  /// After Scan::pack_genotypes(), one per site in place of the columns of `cells`, and what keeps
+  /// them alive.
   std::vector<PackedRow> packed_rows;
   std::vector<std::shared_ptr<const void>> packed_storage;
   /// The batch was withdrawn during the scan, so `sites` may be incomplete.

@@ -21,7 +21,8 @@ std::array<uint8_t, 2> build_cell(const SiteBits& bits, uint32_t sample) {
   std::array<uint8_t, 2> codes{get_allele_code(0), get_allele_code(0)};
   for (uint32_t allele = 1; allele <= bits.alternate_count; ++allele) {
     for (size_t plane = 0; plane < 2; ++plane) {
-      if (get_bit(bits.get_allele_words(allele, plane)) != 0) codes[plane] = get_allele_code(allele);
+      if (get_bit(bits.get_allele_words(allele, plane)) != 0)
+        codes[plane] = get_allele_code(allele);
     }
   }
   codes[0] |= get_bit(bits.flag_words[kFirstPhaseFlag]);
@@ -104,8 +105,9 @@ void store_packed_genotypes(const Grid& grid, const FieldPlanes& field,
     if (field.numeric_counts[row] == 0) {
       const FieldShape shape = field.get_shape(row);
       const size_t size_bytes = shape.get_cell_size() * grid.sample_count;
-      pack_genotypes(size_bytes == 0 ? TypedValue() : TypedValue{shape, {field.cells[row], size_bytes}},
-                     grid.sample_count, allele_counts[row], first_site_index + index, destination);
+      pack_genotypes(
+          size_bytes == 0 ? TypedValue() : TypedValue{shape, {field.cells[row], size_bytes}},
+          grid.sample_count, allele_counts[row], first_site_index + index, destination);
     } else if (allele_counts[row] != 2 || has_irregular_cells) {
       list_other_cells(grid, field, SiteLocator(field.genotypes).locate_site(row), row,
                        allele_counts[row] > 1 ? 2 : 1, first_site_index + index, destination);

@@ -32,19 +32,19 @@ uint32_t count_call_alleles(const TypedValue& cells, size_t sample_index) {
 
 void apply_dosage(uint32_t sample_index, int value, HardCalls& calls,
                   std::vector<Dosage>& dosages) {
-  const uint64_t bit = get_sample_bit(sample_index);
-  Heterozygotes& masks = calls.get_heterozygotes()[sample_index / kSamplesPerWord];
+  const uint64_t bit = uint64_t{1} << (sample_index % kSamplesPerWord);
+  CallWord& word = calls.get_words()[sample_index / kSamplesPerWord];
   const int copy_count = (value + (kOneCopy / 2)) / kOneCopy;
   const int distance = std::abs(value - (copy_count * kOneCopy));
   const int category = distance <= kMaxHardCallDistance ? copy_count : kMissingCall;
-  calls.set_category(sample_index, static_cast<Category>(category));
+  word.set_category(bit, static_cast<Category>(category));
   int phase_difference = 0;
   if (category == kOneAlternate) {
-    masks.all |= bit;
+    word.heterozygous |= bit;
   } else {
-    if ((masks.phased & bit) != 0) phase_difference = std::min(value, (2 * kOneCopy) - value);
-    if ((masks.swapped & bit) == 0) phase_difference = -phase_difference;
-    for (uint64_t* mask : {&masks.all, &masks.phased, &masks.swapped}) *mask &= ~bit;
+    if ((word.phased & bit) != 0) phase_difference = std::min(value, (2 * kOneCopy) - value);
+    if ((word.swapped & bit) == 0) phase_difference = -phase_difference;
+    for (uint64_t* mask : {&word.heterozygous, &word.phased, &word.swapped}) *mask &= ~bit;
   }
   if (distance == 0) return;
   dosages.push_back(
@@ -59,7 +59,8 @@ Status load_dosages(const TypedValue& cells, const TypedValue& genotypes, uint32
   if (cells.shape.type == ValueType::kChar) {
     return make_error(ErrorCode::kUnsupported, "PGEN needs a numeric DS, not Type=String");
   }
-  for (uint32_t sample_index = 0; sample_index < calls.sample_count; ++sample_index) {
+  calls.expand_words();
+  for (uint32_t sample_index = 0; sample_index < calls.get_sample_count(); ++sample_index) {
     const double dosage = read_first_value(cells, sample_index);
     if (std::isnan(dosage)) continue;
     if (allele_count > 2) {

@@ -16,9 +16,9 @@ struct Dosage {
   int16_t phase_difference = 0;
 };
 
-/// Imports the non-empty DS `cells` as `plink2 --bcf FILE dosage=DS` does: each value that is not missing
-/// replaces the sample's element of `calls`, which were loaded from `genotypes`.
-/// Errors: kUnsupported for a value outside 0 to the ploidy, or on a row of several ALT alleles.
+/// Imports the non-empty DS `cells` as `plink2 --bcf FILE dosage=DS` does: each value that is not
+/// missing replaces the sample's element of `calls`, which were loaded from `genotypes`. Errors:
+/// kUnsupported for a value outside 0 to the ploidy, or on a row of several ALT alleles.
 Status load_dosages(const TypedValue& cells, const TypedValue& genotypes, uint32_t allele_count,
                     HardCalls& calls, std::vector<Dosage>& dosages);
 

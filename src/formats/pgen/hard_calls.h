@@ -11,64 +11,69 @@ inline constexpr size_t kSamplesPerWord = GenotypeWord::kSampleCount;
 
 enum Category : uint8_t { kTwoReferences, kOneAlternate, kTwoAlternates, kMissingCall };
 
-constexpr uint64_t get_sample_bit(size_t sample_index) {
-  return uint64_t{1} << (sample_index % kSamplesPerWord);
-}
+/// Up to 64 consecutive samples. The bits after the last are zero.
+struct CallWord {
+  /// The two bits of each sample's Category.
+  uint64_t low = 0;
+  uint64_t high = 0;
+  /// Each of these three is a subset of the previous one.
+  uint64_t heterozygous = 0;
+  uint64_t phased = 0;
+  /// The first allele is the higher one.
+  uint64_t swapped = 0;
+  uint32_t first_sample_index = 0;
+
+  void set_category(uint64_t bit, Category category) {
+    low = (low & ~bit) | (bit * (category & 1));
+    high = (high & ~bit) | (bit * (category / 2));
+  }
+  /// Returns the mask of the samples outside `category`.
+  uint64_t find_other_samples(Category category) const {
+    return (low ^ (0 - uint64_t{category & 1U})) | (high ^ (0 - (uint64_t{category} / 2)));
+  }
+};
 
 /// A call with an allele after the first ALT.
 struct RareCall {
-  uint32_t sample_index = 0;
+  /// Into HardCalls::get_words(), and the sample's bit there.
+  size_t word_index = 0;
+  uint64_t bit = 0;
   uint32_t lower_allele = 0;
   uint32_t higher_allele = 0;
 };
 
-/// The masks of one word; each is a subset of the previous one.
-struct Heterozygotes {
-  uint64_t all = 0;
-  uint64_t phased = 0;
-  /// The first allele is the higher one.
-  uint64_t swapped = 0;
-};
-
 /// The calls of one row, as PLINK 2 sees them: a haploid call is homozygous, and a half call or
-/// a call of more than two alleles is missing.
+/// a call of more than two alleles is missing. Most words of most rows have only kTwoReferences,
+/// and are omitted.
 class HardCalls {
  public:
-  explicit HardCalls(size_t row_sample_count);
+  explicit HardCalls(size_t sample_count) : sample_count_(sample_count) {}
 
-  /// Starts a row, to which the two methods below then append all samples.
+  /// Starts a row, to which append_calls() then adds all samples.
   void clear_calls();
-  /// `row` has words.
-  void append_calls(const PackedRow& row, uint32_t allele_count);
-  void append_missing_calls(size_t count);
+  /// The `sample_count` calls are missing if `row` has no words.
+  void append_calls(const PackedRow& row, uint32_t sample_count, uint32_t allele_count);
+  /// Restores the omitted words of a row that was appended at once, and has one run of samples.
+  void expand_words();
 
-  size_t get_word_count() const { return count_genotype_words(sample_count); }
-  std::span<Heterozygotes> get_heterozygotes() {
-    return std::span(heterozygotes_).first(appended_word_count_);
-  }
-  void set_category(size_t sample_index, Category category);
-
-  const size_t sample_count;
-  /// The two bits of each sample's Category, and zero after the last.
-  std::vector<uint64_t> low_words;
-  std::vector<uint64_t> high_words;
-  /// Ascending.
-  std::vector<RareCall> rare_calls;
+  size_t get_sample_count() const { return sample_count_; }
+  /// Both are ascending.
+  std::span<CallWord> get_words() { return std::span(words_).first(word_count_); }
+  std::span<const RareCall> get_rare_calls() const { return rare_calls_; }
 
  private:
-  void add_listed_cell(std::span<const ListedCode> cell, size_t first_sample_index,
-                       uint32_t allele_count, Heterozygotes& masks, uint64_t bit);
-  Heterozygotes* extend_heterozygotes(size_t word_count);
+  void append_words(const PackedRow& row);
+  void append_missing_words(uint32_t sample_count);
+  void add_listed_cell(std::span<const ListedCode> cell, uint32_t allele_count, size_t word_index);
 
-  /// One element per appended word.
-  std::vector<Heterozygotes> heterozygotes_;
-  size_t appended_word_count_ = 0;
-  size_t appended_sample_count_ = 0;
+  const size_t sample_count_;
+  /// The first `word_count_` are in use.
+  std::vector<CallWord> words_;
+  size_t word_count_ = 0;
+  std::vector<RareCall> rare_calls_;
+  uint32_t appended_sample_count_ = 0;
+  /// Scratch storage: a word's index in its row, and above that its first sample.
+  std::vector<uint64_t> word_keys_;
 };
-
-/// Returns the mask of the samples outside `category`, given two words of a HardCalls.
-constexpr uint64_t find_other_samples(uint64_t low_word, uint64_t high_word, Category category) {
-  return (low_word ^ (0 - uint64_t{category & 1U})) | (high_word ^ (0 - uint64_t{category} / 2));
-}
 
 }  // namespace fidelis::pgen

@@ -1,7 +1,9 @@
 #include "formats/pgen/main_track.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <utility>
 
 #include "codec/simd/dispatch.h"
 #include "formats/pgen/packed_lists.h"
@@ -13,24 +15,21 @@ namespace {
 constexpr uint8_t kSparseCallsType = 0x04;
 /// This many samples of each word are listed whether they exist or not, because their number is
 /// unpredictable.
-constexpr size_t kStepSampleCount = 3;
+constexpr size_t kStepSampleCount = 2;
 
 /// Returns the samples of each Category.
-std::array<size_t, 4> count_categories(const HardCalls& calls) {
-  return codec::run_vectorized([low = calls.low_words.data(), high = calls.high_words.data(),
-                                word_count = calls.get_word_count(),
-                                sample_count = calls.sample_count] {
-    size_t low_count = 0;
-    size_t high_count = 0;
-    size_t missing_count = 0;
-    for (size_t index = 0; index < word_count; ++index) {
-      low_count += std::popcount(low[index]);
-      high_count += std::popcount(high[index]);
-      missing_count += std::popcount(low[index] & high[index]);
-    }
-    return std::array{sample_count + missing_count - low_count - high_count,
-                      low_count - missing_count, high_count - missing_count, missing_count};
-  });
+std::array<size_t, 4> count_categories(std::span<const CallWord> words, size_t sample_count) {
+  size_t low_count = 0;
+  size_t high_count = 0;
+  size_t missing_count = 0;
+#pragma clang loop vectorize(disable)
+  for (const CallWord& word : words) {
+    low_count += std::popcount(word.low);
+    high_count += std::popcount(word.high);
+    missing_count += std::popcount(word.low & word.high);
+  }
+  return {sample_count + missing_count - low_count - high_count, low_count - missing_count,
+          high_count - missing_count, missing_count};
 }
 
 /// Moves bit i to bit 2i.
@@ -42,12 +41,59 @@ std::array<size_t, 4> count_categories(const HardCalls& calls) {
   return (bits | (bits << 1)) & 0x5555555555555555;
 }
 
-void append_all_samples(const HardCalls& calls, Bytes& output) {
+}  // namespace
+
+MainTrackEncoder::MainTrackEncoder(size_t sample_count)
+    : sample_count_(sample_count),
+      low_plane_(count_genotype_words(sample_count) + 1),
+      high_plane_(low_plane_.size()) {}
+
+uint8_t MainTrackEncoder::append_track(std::span<const CallWord> words, Bytes& output) {
+  const std::array<size_t, 4> counts = count_categories(words, sample_count_);
+  for (const Category common : {kTwoReferences, kMissingCall, kTwoAlternates}) {
+    const size_t length = sample_count_ - counts[common];
+    if (length > get_max_difflist_length(sample_count_)) continue;
+    if (common != kTwoReferences) {
+      // The omitted words are listed too.
+      join_words(words);
+      joined_words_.clear();
+      for (uint32_t index = 0; index + 1 < low_plane_.size(); ++index) {
+        const CallWord word{.low = low_plane_[index],
+                            .high = high_plane_[index],
+                            .first_sample_index = index * uint32_t{kSamplesPerWord}};
+        if (word.find_other_samples(common) != 0) joined_words_.push_back(word);
+      }
+      words = joined_words_;
+    }
+    append_other_samples(words, common, length, output);
+    return kSparseCallsType | common;
+  }
+  join_words(words);
+  append_all_samples(output);
+  return 0;
+}
+
+void MainTrackEncoder::join_words(std::span<const CallWord> words) {
+  std::ranges::fill(low_plane_, 0);
+  std::ranges::fill(high_plane_, 0);
+  codec::run_vectorized([words, low = low_plane_.data(), high = high_plane_.data()] {
+    for (const CallWord& word : words) {
+      const size_t index = word.first_sample_index / kSamplesPerWord;
+      const size_t shift = word.first_sample_index % kSamplesPerWord;
+      for (const auto& [plane, bits] : {std::pair(low, word.low), {high, word.high}}) {
+        plane[index] |= bits << shift;
+        plane[index + 1] = bits >> 1 >> (kSamplesPerWord - 1 - shift);
+      }
+    }
+  });
+}
+
+void MainTrackEncoder::append_all_samples(Bytes& output) const {
   const size_t start = output.size();
-  const size_t half_count = 2 * calls.get_word_count();
+  const size_t half_count = 2 * count_genotype_words(sample_count_);
   output.resize(start + (half_count * sizeof(uint64_t)));
-  codec::run_vectorized([=, low = reinterpret_cast<const uint8_t*>(calls.low_words.data()),
-                         high = reinterpret_cast<const uint8_t*>(calls.high_words.data()),
+  codec::run_vectorized([=, low = reinterpret_cast<const uint8_t*>(low_plane_.data()),
+                         high = reinterpret_cast<const uint8_t*>(high_plane_.data()),
                          bytes = output.data() + start] {
     for (size_t index = 0; index < half_count; ++index) {
       const size_t offset = index * sizeof(uint32_t);
@@ -56,55 +102,39 @@ void append_all_samples(const HardCalls& calls, Bytes& output) {
                           (spread_bits(load_unaligned<uint32_t>(high + offset)) << 1));
     }
   });
-  output.resize(start + ((calls.sample_count + 3) / 4));
+  output.resize(start + ((sample_count_ + 3) / 4));
 }
 
-}  // namespace
-
-uint8_t MainTrackEncoder::append_track(const HardCalls& calls, Bytes& output) {
-  const std::array<size_t, 4> counts = count_categories(calls);
-  for (const Category common : {kTwoReferences, kMissingCall, kTwoAlternates}) {
-    const size_t length = calls.sample_count - counts[common];
-    if (length > get_max_difflist_length(calls.sample_count)) continue;
-    append_other_samples(calls, common, length, output);
-    return kSparseCallsType | common;
-  }
-  append_all_samples(calls, output);
-  return 0;
-}
-
-void MainTrackEncoder::append_other_samples(const HardCalls& calls, Category common, size_t length,
-                                            Bytes& output) {
+void MainTrackEncoder::append_other_samples(std::span<const CallWord> words, Category common,
+                                            size_t length, Bytes& output) {
   // The bits after the last sample may be listed too, and are ignored.
-  const size_t capacity = length + kSamplesPerWord + kStepSampleCount;
-  if (sample_indexes_.size() < capacity) sample_indexes_.resize(capacity);
-  packed_categories_.resize((length + 3) / 4);
-  codec::run_vectorized([=, low = calls.low_words.data(), high = calls.high_words.data(),
-                         indexes = sample_indexes_.data(), categories = packed_categories_.data()] {
-    for (uint32_t word = 0, count = 0; count < length; ++word) {
-      uint64_t samples = find_other_samples(low[word], high[word], common);
-      uint32_t* next_index = indexes + count;
-      count += std::popcount(samples);
+  if (const size_t capacity = length + kSamplesPerWord + kStepSampleCount + sizeof(uint32_t);
+      sample_indexes_.size() < capacity) {
+    sample_indexes_.resize(capacity);
+    categories_.resize(capacity);
+  }
+  codec::run_vectorized([=, indexes = sample_indexes_.data(), categories = categories_.data()] {
+    size_t count = 0;
+    for (const CallWord word : words) {
+      uint64_t samples = word.find_other_samples(common);
+      size_t entry = std::exchange(count, count + std::popcount(samples));
       do {
 #pragma unroll
-        for (size_t step = 0; step < kStepSampleCount; ++step, samples &= samples - 1) {
-          uint32_t index = (word * kSamplesPerWord) + std::countr_zero(samples);
-          // Keeps the compiler from assembling a vector, which is slower.
-          asm("" : "+r"(index));
-          *next_index++ = index;
+        for (size_t step = 0; step < kStepSampleCount; ++step, ++entry, samples &= samples - 1) {
+          const uint32_t shift = std::countr_zero(samples) % kSamplesPerWord;
+          indexes[entry] = word.first_sample_index + shift;
+          categories[entry] = ((word.low >> shift) & 1) + (2 * ((word.high >> shift) & 1));
         }
       } while (samples != 0);
     }
-    uint32_t byte = 0;
-    for (size_t entry = 0; entry < length; ++entry) {
-      const size_t word = indexes[entry] / kSamplesPerWord;
-      const size_t shift = indexes[entry] % kSamplesPerWord;
-      byte = (byte >> 2) | (((low[word] >> shift) & 1) << 6) | (((high[word] >> shift) & 1) << 7);
-      categories[entry / 4] = byte >> (2 * (3 - (entry % 4)));
+    store_unaligned<uint32_t>(categories + length, 0);
+    for (size_t entry = 0; entry < length; entry += 4) {
+      // The product has the 2 bits of each of the 4 bytes in its highest byte.
+      categories[entry / 4] = (load_unaligned<uint32_t>(categories + entry) * 0x01041040U) >> 24;
     }
   });
-  append_difflist(std::span(sample_indexes_).first(length), packed_categories_, calls.sample_count,
-                  output);
+  append_difflist(std::span(sample_indexes_).first(length),
+                  std::span(categories_).first((length + 3) / 4), sample_count_, output);
 }
 
 }  // namespace fidelis::pgen

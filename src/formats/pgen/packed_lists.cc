@@ -22,10 +22,6 @@ uint8_t* write_gap(uint32_t gap, uint8_t* output) {
 
 }  // namespace
 
-void PackedArrayWriter::finish_array() {
-  append_sized_integer(pending_bits_, (pending_count_ + 7) / 8, output_);
-}
-
 void append_difflist(std::span<const uint32_t> sample_indexes, ByteSpan packed_categories,
                      size_t sample_count, Bytes& output) {
   constexpr size_t kGroupLength = 64;

@@ -9,6 +9,10 @@
 
 namespace fidelis::pgen {
 
+/// Returns the number of bytes that hold `value`; at least 1.
+size_t get_integer_size(uint64_t value);
+void append_sized_integer(uint64_t value, size_t size_bytes, Bytes& output);
+
 /// Appends small values to `output`, from its next byte on and with the first in the lowest bits.
 /// They are complete after finish_array(), and nothing else may be appended before.
 class PackedArrayWriter {
@@ -20,7 +24,7 @@ class PackedArrayWriter {
     pending_bits_ |= value << pending_count_;
     pending_count_ += bit_count;
     if (pending_count_ < 64) return;
-    append_fixed(output_, pending_bits_);
+    append_fixed(output_, uint64_t{pending_bits_});
     pending_count_ -= 64;
     pending_bits_ = pending_count_ == 0 ? 0 : value >> (bit_count - pending_count_);
   }
@@ -30,7 +34,9 @@ class PackedArrayWriter {
     append_value(extract_bits(bits, mask), std::popcount(mask));
   }
 
-  void finish_array();
+  void finish_array() const {
+    append_sized_integer(pending_bits_, (pending_count_ + 7) / 8, output_);
+  }
 
  private:
   uint64_t extract_bits(uint64_t bits, uint64_t mask) const {
@@ -59,9 +65,5 @@ constexpr size_t get_max_difflist_length(size_t sample_count) { return sample_co
 /// Appends a difflist of the ascending `sample_indexes`. `packed_categories` may be empty.
 void append_difflist(std::span<const uint32_t> sample_indexes, ByteSpan packed_categories,
                      size_t sample_count, Bytes& output);
-
-/// Returns the number of bytes that hold `value`; at least 1.
-size_t get_integer_size(uint64_t value);
-void append_sized_integer(uint64_t value, size_t size_bytes, Bytes& output);
 
 }  // namespace fidelis::pgen

@@ -1,7 +1,6 @@
 #include "formats/pgen/record_encoder.h"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 
 #include "formats/pgen/packed_lists.h"
@@ -43,28 +42,26 @@ uint32_t choose_bit_count(uint32_t max_value) {
 }
 
 /// Appends the patch set of `category`, and returns its format.
-uint8_t append_patch_set(const HardCalls& calls, Category category, uint32_t allele_count,
-                         Bytes& output) {
+uint8_t append_patch_set(std::span<const CallWord> words, std::span<const RareCall> rare_calls,
+                         Category category, uint32_t allele_count, Bytes& output) {
   constexpr uint8_t kBitArrayFormat = 0;
   constexpr uint8_t kEmptyFormat = 15;
-  std::vector<RareCall> patches = calls.rare_calls;
-  std::erase_if(patches, [&](const RareCall& call) {
-    return (call.lower_allele == 0) != (category == kOneAlternate);
-  });
-  if (patches.empty()) return kEmptyFormat;
+  const auto is_patch = [&](const RareCall& call) {
+    return (call.lower_allele == 0) == (category == kOneAlternate);
+  };
+  if (std::ranges::none_of(rare_calls, is_patch)) return kEmptyFormat;
   PackedArrayWriter flags(output);
-  auto patch = patches.begin();
-  for (size_t index = 0; index < calls.get_word_count(); ++index) {
-    uint64_t patched = 0;
-    for (; patch != patches.end() && patch->sample_index / kSamplesPerWord == index; ++patch)
-      patched |= get_sample_bit(patch->sample_index);
-    // The bits after the last sample are those of kTwoReferences.
-    flags.append_masked_bits(
-        patched, ~find_other_samples(calls.low_words[index], calls.high_words[index], category));
+  auto next_call = rare_calls.begin();
+  for (size_t index = 0; index < words.size(); ++index) {
+    uint64_t rare = 0;
+    for (; next_call != rare_calls.end() && next_call->word_index == index; ++next_call)
+      rare |= next_call->bit;
+    flags.append_masked_bits(rare, ~words[index].find_other_samples(category));
   }
   flags.finish_array();
   PackedArrayWriter alleles(output);
-  for (const RareCall& call : patches) {
+  for (const RareCall& call : rare_calls) {
+    if (!is_patch(call)) continue;
     if (category == kOneAlternate) {
       alleles.append_value(call.higher_allele - 2, choose_bit_count(allele_count - 3));
       continue;
@@ -77,38 +74,35 @@ uint8_t append_patch_set(const HardCalls& calls, Category category, uint32_t all
   return kBitArrayFormat;
 }
 
-uint8_t append_rare_call_track(const HardCalls& calls, uint32_t allele_count, Bytes& output) {
-  if (calls.rare_calls.empty()) return 0;
+uint8_t append_rare_call_track(std::span<const CallWord> words, std::span<const RareCall> calls,
+                               uint32_t allele_count, Bytes& output) {
+  if (calls.empty()) return 0;
   const size_t formats_offset = output.size();
   output.push_back(0);
-  const uint8_t first_format = append_patch_set(calls, kOneAlternate, allele_count, output);
-  const uint8_t second_format = append_patch_set(calls, kTwoAlternates, allele_count, output);
+  const uint8_t first_format = append_patch_set(words, calls, kOneAlternate, allele_count, output);
+  const uint8_t second_format =
+      append_patch_set(words, calls, kTwoAlternates, allele_count, output);
   output[formats_offset] = first_format | (second_format << 4);
   return kRareCallsType;
 }
 
-uint8_t append_phase_track(std::span<const Heterozygotes> heterozygotes, Bytes& output) {
-  const auto [phased, unphased] = codec::run_vectorized([=] {
-    std::array<uint64_t, 2> unions{};
-    for (const Heterozygotes& masks : heterozygotes) {
-      unions[0] |= masks.phased;
-      unions[1] |= masks.phased ^ masks.all;
-    }
-    return unions;
-  });
+uint8_t append_phase_track(std::span<const CallWord> words, Bytes& output) {
+  uint64_t phased = 0;
+  uint64_t unphased = 0;
+  for (const CallWord& word : words) {
+    phased |= word.phased;
+    unphased |= word.phased ^ word.heterozygous;
+  }
   if (phased == 0) return 0;
-  const bool are_all_phased = unphased == 0;
-  if (!are_all_phased) {
+  if (unphased != 0) {
     PackedArrayWriter flags(output);
     flags.append_value(1, 1);
-    for (const Heterozygotes& masks : heterozygotes)
-      flags.append_masked_bits(masks.phased, masks.all);
+    for (const CallWord& word : words) flags.append_masked_bits(word.phased, word.heterozygous);
     flags.finish_array();
   }
   PackedArrayWriter phases(output);
-  if (are_all_phased) phases.append_value(0, 1);
-  for (const Heterozygotes& masks : heterozygotes)
-    phases.append_masked_bits(masks.swapped, masks.phased);
+  if (unphased == 0) phases.append_value(0, 1);
+  for (const CallWord& word : words) phases.append_masked_bits(word.swapped, word.phased);
   phases.finish_array();
   return kPhasesType;
 }
@@ -130,19 +124,18 @@ RecordEncoder::RecordEncoder(const OutputHeader& header)
     : genotype_key_index_(header.genotype_key_index),
       dosage_key_index_(static_cast<int32_t>(std::ranges::find(header.key_names, "DS") -
                                              header.key_names.begin())),
-      calls_(header.sample_names.size()) {}
+      calls_(header.sample_names.size()),
+      main_track_(header.sample_names.size()) {}
 
 Status RecordEncoder::load_calls(const OutputRecord& record) {
   const uint32_t allele_count = record.site.allele_count;
-  const auto append_row = [&](const PackedRow& row, uint32_t sample_count) {
-    row.words.empty() ? calls_.append_missing_calls(sample_count)
-                      : calls_.append_calls(row, allele_count);
-  };
   calls_.clear_calls();
   const TypedValue dosage_cells = gather_cells(record, dosage_key_index_, dosage_cells_);
   if (!dosage_cells.data.empty()) {
     const TypedValue genotypes = gather_cells(record, genotype_key_index_, genotype_cells_);
-    append_row(packer_.pack_row(genotypes, calls_.sample_count, allele_count), calls_.sample_count);
+    const uint32_t sample_count = calls_.get_sample_count();
+    calls_.append_calls(packer_.pack_row(genotypes, sample_count, allele_count), sample_count,
+                        allele_count);
     return load_dosages(dosage_cells, genotypes, allele_count, calls_, dosages_);
   }
   dosages_.clear();
@@ -150,12 +143,13 @@ Status RecordEncoder::load_calls(const OutputRecord& record) {
   for (size_t index = 0; index < record.segment_sample_counts.size(); ++index) {
     const uint32_t sample_count = record.segment_sample_counts[index];
     if (!record.packed_rows.empty() && record.packed_rows[index] != nullptr) {
-      append_row(*record.packed_rows[index], sample_count);
+      calls_.append_calls(*record.packed_rows[index], sample_count, allele_count);
       continue;
     }
     const TypedValue cells =
         field == record.fields.end() ? TypedValue() : get_segment_cells(record, *field, index);
-    append_row(packer_.pack_row(cells, sample_count, allele_count), sample_count);
+    calls_.append_calls(packer_.pack_row(cells, sample_count, allele_count), sample_count,
+                        allele_count);
   }
   return {};
 }
@@ -169,9 +163,10 @@ Status RecordEncoder::append_record(const OutputRecord& record, EncodedRecords& 
   }
   FIDELIS_TRY(load_calls(record));
   const size_t start = output.bytes.size();
-  uint8_t type = main_track_.append_track(calls_, output.bytes);
-  type |= append_rare_call_track(calls_, allele_count, output.bytes);
-  type |= append_phase_track(calls_.get_heterozygotes(), output.bytes);
+  uint8_t type = main_track_.append_track(calls_.get_words(), output.bytes);
+  type |= append_rare_call_track(calls_.get_words(), calls_.get_rare_calls(), allele_count,
+                                 output.bytes);
+  type |= append_phase_track(calls_.get_words(), output.bytes);
   type |= append_dosage_tracks(output.bytes);
   type |= append_dosage_phase_tracks(dosages_, output.bytes);
   output.types.push_back(type);
@@ -183,12 +178,12 @@ uint8_t RecordEncoder::append_dosage_tracks(Bytes& output) {
   if (dosages_.empty()) return 0;
   sample_indexes_.clear();
   for (const Dosage& dosage : dosages_) sample_indexes_.push_back(dosage.sample_index);
-  const bool is_sparse = dosages_.size() <= get_max_difflist_length(calls_.sample_count);
+  const bool is_sparse = dosages_.size() <= get_max_difflist_length(calls_.get_sample_count());
   if (is_sparse) {
-    append_difflist(sample_indexes_, {}, calls_.sample_count, output);
+    append_difflist(sample_indexes_, {}, calls_.get_sample_count(), output);
   } else {
     const size_t flags_offset = output.size();
-    output.resize(flags_offset + ((calls_.sample_count + 7) / 8), 0);
+    output.resize(flags_offset + ((calls_.get_sample_count() + 7) / 8), 0);
     for (const uint32_t index : sample_indexes_)
       output[flags_offset + (index / 8)] |= 1 << (index % 8);
   }

@@ -143,7 +143,8 @@ Result<CallScanStats> CallScan::run_scan(const ProcessFunction& process,
                                          const ProgressCallback& progress) {
   ScanResources& resources = client_->get_resources();
   CallFetcher fetcher(resources, counts_, schema_);
-  CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), *resources.options.thread_pool, process);
+  CallPipeline pipeline(fetcher, counts_, schema_.columns.size(), *resources.options.thread_pool,
+                        process);
   CallScanStats stats;
   stats.counts = FIDELIS_TRY(
       counts_.run_scan(std::bind_front(&CallPipeline::add_alleles, &pipeline), progress));

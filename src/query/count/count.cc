@@ -187,7 +187,8 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
   };
   FIDELIS_TRY(scan->run_scan<BlockAlleles>(
       split_block, std::bind_front(&CountPipeline::add_alleles, &pipeline), progress));
-  const uint64_t allele_count = FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_groups(); }));
+  const uint64_t allele_count =
+      FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_groups(); }));
 
   CountStats stats = counter.finish_counting();
   stats.site_bytes = scan->get_stats().bytes_read.get_total();

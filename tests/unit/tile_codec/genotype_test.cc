@@ -140,7 +140,8 @@ void check_packed_genotypes(const TileReader& reader, const TileSelection& selec
     std::vector<int32_t> storage;
     const TypedValue unpacked = unpack_genotypes(row, storage);
     for (uint32_t sample = 0; sample < sample_count; ++sample)
-      RC_ASSERT(normalize_call(get_cell(unpacked, sample)) == normalize_call(get_cell(cells, sample)));
+      RC_ASSERT(normalize_call(get_cell(unpacked, sample)) ==
+                normalize_call(get_cell(cells, sample)));
   }
   RC_ASSERT(next_code - codes.begin() == std::ssize(codes));
 }

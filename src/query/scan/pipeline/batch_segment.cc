@@ -84,8 +84,7 @@ void BatchSegment::help_decode() {
   };
   Status status = finish_step(allocation_job_, [this](size_t) { allocate_cells(); });
   if (status) status = finish_step(page_jobs_, [this](size_t index) { populate_page(index); });
-  jobs_.run_unclaimed_jobs(
-      [&](size_t job_index) { return status ? run_job(job_index) : status; });
+  jobs_.run_unclaimed_jobs([&](size_t job_index) { return status ? run_job(job_index) : status; });
 }
 
 /// Threads that fault on one huge page together each clear a page, and all but one discard it.

@@ -72,9 +72,12 @@ void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice
 }
 
 void add_packed_rows(BatchRows& rows, std::span<const RowSlice> slices) {
+  rows.cells.site_count = rows.sites->get_site_count();
+  rows.cells.sample_count = slices.front().segment->get_cells().sample_count;
   for (const RowSlice& slice : slices) {
     const std::shared_ptr<PackedRows>& source = slice.segment->get_packed_rows();
-    const auto added = source->get_rows().subspan(slice.first_segment_site, slice.sites.range.count);
+    const auto added =
+        source->get_rows().subspan(slice.first_segment_site, slice.sites.range.count);
     rows.packed_rows.insert(rows.packed_rows.end(), added.begin(), added.end());
     rows.packed_storage.push_back(source);
   }
