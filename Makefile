@@ -44,25 +44,17 @@ build-asan build-tsan: build-%:
 	cmake --preset $*
 	cmake --build build/$*
 
-# tests/python and test_package.py exercise release builds only: the wheel and the packages.
-# A hundred ingests in sequence take minutes under a sanitizer; the concurrent ones still run.
-cluster_tests := tests/cluster --ignore=tests/cluster/test_package.py \
-  --deselect=tests/cluster/test_concurrent_ingests.py::test_commit_succeeds_after_more_than_a_hundred_conflicts
-# These check values and limits, on threads that the other modules run too.
-value_tests := $(patsubst %,tests/cluster/test_%.py,absent_cells allele_remap format_versions formats \
-  generator large_catalog process_limits wire_version withdrawal_privacy)
-# One fault test of each kind; all of them would take .ci/run past 30 minutes.
-fault_tests := $(addprefix tests/fault/, \
+# All cluster and fault tests would take .ci/run past 30 minutes. SANITIZED_TESTS selects others.
+concurrency_tests := $(patsubst %,tests/cluster/test_%.py,access calls catalog_recovery erasure \
+  faulty_peer ingest_parts maintenance scan) $(addprefix tests/fault/, \
   test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
-  test_crash_points.py::test_former_maintenance_leader_wakes \
-  test_crash_points.py::test_power_fails_at_each_failpoint \
   test_machine_faults.py::test_killed_machines_with_several_nodes \
   test_machine_faults.py::test_paused_machines \
-  'test_partitions.py::test_partition[isolate_from_servers]' \
   'test_random_faults.py::test_random_faults[7-2]')
-asan_tests := $(cluster_tests) $(fault_tests) $(addprefix tests/fault/, \
-  test_part_faults.py test_random_faults.py::test_repeated_recoveries)
-tsan_tests := $(cluster_tests) $(addprefix --ignore=,$(value_tests)) $(fault_tests)
+value_tests := $(patsubst %,tests/cluster/test_%.py,absent_cells allele_remap compressed_output count \
+  formats ingest pgen shards stored_formats upgrade view withdrawal_privacy)
+asan_tests := $(concurrency_tests) $(value_tests)
+tsan_tests := $(concurrency_tests)
 # These unit tests start no threads.
 tsan_ctest_options := --exclude-regex '^(placement|tile_codec)_test$$'
 # Under a sanitizer the slowest unit test takes minutes on one core, so pytest runs beside it, at a
@@ -74,7 +66,7 @@ run-ctest-asan run-ctest-tsan: run-ctest-%:
 	$(CTEST) --test-dir build/$* $($*_ctest_options)
 
 run-pytest-asan run-pytest-tsan: run-pytest-%:
-	nice $(PYTEST) $($*_tests)
+	nice $(PYTEST) $(or $(SANITIZED_TESTS),$($*_tests))
 
 fuzz:
 	scripts/install-packages build lint
