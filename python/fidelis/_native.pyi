@@ -88,6 +88,32 @@ class Cursor:
     def get_shard(self) -> Shard | None: ...
     def format_stats(self) -> str: ...
 
+# The allele count, and each array's value type, vector length and need of a mask.
+Extents = tuple[int, dict[str, tuple[int, int, bool]]]
+# Zero-based, half-open ranges by contig.
+Ranges = dict[str, list[tuple[int, int]]]
+
+class RowIndex:
+    # The fields of fidelis.dataset.RowChunk.
+    chunks: list[tuple[Ranges, int, int, int, int]]
+    extents: Extents
+    header_arrays: list[NamedArray]
+    empty_arrays: list[NamedArray]
+    key_names: dict[str, str]
+    computed_array_names: set[str]
+    sample_digest: str
+    sample_names: list[str]
+
+def index_rows(connection: Connection, query: Query, chunk_row_count: int, /) -> RowIndex: ...
+def read_row_chunk(
+    connection: Connection,
+    query: Query,
+    regions: Ranges,
+    extents: Extents,
+    sample_digest: str,
+    array_names: set[str],
+    /,
+) -> tuple[list[NamedArray], bool]: ...
 def open_connection(config_path: str, thread_count: int, /) -> Connection: ...
 def open_cursor(connection: Connection, query: Query, /) -> Cursor: ...
 def choose_output_fields(

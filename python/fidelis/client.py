@@ -7,6 +7,7 @@ from collections.abc import Generator, Iterable
 from typing import TYPE_CHECKING, Any, Self, Unpack
 
 from fidelis import _native
+from fidelis.chunk_reader import ClusterAddress
 from fidelis.errors import FidelisError, InvalidArgumentError
 from fidelis.query import (
     CountOptions,
@@ -27,6 +28,7 @@ from fidelis.results import Arrays, Batch, Freeze, IngestResult, Withdrawal, mak
 
 if TYPE_CHECKING:
     import pyarrow
+    import xarray
 
 
 class Client:
@@ -38,6 +40,8 @@ class Client:
             os.fspath(config or ""), thread_count
         )
         self._process_id = os.getpid()
+        self._config_path = os.path.abspath(config or os.environ["FIDELIS_CONFIG"])
+        self._thread_count = thread_count
 
     def __enter__(self) -> Self:
         return self
@@ -78,6 +82,30 @@ class Client:
         The call pins the catalog snapshot. Closing or dropping the iterator cancels the scan.
         """
         return _iterate_blocks(self._open_cursor(regions, samples, fields, options))
+
+    def open_dataset(
+        self,
+        regions: Names | None = None,
+        samples: Names | None = None,
+        fields: Names | None = None,
+        *,
+        chunk_row_count: int | None = None,
+        **options: Unpack[QueryOptions],
+    ) -> "xarray.Dataset":
+        """As read().to_xarray(), with Dask arrays whose chunks each worker reads from the nodes.
+
+        The call scans the selected sites to find the shapes, and pins the current batches. Once a
+        selected sample is withdrawn, reading a chunk raises ConflictError.
+        """
+        from fidelis import dataset
+
+        if options.get("batches") is None:
+            batches = self.list_batches(freeze=options.get("freeze"))
+            options["batches"] = [batch.name for batch in batches]
+        cluster = ClusterAddress(self._config_path, self._thread_count)
+        return dataset.open_dataset(
+            self._get_connection(), cluster, regions, samples, fields, chunk_row_count, options
+        )
 
     def export(
         self,

@@ -4,6 +4,7 @@
 
 #include <future>
 #include <optional>
+#include <stop_token>
 
 #include "base/allocation_failure.h"
 #include "base/result.h"
@@ -30,16 +31,19 @@ T take_value(Result<T> result) {
 ThreadPool& get_call_pool();
 
 /// Runs `function` on another thread, and returns its value or raises its error. An interrupt
-/// calls `cancel` and is then raised. Both functions may outlive the call, so they own what they
-/// use, and use no Python object.
+/// requests a stop on the function's std::stop_token, and is raised once the function has returned
+/// or `stop_timeout` has passed. The function may outlive the call, so it owns what it uses, and
+/// uses no Python object. The default timeout lets an ingest free its names before the exit.
 template <typename Function>
-auto call_blocking(Function function, const std::function<void()>& cancel = {}) {
-  const auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(
+auto call_cancellable(Function function, Duration stop_timeout = 2s) {
+  using Output = std::invoke_result_t<Function, std::stop_token>;
+  const std::stop_source stop_source;
+  const auto task = std::make_shared<std::packaged_task<Output()>>(
       // Releases the captures before the result is ready, after which the interpreter may exit.
-      [pending = std::optional(std::move(function))]() mutable {
+      [pending = std::optional(std::move(function)), token = stop_source.get_token()]() mutable {
         const Function owned = std::move(*pending);
         pending.reset();
-        return catch_allocation_failure(owned);
+        return catch_allocation_failure([&] { return owned(token); });
       });
   auto future = task->get_future();
   get_call_pool().submit_task([task] { (*task)(); });
@@ -47,15 +51,25 @@ auto call_blocking(Function function, const std::function<void()>& cancel = {}) 
     wait_interruptibly(
         [&](Duration timeout) { return future.wait_for(timeout) == std::future_status::ready; });
   } catch (const nanobind::python_error&) {
-    if (cancel) {
-      get_call_pool().submit_task(cancel);
-      const nanobind::gil_scoped_release release;
-      // Lets an ingest free its names before the interpreter exits.
-      future.wait_for(2s);
-    }
+    // A stop callback may block.
+    get_call_pool().submit_task([stop_source] { stop_source.request_stop(); });
+    const nanobind::gil_scoped_release release;
+    future.wait_for(stop_timeout);
     throw;
   }
   return take_value(future.get());
+}
+
+/// As call_cancellable(), for a function that an interrupt leaves running.
+template <typename Function>
+auto call_blocking(Function function) {
+  return call_cancellable(
+      [function = std::move(function)](const std::stop_token&) { return function(); }, 0s);
+}
+
+/// Returns an object that, while it lives, cancels `scan` when a stop is requested.
+auto cancel_on_stop(const std::stop_token& stop_token, auto& scan) {
+  return std::stop_callback(stop_token, [&scan] { scan.cancel_scan(); });
 }
 
 }  // namespace fidelis::python

@@ -4,7 +4,6 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
-#include <atomic>
 #include <cmath>
 
 #include "blocking_call.h"
@@ -124,12 +123,12 @@ Result<CountScan> open_count_scan(const Connection& connection, const Selection&
 Result<CountResult> collect_counts(const Connection& connection, const Selection& selection,
                                    const CountOptions& options,
                                    std::optional<size_t> memory_limit_bytes,
-                                   const std::atomic<bool>& is_cancelled) {
+                                   const std::stop_token& stop_token) {
   CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, memory_limit_bytes));
+  const auto cancellation = cancel_on_stop(stop_token, scan);
   CountTable table(options.groups.has_value());
   ResultSizeCheck size_check;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
-    if (is_cancelled) return make_error(ErrorCode::kCancelled, "the count was interrupted");
     for (const AlleleCount& count : counts) {
       table.add_allele(count);
       FIDELIS_TRY(size_check.check_size(table.estimate_converted_bytes()));
@@ -180,12 +179,9 @@ SampleList load_group_table(const Connection& connection, const std::string& pat
 
 nanobind::tuple run_count(const Connection& connection, const Selection& selection,
                           const CountOptions& options, std::optional<size_t> memory_limit_bytes) {
-  const auto is_cancelled = std::make_shared<std::atomic<bool>>(false);
-  const CountResult result = call_blocking(
-      [=] {
-        return collect_counts(connection, selection, options, memory_limit_bytes, *is_cancelled);
-      },
-      [=] { *is_cancelled = true; });
+  const CountResult result = call_cancellable([=](const std::stop_token& stop_token) {
+    return collect_counts(connection, selection, options, memory_limit_bytes, stop_token);
+  });
   if (result.stats.has_undeclared_cells &&
       PyErr_WarnEx(PyExc_UserWarning, kUndeclaredBatchWarning, /*stack_level=*/2) != 0) {
     throw nanobind::python_error();

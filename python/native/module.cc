@@ -26,6 +26,7 @@ NB_MODULE(_native, module) {
   const nanobind::class_<Connection> connection_class(module, "Connection");
   module.def("open_connection", open_connection);
   bind_queries(module);
+  bind_dataset(module);
   bind_count(module);
   bind_calls(module);
   bind_management(module);

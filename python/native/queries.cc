@@ -8,8 +8,8 @@
 #include "blocking_call.h"
 #include "connection.h"
 #include "conversion.h"
+#include "query.h"
 #include "query/arrays/array_layout.h"
-#include "query/selection/selection.h"
 #include "query/view/stats_json.h"
 
 namespace fidelis::python {
@@ -17,29 +17,16 @@ namespace {
 
 namespace nb = nanobind;
 
-struct Query {
-  Selection selection;
-  ViewOptions options;
-  std::string layout;
-  std::optional<size_t> memory_limit_bytes;
-};
-
 /// An opened query, which runs once.
 struct Cursor {
   /// The pointer also owns the scan's client.
   std::shared_ptr<const View> view;
   std::shared_ptr<ThreadPool> pool;
-
-  std::function<void()> make_cancel_function() const {
-    return [view = view] { view->scan->cancel_scan(); };
-  }
 };
 
 Cursor open_cursor(const Connection& connection, const Query& query) {
   return call_blocking([=]() -> Result<Cursor> {
-    ScanRequest request = FIDELIS_TRY(resolve_selection(*connection.session, query.selection));
-    request.layout = FIDELIS_TRY(parse_layout(query.layout));
-    request.memory_limit_bytes = query.memory_limit_bytes.value_or(request.memory_limit_bytes);
+    ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
     View view = FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
     const auto owner = std::make_shared<std::pair<Connection, View>>(connection, std::move(view));
     return Cursor{{bind_to_process(owner), &owner->second}, connection.pool};
@@ -47,14 +34,19 @@ Cursor open_cursor(const Connection& connection, const Query& query) {
 }
 
 nb::list read_all_rows(const Cursor& cursor) {
-  return convert_arrays(call_blocking([=] { return read_arrays(*cursor.view, *cursor.pool); },
-                                      cursor.make_cancel_function()));
+  return convert_arrays(call_cancellable([=](const std::stop_token& stop_token) {
+    const auto cancellation = cancel_on_stop(stop_token, *cursor.view->scan);
+    return read_arrays(*cursor.view, *cursor.pool);
+  }));
 }
 
 void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type) {
   const OutputOptions options{.path = path,
                               .format = take_value(choose_output_format(output_type, path))};
-  call_blocking([=] { return write_view(*cursor.view, options); }, cursor.make_cancel_function());
+  call_cancellable([=](const std::stop_token& stop_token) {
+    const auto cancellation = cancel_on_stop(stop_token, *cursor.view->scan);
+    return write_view(*cursor.view, options);
+  });
 }
 
 nb::object read_next_block(BlockStream& stream) {

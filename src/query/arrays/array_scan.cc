@@ -7,12 +7,11 @@
 
 namespace fidelis {
 
-Result<ArraySet> read_arrays(const View& view, ThreadPool& pool) {
+Result<ArraySet> read_arrays(const View& view, ThreadPool& pool, const NamedExtents& minimum) {
   const ArraySchema schema(view.plan);
   std::vector<MeasuredBlock> blocks;
   std::vector<size_t> first_row_indexes;
-  ArrayExtents extents{.shapes = std::vector<FieldShape>(schema.keys.size()),
-                       .needs_mask = std::vector<bool>(schema.keys.size())};
+  ArrayExtents extents = minimum.select_keys(schema);
   ResultSizeCheck size_check;
   FIDELIS_TRY(view.scan->run_scan<MeasuredBlock>(
       [&](RowBlock& block) { return measure_block(schema, std::move(block)); },

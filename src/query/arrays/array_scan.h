@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "query/arrays/array.h"
+#include "query/arrays/row_index.h"
 #include "query/view/view.h"
 
 /// Views as arrays with a row per variant. The errors are those of Scan::run_scan() and
@@ -10,8 +11,8 @@
 namespace fidelis {
 
 /// Runs the scan and returns all rows. The decoded blocks are held until the largest shapes are
-/// known, and `pool` then converts them.
-Result<ArraySet> read_arrays(const View& view, ThreadPool& pool);
+/// known, and `pool` then converts them. The arrays are at least as wide as `minimum`.
+Result<ArraySet> read_arrays(const View& view, ThreadPool& pool, const NamedExtents& minimum = {});
 
 /// Runs the scan in bounded memory, and calls `consume` in order for each block that has a row.
 /// Each block has the integer widths and vector lengths that its own rows need.

@@ -1,0 +1,106 @@
+"""What the tasks of a lazy dataset hold and run. All of it pickles, and none of it needs Dask."""
+
+import os
+import warnings
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fidelis import _native
+from fidelis.errors import ConflictError, NotFoundError
+from fidelis.query import QueryOptions, make_query
+
+REMEDY = "open the dataset again"
+
+
+@dataclass(frozen=True)
+class ClusterAddress:
+    config_path: str
+    thread_count: int
+
+    def get_connection(self) -> _native.Connection:
+        """Returns this process's connection. A host without `config_path` uses $FIDELIS_CONFIG."""
+        key = (os.getpid(), self)
+        if key not in _connections:
+            uses_default = "FIDELIS_CONFIG" in os.environ and not os.path.exists(self.config_path)
+            path = "" if uses_default else self.config_path
+            # No lock, which fork() could copy while it is held.
+            _connections.setdefault(key, _native.open_connection(path, self.thread_count))
+        return _connections[key]
+
+
+_connections: dict[tuple[int, ClusterAddress], _native.Connection] = {}
+
+
+@dataclass(frozen=True)
+class RowChunk:
+    """As RowChunk in src/query/arrays/row_index.h."""
+
+    regions: "_native.Ranges"
+    contig_index: int
+    position: int
+    skipped_row_count: int
+    row_count: int
+
+    def find_rows(self, arrays: dict[str, NDArray[Any]]) -> slice:
+        """Returns the chunk's rows among those of its regions."""
+        is_earlier = (arrays["variant_contig"] == self.contig_index) & (
+            arrays["variant_position"] <= self.position
+        )
+        start = int(np.count_nonzero(is_earlier)) + self.skipped_row_count
+        return slice(start, start + self.row_count)
+
+
+@dataclass(frozen=True)
+class ArrayGroup:
+    """Arrays that one query returns together."""
+
+    fields: list[str]
+    includes_info: bool
+    # Each array without its rows.
+    empty_arrays: dict[str, NDArray[Any]]
+
+
+@dataclass(frozen=True)
+class ChunkReader:
+    """A pinned query, without its regions and fields."""
+
+    cluster: ClusterAddress
+    samples: list[str] | None
+    options: QueryOptions
+    extents: "_native.Extents"
+    sample_digest: str
+
+    def read_chunk(self, group: ArrayGroup, chunk: RowChunk) -> dict[str, NDArray[Any]]:
+        options: QueryOptions = {**self.options, "info": group.includes_info}
+        try:
+            named_arrays, has_undeclared_cells = _native.read_row_chunk(
+                self.cluster.get_connection(),
+                make_query(None, self.samples, group.fields, options),
+                chunk.regions,
+                self.extents,
+                self.sample_digest,
+                {*group.empty_arrays, "variant_contig", "variant_position"},
+            )
+        except (ConflictError, NotFoundError) as error:
+            # Every name of the query existed when the dataset was opened.
+            raise ConflictError(f"{error}; {REMEDY}") from None
+        if has_undeclared_cells:
+            warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=2)
+        arrays = {name: values for name, _, values in named_arrays}
+        rows = chunk.find_rows(arrays)
+        result = {}
+        for name, empty_array in group.empty_arrays.items():
+            if name not in arrays:
+                raise ConflictError(f"a withdrawal has removed {name}; {REMEDY}")
+            result[name] = values = arrays[name][rows]
+            expected_shape = (chunk.row_count, *empty_array.shape[1:])
+            if (values.shape, values.dtype) != (expected_shape, empty_array.dtype):
+                raise ConflictError(
+                    f"{name} at {next(iter(chunk.regions))}:{chunk.position + 1} has"
+                    f" shape={values.shape} dtype={values.dtype}, expected {expected_shape} and"
+                    f" {empty_array.dtype}"
+                )
+        return result

@@ -1,0 +1,129 @@
+"""A query as a lazy xarray dataset. Only this module needs Dask."""
+
+import operator
+import uuid
+from collections.abc import Iterator
+from typing import Any, cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fidelis import _native
+from fidelis.chunk_reader import ArrayGroup, ChunkReader, ClusterAddress, RowChunk
+from fidelis.errors import InvalidArgumentError
+from fidelis.query import Names, QueryOptions, convert_names, make_query
+
+try:
+    import dask.array
+    import xarray
+    from dask.delayed import delayed
+except ImportError as error:
+    raise ImportError("open_dataset() needs the packages dask and xarray") from error
+
+# The chunks and the pinned samples replace these.
+RESOLVED_OPTIONS = ("regions_file", "genes", "samples_file", "force_samples")
+
+
+def open_dataset(
+    connection: _native.Connection,
+    cluster: ClusterAddress,
+    regions: Names | None,
+    samples: Names | None,
+    fields: Names | None,
+    chunk_row_count: int | None,
+    options: QueryOptions,
+) -> xarray.Dataset:
+    """`options` must name the batches."""
+    if options.get("shard") is not None:
+        raise InvalidArgumentError("a dataset has chunks instead of shards")
+    if chunk_row_count is not None and chunk_row_count < 1:
+        raise InvalidArgumentError(f"chunk_row_count={chunk_row_count} is not positive")
+    # An iterator could be neither read twice nor pickled.
+    options["batches"] = convert_names(options["batches"])
+    options["apply_filters"] = convert_names(options.get("apply_filters"))
+    query = make_query(regions, samples, fields, options)
+    index = _native.index_rows(connection, query, chunk_row_count or 0)
+    reader = make_reader(cluster, options, index)
+
+    variables = {name: (dimensions, values) for name, dimensions, values in index.header_arrays}
+    chunks = [RowChunk(*chunk) for chunk in index.chunks]
+    lazy_arrays = dict(make_lazy_arrays(reader, group_arrays(index, options), chunks))
+    for name, dimensions, _ in index.empty_arrays:
+        variables[name] = (dimensions, lazy_arrays[name])
+    return xarray.Dataset(variables)
+
+
+def make_reader(
+    cluster: ClusterAddress, options: QueryOptions, index: _native.RowIndex
+) -> ChunkReader:
+    pinned = cast(QueryOptions, {k: v for k, v in options.items() if k not in RESOLVED_OPTIONS})
+    samples = index.sample_names or None
+    if options.get("exclude_samples") is not None:
+        pinned["exclude_samples"], samples = samples, None
+    return ChunkReader(cluster, samples, pinned, index.extents, index.sample_digest)
+
+
+def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGroup]:
+    """Gives each array the query that reads the least."""
+    # A query without GT refuses these, and they may decide which rows and INFO values it has.
+    masks_calls = options.get("min_gq") is not None or options.get("min_dp") is not None
+    key_names, computed_names = index.key_names, index.computed_array_names
+    groups: dict[tuple[frozenset[str], bool], ArrayGroup] = {}
+    for name, _, empty_array in index.empty_arrays:
+        values_name = name if name in key_names else name.removesuffix("_mask")
+        key = "GT" if name == "call_genotype_phased" else key_names.get(values_name)
+        is_format = name.startswith("call_")
+        fields = {key} if key is not None and is_format else set()
+        if masks_calls or values_name in computed_names:
+            fields.add("GT")
+        includes_info = key is not None and not is_format and options.get("info", True)
+        group = ArrayGroup(sorted(fields), includes_info, {})
+        groups.setdefault((frozenset(fields), includes_info), group).empty_arrays[name] = (
+            empty_array
+        )
+    return list(groups.values())
+
+
+def read_block(
+    chunks: NDArray[np.object_], reader: ChunkReader, group: ArrayGroup
+) -> dict[str, NDArray[Any]]:
+    return reader.read_chunk(group, chunks[0])
+
+
+def make_lazy_arrays(
+    reader: ChunkReader, groups: list[ArrayGroup], chunks: list[RowChunk]
+) -> Iterator[tuple[str, Any]]:
+    """The graph has one task for each chunk and group, and one copy of `reader`."""
+    if not chunks:
+        for group in groups:
+            yield from group.empty_arrays.items()
+        return
+    arrays: Any = dask.array
+    token = uuid.uuid4().hex
+    chunk_array = arrays.from_array(np.array(chunks, object), 1, name=f"fidelis-rows-{token}")
+    shared_reader = delayed(reader, name=f"fidelis-query-{token}", traverse=False)
+    row_counts = tuple(chunk.row_count for chunk in chunks)
+    for group_index, group in enumerate(groups):
+        shared_group = delayed(group, f"fidelis-group-{group_index}-{token}", traverse=False)
+        blocks = chunk_array.map_blocks(
+            read_block,
+            shared_reader,
+            shared_group,
+            name=f"fidelis-read-{group_index}-{token}",
+            meta=np.empty(0, object),
+        )
+        for name, empty_array in group.empty_arrays.items():
+            axes = "ijk"[: empty_array.ndim]
+            yield (
+                name,
+                arrays.blockwise(
+                    operator.itemgetter(name),
+                    axes,
+                    blocks,
+                    "i",
+                    name=f"{name}-{token}",
+                    new_axes=dict(zip(axes[1:], empty_array.shape[1:], strict=True)),
+                    adjust_chunks={"i": row_counts},
+                    meta=empty_array,
+                ),
+            )

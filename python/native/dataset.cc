@@ -1,0 +1,117 @@
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/pair.h>
+#include <nanobind/stl/set.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/tuple.h>
+#include <nanobind/stl/vector.h>
+
+#include "blocking_call.h"
+#include "connection.h"
+#include "conversion.h"
+#include "query.h"
+#include "query/arrays/array_scan.h"
+#include "query/arrays/row_index.h"
+
+/// The reads of fidelis.dataset. What its tasks hold consists of built-in types, so it pickles.
+namespace fidelis::python {
+namespace {
+
+namespace nb = nanobind;
+using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t>>>;
+using PlainExtents =
+    std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
+
+struct DatasetIndex : RowIndex {
+  /// The listed samples, after reading their file and skipping unknown ones.
+  std::vector<std::string> sample_names;
+};
+
+DatasetIndex run_index(const Connection& connection, const Query& query, uint64_t chunk_row_count) {
+  return call_cancellable([=](const std::stop_token& stop_token) -> Result<DatasetIndex> {
+    const ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
+    RowIndex index = FIDELIS_TRY(
+        index_rows(*connection.scan_client, request, query.options, chunk_row_count, stop_token));
+    return DatasetIndex{std::move(index), request.sample_names};
+  });
+}
+
+nb::list convert_chunks(const DatasetIndex& index) {
+  nb::list list;
+  for (const RowChunk& chunk : index.chunks) {
+    PlainRanges regions;
+    for (const auto& [contig, ranges] : chunk.regions) {
+      for (const auto [start, end] : ranges) regions[contig].emplace_back(start, end);
+    }
+    list.append(nb::make_tuple(regions, chunk.contig_index, chunk.position, chunk.skipped_row_count,
+                               chunk.row_count));
+  }
+  return list;
+}
+
+PlainExtents convert_extents(const DatasetIndex& index) {
+  PlainExtents extents{index.extents.allele_count, {}};
+  for (const auto& [name, key] : index.extents.keys) {
+    extents.second[name] = {static_cast<uint8_t>(key.shape.type), key.shape.value_count,
+                            key.needs_mask};
+  }
+  return extents;
+}
+
+NamedExtents restore_extents(const PlainExtents& plain) {
+  NamedExtents extents{.allele_count = plain.first};
+  for (const auto& [name, key] : plain.second) {
+    const auto [type, value_count, needs_mask] = key;
+    extents.keys[name] = {{static_cast<ValueType>(type), value_count}, needs_mask};
+  }
+  return extents;
+}
+
+RegionSet restore_regions(const PlainRanges& plain) {
+  RegionSet::RangesByContig regions;
+  for (const auto& [contig, ranges] : plain) {
+    for (const auto& [start, end] : ranges) regions[contig].push_back({start, end});
+  }
+  return RegionSet(std::move(regions));
+}
+
+/// Returns the arrays among `array_names`, and whether a row left AF undefined.
+nb::tuple read_row_chunk(const Connection& connection, const Query& query,
+                         const PlainRanges& regions, const PlainExtents& extents,
+                         const std::string& sample_digest,
+                         const std::set<std::string>& array_names) {
+  auto [arrays, has_undeclared_cells] =
+      call_cancellable([=](const std::stop_token& stop_token) -> Result<std::pair<ArraySet, bool>> {
+        ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
+        request.regions = restore_regions(regions);
+        request.loads_sample_names = false;
+        const View view =
+            FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
+        FIDELIS_TRY(check_samples(*view.scan, sample_digest));
+        const auto cancellation = cancel_on_stop(stop_token, *view.scan);
+        ArraySet rows = FIDELIS_TRY(read_arrays(view, *connection.pool, restore_extents(extents)));
+        FIDELIS_TRY(check_samples(*view.scan, sample_digest));
+        return std::pair(std::move(rows), view.plan.matrix->has_undeclared_cells.load());
+      });
+  std::erase_if(arrays, [&](const Array& array) { return !array_names.contains(array.name); });
+  return nb::make_tuple(convert_arrays(arrays), has_undeclared_cells);
+}
+
+}  // namespace
+
+void bind_dataset(nb::module_& module) {
+  nb::class_<DatasetIndex>(module, "RowIndex")
+      .def_prop_ro("chunks", convert_chunks)
+      .def_prop_ro("extents", convert_extents)
+      .def_prop_ro("header_arrays",
+                   [](const DatasetIndex& index) { return convert_arrays(index.header_arrays); })
+      .def_prop_ro("empty_arrays",
+                   [](const DatasetIndex& index) { return convert_arrays(index.empty_arrays); })
+      .def_ro("key_names", &DatasetIndex::key_names)
+      .def_ro("computed_array_names", &DatasetIndex::computed_array_names)
+      .def_ro("sample_digest", &DatasetIndex::sample_digest)
+      .def_ro("sample_names", &DatasetIndex::sample_names);
+  module.def("index_rows", run_index);
+  module.def("read_row_chunk", read_row_chunk);
+}
+
+}  // namespace fidelis::python

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "query/selection/selection.h"
+#include "query/view/view_options.h"
+
+namespace fidelis::python {
+
+/// The arguments of Client.read().
+struct Query {
+  Selection selection;
+  ViewOptions options;
+  std::string layout;
+  std::optional<size_t> memory_limit_bytes;
+
+  /// Errors: those of resolve_selection() and parse_layout().
+  Result<ScanRequest> make_request(Session& session) const {
+    ScanRequest request = FIDELIS_TRY(resolve_selection(session, selection));
+    request.layout = FIDELIS_TRY(parse_layout(layout));
+    request.memory_limit_bytes = memory_limit_bytes.value_or(request.memory_limit_bytes);
+    return request;
+  }
+};
+
+}  // namespace fidelis::python

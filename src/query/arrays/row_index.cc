@@ -1,0 +1,298 @@
+#include "query/arrays/row_index.h"
+
+#include <algorithm>
+
+#include "base/byte_io.h"
+#include "base/digest.h"
+#include "query/arrays/array_layout.h"
+
+namespace fidelis {
+namespace {
+
+/// A default chunk has about 64 MiB of diploid genotypes, or else this many rows.
+constexpr uint64_t kDefaultChunkCellCount = 1 << 25;
+constexpr uint64_t kMaxDefaultChunkRowCount = 1 << 18;
+
+/// Divides rows, which arrive in order, into chunks.
+class RowChunker {
+ public:
+  RowChunker(const std::optional<RegionSet>& regions, const std::vector<std::string>& contig_names,
+             uint64_t chunk_row_count)
+      : regions_(regions), contig_names_(contig_names), chunk_row_count_(chunk_row_count) {}
+
+  void add_rows(int32_t contig_index, std::span<const int64_t> positions) {
+    for (const int64_t position : positions) {
+      const bool starts_chunk = chunks_.empty() || chunks_.back().row_count == chunk_row_count_;
+      if (starts_chunk || contig_index != contig_index_) {
+        finish_contig();
+        first_position_ = position;
+      }
+      if (contig_index != contig_index_ || position != last_position_) position_row_count_ = 0;
+      if (starts_chunk) chunks_.push_back({{}, contig_index, position, position_row_count_});
+      contig_index_ = contig_index;
+      last_position_ = position;
+      ++position_row_count_;
+      ++chunks_.back().row_count;
+    }
+  }
+
+  std::vector<RowChunk> finish_chunks() {
+    finish_contig();
+    return std::move(chunks_);
+  }
+
+ private:
+  /// Adds the regions of the last chunk's rows on the current contig. A row may start before the
+  /// region that it overlaps, so they reach to the first selected position from the last row on.
+  void finish_contig() {
+    if (chunks_.empty()) return;
+    static constexpr PositionRange kWholeContig{.start = -1};
+    const std::string& contig = contig_names_[contig_index_];
+    const auto ranges = regions_ ? regions_->get_ranges(contig) : std::span(&kWholeContig, 1);
+    for (const auto [start, end] : find_overlapping_ranges(ranges, {.start = first_position_})) {
+      chunks_.back().regions[contig].push_back(
+          {std::max(start, first_position_), std::clamp(last_position_ + 1, start + 1, end)});
+      if (end > last_position_) break;
+    }
+  }
+
+  const std::optional<RegionSet>& regions_;
+  const std::vector<std::string>& contig_names_;
+  const uint64_t chunk_row_count_;
+  std::vector<RowChunk> chunks_;
+  int32_t contig_index_ = kNoKey;
+  /// Of the last chunk's rows on that contig.
+  int64_t first_position_ = 0;
+  int64_t last_position_ = 0;
+  /// The rows so far at `last_position_`.
+  uint64_t position_row_count_ = 0;
+};
+
+FieldShape unite_shapes(FieldShape left, FieldShape right) {
+  return {std::max(left.type, right.type), std::max(left.value_count, right.value_count)};
+}
+
+/// The largest stored shape of each field, by batch and FieldId. The site columns have them.
+using StoredShapes = std::vector<std::vector<FieldShape>>;
+
+void add_stored_shapes(const RowBlock& block, StoredShapes& shapes) {
+  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
+    const SiteBlock& sites = *block.batches[batch_index].sites;
+    std::vector<uint8_t> is_used(sites.formats.size());
+    for (const uint32_t format_index : sites.format_indexes) is_used[format_index] = 1;
+    for (size_t format_index = 0; format_index < is_used.size(); ++format_index) {
+      if (is_used[format_index] == 0) continue;
+      for (const auto& [field_id, shape] : sites.formats[format_index]) {
+        shapes[batch_index][field_id] = unite_shapes(shapes[batch_index][field_id], shape);
+      }
+    }
+  }
+}
+
+uint32_t find_max_assumed_ploidy(const proto::Manifest& manifest) {
+  uint32_t ploidy = 0;
+  for (const proto::PloidyZone& zone : manifest.ploidy_zones()) {
+    for (const uint8_t value : zone.ploidies()) ploidy = std::max<uint32_t>(ploidy, value);
+    for (const auto& exception : zone.exceptions()) ploidy = std::max(ploidy, exception.ploidy());
+  }
+  return ploidy;
+}
+
+/// Returns the shape of GT. It is at least diploid: the stored shapes still cover withdrawn
+/// samples, whose sex a haploid region would reveal.
+FieldShape find_genotype_shape(const View& view, const StoredShapes& shapes,
+                               uint32_t allele_count) {
+  // BCF's int8 holds the allele indexes up to 62.
+  FieldShape shape{allele_count > 63 ? ValueType::kInt16 : ValueType::kInt8, 2};
+  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
+    const proto::Manifest& manifest = *view.scan->get_snapshot().batches[batch_index].manifest;
+    for (const char* const name : {"GT", "LGT"}) {
+      const std::optional<FieldId> field_id = find_field_id(manifest, name);
+      if (!field_id || shapes[batch_index][*field_id].type > ValueType::kInt32) continue;
+      shape = unite_shapes(shape, shapes[batch_index][*field_id]);
+    }
+    if (view.plan.matrix->batches[batch_index].assumption && shapes.size() > 1) {
+      shape.value_count = std::max(shape.value_count, find_max_assumed_ploidy(manifest));
+    }
+  }
+  return shape;
+}
+
+/// Returns the vector length of a field for `allele_count` alleles, or 0 if they do not decide it.
+uint64_t count_remapped_values(AlleleDependence dependence, uint32_t allele_count,
+                               uint32_t ploidy) {
+  if (dependence == AlleleDependence::kPerAlternate) return allele_count - 1;
+  if (dependence == AlleleDependence::kPerAllele) return allele_count;
+  if (dependence != AlleleDependence::kPerGenotype) return 0;
+  uint64_t genotype_count = 1;
+  for (uint32_t index = 1; index <= ploidy && genotype_count <= UINT32_MAX; ++index) {
+    genotype_count = genotype_count * (allele_count - 1 + index) / index;
+  }
+  return std::min<uint64_t>(genotype_count, UINT32_MAX);
+}
+
+bool has_string_vectors(const ArrayKey& key) {
+  return key.is_format && !key.is_genotype() && !key.is_scalar() && key.type != "Integer" &&
+         key.type != "Float";
+}
+
+/// Sets the extents of the FORMAT keys whose cells were not read.
+void infer_format_extents(const View& view, const ArraySchema& schema, const StoredShapes& shapes,
+                          NamedExtents& extents) {
+  const RowForm row_form = view.plan.matrix->row_form;
+  const FieldShape genotype_shape = find_genotype_shape(view, shapes, extents.allele_count);
+  const uint32_t ploidy = genotype_shape.value_count;
+  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
+    for (size_t field_id = 0; field_id < shapes[batch_index].size(); ++field_id) {
+      const FieldMapping& field = view.plan.batches[batch_index].fields[field_id];
+      const int32_t index = find_index(schema.format_indexes, field.key_index);
+      if (index == kNoKey || has_string_vectors(schema.keys[index])) continue;
+      FieldShape shape = shapes[batch_index][field_id];
+      if (shape.type == ValueType::kChar) shape.value_count = 1;
+      const auto remapped_count = static_cast<uint32_t>(
+          count_remapped_values(field.dependence, extents.allele_count, ploidy));
+      if (shape.type != ValueType::kAbsent && remapped_count > 0) {
+        shape.value_count =
+            std::max(remapped_count, row_form == RowForm::kSplit ? 0 : shape.value_count);
+      }
+      FieldShape& united = extents.keys[schema.keys[index].array_name].shape;
+      united = unite_shapes(united, shape);
+    }
+  }
+  for (const ArrayKey& key : schema.keys) {
+    if (key.is_genotype()) {
+      extents.keys[key.array_name] = {genotype_shape};
+    } else if (key.is_format && key.type == "Integer") {
+      // Only the cells tell whether one is -1 or -2.
+      auto& [shape, needs_mask] = extents.keys[key.array_name];
+      shape = unite_shapes(shape, {ValueType::kInt32, 1});
+      needs_mask = true;
+    }
+  }
+}
+
+/// Arrays share dimensions, so a view with some keys needs the sizes that all of them give.
+void equalize_dimensions(const ArraySchema& schema, NamedExtents& extents) {
+  for (const ArrayKey& key : schema.keys) {
+    const uint32_t value_count = extents.keys[key.array_name].shape.value_count;
+    if (key.number == "R") extents.allele_count = std::max(extents.allele_count, value_count);
+    if (key.number == "A") extents.allele_count = std::max(extents.allele_count, value_count + 1);
+  }
+  for (const Array& array : allocate_arrays(schema, extents.select_keys(schema), 0)) {
+    const auto key = extents.keys.find(array.name);
+    if (key != extents.keys.end() && array.dimensions.back() != "variants" &&
+        array.dimensions.back() != "samples") {
+      key->second.shape.value_count = array.shape.back();
+    }
+  }
+}
+
+/// Returns options that give the same rows with the fewest cells.
+ViewOptions make_site_options(ViewOptions options, const ArraySchema& schema) {
+  options.field_names.emplace();
+  for (const ArrayKey& key : schema.keys) {
+    if (has_string_vectors(key)) options.field_names->push_back(key.name);
+  }
+  if (!options.reads_genotypes()) options.matrix.mask = {};
+  return options;
+}
+
+void list_keys(const ArraySchema& schema, RowIndex& index) {
+  for (size_t key_index = 0; key_index < schema.info_indexes.size(); ++key_index) {
+    const bool is_computed =
+        std::cmp_equal(key_index, schema.plan.unlisted_count_key_index) ||
+        schema.plan.get_info_action(static_cast<int32_t>(key_index)) >= InfoAction::kAlleleCounts;
+    if (schema.info_indexes[key_index] != kNoKey && is_computed) {
+      index.computed_array_names.insert(schema.keys[schema.info_indexes[key_index]].array_name);
+    }
+  }
+  for (const ArrayKey& key : schema.keys) index.key_names[key.array_name] = key.name;
+}
+
+std::string compute_sample_digest(const ScanSnapshot& snapshot) {
+  Bytes bytes;
+  for (const ScanBatch& batch : snapshot.batches) {
+    append_fixed(bytes, batch.manifest->attempt_id());
+    append_varint(bytes, batch.sample_indexes.size());
+    for (const uint32_t sample_index : batch.sample_indexes) append_fixed(bytes, sample_index);
+  }
+  return compute_digest(bytes).format_hex();
+}
+
+/// Runs the scan of `sites`, and sets the chunks and the extents of its keys.
+Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowIndex& index) {
+  const ArraySchema schema(sites.plan);
+  StoredShapes shapes;
+  for (const BatchMapping& batch : sites.plan.batches) shapes.emplace_back(batch.fields.size());
+  ArrayExtents extents = NamedExtents().select_keys(schema);
+  FIDELIS_TRY(sites.scan->run_scan<MeasuredBlock>(
+      [&](RowBlock& block) { return measure_block(schema, std::move(block)); },
+      [&](const MeasuredBlock& measured) {
+        if (measured.extents.row_count == 0) return Status();
+        extents.add_extents(measured.extents);
+        add_stored_shapes(measured.block, shapes);
+        chunker.add_rows(sites.plan.contig_indexes[measured.block.contig_index],
+                         measured.columns.sites->positions);
+        return Status();
+      }));
+  index.chunks = chunker.finish_chunks();
+  index.extents.allele_count = extents.allele_count;
+  for (size_t key_index = 0; key_index < schema.keys.size(); ++key_index) {
+    const std::string& name = schema.keys[key_index].array_name;
+    if (index.computed_array_names.contains(name)) continue;
+    index.extents.keys[name] = {extents.shapes[key_index], extents.needs_mask[key_index]};
+  }
+  return shapes;
+}
+
+}  // namespace
+
+ArrayExtents NamedExtents::select_keys(const ArraySchema& schema) const {
+  ArrayExtents extents{.allele_count = allele_count};
+  for (const ArrayKey& array_key : schema.keys) {
+    const auto found = keys.find(array_key.array_name);
+    const Key key = found == keys.end() ? Key() : found->second;
+    extents.shapes.push_back(key.shape);
+    extents.needs_mask.push_back(key.needs_mask);
+  }
+  return extents;
+}
+
+Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
+                            const ViewOptions& options, uint64_t chunk_row_count,
+                            const std::stop_token& stop_token) {
+  ViewOptions header_options = options;
+  header_options.reads_records = false;
+  const View view = FIDELIS_TRY(open_view(client, request, header_options));
+  const ArraySchema schema(view.plan);
+  RowIndex index{.header_arrays = make_header_arrays(schema),
+                 .sample_digest = compute_sample_digest(view.scan->get_snapshot())};
+  list_keys(schema, index);
+  if (chunk_row_count == 0) {
+    const uint64_t sample_count = std::max<size_t>(view.plan.header.sample_names.size(), 1);
+    chunk_row_count =
+        std::clamp<uint64_t>(kDefaultChunkCellCount / sample_count, 1, kMaxDefaultChunkRowCount);
+  }
+
+  const View sites = FIDELIS_TRY(open_view(client, request, make_site_options(options, schema)));
+  FIDELIS_TRY(check_samples(*sites.scan, index.sample_digest));
+  const std::stop_callback cancellation(stop_token, [&] { sites.scan->cancel_scan(); });
+  const StoredShapes shapes = FIDELIS_TRY(measure_sites(
+      sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index));
+  FIDELIS_TRY(check_samples(*sites.scan, index.sample_digest));
+
+  infer_format_extents(view, schema, shapes, index.extents);
+  equalize_dimensions(schema, index.extents);
+  index.empty_arrays = allocate_arrays(schema, index.extents.select_keys(schema), 0);
+  return index;
+}
+
+Status check_samples(const Scan& scan, const std::string& sample_digest) {
+  if (compute_sample_digest(scan.get_snapshot()) == sample_digest &&
+      !scan.get_stats().has_withdrawn_samples) {
+    return {};
+  }
+  return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};
+}
+
+}  // namespace fidelis
