@@ -10,13 +10,16 @@ CTEST := ctest --output-on-failure --no-tests=error --parallel $$(nproc)
 PYTHON := build/venv/bin/python
 PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
 
-.PHONY: build python demo test test-install lint build-asan build-tsan test-asan test-tsan fuzz bench
+.PHONY: build docs python demo test test-install lint build-asan build-tsan test-asan test-tsan fuzz bench
 .PHONY: run-ctest-asan run-ctest-tsan run-pytest-asan run-pytest-tsan
 
 build:
 	scripts/install-packages build
 	cmake --preset release
 	cmake --build build/release
+
+docs: build
+	/usr/bin/python3 tools/command_reference.py build/release/bin/fidelis > docs/commands.md
 
 demo: build
 	PYTHONPATH=tests /usr/bin/python3 tools/demo.py

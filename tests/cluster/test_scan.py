@@ -243,7 +243,9 @@ def test_tasks_give_the_same_answer_from_every_source(start_cluster, reference):
         assert store.cluster.run_command("count", *options).stdout == expected_counts
         fallback_task_count = json.loads(store.stats_path.read_text())["fallback_tile_count"]
         assert_same_records(store.cluster.view_records(*options), expected)
-        return json.loads(store.stats_path.read_text()) | {"fallback_task_count": fallback_task_count}
+        return json.loads(store.stats_path.read_text()) | {
+            "fallback_task_count": fallback_task_count
+        }
 
     # Neither an index nor a page of a tile crosses the network, and nodes select the sites too.
     stats = wait_for_unhedged_scan(check_queries)
