@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 
 #include "codec/typed_value.h"
 #include "formats/vcf/number_text.h"
@@ -71,6 +72,11 @@ class ValueTextWriter {
     if (shape == FieldShape{ValueType::kChar, 1} && values[0] >= ' ') {
       store_unaligned(output, static_cast<uint16_t>(separator | (values[0] << 8)));
       return output + 2;
+    }
+    // Most INFO values. Both sentinels are NaNs.
+    if (shape == FieldShape{ValueType::kFloat, 1} && !std::isnan(load_unaligned<float>(values))) {
+      *output = separator;
+      return write_float(output + 1, load_unaligned<float>(values));
     }
     uint8_t* const end =
         !has_integer_words(shape) ? internal::write_wide_vector(output + 1, shape, values)
