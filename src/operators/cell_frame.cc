@@ -1,6 +1,6 @@
 #include "operators/cell_frame.h"
 
-#include <numeric>
+#include <algorithm>
 #include <vector>
 
 #include "base/byte_io.h"
@@ -13,23 +13,43 @@ namespace {
 constexpr size_t kMinPartBytes = 512;
 constexpr size_t kMaxContentBytes = size_t{1} << 32;
 
-/// Calls `visit_row(first_byte, stride)` for each row of each plane, and `end_plane()` after each
-/// plane.
+struct PlaneRow {
+  /// The byte of the first sample in plane 0.
+  uint8_t* cells;
+  size_t cell_size;
+};
+
+/// Calls `visit_plane(plane_index, rows)` for each plane, with the rows that have a byte in it.
 void visit_planes(const CellBlock& cells, uint32_t first_site, uint32_t site_count,
-                  const auto& visit_row, const auto& end_plane) {
-  std::vector<uint32_t> sites;
+                  const auto& visit_plane) {
+  std::vector<PlaneRow> rows;
   for (const FieldColumn& column : cells.columns) {
-    sites.resize(site_count);
-    std::iota(sites.begin(), sites.end(), first_site);
-    for (size_t plane = 0;; ++plane) {
-      std::erase_if(sites,
-                    [&](uint32_t site) { return column.shapes[site].get_cell_size() <= plane; });
-      if (sites.empty()) break;
-      for (const uint32_t site : sites) {
-        visit_row(column.rows[site] + plane, column.shapes[site].get_cell_size());
+    rows.resize(site_count);
+    for (uint32_t index = 0; index < site_count; ++index)
+      rows[index] = {column.rows[first_site + index],
+                     column.shapes[first_site + index].get_cell_size()};
+    for (size_t plane = 0, min_cell_size = 0;; ++plane) {
+      if (plane == min_cell_size) {
+        std::erase_if(rows, [&](const PlaneRow& row) { return row.cell_size <= plane; });
+        if (rows.empty()) break;
+        min_cell_size = std::ranges::min(rows, {}, &PlaneRow::cell_size).cell_size;
       }
-      end_plane();
+      visit_plane(plane, std::span<const PlaneRow>(rows));
     }
+  }
+}
+
+/// Calls `copy_byte(cell_byte, plane_offset)` for each byte of a plane.
+void visit_plane_bytes(size_t plane, std::span<const PlaneRow> rows, size_t sample_count,
+                       auto copy_byte) {
+  if (sample_count == 1) {
+    for (size_t index = 0; index < rows.size(); ++index) copy_byte(rows[index].cells[plane], index);
+    return;
+  }
+  size_t offset = 0;
+  for (const auto [cells, cell_size] : rows) {
+    for (size_t sample = 0; sample < sample_count; ++sample)
+      copy_byte(cells[plane + (sample * cell_size)], offset++);
   }
 }
 
@@ -71,14 +91,14 @@ Bytes encode_cell_frame(const CellBlock& cells, uint32_t first_site, uint32_t si
       append_varint(part, (uint64_t{shape.value_count} << 3) | static_cast<uint8_t>(shape.type));
     }
   }
-  const auto append_row = [&](const uint8_t* source, size_t stride) {
-    const size_t sample_count = cells.sample_count;
-    part.resize(part.size() + sample_count);
-    uint8_t* const target = part.data() + part.size() - sample_count;
-    for (size_t sample = 0; sample < sample_count; ++sample)
-      target[sample] = source[sample * stride];
-  };
-  visit_planes(cells, first_site, site_count, append_row, [&] { flush_part(kMinPartBytes); });
+  visit_planes(cells, first_site, site_count, [&](size_t plane, std::span<const PlaneRow> rows) {
+    const size_t offset = part.size();
+    part.resize(offset + (rows.size() * cells.sample_count));
+    visit_plane_bytes(
+        plane, rows, cells.sample_count,
+        [target = part.data() + offset](uint8_t byte, size_t index) { target[index] = byte; });
+    flush_part(kMinPartBytes);
+  });
   flush_part(1);
   return frame;
 }
@@ -106,12 +126,11 @@ Result<CellBlock> decode_cell_frame(ByteSpan frame, uint32_t site_count, uint32_
                       content.size(), site_count, sample_count);
   }
   cells.allocate_rows();
-  const auto store_row = [&reader, sample_count](uint8_t* target, size_t stride) {
-    const ByteSpan source = reader.read_bytes(sample_count);
-    for (size_t sample = 0; sample < source.size(); ++sample)
-      target[sample * stride] = source[sample];
-  };
-  visit_planes(cells, 0, site_count, store_row, [] {});
+  visit_planes(cells, 0, site_count, [&](size_t plane, std::span<const PlaneRow> rows) {
+    visit_plane_bytes(plane, rows, sample_count,
+                      [source = reader.read_bytes(rows.size() * sample_count).data()](
+                          uint8_t& byte, size_t index) { byte = source[index]; });
+  });
   return cells;
 }
 

@@ -5,16 +5,18 @@
 
 #include "base/byte_io.h"
 #include "codec/alternate_count.h"
+#include "codec/short_copy.h"
 #include "operators/cell_frame.h"
 
 namespace fidelis {
 
 Result<Bytes> run_cells_operator(const proto::CellsOperator& request, const SelectedTile& tile) {
   const uint32_t frame_site_count = request.frame_site_count();
-  if (!std::has_single_bit(frame_site_count) || frame_site_count > kMaxFrameSiteCount) {
+  const uint32_t max_site_count = get_max_frame_site_count(tile.selection.sample_indexes.size());
+  if (!std::has_single_bit(frame_site_count) || frame_site_count > max_site_count) {
     return make_error(ErrorCode::kInvalidArgument,
                       "frame_site_count={} must be a power of two of at most {}", frame_site_count,
-                      kMaxFrameSiteCount);
+                      max_site_count);
   }
   Bytes result;
   const auto append_frames = [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
@@ -81,8 +83,8 @@ Status CellsResult::decode_cells(const TileSelection& selection, const CellBlock
                           source.field_id, selection.site_indexes[index]);
       }
       const size_t cell_size = source.shapes[row].get_cell_size();
-      std::copy_n(source.rows[row], frame.sample_count * cell_size,
-                  target.rows[index] + (first_output_sample * cell_size));
+      copy_bytes({source.rows[row], frame.sample_count * cell_size},
+                 target.rows[index] + (first_output_sample * cell_size));
     }
     return {};
   });

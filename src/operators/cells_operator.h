@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "operators/task_selection.h"
@@ -7,6 +9,12 @@
 namespace fidelis {
 
 inline constexpr uint32_t kMaxFrameSiteCount = 4096;
+
+/// A few samples may have longer frames, since each has a fixed cost.
+constexpr uint32_t get_max_frame_site_count(size_t sample_count) {
+  return std::max<size_t>(kMaxFrameSiteCount,
+                          std::bit_floor((size_t{1} << 16) / std::max<size_t>(sample_count, 1)));
+}
 
 /// Returns the selected cells as frames (operators/cell_frame.h), each after its size as a varint.
 Result<Bytes> run_cells_operator(const proto::CellsOperator& request, const SelectedTile& tile);

@@ -93,10 +93,12 @@ uint64_t count_useful_bytes(const TileReader& reader, const TileSelection& selec
 Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
                                    uint32_t alignment_site_count) const {
   constexpr uint32_t kSliceCellCount = 1U << 17;
+  // A site also has a shape and an address per field, which outweigh the cells of a few samples.
+  constexpr uint32_t kMinCountedSampleCount = 16;
   const auto sample_count = static_cast<uint32_t>(selection.sample_indexes.size());
   const uint32_t slice_site_count =
       std::max({alignment_site_count, reader.get_aligned_site_count(),
-                std::bit_floor(kSliceCellCount / std::max(1U, sample_count))});
+                std::bit_floor(kSliceCellCount / std::max(kMinCountedSampleCount, sample_count))});
   TileSelection slice = selection;
   for (std::span<const uint32_t> remaining = selection.site_indexes; !remaining.empty();) {
     slice.site_indexes = take_unit_sites(remaining, slice_site_count);

@@ -37,7 +37,7 @@ void TileStream::choose_frame_size() {
   const uint64_t unit_site_count = estimate_unit_site_count(Source::kSecondary, get_sample_count());
   frame_site_count_ = site_count <= unit_site_count
                           ? kMaxFrameSiteCount
-                          : std::min<uint64_t>(kMaxFrameSiteCount,
+                          : std::min<uint64_t>(get_max_frame_site_count(get_sample_count()),
                                                std::bit_floor(unit_site_count * span / site_count));
 }
 
