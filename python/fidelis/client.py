@@ -322,7 +322,7 @@ def _iterate_blocks(cursor: _native.Cursor) -> Generator[Arrays, None, None]:
     stream = cursor.start_stream()
     try:
         header_arrays = cursor.read_header_arrays()
-        while (row_arrays := stream.read_next_block()) is not None:
+        while (row_arrays := stream.read_deferred_block()) is not None:
             yield Arrays([*header_arrays, *row_arrays], cursor.get_shard())
         _finish_scan(cursor)
     finally:

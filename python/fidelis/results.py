@@ -7,6 +7,8 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from fidelis.deferred_arrays import DeferredArrayDict
+
 if TYPE_CHECKING:
     import xarray
 
@@ -15,10 +17,12 @@ if TYPE_CHECKING:
 NamedArray = tuple[str, list[str], NDArray[Any]]
 
 
-class Arrays(dict[str, NDArray[Any]]):
+class Arrays(DeferredArrayDict):
     """NumPy arrays by their VCF Zarr names."""
 
-    def __init__(self, arrays: Iterable[NamedArray] = (), shard: "Shard | None" = None) -> None:
+    def __init__(
+        self, arrays: Iterable[tuple[str, list[str], Any]] = (), shard: "Shard | None" = None
+    ) -> None:
         super().__init__()
         self.dimensions: dict[str, list[str]] = {}
         """The dimension names of each array."""

@@ -38,9 +38,8 @@ void store_short_strings(ByteSpan elements, std::span<PyObject*> objects) {
   }
 }
 
-nb::object convert_strings(const nb::module_& numpy, const Array& array,
-                           const std::vector<size_t>& shape) {
-  nb::object result = numpy.attr("empty")(shape, "O");
+nb::object convert_strings(const Array& array, const std::vector<size_t>& shape) {
+  nb::object result = nb::module_::import_("numpy").attr("empty")(shape, "O");
   Py_buffer view;
   if (PyObject_GetBuffer(result.ptr(), &view, PyBUF_WRITABLE | PyBUF_FORMAT) != 0) {
     throw nb::python_error();
@@ -70,16 +69,30 @@ nb::object convert_text(std::string_view text) {
   return nb::steal(object);
 }
 
-nb::list convert_arrays(const ArraySet& arrays) {
-  const nb::module_ numpy = nb::module_::import_("numpy");
+nb::object convert_array(const Array& array) {
   const std::vector<size_t> constant_shape = {1};
+  const std::vector<size_t>& shape = array.is_constant ? constant_shape : array.shape;
+  nb::object values = array.type == ElementType::kString ? convert_strings(array, shape)
+                                                         : convert_numbers(array, shape);
+  if (!array.is_constant) return values;
+  return nb::module_::import_("numpy").attr("broadcast_to")(values, array.shape);
+}
+
+nb::list convert_arrays(const ArraySet& arrays) {
   nb::list list;
   for (const Array& array : arrays) {
-    const std::vector<size_t>& shape = array.is_constant ? constant_shape : array.shape;
-    nb::object values = array.type == ElementType::kString ? convert_strings(numpy, array, shape)
-                                                           : convert_numbers(array, shape);
-    if (array.is_constant) values = numpy.attr("broadcast_to")(values, array.shape);
-    list.append(nb::make_tuple(convert_text(array.name), convert_texts(array.dimensions), values));
+    list.append(nb::make_tuple(convert_text(array.name), convert_texts(array.dimensions),
+                               convert_array(array)));
+  }
+  return list;
+}
+
+nb::list defer_arrays(ArraySet arrays) {
+  nb::list list;
+  for (Array& array : arrays) {
+    const nb::object name = convert_text(array.name);
+    const nb::object dimensions = convert_texts(array.dimensions);
+    list.append(nb::make_tuple(name, dimensions, nb::cast(std::move(array))));
   }
   return list;
 }

@@ -19,7 +19,12 @@ nanobind::list convert_texts(const Texts& texts) {
   return list;
 }
 
-/// Returns a list of (name, dimensions, NumPy array). Numeric arrays share their storage.
+/// Returns a NumPy array. A numeric one shares the storage.
+nanobind::object convert_array(const Array& array);
+
+/// Returns a list of (name, dimensions, NumPy array).
 nanobind::list convert_arrays(const ArraySet& arrays);
+/// As convert_arrays(), with a DeferredArray in place of each NumPy array. It does no work per row.
+nanobind::list defer_arrays(ArraySet arrays);
 
 }  // namespace fidelis::python

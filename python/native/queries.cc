@@ -34,7 +34,7 @@ Cursor open_cursor(const Connection& connection, const Query& query) {
 }
 
 nb::list read_all_rows(const Cursor& cursor) {
-  return convert_arrays(call_cancellable([=](const std::stop_token& stop_token) {
+  return defer_arrays(call_cancellable([=](const std::stop_token& stop_token) {
     const auto cancellation = cancel_on_stop(stop_token, *cursor.view->scan);
     return read_arrays(*cursor.view, *cursor.pool);
   }));
@@ -49,10 +49,11 @@ void write_file(const Cursor& cursor, const std::string& path, const std::string
   });
 }
 
-nb::object read_next_block(BlockStream& stream) {
+nb::object read_next_block(BlockStream& stream, bool defers_arrays) {
   wait_interruptibly([&](Duration timeout) { return stream.wait_for_block(timeout); });
-  const std::optional<ArraySet> arrays = take_value(stream.take_block());
-  return arrays ? nb::object(convert_arrays(*arrays)) : nb::none();
+  std::optional<ArraySet> arrays = take_value(stream.take_block());
+  if (!arrays) return nb::none();
+  return defers_arrays ? defer_arrays(std::move(*arrays)) : convert_arrays(*arrays);
 }
 
 void bind_parameters(nb::module_& module) {
@@ -101,7 +102,11 @@ void bind_parameters(nb::module_& module) {
 
 void bind_queries(nb::module_& module) {
   bind_parameters(module);
-  nb::class_<BlockStream>(module, "BlockStream").def("read_next_block", read_next_block);
+  nb::class_<Array>(module, "DeferredArray").def("convert_array", convert_array);
+  nb::class_<BlockStream>(module, "BlockStream")
+      .def("read_next_block", [](BlockStream& stream) { return read_next_block(stream, false); })
+      .def("read_deferred_block",
+           [](BlockStream& stream) { return read_next_block(stream, true); });
   nb::class_<Cursor>(module, "Cursor")
       .def("read_header_arrays",
            [](const Cursor& cursor) {

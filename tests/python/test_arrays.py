@@ -1,5 +1,7 @@
 """The arrays of read() and scan(), against the text of `fidelis view` and `fidelis count`."""
 
+import pickle
+
 import numpy as np
 import pytest
 
@@ -167,3 +169,29 @@ def test_values_after_the_end_of_a_vector_are_padding(cluster, tmp_path):
     likelihoods = fidelis.connect(cluster.config_path).read(fields="PL")["call_PL"]
     missing_cells = likelihoods[likelihoods[:, :, 0] == -1]
     assert len(missing_cells) > 0 and np.all(missing_cells[:, 1:] == -2)
+
+
+@pytest.mark.parametrize(
+    "get_ids",
+    [
+        lambda arrays: arrays.get("variant_id"),
+        lambda arrays: arrays.pop("variant_id"),
+        lambda arrays: arrays.setdefault("variant_id"),
+        lambda arrays: dict(arrays.items())["variant_id"],
+        lambda arrays: dict(zip(arrays, arrays.values(), strict=True))["variant_id"],
+        lambda arrays: dict(arrays.popitem() for _ in range(len(arrays)))["variant_id"],
+        lambda arrays: dict(arrays)["variant_id"],
+        lambda arrays: dict(**arrays)["variant_id"],
+        lambda arrays: arrays.copy()["variant_id"],
+        lambda arrays: ({} | arrays)["variant_id"],
+        lambda arrays: (arrays | {})["variant_id"],
+        lambda arrays: pickle.loads(pickle.dumps(arrays))["variant_id"],
+    ],
+)
+def test_every_way_to_use_the_dictionary_gives_an_array(client, get_ids):
+    expected = client.read("chr1", "s1_0")
+    assert expected["variant_id"] is expected["variant_id"]
+    ids = get_ids(client.read("chr1", "s1_0"))
+    assert isinstance(ids, np.ndarray)
+    assert list(ids) == list(expected["variant_id"])
+    assert "Deferred" not in repr(expected)

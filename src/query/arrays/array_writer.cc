@@ -64,10 +64,20 @@ class ArrayWriter {
   void write_ids() const {
     const std::span ids = get_rows<uint8_t>(kIdArray);
     ByteColumn& strings = arrays_[kIdArray].strings[part_index_];
+    // Listed first, because whether a row has an ID is not predictable.
+    std::vector<uint32_t> named_rows(row_count_);
+    const uint32_t* const offsets = sites_.ids.offsets.data();
+    size_t named_count = 0;
+    for (uint32_t row = 0; row < ids.size(); ++row) {
+      named_rows[named_count] = row;
+      named_count += offsets[row + 1] - offsets[row] > 1;
+    }
+    std::ranges::fill(ids, '.');
     strings.bytes.reserve(sites_.ids.bytes.size());
-    for (size_t row = 0; row < row_count_; ++row) {
+    strings.offsets.reserve(named_count + 1);
+    for (const uint32_t row : std::span(named_rows).first(named_count)) {
       const ByteSpan id = parse_typed_value(sites_.ids.get_value(row)).data;
-      ids[row] = id.empty() ? '.' : encode_string_element(id, strings);
+      if (!id.empty()) ids[row] = encode_string_element(id, strings);
     }
     std::ranges::transform(ids, get_rows<uint8_t>(kIdMaskArray).begin(),
                            [](uint8_t element) { return element == '.'; });
@@ -80,6 +90,13 @@ class ArrayWriter {
     ByteColumn& strings = arrays_[kAlleleArray].strings[part_index_];
     for (size_t row = 0; row < row_count_; ++row) {
       ByteSpan alleles = sites_.alleles.get_value(row);
+      // Most rows are two typed strings of one letter.
+      if (alleles.size() == 4 &&
+          (load_unaligned<uint32_t>(alleles.data()) & 0xc0ffc0ff) == 0x40174017 &&
+          sites_.allele_counts[row] == 2) {
+        store_unaligned<uint16_t>(&elements[row * row_size], alleles[1] | (alleles[3] << 8));
+        continue;
+      }
       for (uint8_t& element : elements.subspan(row * row_size, sites_.allele_counts[row])) {
         element = encode_string_element(take_typed_value(alleles).data, strings);
       }
@@ -102,13 +119,11 @@ class ArrayWriter {
   void write_info_key(const InfoPart& part) {
     const int32_t index = find_index(schema_.info_indexes, part.key_index);
     if (index == kNoKey || !key_writers_[index].advance_to_row(first_row_index_)) return;
-    const PaddedColumn column(*part.pairs);
-    const PairRows get_row(column);
-    for (size_t row = key_writers_[index].append_number_rows(row_count_, get_row); row < row_count_;
-         ++row) {
+    const NumberRows rows(part.key_index, *part.pairs);
+    for (size_t row = key_writers_[index].append_number_rows(rows); row < row_count_; ++row) {
       if (!part.pairs->has_value(row)) continue;
       key_writers_[index].advance_to_row(first_row_index_ + row);
-      append_cells(index, row, get_row(row), 1);
+      append_cells(index, row, rows.get_row(row), 1);
     }
   }
 
@@ -130,7 +145,7 @@ class ArrayWriter {
     const CellBlock& cells = *measured_.columns.cells;
     const FieldColumn& column = cells.columns[field.column_index];
     const size_t max_run_length = 1 + (KeyWriter::kStepCellCount / (1 + cells.sample_count));
-    size_t end = key_writers_[index].append_number_rows(row_count_, FieldRows(column));
+    size_t end = key_writers_[index].append_number_rows({column, cells.sample_count});
     for (size_t first = end; first < row_count_; first = end) {
       const FieldShape shape = column.shapes[first];
       const size_t row_size_bytes = shape.get_cell_size() * cells.sample_count;

@@ -106,6 +106,18 @@ bool KeyWriter::append_cells(const FieldCells& cells, size_t cell_count) {
   return true;
 }
 
+size_t KeyWriter::append_number_rows(const NumberRows& rows) {
+  if ((shape_.type != ValueType::kFloat && shape_.type != ValueType::kInt32) || mask_ != nullptr ||
+      array_.is_constant || row_cell_count_ > kMaxShortRowCellCount) {
+    return 0;
+  }
+  convert_cells();
+  auto* const output = reinterpret_cast<uint32_t*>(array_.data.data());
+  const size_t row_count = rows.write_rows(shape_, output + (cell_index_ * shape_.value_count));
+  cell_index_ += row_count * row_cell_count_;
+  return row_count;
+}
+
 void KeyWriter::convert_cells() {
   const size_t cell_count = std::exchange(unconverted_cell_count_, 0);
   if (cell_count == 0) return;

@@ -23,23 +23,8 @@ class KeyWriter {
   bool advance_to_row(size_t row_index);
   /// Writes the next cells. Returns false when their type does not fit the array.
   bool append_cells(const FieldCells& cells, size_t cell_count);
-  /// Writes the next rows as far as write_number_rows() can, and returns their number.
-  template <typename GetRow>
-  size_t append_number_rows(size_t row_count, GetRow get_row) {
-    const bool is_float = shape_.type == ValueType::kFloat;
-    if ((!is_float && shape_.type != ValueType::kInt32) || mask_ != nullptr || array_.is_constant ||
-        row_cell_count_ > kMaxShortRowCellCount) {
-      return 0;
-    }
-    convert_cells();
-    const size_t width = shape_.value_count;
-    auto* const output = reinterpret_cast<uint32_t*>(array_.data.data()) + (cell_index_ * width);
-    const auto write_rows =
-        is_float ? write_number_rows<true, GetRow> : write_number_rows<false, GetRow>;
-    const size_t written_count = write_rows(row_count, row_cell_count_, width, get_row, output);
-    cell_index_ += written_count * row_cell_count_;
-    return written_count;
-  }
+  /// Writes the next rows as far as NumberRows::write_rows() can, and returns their number.
+  size_t append_number_rows(const NumberRows& rows);
   /// Gives the written cells the conventions of the array. Call it after the last one.
   void convert_cells();
 

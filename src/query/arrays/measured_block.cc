@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "formats/vcf/typed_output.h"
 #include "query/arrays/number_rows.h"
 #include "query/view/record_builder.h"
 
@@ -44,29 +45,10 @@ bool has_sentinel_value(const FieldCells& cells, size_t cell_count) {
   }
 }
 
-/// As measure_cells() for each of `row_count` rows, whose FieldCells `get_row` returns.
-template <typename GetRow>
-void measure_rows(const ArraySchema& schema, size_t key_index, size_t row_count, size_t cell_count,
-                  GetRow get_row, ArrayExtents& extents) {
-  const bool may_need_mask = !schema.keys[key_index].is_genotype();
-  FieldShape shape;
-  for (size_t row = 0; row < row_count; ++row) {
-    const FieldCells cells = get_row(row);
-    bool is_plain = cells.shape.type != ValueType::kChar;
-    if (may_need_mask && cells.has_integers()) {
-      is_plain = cell_count <= kMaxShortRowCellCount;
-      const IntegerReader reader(cells.shape.type);
-#pragma clang loop vectorize(disable) unroll(disable)
-      for (size_t index = 0; is_plain && index < cell_count * cells.shape.value_count; ++index)
-        is_plain = (reader.read_value(cells.data, index) | 1) != -1;
-    }
-    if (!is_plain) {
-      measure_cells(schema, key_index, cells, cell_count, extents);
-    } else if (cells.shape.value_count > 0) {
-      widen_shape(shape, cells.shape);
-    }
-  }
-  widen_shape(extents.shapes[key_index], shape);
+void measure_rows(const ArraySchema& schema, size_t key_index, const NumberRows& rows,
+                  ArrayExtents& extents) {
+  for (const uint32_t row : rows.measure_plain_rows(extents.shapes[key_index]))
+    measure_cells(schema, key_index, rows.get_row(row), rows.get_cell_count(), extents);
 }
 
 void append_site(const OutputSite& site, SiteBlock& sites) {
@@ -103,13 +85,12 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
 }
 
 Status measure_stored_rows(const ArraySchema& schema, MeasuredBlock& measured) {
-  measured.columns = FIDELIS_TRY(make_column_batch(schema.plan, measured.block));
+  measured.columns = FIDELIS_TRY(make_column_batch(schema.plan, measured.block, InfoParts::kByKey));
   const CellBlock& cells = *measured.columns.cells;
   for (const FieldMapping& field : schema.plan.batches[0].fields) {
     if (field.column_index == kNoColumn) continue;
-    measure_rows(schema, schema.format_indexes[field.key_index], cells.site_count,
-                 cells.sample_count, FieldRows(cells.columns[field.column_index]),
-                 measured.extents);
+    measure_rows(schema, schema.format_indexes[field.key_index],
+                 {cells.columns[field.column_index], cells.sample_count}, measured.extents);
   }
   return {};
 }
@@ -122,8 +103,7 @@ void measure_sites(const ArraySchema& schema, MeasuredBlock& measured) {
       std::max<uint32_t>(1, std::ranges::max(measured.columns.sites->allele_counts));
   for (const auto [key_index, pairs] : measured.columns.info) {
     if (const int32_t index = find_index(schema.info_indexes, key_index); index != kNoKey) {
-      const PaddedColumn column(*pairs);
-      measure_rows(schema, index, extents.row_count, 1, PairRows(column), extents);
+      measure_rows(schema, index, {key_index, *pairs}, extents);
     }
     for (size_t row = 0; key_index == kNoKey && row < extents.row_count; ++row) {
       visit_info_pairs(pairs->get_value(row), [&](const InfoPair& pair) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "codec/simd/dispatch.h"
 #include "matrix/allele_count_table.h"
 #include "query/view/computed_info.h"
 
@@ -47,37 +48,52 @@ void keep_rows(std::span<const uint32_t> rows, ColumnBatch& batch, AlleleCountTa
   counts.entry_indexes = gather_values(counts.entry_indexes, rows);
 }
 
-/// Returns the computed pair of each row that has a `stored` one.
-ByteColumn compute_key_pairs(const InfoKeyColumn& stored, InfoAction action,
+bool has_every_value(const ByteColumn& column) {
+  return codec::run_vectorized([offsets = std::span(column.offsets)] {
+    uint32_t empty_count = 0;
+    for (size_t index = 1; index < offsets.size(); ++index)
+      empty_count += offsets[index] == offsets[index - 1];
+    return empty_count == 0;
+  });
+}
+
+/// Returns the computed pairs of each row that has the stored `keys`. A row has all or none.
+ByteColumn compute_key_pairs(const ViewPlan& plan, std::span<const InfoKeyColumn> keys,
                              const AlleleCountTable& counts, std::span<uint16_t> pair_counts) {
-  size_t max_pair_size = 0;
-  bool has_undefined_pair = false;
+  size_t max_entry_size = 0;
+  std::vector<uint16_t> undefined_counts(counts.get_entry_count(), keys.size());
   const ByteColumn entries = build_byte_column(
       counts.get_entry_count(),
-      (counts.get_entry_count() * get_max_pair_size(1)) + (sizeof(int32_t) * counts.counts.size()),
+      keys.size() * ((counts.get_entry_count() * get_max_pair_size(1)) +
+                     (sizeof(int32_t) * counts.counts.size())),
       [&](size_t index, uint8_t* const start) {
         uint8_t* end = start;
-        has_undefined_pair |=
-            write_computed_pair(end, stored.key_index, action, counts.get_entry(index)) == 0;
-        max_pair_size = std::max<size_t>(max_pair_size, end - start);
+        for (const InfoKeyColumn& key : keys) {
+          undefined_counts[index] -= write_computed_pair(
+              end, key.key_index, plan.get_info_action(key.key_index), counts.get_entry(index));
+        }
+        max_entry_size = std::max<size_t>(max_entry_size, end - start);
         return end;
       });
+  const ByteColumn& stored = keys[0].pairs;
   const std::span<const uint32_t> entry_indexes = counts.entry_indexes;
-  for (size_t row = 0; has_undefined_pair && row < pair_counts.size(); ++row)
-    pair_counts[row] -= stored.pairs.has_value(row) && !entries.has_value(entry_indexes[row]);
-  size_t max_size_bytes = max_pair_size * pair_counts.size();
-  if (max_pair_size > 2 * kCopySizeBytes) {
+  if (std::ranges::any_of(undefined_counts, std::identity())) {
+    for (size_t row = 0; row < pair_counts.size(); ++row)
+      pair_counts[row] -= stored.has_value(row) ? undefined_counts[entry_indexes[row]] : 0;
+  }
+  size_t max_size_bytes = max_entry_size * pair_counts.size();
+  if (max_entry_size > 2 * kCopySizeBytes) {
     max_size_bytes = 0;
     for (const uint32_t index : entry_indexes) max_size_bytes += entries.get_value(index).size();
   }
-  return build_byte_column(pair_counts.size(), max_size_bytes,
-                           [entry_indexes, stored_offsets = stored.pairs.offsets.data(),
-                            offsets = entries.offsets.data(),
-                            bytes = entries.bytes.data()](size_t row, uint8_t* output) {
-                             if (stored_offsets[row] == stored_offsets[row + 1]) return output;
-                             const uint32_t* const offset = offsets + entry_indexes[row];
-                             return copy_padded(bytes + offset[0], offset[1] - offset[0], output);
-                           });
+  return build_byte_column(
+      pair_counts.size(), max_size_bytes,
+      [entry_indexes, stored_offsets = stored.offsets.data(), offsets = entries.offsets.data(),
+       bytes = entries.bytes.data()](size_t row, uint8_t* output) {
+        if (stored_offsets[row] == stored_offsets[row + 1]) return output;
+        const uint32_t* const offset = offsets + entry_indexes[row];
+        return copy_padded(bytes + offset[0], offset[1] - offset[0], output);
+      });
 }
 
 /// As the loop of add_info(), for INFO by site.
@@ -106,7 +122,8 @@ ByteColumn compute_site_pairs(const ViewPlan& plan, const InfoColumn& stored,
   });
 }
 
-void add_info(const ViewPlan& plan, const AlleleCountTable& counts, ColumnBatch& batch) {
+void add_info(const ViewPlan& plan, const AlleleCountTable& counts, InfoParts parts,
+              ColumnBatch& batch) {
   // A single batch keeps its dictionary indexes.
   const InfoColumn& stored = plan.options.get_info_column(*batch.sites);
   const bool is_unchanged = plan.site_mode == SiteMode::kUnchanged;
@@ -118,7 +135,14 @@ void add_info(const ViewPlan& plan, const AlleleCountTable& counts, ColumnBatch&
     if (is_unchanged) return batch.info.push_back({kNoKey, &stored.pairs});
     return add_computed_part(kNoKey, compute_site_pairs(plan, stored, counts, batch));
   }
-  for (const InfoKeyColumn& key : stored.keys) {
+  const auto is_joinable = [&](const InfoKeyColumn& key) {
+    return parts == InfoParts::kFewest &&
+           plan.get_info_action(key.key_index) >= InfoAction::kAlleleCounts &&
+           has_every_value(key.pairs);
+  };
+  for (auto next = stored.keys.begin(); next != stored.keys.end();) {
+    const auto first = next++;
+    const InfoKeyColumn& key = *first;
     const InfoAction action = plan.get_info_action(key.key_index);
     if (is_unchanged || action == InfoAction::kCopy) {
       batch.info.push_back({key.key_index, &key.pairs});
@@ -126,8 +150,9 @@ void add_info(const ViewPlan& plan, const AlleleCountTable& counts, ColumnBatch&
       for (size_t row = 0; row < batch.get_row_count(); ++row)
         batch.info_pair_counts[row] -= key.pairs.has_value(row);
     } else {
-      add_computed_part(key.key_index,
-                        compute_key_pairs(key, action, counts, batch.info_pair_counts));
+      if (is_joinable(key)) next = std::find_if_not(next, stored.keys.end(), is_joinable);
+      add_computed_part(next == first + 1 ? key.key_index : kNoKey,
+                        compute_key_pairs(plan, {first, next}, counts, batch.info_pair_counts));
     }
   }
 }
@@ -147,7 +172,8 @@ void add_formats(const BatchMapping& mapping, ColumnBatch& batch) {
 
 }  // namespace
 
-Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& block) {
+Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& block,
+                                      InfoParts parts) {
   FIDELIS_TRY(plan.check_contig_index(block.contig_index));
   const BatchRows& rows = block.batches[0];
   ColumnBatch batch{.contig_index = plan.contig_indexes[block.contig_index],
@@ -161,7 +187,7 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
                  : count_site_alleles(rows.packed_rows, rows.sites->allele_counts);
   }
   if (const auto selected = select_rows(plan, block, counts)) keep_rows(*selected, batch, counts);
-  add_info(plan, counts, batch);
+  add_info(plan, counts, parts, batch);
   add_formats(plan.batches[0], batch);
   return batch;
 }

@@ -56,8 +56,16 @@ struct ColumnBatch {
   }
 };
 
+enum class InfoParts : uint8_t {
+  /// One per key where the stored INFO is by key.
+  kByKey,
+  /// Adjacent computed keys may share a part, which is faster to concatenate.
+  kFewest,
+};
+
 /// For a `plan` whose mode is not SiteMode::kMerged: drops the rows that its shard and filters
 /// exclude, and recomputes INFO. Errors: those of ViewPlan::check_contig_index().
-Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& block);
+Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& block,
+                                      InfoParts parts = InfoParts::kFewest);
 
 }  // namespace fidelis
