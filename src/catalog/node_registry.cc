@@ -134,6 +134,9 @@ void NodeRegistry::add_endpoints(
   const TimePoint now = clock_.get_time();
   for (proto::NodeEndpoint& endpoint : endpoints) {
     endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) < liveness_timeout_);
+    if (const auto contact = contacts_.find(endpoint.node_id()); contact != contacts_.end()) {
+      *endpoint.mutable_load() = contact->second.heartbeat.load();
+    }
   }
 }
 

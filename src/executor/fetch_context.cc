@@ -2,18 +2,9 @@
 
 #include <algorithm>
 
+#include "executor/tuning.h"
+
 namespace fidelis {
-namespace {
-
-/// Every delay that a check applies scales with the p90 latency, so the interval does too.
-constexpr Duration kMinCheckInterval = 10ms;
-constexpr Duration kMaxCheckInterval = 100ms;
-constexpr int kChecksPerTypicalLatency = 16;
-/// A hedge would share a congested link with the read that it is to overtake, so it waits for this
-/// many of the link's queue delays.
-constexpr int kMinHedgeLinkDelayFactor = 12;
-
-}  // namespace
 
 FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
                            const ScanRequest& request, size_t parity_limit_bytes,
@@ -25,7 +16,8 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       fetcher(resources, loop, traffic_class, stats),
       directory(resources, *loop, fetcher, request, stats),
       free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
-      next_check_time_(resources.get_time() + kMinCheckInterval) {}
+      next_check_time_(resources.get_time() + tuning::kMinCheckInterval),
+      base_latency_(std::max(tuning::kMinBaseLatency, resources.hedge_policy.get_p90_latency())) {}
 
 void FetchContext::run_events(bool waits_for_event) {
   for (; free_task_input_bytes > 0 && !task_memory_waiters_.empty();
@@ -40,12 +32,14 @@ void FetchContext::run_events(bool waits_for_event) {
   loop->run_events();
   const TimePoint now = resources.get_time();
   if (now < next_check_time_) return;
-  p90_latency_ = resources.hedge_policy.get_p90_latency();
-  next_check_time_ = now + std::clamp(p90_latency_ / kChecksPerTypicalLatency, kMinCheckInterval,
-                                      kMaxCheckInterval);
-  link_queue_delay_ = resources.link.get_queue_delay(now);
+  const Duration p90_latency = resources.hedge_policy.get_p90_latency();
+  next_check_time_ = now + std::clamp(p90_latency / tuning::kChecksPerLatency,
+                                      tuning::kMinCheckInterval, tuning::kMaxCheckInterval);
+  const Duration link_delay = resources.link.get_queue_delay(now);
   // Keepalives wait in the link's queue too.
-  fetcher.check_requests(resources.hedge_policy.get_inactivity_timeout() + (2 * link_queue_delay_));
+  fetcher.check_requests(resources.hedge_policy.get_inactivity_timeout() + (2 * link_delay));
+  base_latency_ = std::max(
+      {tuning::kMinBaseLatency, p90_latency, link_delay, fetcher.get_common_request_age(now)});
   check_timed_reads(now);
 }
 
@@ -57,15 +51,14 @@ void FetchContext::check_timed_reads(TimePoint now) {
   }
 }
 
-bool FetchContext::is_straggler(const HedgeCandidate& candidate) const {
-  return resources.options.hedges_slow_reads &&
-         candidate.age > kMinHedgeLinkDelayFactor * link_queue_delay_ &&
-         HedgePolicy::is_overdue(candidate, p90_latency_) &&
-         !fetcher.has_many_late_machines(resources.get_time() - candidate.age / 2);
+double FetchContext::estimate_switch_gain(const ReadCost& current, Duration age,
+                                          const ReadCost& next) const {
+  if (!resources.options.hedges_slow_reads) return 0;
+  return estimate_gain(std::max(base_latency_ + current.time - age, age), next, base_latency_);
 }
 
-bool FetchContext::admit_hedge(const HedgeCandidate& candidate) {
-  const bool is_admitted = resources.hedge_policy.take_budget(candidate, p90_latency_);
+bool FetchContext::admit_hedge(double gain, const ReadCost& cost) {
+  const bool is_admitted = resources.hedge_policy.admit_hedge(gain, cost.size_bytes);
   stats.hedged_read_count += is_admitted;
   return is_admitted;
 }

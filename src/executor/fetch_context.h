@@ -35,10 +35,11 @@ class FetchContext {
   /// waits for one.
   void run_events(bool waits_for_event);
 
-  /// Whether `candidate` is overdue on its own, and not because the cluster or the client is busy.
-  bool is_straggler(const HedgeCandidate& candidate) const;
-  /// Charges and counts the hedge of a straggler. Returns false when the budget is spent.
-  bool admit_hedge(const HedgeCandidate& candidate);
+  /// Returns how many times sooner a read of `next` would end than one of `current` that was sent
+  /// `age` ago. A read that is older than its estimate is taken to need as long again.
+  double estimate_switch_gain(const ReadCost& current, Duration age, const ReadCost& next) const;
+  /// Decides on a hedge, as HedgePolicy does, and counts it.
+  bool admit_hedge(double gain, const ReadCost& cost);
 
   /// Records the withdrawal of `batch`, and fails the scan unless `is_tolerated`, which it returns.
   bool accept_batch_withdrawal(const ScanBatch& batch, bool is_tolerated);
@@ -64,9 +65,8 @@ class FetchContext {
   std::list<std::weak_ptr<TimedRead>> timed_reads_;
   std::deque<std::function<void()>> task_memory_waiters_;
   TimePoint next_check_time_;
-  /// As of the latest check.
-  Duration p90_latency_{};
-  Duration link_queue_delay_{};
+  /// What any request of this client takes now, whatever its node. As of the latest check.
+  Duration base_latency_;
   Status status_;
 };
 

@@ -8,23 +8,14 @@
 
 namespace fidelis {
 
-/// A read from a responsive node that a second read might overtake.
-struct HedgeCandidate {
-  Duration age{};
-  uint64_t pending_bytes = 0;
-  /// All that the second read would fetch: its index and every parity source too.
-  double hedge_bytes = 0;
-};
-
 struct ResponseTimes {
   Duration latency{};
   /// The longest time without a byte from the node. Keepalives keep it short on a busy disk.
   Duration inactivity{};
 };
 
-/// Decides how long a client waits for a node before it reads elsewhere. Every delay scales with
-/// the client's recent latencies, and hedges have a budget, because the other sources cost up to
-/// 100 times the bytes: on saturated disks they would make all reads slower still
+/// A client's recent latencies, and its token bucket for all speculative reads. The other sources
+/// cost up to 100 times the bytes, so on saturated disks they would make all reads slower still
 /// (journal/hedging.md). Thread-safe.
 class HedgePolicy {
  public:
@@ -42,12 +33,9 @@ class HedgePolicy {
   /// Charges a read that races a silent node. Such a read is never refused.
   void charge_budget(double size_bytes);
 
-  /// Whether `candidate` has waited long enough for its cost.
-  static bool is_overdue(const HedgeCandidate& candidate, Duration p90_latency);
-
-  /// Charges the hedge of an overdue candidate, or refuses it while earlier ones are not repaid.
-  /// A node that is slower by more than an order of magnitude is bypassed without a budget.
-  bool take_budget(const HedgeCandidate& candidate, Duration p90_latency);
+  /// Decides on a hedge that reads `size_bytes` and ends `gain` times sooner, and charges it. A
+  /// moderate gain is refused while earlier hedges are not repaid.
+  bool admit_hedge(double gain, double size_bytes);
 
  private:
   /// Returns a guess before the first response.

@@ -1,15 +1,11 @@
 #include "executor/node_health.h"
 
 #include "base/random.h"
+#include "executor/tuning.h"
 #include "proto/node.pb.h"
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
-namespace {
-
-constexpr Duration kProbeInterval = 500ms;
-
-}  // namespace
 
 void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
                             const std::string& address) {
@@ -23,8 +19,9 @@ void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
     if (reply || !may_be_server_fault(reply.get_error())) health->record_response();
     // The jitter depends only on the time, so that a simulation repeats it.
     const TimePoint now = get_time();
-    const Duration jitter(mix_bits(now.time_since_epoch().count()) % kProbeInterval.count());
-    health->next_probe_time_ = now + (kProbeInterval / 2) + jitter;
+    const Duration jitter(mix_bits(now.time_since_epoch().count()) %
+                          tuning::kProbeInterval.count());
+    health->next_probe_time_ = now + (tuning::kProbeInterval / 2) + jitter;
   };
   transport.start_call(address, proto::ReadChunksRequest(), {}, record_reply);
 }

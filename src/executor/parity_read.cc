@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "executor/tuning.h"
+
 namespace fidelis {
 
 std::shared_ptr<ParityRead> ParityRead::start_read(FetchContext& context,
@@ -47,13 +49,16 @@ ParityRead::~ParityRead() { context_.free_parity_bytes += reserved_bytes_; }
 bool ParityRead::check_progress(TimePoint now) {
   for (Member& member : members_) {
     if (!member.read || member.is_hedged) continue;
-    const HedgeCandidate candidate{member.read->get_age(now), size_bytes_, 1.0 * size_bytes_};
-    if (!context_.is_straggler(candidate)) continue;
+    const RankedSource ranked{.page_bytes = static_cast<double>(size_bytes_),
+                              .range_count = static_cast<double>(ranges_.size())};
+    const ReadCost cost = estimate_read_cost(ranked, 1, context_.fetcher.get_source_load(0));
+    const double gain = context_.estimate_switch_gain(cost, member.read->get_age(now), cost);
+    if (gain <= tuning::kMinSwitchGain) continue;
     Member* const spare = find_next_member(false);
     if (spare == nullptr) {
       // The check is not worth a straggler, because the records have checksums of their own.
       if (sources_.size() == get_data_slot_count(record_->stripe)) member.read.reset();
-    } else if (context_.admit_hedge(candidate)) {
+    } else if (context_.admit_hedge(gain, cost)) {
       member.is_hedged = true;
       start_member(*spare);
     }

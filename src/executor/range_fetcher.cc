@@ -3,14 +3,11 @@
 #include <algorithm>
 #include <set>
 
-#include "proto/tile_task.pb.h"
+#include "executor/tuning.h"
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
 namespace {
-
-/// A saturated disk may queue a request for long; a dead peer is detected by its inactivity.
-constexpr Duration kRequestTimeout = 120s;
 
 uint64_t& get_kind_bytes(ChunkKindBytes& bytes, ChunkKind kind) {
   switch (kind) {
@@ -26,24 +23,9 @@ uint64_t& get_kind_bytes(ChunkKindBytes& bytes, ChunkKind kind) {
   return bytes.parity;
 }
 
-struct TaskReply {
-  TaskOutcome outcome;
-  uint64_t size_bytes = 0;
-};
-
-TaskOutcome extract_task_result(const Reply<proto::RunTaskResponse>& reply) {
-  const proto::RunTaskResponse& response = reply.message;
-  if (response.error_code() != 0) {
-    return Error{static_cast<ErrorCode>(response.error_code()), response.error_message()};
-  }
-  if (response.is_declined()) return std::nullopt;
-  if (const uint32_t actual = compute_crc32c(reply.attachment.get_span());
-      actual != response.checksum()) {
-    return make_error(ErrorCode::kCorruption,
-                      "checksum mismatch in a task's result: expected={:#010x} actual={:#010x}",
-                      response.checksum(), actual);
-  }
-  return TaskResult{reply.attachment, response.useful_bytes()};
+double get_disk_rate(const proto::NodeLoad& load) {
+  return load.disk_bytes_per_second() > 0 ? load.disk_bytes_per_second()
+                                          : tuning::kDefaultDiskBytesPerSecond;
 }
 
 Error make_unknown_node_error(uint32_t node_id) {
@@ -86,6 +68,25 @@ void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
     if (!node.health) node.health = resources_.node_health.get_health(endpoint.node_id());
     if (trusts_hints) node.health->record_hint(endpoint.is_live());
   }
+  double user_count = 0;
+  double seconds_per_byte = 0;
+  for (const auto& [node_id, node] : nodes_) {
+    user_count += node.endpoint.load().active_user_count();
+    seconds_per_byte += 1 / get_disk_rate(node.endpoint.load());
+  }
+  if (nodes_.empty()) return;
+  const auto node_count = static_cast<double>(nodes_.size());
+  mean_load_.set_active_user_count(static_cast<float>(user_count / node_count));
+  mean_load_.set_disk_bytes_per_second(static_cast<float>(node_count / seconds_per_byte));
+}
+
+SourceLoad RangeFetcher::get_source_load(uint32_t node_id) const {
+  const auto found = nodes_.find(node_id);
+  const bool is_known = found != nodes_.end();
+  const proto::NodeLoad& load = is_known ? found->second.endpoint.load() : mean_load_;
+  return {load.active_user_count(), get_disk_rate(load),
+          is_known ? static_cast<double>(found->second.backlog_bytes) : 0,
+          static_cast<double>(resources_.read_sizer.get_request_cost_bytes())};
 }
 
 bool RangeFetcher::is_node_healthy(uint32_t node_id) {
@@ -111,13 +112,18 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
     return read;
   };
 
-  std::vector<RequestPart> parts = read->plan_parts(
-      ranges, resources_.read_sizer.get_request_page_count(), std::move(order.predecessor));
+  const uint64_t max_page_count = resources_.read_sizer.get_request_page_count();
+  std::vector<RequestPart> parts =
+      read->plan_parts(ranges, max_page_count, std::move(order.predecessor));
   if (read->is_complete()) return finish_later(std::vector<Fragment>());
   if (found == nodes_.end()) return finish_later(make_unknown_node_error(location.node_id));
+  Node& node = found->second;
   for (RequestPart& part : parts) {
     part.amplification = order.amplification;
-    queue_part(found->second, std::move(part), read, order.output_fraction);
+    if (node.page_request.page_count + part.page_count > max_page_count) close_page_request(node);
+    add_part(node, node.open_reads, read, part.page_count * kPageBytes, order.output_fraction);
+    node.page_request.page_count += part.page_count;
+    node.page_request.parts.push_back(std::move(part));
   }
   return read;
 }
@@ -130,7 +136,7 @@ CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Ve
   const bool is_small = traffic_class_ == proto::TRAFFIC_CLASS_SCAN && !call->reads_tile_pages &&
                         call->size_bytes <= Transport::kMaxSmallCallBytes;
   return (transport_.*(is_small ? &Transport::start_small_call : &Transport::start_call))(
-      call->node->endpoint.address(), message, {.timeout = kRequestTimeout},
+      call->node->endpoint.address(), message, {.timeout = tuning::kRequestTimeout},
       [this, call, verify, deliver, loop = loop_, get_time = resources_.get_time,
        start_time = call->start_time](Result<Reply<Buffer>> raw_reply) {
         const auto reply = RpcClient::parse_reply<Response>(std::move(raw_reply));
@@ -139,12 +145,13 @@ CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Ve
             reply ? std::min<uint64_t>(reply->message.node_microseconds(), latency / 1us) : 0);
         // Verified here, while the decrypted bytes are still in this core's cache.
         auto result = reply ? verify(*reply) : reply.get_error();
-        loop->post_event(
-            [this, call, deliver, latency, node_time, result = std::move(result)]() mutable {
-              const Call finished =
-                  finish_call(call, latency, node_time, result ? Status() : result.get_error());
-              if (!finished.reads.empty()) deliver(finished, std::move(result));
-            });
+        loop->post_event([this, call, deliver, latency, node_time, result = std::move(result),
+                          load = reply ? reply->message.load() : proto::NodeLoad()]() mutable {
+          if (result) *call->node->endpoint.mutable_load() = load;
+          const Call finished =
+              finish_call(call, latency, node_time, result ? Status() : result.get_error());
+          if (!finished.reads.empty()) deliver(finished, std::move(result));
+        });
       });
 }
 
@@ -156,60 +163,39 @@ std::shared_ptr<TaskRead> RangeFetcher::start_task(const ChunkLocation& location
                                                    const ReadOrder& order) {
   auto read = std::make_shared<TaskRead>(resources_.node_health.get_health(location.node_id));
   read->callback = std::move(callback);
-  const auto finish_read = [weak_read = std::weak_ptr(read)](TaskOutcome outcome) {
-    if (const auto locked = weak_read.lock()) locked->callback(std::move(outcome));
-  };
   const auto found = nodes_.find(location.node_id);
   if (found == nodes_.end()) {
-    loop_->post_event(std::bind_front(finish_read, make_unknown_node_error(location.node_id)));
+    loop_->post_event([weak_read = std::weak_ptr(read), node_id = location.node_id] {
+      if (const auto locked = weak_read.lock()) locked->callback(make_unknown_node_error(node_id));
+    });
     return read;
   }
-  const auto verify = [](const Reply<proto::RunTaskResponse>& reply) -> Result<TaskReply> {
-    return TaskReply{extract_task_result(reply),
-                     reply.message.ByteSizeLong() + reply.attachment.size()};
-  };
-  const auto deliver = [this, location, finish_read](const Call& call, Result<TaskReply> reply) {
-    TaskOutcome outcome = reply ? std::move(reply->outcome) : reply.get_error();
-    if (!outcome) return finish_read(record_error(*call.node, location.chunk, outcome.get_error()));
-    record_bytes(*call.node, location.kind, reply->size_bytes);
-    stats_.task_result_bytes += reply->size_bytes;
-    ++(outcome->has_value() ? stats_.node_task_count : stats_.declined_task_count);
-    finish_read(std::move(outcome));
-  };
-  auto send_request = [=, this, task = std::move(task),
-                       amplification = order.amplification](CallIterator call) {
-    proto::RunTaskRequest message;
-    *message.mutable_chunk_id() = make_chunk_id(location.chunk);
-    location.access.fill_message(*message.mutable_access());
-    message.set_index_size_bytes(index_size_bytes);
-    *message.mutable_task() = *task;
-    message.set_amplification(amplification);
-    return send_message<proto::RunTaskResponse>(call, std::move(message), verify, deliver);
-  };
-  unsent_calls_.emplace(order.output_fraction,
-                        Call{&found->second, {read}, size_bytes, std::move(send_request)});
+  Node& node = found->second;
+  if (node.task_parts.size() == kMaxRequestTaskCount ||
+      node.open_tasks.size_bytes + size_bytes > tuning::kMaxTaskResponseBytes) {
+    close_task_request(node);
+  }
+  add_part(node, node.open_tasks, read, size_bytes, order.output_fraction);
+  node.task_parts.push_back({location, index_size_bytes, std::move(task), order.amplification});
   return read;
 }
 
-void RangeFetcher::queue_part(Node& node, RequestPart part, const std::shared_ptr<RangeRead>& read,
-                              double output_fraction) {
-  if (node.queued_request.page_count + part.page_count >
-      resources_.read_sizer.get_request_page_count()) {
-    queue_call(node);
-  }
-  if (node.queued_reads.empty()) {
+void RangeFetcher::add_part(Node& node, OpenRequest& request, std::weak_ptr<NodeRead> read,
+                            uint64_t size_bytes, double output_fraction) {
+  if (request.reads.empty()) {
     queued_nodes_.push_back(&node);
-    node.queued_output_fraction = output_fraction;
+    request.output_fraction = output_fraction;
   }
-  node.queued_output_fraction = std::min(node.queued_output_fraction, output_fraction);
-  node.queued_request.page_count += part.page_count;
-  node.queued_request.parts.push_back(std::move(part));
-  node.queued_reads.emplace_back(read);
+  request.output_fraction = std::min(request.output_fraction, output_fraction);
+  request.reads.push_back(std::move(read));
+  request.size_bytes += size_bytes;
+  node.backlog_bytes += size_bytes;
 }
 
 void RangeFetcher::close_requests() {
   for (Node* node : queued_nodes_) {
-    if (!node->queued_reads.empty()) queue_call(*node);
+    close_page_request(*node);
+    close_task_request(*node);
   }
   queued_nodes_.clear();
 }
@@ -218,7 +204,8 @@ void RangeFetcher::flush_requests() {
   close_requests();
   while (true) {
     while (!unsent_calls_.empty() && !unsent_calls_.begin()->second.has_waiting_read()) {
-      unsent_calls_.erase(unsent_calls_.begin());
+      const Call call = std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped());
+      call.node->backlog_bytes -= call.size_bytes;
     }
     link_share_.update_state(pending_bytes_ - std::min(stalled_bytes_, pending_bytes_),
                              !unsent_calls_.empty());
@@ -230,12 +217,13 @@ void RangeFetcher::flush_requests() {
   }
 }
 
-void RangeFetcher::queue_call(Node& node) {
+void RangeFetcher::close_page_request(Node& node) {
+  if (node.open_reads.reads.empty()) return;
   struct PagesReply {
     PartResults parts;
     uint64_t request_cost_bytes;
   };
-  const auto request = std::make_shared<const PageRequest>(std::exchange(node.queued_request, {}));
+  const auto request = std::make_shared<const PageRequest>(std::exchange(node.page_request, {}));
   const auto verify =
       [request](const Reply<proto::ReadChunksResponse>& reply) -> Result<PagesReply> {
     return PagesReply{FIDELIS_TRY(extract_parts(*request, reply)),
@@ -246,16 +234,36 @@ void RangeFetcher::queue_call(Node& node) {
     resources_.read_sizer.record_request_cost(reply->request_cost_bytes);
     deliver_pages(call, *request, std::move(reply->parts));
   };
-  auto send_request = [=, this](CallIterator call) {
+  Call& queued = queue_call(node, node.open_reads, [=, this](CallIterator call) {
     return send_message<proto::ReadChunksResponse>(call, make_read_message(*request), verify,
                                                    deliver);
-  };
-  const bool reads_tile_pages = std::ranges::any_of(
+  });
+  queued.reads_tile_pages = std::ranges::any_of(
       request->parts, [](const RequestPart& part) { return part.kind != ChunkKind::kSite; });
-  unsent_calls_.emplace(
-      node.queued_output_fraction,
-      Call{&node, std::exchange(node.queued_reads, {}), request->page_count * kPageBytes,
-           std::move(send_request), reads_tile_pages});
+}
+
+void RangeFetcher::close_task_request(Node& node) {
+  if (node.open_tasks.reads.empty()) return;
+  const auto parts =
+      std::make_shared<const std::vector<TaskPart>>(std::exchange(node.task_parts, {}));
+  const auto verify = [count = parts->size()](const Reply<proto::RunTasksResponse>& reply) {
+    return extract_task_replies(count, reply);
+  };
+  const auto deliver = [this, parts](const Call& call, Result<std::vector<TaskReply>> replies) {
+    deliver_tasks(call, *parts, std::move(replies));
+  };
+  queue_call(node, node.open_tasks, [=, this](CallIterator call) {
+    return send_message<proto::RunTasksResponse>(call, make_tasks_message(*parts), verify, deliver);
+  });
+}
+
+RangeFetcher::Call& RangeFetcher::queue_call(
+    Node& node, OpenRequest& request, std::function<CancelFunction(CallIterator)> send_request) {
+  OpenRequest closed = std::exchange(request, {});
+  return unsent_calls_
+      .emplace(closed.output_fraction,
+               Call{&node, std::move(closed.reads), closed.size_bytes, std::move(send_request)})
+      ->second;
 }
 
 void RangeFetcher::send_call(Call unsent_call) {
@@ -274,6 +282,7 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
   Call call = std::move(*call_iterator);
   calls_.erase(call_iterator);
   Node& node = *call.node;
+  node.backlog_bytes -= call.size_bytes;
   node.pending_bytes -= call.size_bytes;
   pending_bytes_ -= call.size_bytes;
   if (call.reads.empty()) return call;
@@ -308,6 +317,24 @@ void RangeFetcher::deliver_pages(const Call& call, const PageRequest& request,
   }
 }
 
+void RangeFetcher::deliver_tasks(const Call& call, std::span<const TaskPart> parts,
+                                 Result<std::vector<TaskReply>> replies) {
+  for (size_t i = 0; i < parts.size(); ++i) {
+    const ChunkLocation& location = parts[i].location;
+    TaskOutcome outcome = replies ? std::move((*replies)[i].outcome) : replies.get_error();
+    if (outcome) {
+      record_bytes(*call.node, location.kind, (*replies)[i].size_bytes);
+      stats_.task_result_bytes += (*replies)[i].size_bytes;
+      ++(outcome->has_value() ? stats_.node_task_count : stats_.declined_task_count);
+    } else {
+      outcome = record_error(*call.node, location.chunk, outcome.get_error());
+    }
+    if (const auto read = call.reads[i].lock()) {
+      static_cast<TaskRead&>(*read).callback(std::move(outcome));
+    }
+  }
+}
+
 void RangeFetcher::record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes) {
   stats_.nodes[node.endpoint.node_id()].bytes_read += size_bytes;
   get_kind_bytes(stats_.bytes_read, kind) += size_bytes;
@@ -335,14 +362,13 @@ void RangeFetcher::check_requests(Duration inactivity_timeout) {
   }
 }
 
-bool RangeFetcher::has_many_late_machines(TimePoint start_time) const {
+Duration RangeFetcher::get_common_request_age(TimePoint now) const {
   std::set<std::string_view> machines;
   for (const Call& call : calls_) {
-    if (call.start_time >= start_time) break;
     machines.insert(call.node->endpoint.machine());
-    if (machines.size() > kParitySlotCount) return true;
+    if (machines.size() > kParitySlotCount) return now - call.start_time;
   }
-  return false;
+  return {};
 }
 
 void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {

@@ -7,10 +7,12 @@
 #include <vector>
 
 #include "executor/chunk_transfer.h"
+#include "executor/cost_model.h"
 #include "executor/event_loop.h"
 #include "executor/link_share.h"
 #include "executor/range_read.h"
 #include "executor/scan_resources.h"
+#include "executor/task_request.h"
 
 namespace fidelis {
 
@@ -24,8 +26,9 @@ struct ReadOrder {
   uint32_t amplification = 1;
 };
 
-/// Reads verified byte ranges from nodes, with one request per node for all the reads between two
-/// flushes, and sends them tile tasks. It never retries. Use it on the scan's control thread.
+/// Reads verified byte ranges from nodes, and sends them tile tasks. Between two flushes, a node
+/// gets one request for all its reads and one for all its tasks, unless they are large. It never
+/// retries. Use it on the scan's control thread.
 class RangeFetcher {
  public:
   RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> loop,
@@ -38,6 +41,9 @@ class RangeFetcher {
 
   /// Whether `node_id` is known and no failure of it is suspected.
   bool is_node_healthy(uint32_t node_id);
+
+  /// Returns the load of `node_id`, or the mean load for an unknown node.
+  SourceLoad get_source_load(uint32_t node_id) const;
 
   /// Queues a read of the sorted, disjoint `ranges`. `callback` runs as a later event, with each
   /// range inside one fragment. Errors: kCorruption; kNotFound; those of the RPC.
@@ -62,19 +68,29 @@ class RangeFetcher {
   /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
   void check_requests(Duration inactivity_timeout);
 
-  /// Whether more machines than a stripe tolerates losing still owe a response to a request from
-  /// before `start_time`.
-  bool has_many_late_machines(TimePoint start_time) const;
+  /// Returns the age of the oldest request, apart from those of as many machines as a stripe
+  /// tolerates losing. A longer wait for more machines is due to the client or the whole cluster.
+  Duration get_common_request_age(TimePoint now) const;
 
  private:
+  /// A request that can still take parts.
+  struct OpenRequest {
+    /// One per part.
+    std::vector<std::weak_ptr<NodeRead>> reads;
+    /// Of the response; an estimate for tasks.
+    uint64_t size_bytes = 0;
+    /// The least of its parts'.
+    double output_fraction = 0;
+  };
   struct Node {
     proto::NodeEndpoint endpoint;
     std::shared_ptr<NodeHealth> health;
-    PageRequest queued_request;
-    /// One per part of `queued_request`.
-    std::vector<std::weak_ptr<NodeRead>> queued_reads;
-    /// The least of its parts'.
-    double queued_output_fraction = 0;
+    OpenRequest open_reads;
+    PageRequest page_request;
+    OpenRequest open_tasks;
+    std::vector<TaskPart> task_parts;
+    /// Of all the requests that have not finished, sent or not.
+    uint64_t backlog_bytes = 0;
     /// Of the calls that have been sent and not finished.
     uint64_t pending_bytes = 0;
     /// As of the latest check.
@@ -104,9 +120,12 @@ class RangeFetcher {
     }
   };
 
-  void queue_part(Node& node, RequestPart part, const std::shared_ptr<RangeRead>& read,
-                  double output_fraction);
-  void queue_call(Node& node);
+  void add_part(Node& node, OpenRequest& request, std::weak_ptr<NodeRead> read, uint64_t size_bytes,
+                double output_fraction);
+  void close_page_request(Node& node);
+  void close_task_request(Node& node);
+  Call& queue_call(Node& node, OpenRequest& request,
+                   std::function<CancelFunction(CallIterator)> send_request);
   void send_call(Call unsent_call);
   /// Sends `message`. Runs `verify` on the reply on an I/O thread, and then `deliver` with the call
   /// and the result of `verify` as an event.
@@ -115,6 +134,8 @@ class RangeFetcher {
   /// Removes `call`, and records its outcome in the node's health and statistics.
   Call finish_call(CallIterator call, Duration latency, Duration node_time, const Status& status);
   void deliver_pages(const Call& call, const PageRequest& request, Result<PartResults> results);
+  void deliver_tasks(const Call& call, std::span<const TaskPart> parts,
+                     Result<std::vector<TaskReply>> replies);
   void record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes);
   /// Reports a corrupt chunk to its node. Returns `error` with the node's name.
   Error record_error(const Node& node, const ChunkKey& chunk, Error error);
@@ -127,6 +148,8 @@ class RangeFetcher {
   const uint32_t scan_id_;
   ScanStats& stats_;
   std::map<uint32_t, Node> nodes_;
+  proto::NodeLoad mean_load_;
+  /// Those with an open request.
   std::vector<Node*> queued_nodes_;
   /// By ReadOrder::output_fraction.
   std::multimap<double, Call> unsent_calls_;

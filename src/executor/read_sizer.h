@@ -21,6 +21,8 @@ class ReadSizer {
     }
   }
 
+  uint64_t get_request_cost_bytes() const { return cost_bytes_; }
+
   /// Returns the shortest read of a tile that loses little to the seeks between its fields.
   uint64_t get_min_tile_read_bytes() const {
     const uint64_t cost_bytes = std::max<uint64_t>(cost_bytes_, kOverlappedCostBytes);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "executor/tuning.h"
+
 namespace fidelis {
 namespace {
 
@@ -47,11 +49,11 @@ SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sou
       tried_source_mask_(state_.failed_source_mask),
       tried_placements_(get_placements(state_.slot)) {}
 
-const RankedSource* SlotRead::find_next_source(bool accepts_fallback) {
+const RankedSource* SlotRead::find_next_source(bool accepts_fallback, const RankedSource* skipped) {
   const RankedSource* fallback = nullptr;
   for (const RankedSource& candidate : sources_->ranking) {
     const Source source = candidate.source;
-    if ((tried_source_mask_ & get_source_bit(source)) != 0) continue;
+    if ((tried_source_mask_ & get_source_bit(source)) != 0 || &candidate == skipped) continue;
     if (source == Source::kParity) return &candidate;
     if (is_direct(source)) {
       const uint32_t node_id = get_chunk(state_.slot, source == Source::kSecondary).node_id();
@@ -63,6 +65,18 @@ const RankedSource* SlotRead::find_next_source(bool accepts_fallback) {
   return accepts_fallback ? fallback : nullptr;
 }
 
+const RankedSource* SlotRead::avoid_slow_node(const RankedSource* cheapest) {
+  const ReadCost cost = estimate_cost(*cheapest);
+  if (context_.estimate_switch_gain(cost, {}, {}) <= tuning::kMinSwitchGain) return cheapest;
+  const RankedSource* const next = find_next_source(false, cheapest);
+  if (next == nullptr ||
+      context_.estimate_switch_gain(cost, {}, estimate_cost(*next)) <= tuning::kMinSwitchGain) {
+    return cheapest;
+  }
+  ++context_.stats.hedged_read_count;
+  return next;
+}
+
 void SlotRead::advance_read() {
   if (has_ended_ || is_waiting_for_record_ || next_round_time_) return;
   if (!std::ranges::all_of(attempts_, &SourceRead::is_stalled)) return;
@@ -72,10 +86,11 @@ void SlotRead::advance_read() {
     if (stalled_count == 0) finish_round();
     return;
   }
+  next = avoid_slow_node(next);
   start_source(next->source);
   if (stalled_count > 0 && attempts_.size() > stalled_count) {
     ++context_.stats.hedged_read_count;
-    context_.resources.hedge_policy.charge_budget(estimate_hedge_bytes(*next));
+    context_.resources.hedge_policy.charge_budget(estimate_cost(*next).size_bytes);
     is_racing_stall_ = true;
   }
 }
@@ -104,29 +119,32 @@ void SlotRead::cancel_needless_attempts() {
   }
 }
 
-double SlotRead::estimate_hedge_bytes(const RankedSource& next) const {
-  const SourceRead& attempt = *attempts_.front();
-  const RankedSource& current =
-      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source);
-  const proto::Chunk& chunk = get_chunk(state_.slot, next.source == Source::kSecondary);
-  const bool has_index = state_.indexes.contains(Digest::parse_bytes(chunk.digest()));
-  const double index_bytes = has_index || next.runs_on_node ? 0 : chunk.index_size_bytes();
-  return (attempt.get_pending_bytes() * std::max(1.0, next.cost_bytes / current.cost_bytes)) +
-         (index_bytes * (is_direct(next.source) ? 1 : kParityCostFactor));
+ReadCost SlotRead::estimate_cost(const RankedSource& ranked) const {
+  const proto::Chunk& chunk = get_chunk(state_.slot, ranked.source == Source::kSecondary);
+  // A longer selection is read in windows.
+  const double fraction = std::min(1.0, context_.resources.read_sizer.get_min_tile_read_bytes() /
+                                            std::max(1.0, sources_->ranking.front().page_bytes));
+  return estimate_read_cost(
+      ranked, fraction,
+      context_.fetcher.get_source_load(is_direct(ranked.source) ? chunk.node_id() : 0));
 }
 
 void SlotRead::hedge_straggler(TimePoint now) {
   const SourceRead& attempt = *attempts_.front();
   // A parity read replaces its own stragglers.
   if (attempt.get_node_read() == nullptr) return;
+  const ReadCost current = estimate_cost(
+      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source));
+  const Duration age = attempt.get_node_read()->get_age(now);
+  if (context_.estimate_switch_gain(current, age, {}) <= tuning::kMinSwitchGain) return;
   const RankedSource* next = find_next_source(false);
   if (next == nullptr) return;
-  const HedgeCandidate candidate{attempt.get_node_read()->get_age(now), attempt.get_pending_bytes(),
-                                 estimate_hedge_bytes(*next)};
-  if (!context_.is_straggler(candidate)) return;
+  const ReadCost cost = estimate_cost(*next);
+  const double gain = context_.estimate_switch_gain(current, age, cost);
+  if (gain <= tuning::kMinSwitchGain) return;
   // Before the budget is taken, which would be lost while the record is on its way.
   if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());
-  if (context_.admit_hedge(candidate)) start_source(next->source);
+  if (context_.admit_hedge(gain, cost)) start_source(next->source);
 }
 
 void SlotRead::start_source(Source source) {
@@ -208,7 +226,10 @@ void SlotRead::apply_record(Result<std::shared_ptr<const LocatedStripe>> record)
 
 void SlotRead::finish_round() {
   const TimePoint now = context_.resources.get_time();
-  if (round_index_ == 0) deadline_ = now + context_.resources.options.retry_timeout;
+  // A node that is too busy to answer is live, so overload fails no scan.
+  const bool has_busy_node = std::ranges::count(round_errors_, ErrorCode::kBusy, &Error::code) != 0;
+  if (round_index_ == 0 || has_busy_node)
+    deadline_ = now + context_.resources.options.retry_timeout;
   const bool may_recover = std::ranges::any_of(round_errors_, is_transient);
   // Permanent errors get a second round too, at fresh locations: a repair may have just finished.
   if (round_index_ == 0 || (may_recover && now < deadline_)) {

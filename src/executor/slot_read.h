@@ -41,12 +41,15 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   bool check_progress(TimePoint now) override;
 
  private:
-  /// Returns the cheapest source that this round has not tried, or null.
-  const RankedSource* find_next_source(bool accepts_fallback);
+  /// Returns the cheapest source that this round has not tried, or null. With `skipped`, it is the
+  /// cheapest after that one.
+  const RankedSource* find_next_source(bool accepts_fallback,
+                                       const RankedSource* skipped = nullptr);
+  /// Returns the source after `cheapest` instead if the node of `cheapest` is much slower.
+  const RankedSource* avoid_slow_node(const RankedSource* cheapest);
   void advance_read();
   void cancel_needless_attempts();
-  /// Returns what `next` would read in place of the first attempt.
-  double estimate_hedge_bytes(const RankedSource& next) const;
+  ReadCost estimate_cost(const RankedSource& ranked) const;
   void hedge_straggler(TimePoint now);
   void start_source(Source source);
   void finish_source(Source source, Result<SlotData> data);

@@ -4,25 +4,15 @@
 #include <bit>
 #include <cmath>
 
+#include "executor/tuning.h"
+
 namespace fidelis {
 namespace {
 
-/// What a separate range costs a disk, in bytes of sequential reading.
-constexpr double kRangeCostBytes = 16 << 10;
 /// Nominal units of the codec; the real ones are in the indexes, which are read after the choice.
 constexpr uint32_t kMinUnitSiteCount = 32;
 constexpr uint32_t kPositionMajorUnitCellCount = 16 << 10;
 constexpr uint32_t kSampleMajorUnitSiteCount = 4096;
-
-/// What rounding to records and pages adds to a range on the network.
-constexpr double kRangeRoundingBytes = 8 << 10;
-/// The client caches an index, so one read is charged only this share of it.
-constexpr double kIndexShare = 0.25;
-/// A Cells result over the stored bytes of its cells.
-constexpr double kResultExpansion = 1.7;
-/// The CPU time of the Cells operator, in network bytes: per byte of its result, and per row.
-constexpr double kResultByteCost = 0.25;
-constexpr double kResultRowCostBytes = 2;
 
 /// Returns the share of the tile's sites that the units around the selected ones hold.
 double estimate_site_fraction(const TileReadShape& shape, double unit_site_count) {
@@ -37,19 +27,25 @@ double estimate_cost(const proto::Chunk& chunk, double chunk_size_bytes, double 
       std::max(0.0, chunk_size_bytes - chunk.index_size_bytes()) * (1 - fraction);
   // Ranges that lie closer than their cost are read as one.
   return chunk_size_bytes - skipped_bytes +
-         std::min(range_count * kRangeCostBytes, kRangeCostBytes + skipped_bytes / 2);
+         std::min(range_count * tuning::kRangeCostBytes,
+                  tuning::kRangeCostBytes + skipped_bytes / 2);
 }
 
-/// Whether the Cells operator costs less than sending `fraction` of the selected fields of `chunk`
-/// in `range_count` ranges. Both read the same from the disk, and decode the same.
-bool prefers_cells(const proto::Slot& slot, const proto::Chunk& chunk, const TileReadShape& shape,
-                   double fraction, double range_count) {
+/// Returns the pages of `fraction` of the selected fields of `chunk`, in `range_count` ranges.
+double estimate_page_bytes(const proto::Slot& slot, const proto::Chunk& chunk,
+                           const TileReadShape& shape, double fraction, double range_count) {
   const double field_bytes = slot.primary().size_bytes() * shape.field_fraction;
-  const double page_bytes =
-      (chunk.index_size_bytes() * kIndexShare) +
-      std::min(field_bytes, (field_bytes * fraction) + (range_count * kRangeRoundingBytes));
+  return (chunk.index_size_bytes() * tuning::kIndexShare) +
+         std::min(field_bytes,
+                  (field_bytes * fraction) + (range_count * tuning::kRangeRoundingBytes));
+}
+
+/// Whether the Cells operator costs less than sending `page_bytes`. Both read the same from the
+/// disk, and decode the same.
+bool prefers_cells(const proto::Slot& slot, const TileReadShape& shape, double page_bytes) {
   const double site_cost_bytes =
-      (estimate_result_site_bytes(slot, shape) * (1 + kResultByteCost)) + kResultRowCostBytes;
+      (estimate_result_site_bytes(slot, shape) * (1 + tuning::kResultByteCost)) +
+      tuning::kResultRowCostBytes;
   return shape.selected_site_count * site_cost_bytes < page_bytes;
 }
 
@@ -62,7 +58,7 @@ uint32_t estimate_unit_site_count(Source source, uint32_t tile_sample_count) {
 }
 
 double estimate_result_site_bytes(const proto::Slot& slot, const TileReadShape& shape) {
-  return kResultExpansion * slot.primary().size_bytes() * shape.field_fraction *
+  return tuning::kResultExpansion * slot.primary().size_bytes() * shape.field_fraction *
          shape.selected_sample_count / shape.tile_sample_count /
          std::max(shape.tile_site_count, 1U);
 }
@@ -80,9 +76,12 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
     const double fraction = site_fraction * sample_fraction;
     const double decode_count =
         std::min(unit_site_count, 1.0 * shape.selected_site_count) / shape.max_decoded_site_count;
+    const double page_bytes =
+        estimate_page_bytes(slot, chunk, shape, fraction, range_count * extent_count);
     sources.push_back({source, estimate_cost(chunk, chunk_size_bytes, fraction, range_count),
-                       prefers_cells(slot, chunk, shape, fraction, range_count * extent_count),
-                       chunk_size_bytes * fraction * std::max(0.0, decode_count - 1)});
+                       prefers_cells(slot, shape, page_bytes),
+                       chunk_size_bytes * fraction * std::max(0.0, decode_count - 1), page_bytes,
+                       range_count * extent_count});
   };
   if (forced_layout != Layout::kSampleMajor && shape.has_position_major_fields) {
     add_layout(Source::kSecondary, 1, shape.site_run_count, shape.selected_field_count);
@@ -92,7 +91,8 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
                1.0 * shape.site_run_count * shape.selected_sample_count, 1);
     const RankedSource primary = sources.back();
     sources.push_back({Source::kParity, kParityCostFactor * primary.cost_bytes,
-                       primary.runs_on_node, primary.repeated_decode_bytes});
+                       primary.runs_on_node, primary.repeated_decode_bytes, primary.page_bytes,
+                       primary.range_count});
   }
   // A tie goes to the position-major chunk, whose order is that of the output.
   std::ranges::sort(sources, {}, [](const RankedSource& ranked) {
@@ -100,7 +100,9 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
                      ranked.source != Source::kSecondary);
   });
   if (forced_layout != Layout::kPositionMajor) {
-    sources.push_back({Source::kRecovery, kParityCostFactor * chunk_size_bytes});
+    sources.push_back({.source = Source::kRecovery,
+                       .cost_bytes = kParityCostFactor * chunk_size_bytes,
+                       .page_bytes = chunk_size_bytes});
   }
   return sources;
 }
@@ -116,6 +118,7 @@ std::vector<RankedSource> rank_site_sources(const proto::Slot& slot, bool prefer
                                        {Source::kSecondary, size_bytes},
                                        {Source::kParity, kParityCostFactor * size_bytes},
                                        {Source::kRecovery, kParityCostFactor * size_bytes}};
+  for (RankedSource& ranked : sources) ranked.page_bytes = tuning::kSiteReadBytes;
   if (prefers_replica && slot.secondary().node_id() != 0) std::swap(sources[0], sources[1]);
   return sources;
 }

@@ -39,6 +39,9 @@ struct RankedSource {
   bool runs_on_node = false;
   /// The bytes that the client would decode again, because a unit exceeds its memory.
   double repeated_decode_bytes = 0;
+  /// The pages of the selected fields in one chunk, and the seeks between them.
+  double page_bytes = 0;
+  double range_count = 1;
 };
 
 /// An estimate of what a scan selects from one tile.

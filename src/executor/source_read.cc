@@ -98,9 +98,8 @@ void SourceRead::start_first_step() {
   const bool sends_tasks = runs_on_node_ && is_served_by_node();
   if (sends_tasks && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
   if (!sends_tasks || !plan_.make_task) return fetch_index();
-  pending_bytes_ = plan_.estimated_result_bytes + 1;
   task_read_ = context_.fetcher.start_task(
-      location_, chunk_.index_size_bytes(), plan_.make_task(), pending_bytes_,
+      location_, chunk_.index_size_bytes(), plan_.make_task(), plan_.estimated_result_bytes + 1,
       bind_weakly(*this, &SourceRead::finish_node_task),
       {.output_fraction = plan_.output_fraction, .amplification = amplification_});
 }
@@ -127,7 +126,6 @@ void SourceRead::fetch_index() {
 }
 
 void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order) {
-  pending_bytes_ = sum_range_sizes(ranges);
   auto callback = bind_weakly(*this, [next_step, node_id = location_.node_id](
                                          SourceRead& read, Result<ChunkFragments> fragments) {
     // A successor may have kept the read from a replaced decoder alive.

@@ -90,8 +90,6 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   const std::shared_ptr<RangeRead>& get_range_read() const { return range_read_; }
   /// The same, or its task.
   const NodeRead* get_node_read() const;
-  /// Of the task's result, of the index or of the planned ranges, whichever is being read.
-  uint64_t get_pending_bytes() const { return pending_bytes_; }
   /// Whether it waits for a node that has failed or gone silent.
   bool is_stalled() const;
 
@@ -134,7 +132,6 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   std::deque<uint32_t> decoder_node_ids_;
   Buffer recovered_chunk_;
   SlotData data_;
-  uint64_t pending_bytes_ = 0;
   /// Of FetchContext::free_task_input_bytes.
   int64_t reserved_bytes_ = 0;
   std::shared_ptr<TaskRead> task_read_;

@@ -6,7 +6,13 @@
 namespace fidelis {
 namespace {
 
-/// What any work costs, so that the number of queued items is bounded too.
+/// A user may wait for this long, plus the factor times their own queued work, which would take
+/// that much longer as pages on their one link (journal/tile-tasks.md).
+constexpr Duration kMinToleratedWait = 100ms;
+constexpr int kPageTimeFactor = 16;
+/// For a backlog of which the user's other nodes probably have as much.
+constexpr Duration kMaxToleratedWait = 1s;
+/// What any work costs.
 constexpr Duration kOverheadTime = 20us;
 /// Work is overtaken only for this many times its own CPU time, so none starves.
 constexpr int kDeferralFactor = 32;
@@ -17,27 +23,30 @@ constexpr int kMaxSlowdown = 32;
 
 }  // namespace
 
-bool ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
+bool ComputeQueue::is_congested(const std::string& user_name, Duration cpu_time) const {
+  const std::lock_guard lock(mutex_);
+  const auto user = users_.find(user_name);
+  const Duration own_time = cpu_time + (user == users_.end() ? 0s : user->second.queued_time);
+  // With equal shares, no user runs for longer than this one before the work has ended.
+  Duration wait{};
+  for (const auto& [name, other] : users_) wait += std::min(other.queued_time, own_time);
+  const double slowdown = convert_to_seconds(elapsed_time_) / convert_to_seconds(estimated_time_);
+  return wait * slowdown / pool_.get_max_thread_count() >
+         std::min(kMaxToleratedWait, kMinToleratedWait + (kPageTimeFactor * own_time));
+}
+
+void ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
                                std::function<void()> work) {
-  const Duration max_wait = cpu_time < kShortCpuTime ? kMaxShortWorkWait : kMaxWait;
   cpu_time += kOverheadTime;
   {
     const std::lock_guard lock(mutex_);
     User& user = users_[user_name];
-    // With equal shares, no user runs for longer than this one before `work` has ended.
-    Duration wait{};
-    for (const auto& [name, other] : users_) {
-      wait += std::min(other.queued_time, user.queued_time + cpu_time);
-    }
-    const double slowdown = convert_to_seconds(elapsed_time_) / convert_to_seconds(estimated_time_);
-    if (wait * slowdown > max_wait * pool_.get_max_thread_count()) return false;
     user.virtual_time = std::max(user.virtual_time, virtual_time_);
     user.queued_time += cpu_time;
     user.queue.emplace(Clock::now() + (kDeferralFactor * cpu_time),
                        Work{cpu_time, std::move(work)});
   }
   pool_.submit_task([this] { run_next_work(); });
-  return true;
 }
 
 void ComputeQueue::run_next_work() {

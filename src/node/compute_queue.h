@@ -9,21 +9,17 @@
 
 namespace fidelis {
 
-/// Schedules a node's CPU: users get equal shares, a user's short work runs before their long work,
-/// and the queue is bounded. Thread-safe. The destructor runs the queued work.
+/// Schedules a node's CPU: users get equal shares, and a user's short work runs before their long
+/// work. Thread-safe. The destructor runs the queued work.
 class ComputeQueue {
  public:
-  /// Work that would wait longer is refused, because reading the pages is then faster.
-  static constexpr Duration kMaxWait = 500ms;
-  /// Shorter work overtakes most of the queue, so it is admitted to one that is longer.
-  static constexpr Duration kShortCpuTime = 1ms;
-  static constexpr Duration kMaxShortWorkWait = 4 * kMaxWait;
-
   explicit ComputeQueue(unsigned thread_count) : pool_(thread_count) {}
 
-  /// `cpu_time` is an estimate. Returns false, and drops `work`, if it would wait too long.
-  [[nodiscard]] bool submit_work(const std::string& user_name, Duration cpu_time,
-                                 std::function<void()> work);
+  /// Whether work of about `cpu_time` would wait so long that the user is faster with its pages.
+  bool is_congested(const std::string& user_name, Duration cpu_time) const;
+
+  /// The caller bounds the queue.
+  void submit_work(const std::string& user_name, Duration cpu_time, std::function<void()> work);
 
  private:
   struct Work {
@@ -39,13 +35,13 @@ class ComputeQueue {
 
   void run_next_work();
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   /// Those with queued work, or ahead of `virtual_time_`.
   std::map<std::string, User> users_;
   Duration virtual_time_{};
   /// Decaying sums over recent work. Their ratio is high on a slow or shared core.
-  Duration estimated_time_ = kShortCpuTime;
-  Duration elapsed_time_ = kShortCpuTime;
+  Duration estimated_time_ = 1ms;
+  Duration elapsed_time_ = 1ms;
   ThreadPool pool_;
 };
 

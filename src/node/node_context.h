@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lru_cache.h"
+#include "node/load_meter.h"
 #include "operators/opened_index.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
@@ -32,11 +33,20 @@ struct NodeContext {
   ThreadPool& verify_pool;
   IndexCache& indexes;
   ReconstructionService& reconstruction;
+  LoadMeter& load_meter;
   uint32_t node_id;
   /// Changes when the process starts.
   uint64_t incarnation_id;
   uint64_t build_memory_bytes;
 };
+
+inline proto::NodeLoad measure_load(LoadMeter& meter, ChunkStore& store) {
+  proto::NodeLoad load;
+  load.set_active_user_count(static_cast<float>(meter.get_active_user_count()));
+  load.set_disk_bytes_per_second(
+      static_cast<float>(store.get_reader().get_disk_bytes_per_second()));
+  return load;
+}
 
 /// Returns the flow that the disk requests of `call` are charged to.
 /// Errors: kInvalidArgument for an unknown class.

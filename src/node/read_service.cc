@@ -48,17 +48,22 @@ Result<uint64_t> validate_read_request(const proto::ReadChunksRequest& request) 
 /// Collects the reads of one request. The last of them to finish releases it, which answers.
 class ReadResponder {
  public:
-  ReadResponder(std::shared_ptr<ServerCall> call, const proto::ReadChunksRequest& request,
-                std::shared_ptr<void> reservation, uint64_t request_cost_bytes)
+  ReadResponder(const NodeContext& context, std::shared_ptr<ServerCall> call,
+                const proto::ReadChunksRequest& request, std::shared_ptr<void> reservation)
       : call_(std::move(call)),
         reservation_(std::move(reservation)),
         traffic_class_(request.traffic_class()),
-        request_cost_bytes_(request_cost_bytes),
+        request_cost_bytes_(context.store.get_reader().get_request_cost_bytes()),
+        load_(measure_load(context.load_meter, context.store)),
+        activity_(traffic_class_ == proto::TRAFFIC_CLASS_SCAN
+                      ? context.load_meter.begin_request(call_->get_peer().name)
+                      : nullptr),
         results_(request.reads_size(), std::vector<Buffer>()) {}
 
   ~ReadResponder() {
     proto::ReadChunksResponse response;
     response.set_request_cost_bytes(request_cost_bytes_);
+    *response.mutable_load() = load_;
     response.set_node_microseconds((Clock::now() - start_time_) / 1us);
     Attachment attachment;
     size_t size_bytes = 0;
@@ -89,6 +94,8 @@ class ReadResponder {
   const std::shared_ptr<void> reservation_;
   const proto::TrafficClass traffic_class_;
   const uint64_t request_cost_bytes_;
+  const proto::NodeLoad load_;
+  const std::shared_ptr<void> activity_;
   const TimePoint start_time_ = Clock::now();
   std::vector<PagesResult> results_;
 };
@@ -100,8 +107,8 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
   auto reservation = FIDELIS_TRY(quota.reserve_bytes(call->get_connection_id(), size_bytes));
   DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
   flow.scan_id = request.scan_id();
-  const auto responder = std::make_shared<ReadResponder>(
-      call, request, std::move(reservation), context.store.get_reader().get_request_cost_bytes());
+  const auto responder =
+      std::make_shared<ReadResponder>(context, call, request, std::move(reservation));
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
     const proto::ChunkRead& read = request.reads(read_index);
     PageReadRequest page_read{.flow = flow};

@@ -87,19 +87,13 @@ Status StorageNode::start_components() {
                               }
                             }});
 
-  const NodeContext context{*server_,
-                            session_->get_rpc_client(),
-                            *store_,
-                            *scrubber_,
-                            records_,
-                            control_pool_,
-                            build_pool_,
-                            verify_pool_,
-                            indexes_,
-                            *reconstruction_,
-                            config_.node_id,
-                            incarnation_id_,
-                            config_.build_memory_bytes};
+  const NodeContext context{*server_,        session_->get_rpc_client(),
+                            *store_,         *scrubber_,
+                            records_,        control_pool_,
+                            build_pool_,     verify_pool_,
+                            indexes_,        *reconstruction_,
+                            *load_meter_,    config_.node_id,
+                            incarnation_id_, config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);
@@ -155,6 +149,7 @@ proto::HeartbeatRequest StorageNode::make_heartbeat() {
   heartbeat.set_certificate_expiry_unix_seconds(read_certificate_expiry());
   heartbeat.set_is_writable(store_->is_writable());
   *heartbeat.mutable_degraded_chunks() = degraded_reads_.take_report();
+  *heartbeat.mutable_load() = measure_load(*load_meter_, *store_);
   publish_gauges(heartbeat, summary);
   return heartbeat;
 }

@@ -36,6 +36,7 @@ class StorageNode {
   RecordStore records_;
   DegradedReadLog degraded_reads_;
   IndexCache indexes_{config_.store.reader.cache_size_bytes / 4};
+  const std::shared_ptr<LoadMeter> load_meter_ = std::make_shared<LoadMeter>();
   /// Only the heartbeat thread uses these.
   std::filesystem::file_time_type certificate_file_time_;
   int64_t certificate_expiry_unix_seconds_ = 0;

@@ -1,5 +1,7 @@
 #include "node/task_service.h"
 
+#include <numeric>
+
 #include "base/allocation_failure.h"
 #include "executor/page_request.h"
 #include "node/read_service.h"
@@ -10,6 +12,12 @@ namespace fidelis {
 namespace {
 
 constexpr uint64_t kMaxInputBytesPerConnection = uint64_t{256} << 20;
+/// Shorter work runs on the thread that has its input, since a hand-off would cost about as much.
+constexpr Duration kMaxInlineTime = 300us;
+/// CPU time: to send a byte of pages, to open a byte of an index, and to plan one selected site.
+constexpr Duration kSendByteTime = 2ns;
+constexpr Duration kIndexByteTime = 4ns;
+constexpr Duration kPlanSiteTime = 4ns;
 
 Metric& get_task_counter(const char* outcome) {
   return get_counter("fidelis_node_tasks_total", "Tile tasks, by outcome.", {{"outcome", outcome}});
@@ -17,55 +25,143 @@ Metric& get_task_counter(const char* outcome) {
 
 }  // namespace
 
-/// One task: it opens the index unless that is cached, reads the pages, and runs the operator.
+/// The tasks of one request. The last of them to finish releases it, which answers.
+class TaskService::TaskBatch {
+ public:
+  TaskBatch(TaskService& task_service, proto::RunTasksRequest tasks_request,
+            std::shared_ptr<ServerCall> server_call, DiskFlow disk_flow)
+      : service_lifetime(task_service.lifetime_),
+        service(task_service),
+        request(std::move(tasks_request)),
+        call(std::move(server_call)),
+        flow(std::move(disk_flow)),
+        outcomes(request.tasks_size(), std::nullopt),
+        activity_(service.context_.load_meter.begin_request(flow.user_name)) {}
+
+  ~TaskBatch() {
+    if (call->is_cancelled()) return;
+    // Without an answer, the call fails with kUnavailable.
+    std::ignore = catch_allocation_failure([this] {
+      send_response();
+      return Status();
+    });
+  }
+
+  const std::shared_ptr<void> service_lifetime;
+  TaskService& service;
+  const proto::RunTasksRequest request;
+  const std::shared_ptr<ServerCall> call;
+  const DiskFlow flow;
+  /// Each task sets its own. That of a declined task has no value.
+  std::vector<Result<std::optional<TaskResult>>> outcomes;
+
+ private:
+  void send_response() {
+    static Metric& completed_counter = get_task_counter("completed");
+    static Metric& declined_counter = get_task_counter("declined");
+    proto::RunTasksResponse response;
+    Attachment attachment;
+    size_t size_bytes = 0;
+    for (const auto& result : outcomes) {
+      proto::TaskOutcome& outcome = *response.add_outcomes();
+      if (!result) {
+        outcome.set_error_code(static_cast<uint32_t>(result.get_error().code));
+        outcome.set_error_message(result.get_error().message);
+        continue;
+      }
+      const std::optional<TaskResult>& task_result = *result;
+      if (!task_result || size_bytes + task_result->bytes.size() > kMaxAttachmentBytes) {
+        outcome.set_is_declined(true);
+        declined_counter.add_value();
+        continue;
+      }
+      outcome.set_size_bytes(task_result->bytes.size());
+      outcome.set_checksum(compute_crc32c(task_result->bytes.get_span()));
+      outcome.set_useful_bytes(task_result->useful_bytes);
+      size_bytes += task_result->bytes.size();
+      attachment.push_back(task_result->bytes);
+      completed_counter.add_value();
+    }
+    record_read_response(request.traffic_class(), size_bytes, start_time_);
+    *response.mutable_load() = measure_load(service.context_.load_meter, service.context_.store);
+    response.set_node_microseconds((Clock::now() - start_time_) / 1us);
+    call->send_response(response, std::move(attachment));
+  }
+
+  const std::shared_ptr<void> activity_;
+  const TimePoint start_time_ = Clock::now();
+};
+
+/// One task: it opens the index unless that is cached, reads the pages, and runs the operator. It
+/// is declined if it ends without an outcome.
 class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
  public:
-  TaskRun(TaskService& service, proto::RunTaskRequest request, std::shared_ptr<ServerCall> call)
-      : service_lifetime_(service.lifetime_),
-        service_(service),
-        request_(std::move(request)),
-        call_(std::move(call)) {}
+  TaskRun(std::shared_ptr<TaskBatch> batch, int task_index)
+      : batch_(std::move(batch)),
+        request_(batch_->request.tasks(task_index)),
+        outcome_(batch_->outcomes[task_index]) {}
 
-  void start_task() { queue_step({}, &TaskRun::find_index); }
+  void start_task() {
+    const auto& site_counts = request_.task().site_counts();
+    const int64_t site_count = std::reduce(site_counts.begin(), site_counts.end(), int64_t{0});
+    schedule_step(site_count * kPlanSiteTime, &TaskRun::find_index);
+  }
 
  private:
   using Step = Status (TaskRun::*)();
 
-  void queue_step(Duration cpu_time, Step step) {
-    const auto run_step = [run = shared_from_this(), step] {
-      if (run->call_->is_cancelled()) return;
-      const Status status = catch_allocation_failure([&] { return (*run.*step)(); });
-      if (status.has_code(ErrorCode::kOutOfMemory)) return run->decline_task();
-      if (!status) run->fail_task(status.get_error());
-    };
-    if (!service_.compute_queue_.submit_work(call_->get_peer().name, cpu_time, run_step)) {
-      decline_task();
-    }
+  bool is_congested(Duration cpu_time) const {
+    return service_.compute_queue_.is_congested(batch_->flow.user_name, cpu_time);
   }
 
-  /// Reads `ranges` into `pages_`, and then queues `step`.
+  /// Whether a decline would save this node CPU time, and the client waiting time.
+  bool prefers_pages(Duration cpu_time) const {
+    return cpu_time > std::max(kMaxInlineTime, input_bytes_ * kSendByteTime) &&
+           is_congested(cpu_time);
+  }
+
+  void schedule_step(Duration cpu_time, Step step) {
+    if (prefers_pages(cpu_time)) return;
+    // Work that costs less than its pages does not wait behind a full queue, as they would not.
+    if (cpu_time <= kMaxInlineTime || is_congested(cpu_time)) return run_step(step);
+    service_.compute_queue_.submit_work(
+        batch_->flow.user_name, cpu_time,
+        std::bind_front(&TaskRun::run_step, shared_from_this(), step));
+  }
+
+  void run_step(Step step) {
+    if (batch_->call->is_cancelled()) return;
+    const Status status = catch_allocation_failure([&] { return (this->*step)(); });
+    if (!status && !status.has_code(ErrorCode::kOutOfMemory)) outcome_ = status.get_error();
+  }
+
+  /// Reads `ranges` into `pages_`, and then schedules `step`.
   Status read_ranges(std::span<const ByteRange> ranges, Duration cpu_time, Step step) {
-    DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call_, request_.traffic_class()));
-    flow.scan_id = request_.scan_id();
+    DiskFlow flow = batch_->flow;
     flow.amplification = request_.amplification();
     runs_ = coalesce_pages(ranges);
-    uint64_t size_bytes = 0;
-    for (const PageRange& run : runs_) size_bytes += run.page_count * kPageBytes;
-    auto reservation = service_.quota_->reserve_bytes(call_->get_connection_id(), size_bytes);
-    if (!reservation) return make_allocation_error();
+    input_bytes_ = 0;
+    for (const PageRange& run : runs_)
+      input_bytes_ += static_cast<int64_t>(run.page_count * kPageBytes);
+    if (prefers_pages(cpu_time)) return {};
+    auto reservation = service_.quota_->reserve_bytes(flow.connection_id, input_bytes_);
+    if (!reservation) return {};
     reservation_ = reservation.take_value();
     if (flow.amplification > 1 && file_id_ != 0)
-      service_.degraded_reads_.record_read(key_, size_bytes);
+      service_.degraded_reads_.record_read(key_, input_bytes_);
     const auto store_pages = [run = shared_from_this(), cpu_time,
                               step](Result<std::vector<Buffer>> pages) {
-      if (!pages) return run->fail_task(pages.get_error());
+      if (!pages) {
+        run->outcome_ = pages.get_error();
+        return;
+      }
       run->pages_ = pages.take_value();
-      run->queue_step(cpu_time, step);
+      run->schedule_step(cpu_time, step);
     };
     start_chunk_read(context_, key_, request_.access().reconstruction(),
                      {.runs = runs_,
                       .flow = std::move(flow),
-                      .is_cancelled = [call = call_] { return call->is_cancelled(); },
+                      .is_cancelled = [call = batch_->call] { return call->is_cancelled(); },
                       .callback = store_pages});
     return {};
   }
@@ -83,7 +179,8 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
       return read_input();
     }
     const ByteRange range{0, request_.index_size_bytes()};
-    return read_ranges({&range, 1}, {}, &TaskRun::open_index);
+    return read_ranges({&range, 1}, request_.index_size_bytes() * kIndexByteTime,
+                       &TaskRun::open_index);
   }
 
   Status open_index() {
@@ -100,46 +197,19 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   }
 
   Status run_operator() {
-    static Metric& counter = get_task_counter("completed");
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
-    const TaskResult result = FIDELIS_TRY(run_tile_task(request_.task(), index_, fragments));
-    if (result.bytes.size() > kMaxAttachmentBytes) return make_allocation_error();
-    proto::RunTaskResponse response;
-    response.set_checksum(compute_crc32c(result.bytes.get_span()));
-    response.set_useful_bytes(result.useful_bytes);
-    counter.add_value();
-    record_read_response(request_.traffic_class(), result.bytes.size(), start_time_);
-    send_response(response, {result.bytes});
+    outcome_ = std::optional(FIDELIS_TRY(run_tile_task(request_.task(), index_, fragments)));
     return {};
   }
 
-  void send_response(proto::RunTaskResponse& response, Attachment attachment = {}) {
-    response.set_node_microseconds((Clock::now() - start_time_) / 1us);
-    call_->send_response(response, std::move(attachment));
-  }
-
-  void decline_task() {
-    static Metric& counter = get_task_counter("declined");
-    counter.add_value();
-    proto::RunTaskResponse response;
-    response.set_is_declined(true);
-    send_response(response);
-  }
-
-  void fail_task(const Error& error) {
-    proto::RunTaskResponse response;
-    response.set_error_code(static_cast<uint32_t>(error.code));
-    response.set_error_message(error.message);
-    send_response(response);
-  }
-
-  const std::shared_ptr<void> service_lifetime_;
-  TaskService& service_;
+  const std::shared_ptr<TaskBatch> batch_;
+  TaskService& service_ = batch_->service;
   const NodeContext& context_ = service_.context_;
-  const proto::RunTaskRequest request_;
-  const std::shared_ptr<ServerCall> call_;
+  const proto::ChunkTask& request_;
+  Result<std::optional<TaskResult>>& outcome_;
   const ChunkKey key_ = make_chunk_key(request_.chunk_id());
-  const TimePoint start_time_ = Clock::now();
+  /// Of the latest read.
+  int64_t input_bytes_ = 0;
   uint64_t file_id_ = 0;
   OpenedIndex index_;
   std::vector<PageRange> runs_;
@@ -151,10 +221,27 @@ TaskService::TaskService(const NodeContext& context, DegradedReadLog& degraded_r
     : context_(context),
       degraded_reads_(degraded_reads),
       quota_(std::make_shared<ConnectionQuota>(kMaxInputBytesPerConnection)) {
-  context.server.add_async_method<proto::RunTaskRequest>(
-      Access::kAnyRole, [this](proto::RunTaskRequest request, std::shared_ptr<ServerCall> call) {
-        std::make_shared<TaskRun>(*this, std::move(request), std::move(call))->start_task();
+  context.server.add_async_method<proto::RunTasksRequest>(
+      Access::kAnyRole, [this](proto::RunTasksRequest request, const auto& call) {
+        const Status status = start_tasks(std::move(request), call);
+        if (!status) call->send_error(status.get_error());
       });
+}
+
+Status TaskService::start_tasks(proto::RunTasksRequest request,
+                                const std::shared_ptr<ServerCall>& call) {
+  const int task_count = request.tasks_size();
+  if (std::cmp_greater(task_count, kMaxRequestTaskCount)) {
+    return make_error(ErrorCode::kInvalidArgument, "too many tasks: task_count={} limit={}",
+                      task_count, kMaxRequestTaskCount);
+  }
+  DiskFlow flow = FIDELIS_TRY(make_disk_flow(*call, request.traffic_class()));
+  flow.scan_id = request.scan_id();
+  const auto batch = std::make_shared<TaskBatch>(*this, std::move(request), call, std::move(flow));
+  for (int index = 0; index < task_count; ++index) {
+    std::make_shared<TaskRun>(batch, index)->start_task();
+  }
+  return {};
 }
 
 TaskService::~TaskService() {

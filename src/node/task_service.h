@@ -7,10 +7,11 @@
 #include "node/connection_quota.h"
 #include "node/degraded_read_log.h"
 #include "node/node_context.h"
+#include "proto/tile_task.pb.h"
 
 namespace fidelis {
 
-/// Serves RunTaskRequest, for every role. No thread waits for the disk. Stop the server before
+/// Serves RunTasksRequest, for every role. No thread waits for the disk. Stop the server before
 /// destroying the service, which waits for its tasks.
 class TaskService {
  public:
@@ -18,13 +19,16 @@ class TaskService {
   ~TaskService();
 
  private:
+  class TaskBatch;
   class TaskRun;
+
+  Status start_tasks(proto::RunTasksRequest request, const std::shared_ptr<ServerCall>& call);
 
   const NodeContext context_;
   DegradedReadLog& degraded_reads_;
   /// Bounds the pages of the tasks that wait for the disk or the CPU.
   const std::shared_ptr<ConnectionQuota> quota_;
-  /// Each task shares it, so its future is ready once all have released it.
+  /// Each request shares it, so its future is ready once all have released it.
   std::shared_ptr<std::promise<void>> lifetime_ = std::make_shared<std::promise<void>>();
   ComputeQueue compute_queue_{get_cpu_count()};
 };

@@ -13,6 +13,8 @@ namespace proto {
 class TileTask;
 }
 
+inline constexpr size_t kMaxRequestTaskCount = 64;
+
 struct TaskPlan {
   /// What run_tile_task() reads of the chunk; sorted and disjoint.
   std::vector<ByteRange> ranges;

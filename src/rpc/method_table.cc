@@ -90,7 +90,7 @@ FIDELIS_METHOD(RefreshAccessRequest, kIdempotentWrite, kControl);
 
 // Nodes: chunks.
 FIDELIS_METHOD(ReadChunksRequest, kRead, kScan);
-FIDELIS_METHOD(RunTaskRequest, kRead, kScan);
+FIDELIS_METHOD(RunTasksRequest, kRead, kScan);
 FIDELIS_METHOD(WriteChunkRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(BuildChunkRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(EraseStripeRequest, kIdempotentWrite, kNormal);

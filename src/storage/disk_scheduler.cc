@@ -53,6 +53,11 @@ void DiskScheduler::record_transfer(uint64_t size_bytes, TimePoint start_time, T
   rate_.record_transfer(size_bytes + options_.request_cost_bytes, start_time, end_time);
 }
 
+double DiskScheduler::get_bytes_per_second() const {
+  const std::lock_guard lock(mutex_);
+  return static_cast<double>(rate_.estimate_bytes(1s).value_or(0));
+}
+
 uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class) const {
   uint64_t size_bytes = options_.request_size_bytes;
   if (traffic_class != proto::TRAFFIC_CLASS_SCAN && Clock::now() < scans_active_until_.load()) {

@@ -54,6 +54,8 @@ class DiskScheduler {
   /// Returns the size into which a transfer should be split. Background requests are smaller
   /// while scans run, because a request at the device cannot be preempted.
   uint64_t get_request_page_count(proto::TrafficClass traffic_class) const;
+  /// Returns the disk's rate while it is busy, or 0 before the first transfer.
+  double get_bytes_per_second() const;
   uint64_t get_request_cost_bytes() const { return options_.request_cost_bytes; }
 
  private:

@@ -24,7 +24,7 @@ from harness.users import (
 COHORT = Cohort(samples_per_batch=10, site_count=100)
 
 READER_METHODS = {
-    *("ReadChunks", "ReportCorruption", "RunTask", "PlanScan", "GetSlots", "GetStripes"),
+    *("ReadChunks", "ReportCorruption", "RunTasks", "PlanScan", "GetSlots", "GetStripes"),
     *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
     *("RenewUser", "ListContigs", "FindSamples", "FindUnknownSamples", "GetManifestParts"),
     *("GetRevision", "ListRevokedServers", "GetSiteDensity"),

@@ -158,6 +158,30 @@ TEST(FailoverSimulation, SlowDiskIsNotHedgedWhileAnotherScanCongestsTheLink) {
   EXPECT_EQ(simulation.stats.hedged_read_count, 0);
 }
 
+/// The plan reports `load` for the first tile's position-major node, or else for all nodes.
+ScanStats run_with_reported_load(float user_count, float bytes_per_second, bool is_on_all_nodes) {
+  FailoverSimulation simulation(2, 1);
+  const uint32_t node_id = get_chunk(simulation.nodes->stripes[0], 0, true).node_id();
+  for (proto::NodeEndpoint& endpoint : simulation.nodes->endpoints) {
+    if (!is_on_all_nodes && endpoint.node_id() != node_id) continue;
+    endpoint.mutable_load()->set_active_user_count(user_count);
+    endpoint.mutable_load()->set_disk_bytes_per_second(bytes_per_second);
+  }
+  EXPECT_TRUE(simulation.run_tasks().is_ok());
+  EXPECT_EQ(simulation.stats.nodes.contains(node_id), simulation.stats.degraded_read_count == 0);
+  return simulation.stats;
+}
+
+TEST(FailoverSimulation, NodeThatReportsASlowDiskOrManyUsersGetsNoRequest) {
+  EXPECT_EQ(run_with_reported_load(0, 1e4, false).degraded_read_count, 1);
+  EXPECT_EQ(run_with_reported_load(100, 1e6, false).degraded_read_count, 1);
+  EXPECT_EQ(run_with_reported_load(1, 1e6, false).degraded_read_count, 0);
+}
+
+TEST(FailoverSimulation, EquallyBusyNodesKeepTheirReads) {
+  EXPECT_EQ(run_with_reported_load(100, 1e4, true).degraded_read_count, 0);
+}
+
 TEST(FailoverSimulation, CongestedLinkCausesNoSecondRead) {
   FailoverSimulation simulation(2, 40);
   simulation.nodes->transfer_time = 20ms;

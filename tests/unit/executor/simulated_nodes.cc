@@ -126,20 +126,25 @@ Reply<Buffer> SimulatedNodes::read_chunks(const proto::ReadChunksRequest& reques
   return {serialize_response(response), Buffer::copy_from(attachment)};
 }
 
-Reply<Buffer> SimulatedNodes::run_task(const proto::RunTaskRequest& request, NodeFault fault,
-                                       Duration node_time) const {
-  proto::RunTaskResponse response;
+Reply<Buffer> SimulatedNodes::run_tasks(const proto::RunTasksRequest& request, NodeFault fault,
+                                        Duration node_time) const {
+  proto::RunTasksResponse response;
   response.set_node_microseconds(node_time / 1us);
-  response.set_is_declined(fault == NodeFault::kShortOfCpu);
-  response.set_error_code(find_decode_error(request.chunk_id(), request.access()));
-  if (response.is_declined() || response.error_code() != 0) return {serialize_response(response)};
-  const ChunkKey key = make_chunk_key(request.chunk_id());
-  const Buffer result = SimulatedStripe::get_stripe()
-                            .run_task(request.task(), key.slot_index, key.is_secondary)
-                            .bytes;
-  response.set_checksum(compute_crc32c(result.get_span()));
-  if (fault == NodeFault::kCorrupt) result.data()[result.size() / 2] ^= 1;
-  return {serialize_response(response), result};
+  Bytes attachment;
+  for (const proto::ChunkTask& task : request.tasks()) {
+    proto::TaskOutcome& outcome = *response.add_outcomes();
+    outcome.set_is_declined(fault == NodeFault::kShortOfCpu);
+    outcome.set_error_code(find_decode_error(task.chunk_id(), task.access()));
+    if (outcome.is_declined() || outcome.error_code() != 0) continue;
+    const ChunkKey key = make_chunk_key(task.chunk_id());
+    const Buffer result =
+        SimulatedStripe::get_stripe().run_task(task.task(), key.slot_index, key.is_secondary).bytes;
+    outcome.set_size_bytes(result.size());
+    outcome.set_checksum(compute_crc32c(result.get_span()));
+    if (fault == NodeFault::kCorrupt) result.data()[result.size() / 2] ^= 1;
+    append_bytes(attachment, result.get_span());
+  }
+  return {serialize_response(response), Buffer::copy_from(attachment)};
 }
 
 CancelFunction SimulatedNodes::start_call(const std::string& address,
@@ -161,10 +166,10 @@ CancelFunction SimulatedNodes::start_call(const std::string& address,
   } else {
     const Duration node_time =
         fault == NodeFault::kSlow ? slow_disk_time : 10ms + Duration(random() % 10'000'000);
-    const auto* const task = dynamic_cast<const proto::RunTaskRequest*>(&request);
+    const auto* const task = dynamic_cast<const proto::RunTasksRequest*>(&request);
     const Reply<Buffer> reply =
         task != nullptr
-            ? run_task(*task, fault, node_time)
+            ? run_tasks(*task, fault, node_time)
             : read_chunks(dynamic_cast<const proto::ReadChunksRequest&>(request), fault, node_time);
     events_.emplace(now + node_time, [this, finish_call, reply] {
       link_free_time_ = std::max(link_free_time_, now) + transfer_time;

@@ -62,8 +62,8 @@ class SimulatedNodes final : public Transport {
                              const proto::ChunkAccess& access) const;
   Reply<Buffer> read_chunks(const proto::ReadChunksRequest& request, NodeFault fault,
                             Duration node_time) const;
-  Reply<Buffer> run_task(const proto::RunTaskRequest& request, NodeFault fault,
-                         Duration node_time) const;
+  Reply<Buffer> run_tasks(const proto::RunTasksRequest& request, NodeFault fault,
+                          Duration node_time) const;
 
   std::multimap<TimePoint, std::function<void()>> events_;
   /// When each paused node got its first request.

@@ -12,15 +12,17 @@ namespace {
 class ComputeQueueTest : public testing::Test {
  protected:
   ComputeQueueTest() {
-    EXPECT_TRUE(queue_->submit_work("blocker", {}, [this] {
+    queue_->submit_work("blocker", {}, [this] {
       started_.count_down();
       released_.wait();
-    }));
+    });
     started_.wait();
   }
 
   bool submit_work(const std::string& user_name, Duration cpu_time, char label) {
-    return queue_->submit_work(user_name, cpu_time, [this, label] { labels_ += label; });
+    if (queue_->is_congested(user_name, cpu_time)) return false;
+    queue_->submit_work(user_name, cpu_time, [this, label] { labels_ += label; });
+    return true;
   }
 
   /// Returns the labels in the order in which the work ran.
@@ -44,11 +46,20 @@ TEST_F(ComputeQueueTest, UsersGetEqualShares) {
 }
 
 TEST_F(ComputeQueueTest, BacklogRefusesOnlyItsUsersLongWorkAndShortWorkRunsFirst) {
-  EXPECT_TRUE(submit_work("a", 1s, 'L'));
-  EXPECT_FALSE(submit_work("a", 100ms, '-'));
-  EXPECT_TRUE(submit_work("b", 100ms, 'b'));
+  EXPECT_TRUE(submit_work("a", 950ms, 'L'));
   EXPECT_TRUE(submit_work("a", 100us, 's'));
-  EXPECT_EQ(run_work(), "sbL");
+  EXPECT_TRUE(submit_work("b", 100ms, 'b'));
+  EXPECT_FALSE(submit_work("a", 100ms, '-'));
+  EXPECT_TRUE(submit_work("c", 100ms, 'c'));
+  EXPECT_EQ(run_work(), "sbcL");
+}
+
+TEST_F(ComputeQueueTest, ManyUsersCongestTheQueueLongBeforeOneUserDoes) {
+  for (int index = 0; index < 50; ++index) EXPECT_TRUE(submit_work("a", 10ms, 'a'));
+  int user_count = 0;
+  while (submit_work(std::to_string(user_count), 10ms, 'b')) ++user_count;
+  EXPECT_NEAR(user_count, 25, 2);
+  EXPECT_EQ(run_work().size(), 50 + user_count);
 }
 
 }  // namespace

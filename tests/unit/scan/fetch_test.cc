@@ -4,9 +4,11 @@
 #include <random>
 
 #include "base/byte_io.h"
+#include "executor/cost_model.h"
 #include "executor/hedge_policy.h"
 #include "executor/parity_decode.h"
 #include "executor/range_read.h"
+#include "executor/tuning.h"
 #include "tests/support/parity.h"
 
 namespace fidelis {
@@ -207,15 +209,21 @@ TEST(HedgePolicy, RacesOfSilentNodesLengthenTheInactivityTimeoutUntilTheyAreRepa
   policy.record_response({10ms}, 0);
   policy.charge_budget(1e12);
   EXPECT_EQ(policy.get_inactivity_timeout(), 1s);
-  EXPECT_FALSE(policy.take_budget({500ms, 1000, 1000}, 10ms));
+  EXPECT_FALSE(policy.admit_hedge(5, 1000));
   policy.record_response({10ms}, 1 << 30);
   EXPECT_EQ(policy.get_inactivity_timeout(), 250ms);
 }
 
-TEST(HedgePolicy, CostlierHedgeAndBusierClusterWaitLonger) {
-  EXPECT_TRUE(HedgePolicy::is_overdue({200ms, 1000, 1000}, 40ms));
-  EXPECT_FALSE(HedgePolicy::is_overdue({200ms, 1000, 18'000}, 40ms));
-  EXPECT_FALSE(HedgePolicy::is_overdue({200ms, 1000, 1000}, 100ms));
+TEST(CostModel, CostlierHedgeAndBusierClusterWaitLonger) {
+  const auto is_overdue = [](Source source, double user_count, Duration base_latency) {
+    const ReadCost cost =
+        estimate_read_cost({.source = source, .page_bytes = 1e6}, 1, {user_count, 100e6});
+    return estimate_gain(200ms, cost, base_latency) > tuning::kMinSwitchGain;
+  };
+  EXPECT_TRUE(is_overdue(Source::kPrimary, 1, 40ms));
+  EXPECT_FALSE(is_overdue(Source::kParity, 1, 40ms));
+  EXPECT_FALSE(is_overdue(Source::kPrimary, 10, 40ms));
+  EXPECT_FALSE(is_overdue(Source::kPrimary, 1, 100ms));
 }
 
 TEST(HedgePolicy, HedgesAreASmallShareOfTheBytesRead) {
@@ -223,15 +231,15 @@ TEST(HedgePolicy, HedgesAreASmallShareOfTheBytesRead) {
   int hedge_count = 0;
   for (int i = 0; i < 10'000; ++i) {
     policy.record_response({1s}, 1000);
-    hedge_count += policy.take_budget({20s, 1000, 20'000}, 1s);
+    hedge_count += policy.admit_hedge(5, 30'000);
   }
   EXPECT_NEAR(hedge_count, 10, 1);
 }
 
 TEST(HedgePolicy, FarSlowerNodeIsBypassedWithoutABudget) {
   HedgePolicy policy;
-  EXPECT_FALSE(policy.take_budget({500ms, 1000, 1000}, 10ms));
-  EXPECT_TRUE(policy.take_budget({2s, 1000, 1000}, 10ms));
+  EXPECT_FALSE(policy.admit_hedge(5, 1000));
+  EXPECT_TRUE(policy.admit_hedge(20, 1000));
 }
 
 }  // namespace

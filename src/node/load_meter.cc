@@ -1,0 +1,38 @@
+#include "node/load_meter.h"
+
+#include <cmath>
+
+namespace fidelis {
+namespace {
+
+constexpr double kTimeConstantSeconds = 0.5;
+
+}  // namespace
+
+std::shared_ptr<void> LoadMeter::begin_request(const std::string& user_name) {
+  std::unique_lock lock(mutex_);
+  update_mean();
+  const auto entry = request_counts_.try_emplace(user_name).first;
+  ++entry->second;
+  lock.unlock();
+  return {nullptr, [meter = shared_from_this(), entry](void*) {
+            const std::lock_guard end_lock(meter->mutex_);
+            meter->update_mean();
+            if (--entry->second == 0) meter->request_counts_.erase(entry);
+          }};
+}
+
+double LoadMeter::get_active_user_count() {
+  const std::lock_guard lock(mutex_);
+  update_mean();
+  return mean_user_count_;
+}
+
+void LoadMeter::update_mean() {
+  const TimePoint now = Clock::now();
+  const double weight = -std::expm1(-convert_to_seconds(now - update_time_) / kTimeConstantSeconds);
+  mean_user_count_ += weight * (static_cast<double>(request_counts_.size()) - mean_user_count_);
+  update_time_ = now;
+}
+
+}  // namespace fidelis
