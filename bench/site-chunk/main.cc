@@ -1,73 +1,147 @@
-// Prints the size and the single-core decode speed of each site column of a VCF or BCF file, and
-// the speed of the input reader.
+// Prints, for each format version of the site chunk, the size and the single-core speeds of the
+// sites of a VCF or BCF file.
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <climits>
 #include <ctime>
 
-#include "base/time.h"
-#include "codec/site_page.h"
+#include "base/random.h"
 #include "ingest/site_group_builder.h"
 
 namespace fidelis {
 namespace {
 
 constexpr std::array<std::string_view, kSiteColumnCount> kColumnNames = {
-    "core", "alleles", "ID", "QUAL", "FILTER", "structural", "INFO"};
+    "core", "+ alleles", "+ ID", "+ QUAL", "+ FILTER", "+ structural", "+ INFO"};
+constexpr int kMaxEncodePassCount = 3;
 
-Result<FinishedSiteGroup> read_sites(const std::string& path, unsigned thread_count) {
-  ThreadPool thread_pool(thread_count);
-  const TimePoint start = Clock::now();
-  const auto reader = FIDELIS_TRY(BatchReader::open_files({path}, thread_pool));
+struct Options {
+  std::string path;
+  unsigned thread_count = get_cpu_count();
+  uint32_t selected_percent = 10;
+  uint32_t first_version = 1;
+  int pass_count = 10;
+};
+
+Result<std::vector<SiteBlock>> read_pages(const Options& options) {
+  ThreadPool thread_pool(options.thread_count);
+  const auto reader = FIDELIS_TRY(BatchReader::open_files({options.path}, thread_pool));
   SiteGroupBuilder builder(thread_pool);
-  double cell_count = 0;
   for (bool is_at_end = false; !is_at_end;) {
-    const RecordBlocks blocks = FIDELIS_TRY(reader->read_blocks(size_t{thread_count} << 20));
+    const RecordBlocks blocks =
+        FIDELIS_TRY(reader->read_blocks(size_t{options.thread_count} << 20));
     is_at_end = blocks.empty();
-    for (const auto& block : blocks) {
-      builder.add_run({block, 0, block->cells.site_count});
-      cell_count += static_cast<double>(block->cells.site_count) * block->cells.sample_count;
-    }
+    for (const auto& block : blocks) builder.add_run({block, 0, block->cells.site_count});
   }
   builder.close_page();
-  fmt::print("reader: {:.0f} M cells/s on {} threads, {:.1f} M cells per CPU second\n",
-             cell_count / get_elapsed_seconds(start) / 1e6, thread_count,
-             cell_count / static_cast<double>(std::clock()) * CLOCKS_PER_SEC / 1e6);
-  return builder.finish_group();
+  std::vector<SiteBlock> pages = FIDELIS_TRY(
+      decode_site_chunk(build_site_chunk(FIDELIS_TRY(builder.finish_group()).pages).chunk));
+  for (SiteBlock& page : pages) {
+    interleave_info(page.info);
+    interleave_info(page.structural_info);
+  }
+  return pages;
 }
 
-/// Returns the least time of several passes.
-Result<double> measure_decode_seconds(const FinishedSiteGroup& group, size_t column_index) {
-  double best_seconds = HUGE_VAL;
-  for (int pass = 0; pass < 20; ++pass) {
-    const TimePoint start = Clock::now();
-    for (const EncodedSitePage& page : group.pages) {
-      SiteBlock sites;
-      FIDELIS_TRY(decode_site_column(page.page, get_site_column(column_index),
-                                     page.columns[column_index], sites));
+class FormatBenchmark {
+ public:
+  FormatBenchmark(const Options& options, const std::vector<SiteBlock>& pages)
+      : options_(options), pages_(pages), encoded_(pages.size()), wire_forms_(pages.size()) {
+    for (const SiteBlock& page : pages) {
+      std::vector<uint32_t>& rows = rows_.emplace_back(1, 0);
+      for (uint32_t row = 1; row < page.get_site_count(); ++row) {
+        if (mix_bits(site_count_ + row) % 100 < options.selected_percent) rows.push_back(row);
+      }
+      site_count_ += page.get_site_count();
     }
-    best_seconds = std::min(best_seconds, get_elapsed_seconds(start));
   }
-  return best_seconds;
-}
 
-Status print_columns(const std::string& path, unsigned thread_count) {
-  const FinishedSiteGroup group = FIDELIS_TRY(read_sites(path, thread_count));
-  const double site_count = group.description.site_count();
-  const auto print_row = [&](std::string_view name, size_t size_bytes, double seconds) {
-    fmt::print("{:<12}{:>12.3f}{:>12.2f}\n", name, static_cast<double>(size_bytes) / site_count,
-               seconds / site_count * 1e9);
-  };
-  fmt::print("{:<12}{:>12}{:>12}\n", "column", "bytes/site", "ns/site");
-  double total_seconds = 0;
-  for (size_t index = 0; index < kSiteColumnCount; ++index) {
-    size_t size_bytes = 0;
-    for (const EncodedSitePage& page : group.pages) size_bytes += page.columns[index].size();
-    const double seconds = FIDELIS_TRY(measure_decode_seconds(group, index));
-    print_row(kColumnNames[index], size_bytes, seconds);
-    total_seconds += seconds;
+  Status print_format(uint32_t version) {
+    fmt::print("\nformat {:<25}{:>12}{:>12}\n", version, "bytes/site", "ns/site");
+    const double encode_time = FIDELIS_TRY(measure_pages(
+        [&](size_t index) -> Status {
+          encoded_[index] = FIDELIS_TRY(encode_site_page(pages_[index], version));
+          return {};
+        },
+        kMaxEncodePassCount));
+    const Buffer chunk = build_site_chunk(encoded_).chunk;
+    print_row("encode and verify", chunk.size(), encode_time);
+    reader_ = FIDELIS_TRY(SiteChunkReader::open_index(chunk));
+    fragments_ = ChunkFragments(chunk);
+    for (size_t index = 0; index < kSiteColumnCount; ++index) {
+      FIDELIS_TRY(print_decoding(kColumnNames[index], {(2U << index) - 1}));
+    }
+    return print_selection({kAllSiteColumns & ~kSiteStructuralInfo});
   }
-  print_row("chunk", build_site_chunk(group.pages).summary.size_bytes, total_seconds);
+
+ private:
+  /// Returns the least CPU time of several passes, in nanoseconds.
+  template <typename Function>
+  Result<double> measure_pages(const Function& process_page, int max_pass_count = INT_MAX) const {
+    double best_time = HUGE_VAL;
+    for (int pass = 0; pass < std::min(options_.pass_count, max_pass_count); ++pass) {
+      const std::clock_t start = std::clock();
+      for (size_t index = 0; index < pages_.size(); ++index) FIDELIS_TRY(process_page(index));
+      best_time =
+          std::min(best_time, 1e9 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC);
+    }
+    return best_time;
+  }
+
+  void print_row(std::string_view name, size_t size_bytes, double nanoseconds) const {
+    const auto site_count = static_cast<double>(site_count_);
+    fmt::print("{:<32}{:>12.3f}{:>12.2f}\n", name, static_cast<double>(size_bytes) / site_count,
+               nanoseconds / site_count);
+  }
+
+  Status print_decoding(std::string_view name, const SiteProjection& projection) const {
+    size_t size_bytes = 0;
+    for (uint32_t index = 0; index < pages_.size(); ++index)
+      size_bytes += reader_->measure_page(index, projection);
+    print_row(name, size_bytes, FIDELIS_TRY(measure_pages([&](size_t index) -> Status {
+                FIDELIS_TRY(reader_->decode_page(index, projection, fragments_));
+                return {};
+              })));
+    return {};
+  }
+
+  /// The figures are per stored site, not per selected one.
+  Status print_selection(const SiteProjection& projection) {
+    const double node_time = FIDELIS_TRY(measure_pages([&](size_t index) -> Status {
+      wire_forms_[index].clear();
+      return FIDELIS_TRY(reader_->open_page(index, projection, fragments_))
+          .append_rows(wire_forms_[index], projection, rows_[index]);
+    }));
+    const double client_time = FIDELIS_TRY(measure_pages([&](size_t index) -> Status {
+      FIDELIS_TRY(decode_site_rows(wire_forms_[index], encoded_[index].page, rows_[index].size(),
+                                   projection));
+      return {};
+    }));
+    size_t size_bytes = 0;
+    for (const Bytes& bytes : wire_forms_) size_bytes += bytes.size();
+    print_row(fmt::format("select {}% on the node", options_.selected_percent), size_bytes,
+              node_time);
+    print_row("decode those in the client", size_bytes, client_time);
+    return {};
+  }
+
+  const Options& options_;
+  const std::vector<SiteBlock>& pages_;
+  uint64_t site_count_ = 0;
+  std::vector<std::vector<uint32_t>> rows_;
+  std::vector<EncodedSitePage> encoded_;
+  std::vector<Bytes> wire_forms_;
+  std::shared_ptr<const SiteChunkReader> reader_;
+  ChunkFragments fragments_;
+};
+
+Status print_formats(const Options& options) {
+  const std::vector<SiteBlock> pages = FIDELIS_TRY(read_pages(options));
+  FormatBenchmark benchmark(options, pages);
+  for (uint32_t version = options.first_version; version <= kLatestSiteFormat; ++version) {
+    FIDELIS_TRY(benchmark.print_format(version));
+  }
   return {};
 }
 
@@ -75,13 +149,17 @@ Status print_columns(const std::string& path, unsigned thread_count) {
 }  // namespace fidelis
 
 int main(int argument_count, char** arguments) {
-  CLI::App application("Measures the site chunk codec and the input reader");
-  std::string path;
-  unsigned thread_count = fidelis::get_cpu_count();
-  application.add_option("FILE", path, "VCF or BCF")->required();
-  application.add_option("--threads", thread_count)->check(CLI::PositiveNumber);
+  CLI::App application("Measures the site chunk codec");
+  fidelis::Options options;
+  application.add_option("FILE", options.path, "VCF or BCF")->required();
+  application.add_option("--threads", options.thread_count, "For reading the file")
+      ->check(CLI::PositiveNumber);
+  application.add_option("--select", options.selected_percent, "Percentage of the rows");
+  application.add_option("--first-version", options.first_version)
+      ->check(CLI::Range(1U, fidelis::kLatestSiteFormat));
+  application.add_option("--passes", options.pass_count)->check(CLI::PositiveNumber);
   CLI11_PARSE(application, argument_count, arguments);
-  const fidelis::Status status = fidelis::print_columns(path, thread_count);
+  const fidelis::Status status = fidelis::print_formats(options);
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);
   return status ? 0 : 1;
 }

@@ -43,6 +43,7 @@ class RowForm(enum.Enum):
     SPLIT = 2
 
 class ViewOptions:
+    info_key_names: list[str] | None
     def __init__(
         self,
         field_names: list[str] | None,

@@ -39,7 +39,8 @@ class CountOptions(SelectionOptions, total=False):
 
 
 class QueryOptions(CountOptions, total=False):
-    info: bool
+    # The INFO keys, or whether to return all of them. END, SVLEN and SVTYPE are always returned.
+    info: bool | Names
     non_reference: bool
     merge_alleles: bool
     split_alleles: bool
@@ -123,13 +124,16 @@ def make_query(
     regions: Names | None, samples: Names | None, fields: Names | None, options: QueryOptions
 ) -> _native.Query:
     check_option_names(options, QueryOptions.__optional_keys__)
+    info = options.get("info", True)
     view_options = _native.ViewOptions(
         field_names=convert_names(fields),
-        includes_info=options.get("info", True),
+        includes_info=info is not False,
         is_non_reference_only=options.get("non_reference", False),
         row_form=choose_row_form(options),
         matrix=make_matrix_options(options),
     )
+    if not isinstance(info, bool):
+        view_options.info_key_names = convert_names(info)
     return _native.Query(
         selection=make_selection(regions, samples, options),
         options=view_options,

@@ -32,6 +32,10 @@ Status complete_arguments(ViewArguments& arguments) {
   if (arguments.view.field_names && arguments.view.field_names->empty()) {
     return make_error(ErrorCode::kInvalidArgument, "the field list is empty; -G omits all fields");
   }
+  if (arguments.view.info_key_names && arguments.view.info_key_names->empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the INFO key list is empty; --no-info omits INFO");
+  }
   if (arguments.drops_genotypes) arguments.view.field_names.emplace();
   arguments.view.reads_records = arguments.output.includes_records;
   if (arguments.thread_count == 0) arguments.thread_count = get_cpu_count();
@@ -110,8 +114,14 @@ void add_content_options(CLI::App& command, ViewArguments& arguments) {
       "Comma-separated FORMAT fields, such as GT,DP; default: all, or GT for PGEN");
   command.add_flag("-G,--drop-genotypes", arguments.drops_genotypes, "Omit the sample columns")
       ->excludes(fields);
-  command.add_flag_callback(
-      "--no-info", [&] { view.includes_info = false; }, "Omit INFO, except END, SVLEN and SVTYPE");
+  CLI::Option* const info = command.add_option_function<std::string>(
+      "--info", [&](const std::string& text) { view.info_key_names = split_name_list(text); },
+      "Comma-separated INFO keys, such as AF,DP; END, SVLEN and SVTYPE are always kept");
+  command
+      .add_flag_callback(
+          "--no-info", [&] { view.includes_info = false; },
+          "Omit INFO, except END, SVLEN and SVTYPE")
+      ->excludes(info);
   command.add_flag("--non-reference", view.is_non_reference_only,
                    "Keep the rows in which a selected sample carries an ALT allele");
   CLI::Option* const merge_alleles = command.add_flag_callback(

@@ -1,16 +1,15 @@
 #include "codec/site_chunk.h"
 
 #include <algorithm>
+#include <bit>
 #include <numeric>
 
-#include "codec/site_page.h"
 #include "codec/site_streams.h"
 
 namespace fidelis {
 namespace {
 
 constexpr uint32_t kMagic = 0x43534446;  // "FDSC"
-constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kHeaderSizeBytes = 16;
 constexpr size_t kChecksumSizeBytes = sizeof(uint32_t);
 /// Five varints for the page and one per column.
@@ -36,15 +35,57 @@ Result<ByteSpan> verify_part(ByteSpan part, uint64_t offset) {
                     offset, expected, actual);
 }
 
-void append_page_entry(Bytes& output, const EncodedSitePage& encoded) {
+/// Returns a bit per stored column that a chunk with these keys has.
+uint64_t find_used_columns(std::span<const int32_t> info_key_indexes) {
+  uint64_t column_bits = kAllSiteColumns;
+  for (const int32_t key_index : info_key_indexes)
+    column_bits |= uint64_t{1} << get_key_column_index(key_index);
+  return column_bits;
+}
+
+std::vector<size_t> list_columns(uint64_t column_bits) {
+  std::vector<size_t> column_indexes;
+  column_indexes.reserve(std::popcount(column_bits));
+  for (; column_bits != 0; column_bits &= column_bits - 1)
+    column_indexes.push_back(std::countr_zero(column_bits));
+  return column_indexes;
+}
+
+size_t get_stored_size(const Bytes& column) {
+  return column.empty() ? 0 : column.size() + kChecksumSizeBytes;
+}
+
+std::vector<int32_t> list_info_keys(std::span<const EncodedSitePage> pages) {
+  std::vector<int32_t> key_indexes;
+  for (const EncodedSitePage& page : pages) {
+    key_indexes.insert(key_indexes.end(), page.info_key_indexes.begin(),
+                       page.info_key_indexes.end());
+  }
+  std::ranges::sort(key_indexes);
+  key_indexes.erase(std::ranges::unique(key_indexes).begin(), key_indexes.end());
+  return key_indexes;
+}
+
+Result<std::vector<int32_t>> read_info_keys(ByteReader& reader) {
+  std::vector<int32_t> key_indexes;
+  for (uint64_t remaining = reader.read_varint(); remaining > 0; --remaining) {
+    const uint64_t key_index = reader.read_varint();
+    if (reader.has_failed() || key_index > INT32_MAX) return make_site_corruption_error("key list");
+    key_indexes.push_back(static_cast<int32_t>(key_index));
+  }
+  return key_indexes;
+}
+
+void append_page_entry(Bytes& output, const EncodedSitePage& encoded,
+                       std::span<const size_t> column_indexes) {
   const SitePage& page = encoded.page;
   append_varint(output, page.contig_index);
   append_varint(output, page.site_count);
   append_varint(output, page.first_position + 1);
   append_varint(output, page.last_position - page.first_position);
   append_varint(output, page.max_end - page.last_position);
-  for (const Bytes& column : encoded.columns)
-    append_varint(output, column.size() + kChecksumSizeBytes);
+  for (const size_t index : column_indexes)
+    append_varint(output, get_stored_size(encoded.columns[index]));
 }
 
 Result<SitePage> read_page_entry(ByteReader& reader, uint32_t first_site_index) {
@@ -64,39 +105,44 @@ Result<SitePage> read_page_entry(ByteReader& reader, uint32_t first_site_index) 
                   .max_end = first_position + static_cast<int64_t>(extent + overhang)};
 }
 
-bool is_selected(SiteColumnMask columns, size_t column_index) {
-  return ((columns | kSiteCore) & get_site_column(column_index)) != 0;
-}
-
 }  // namespace
 
 EncodedSiteChunk build_site_chunk(std::span<const EncodedSitePage> pages) {
+  const uint32_t format_version = pages.empty() ? kLatestSiteFormat : pages[0].format_version;
+  const std::vector<int32_t> key_indexes = list_info_keys(pages);
+  const std::vector<size_t> column_indexes = list_columns(find_used_columns(key_indexes));
   Bytes entries;
+  if (format_version > 1) append_varint(entries, key_indexes.size());
+  for (const int32_t key_index : key_indexes) append_varint(entries, key_index);
   size_t column_bytes = 0;
   for (const EncodedSitePage& page : pages) {
-    append_page_entry(entries, page);
-    for (const Bytes& column : page.columns) column_bytes += column.size() + kChecksumSizeBytes;
+    FIDELIS_CHECK(page.format_version == format_version);
+    append_page_entry(entries, page, column_indexes);
+    for (const Bytes& column : page.columns) column_bytes += get_stored_size(column);
   }
   const auto index_size_bytes =
       static_cast<uint32_t>(kHeaderSizeBytes + entries.size() + kChecksumSizeBytes);
   Bytes index;
-  append_fixed(index, std::array{kMagic, kFormatVersion, index_size_bytes,
+  append_fixed(index, std::array{kMagic, format_version, index_size_bytes,
                                  static_cast<uint32_t>(pages.size())});
   append_bytes(index, entries);
 
   const Buffer chunk = Buffer::allocate(index_size_bytes + column_bytes);
   size_t offset = write_part(index, chunk, 0);
-  for (size_t column_index = 0; column_index < kSiteColumnCount; ++column_index) {
+  for (const size_t column_index : column_indexes) {
     for (const EncodedSitePage& page : pages) {
-      offset = write_part(page.columns[column_index], chunk, offset);
+      const Bytes& column = page.columns[column_index];
+      if (!column.empty()) offset = write_part(column, chunk, offset);
     }
   }
   return {chunk, {chunk.size(), index_size_bytes, compute_digest(chunk)}};
 }
 
-Result<EncodedSiteChunk> encode_site_chunk(std::span<const SiteBlock> pages) {
+Result<EncodedSiteChunk> encode_site_chunk(std::span<const SiteBlock> pages,
+                                           uint32_t format_version) {
   std::vector<EncodedSitePage> encoded_pages;
-  for (const SiteBlock& page : pages) encoded_pages.push_back(FIDELIS_TRY(encode_site_page(page)));
+  for (const SiteBlock& page : pages)
+    encoded_pages.push_back(FIDELIS_TRY(encode_site_page(page, format_version)));
   return build_site_chunk(encoded_pages);
 }
 
@@ -106,7 +152,7 @@ Result<std::vector<SiteBlock>> decode_site_chunk(const Buffer& chunk) {
   std::vector<SiteBlock> pages;
   pages.reserve(reader->get_pages().size());
   for (uint32_t index = 0; index < reader->get_pages().size(); ++index) {
-    pages.push_back(FIDELIS_TRY(reader->decode_page(index, kAllSiteColumns, fragments)));
+    pages.push_back(FIDELIS_TRY(reader->decode_page(index, {}, fragments)));
     interleave_info(pages.back().info);
     interleave_info(pages.back().structural_info);
   }
@@ -118,9 +164,10 @@ Result<std::shared_ptr<const SiteChunkReader>> SiteChunkReader::open_index(const
   const auto [magic, version, index_size_bytes, page_count] =
       header.read_fixed<std::array<uint32_t, 4>>();
   if (magic != kMagic) return make_site_corruption_error("magic number");
-  if (version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "site chunk has format_version={}; supported: {}",
-                      version, kFormatVersion);
+  if (version == 0 || version > kLatestSiteFormat) {
+    return make_error(ErrorCode::kUnsupported,
+                      "site chunk has format_version={}; supported: 1 to {}", version,
+                      kLatestSiteFormat);
   }
   if (index_size_bytes > index.size() ||
       index_size_bytes <
@@ -131,21 +178,32 @@ Result<std::shared_ptr<const SiteChunkReader>> SiteChunkReader::open_index(const
   ByteReader entries(FIDELIS_TRY(verify_part(index.get_span().first(index_size_bytes), 0))
                          .subspan(kHeaderSizeBytes));
   auto reader = std::make_shared<SiteChunkReader>();
-  reader->offsets_.resize((kSiteColumnCount * page_count) + 1);
+  reader->format_version_ = version;
+  reader->offsets_ = {index_size_bytes};
+  FIDELIS_TRY(reader->read_entries(entries, page_count));
+  return reader;
+}
+
+Status SiteChunkReader::read_entries(ByteReader& entries, size_t page_count) {
+  if (format_version_ > 1) info_key_indexes_ = FIDELIS_TRY(read_info_keys(entries));
+  used_columns_ = find_used_columns(info_key_indexes_);
+  const size_t column_count = std::popcount(used_columns_);
+  offsets_.resize((column_count * page_count) + 1);
+  pages_.reserve(page_count);
   for (size_t page = 0; page < page_count; ++page) {
-    reader->pages_.push_back(FIDELIS_TRY(read_page_entry(entries, reader->get_site_count())));
-    for (size_t column = 0; column < kSiteColumnCount; ++column) {
+    pages_.push_back(FIDELIS_TRY(read_page_entry(entries, get_site_count())));
+    for (size_t rank = 0; rank < column_count; ++rank) {
       const uint64_t size_bytes = entries.read_varint();
-      if (size_bytes <= kChecksumSizeBytes || size_bytes > UINT32_MAX) {
+      const bool is_unused = size_bytes == 0 && rank >= kSiteColumnCount;
+      if ((size_bytes <= kChecksumSizeBytes && !is_unused) || size_bytes > UINT32_MAX) {
         return make_site_corruption_error("column size");
       }
-      reader->offsets_[(column * page_count) + page + 1] = size_bytes;
+      offsets_[(rank * page_count) + page + 1] = size_bytes;
     }
   }
-  if (!entries.get_remaining().empty()) return make_site_corruption_error("index size");
-  reader->offsets_[0] = index_size_bytes;
-  std::partial_sum(reader->offsets_.begin(), reader->offsets_.end(), reader->offsets_.begin());
-  return reader;
+  if (!check_column_end(entries)) return make_site_corruption_error("index size");
+  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  return {};
 }
 
 uint32_t SiteChunkReader::get_site_count() const {
@@ -159,32 +217,58 @@ size_t SiteChunkReader::get_memory_size() const {
 
 ByteRange SiteChunkReader::get_column_range(uint32_t page_index, size_t column_index) const {
   FIDELIS_CHECK(page_index < pages_.size());
-  const size_t index = (column_index * pages_.size()) + page_index;
+  const ColumnBits column_bit = ColumnBits{1} << column_index;
+  if ((used_columns_ & column_bit) == 0) return {};
+  const size_t index =
+      (std::popcount(used_columns_ & (column_bit - 1)) * pages_.size()) + page_index;
   return {offsets_[index], offsets_[index + 1] - offsets_[index]};
 }
 
+SiteChunkReader::ColumnBits SiteChunkReader::select_columns(
+    const SiteProjection& projection) const {
+  ColumnBits column_bits = (projection.columns | kSiteCore) & kAllSiteColumns;
+  if (!projection.has_column(kSiteInfo)) return column_bits;
+  for (const int32_t key_index : info_key_indexes_) {
+    if (projection.info_keys.reads_values(key_index))
+      column_bits |= ColumnBits{1} << get_key_column_index(key_index);
+  }
+  return column_bits;
+}
+
 std::vector<ByteRange> SiteChunkReader::plan_ranges(std::span<const uint32_t> page_indexes,
-                                                    SiteColumnMask columns) const {
+                                                    const SiteProjection& projection) const {
   std::vector<ByteRange> ranges;
-  for (size_t column = 0; column < kSiteColumnCount; ++column) {
-    if (!is_selected(columns, column)) continue;
-    for (const uint32_t page : page_indexes) ranges.push_back(get_column_range(page, column));
+  for (const size_t column : list_columns(select_columns(projection))) {
+    for (const uint32_t page : page_indexes) {
+      const ByteRange range = get_column_range(page, column);
+      if (ranges.empty() || ranges.back().get_end() != range.offset)
+        ranges.push_back({range.offset});
+      ranges.back().size += range.size;
+    }
   }
   return coalesce_ranges(std::move(ranges));
 }
 
-Result<SiteBlock> SiteChunkReader::decode_page(uint32_t page_index, SiteColumnMask columns,
-                                               const ChunkFragments& fragments) const {
-  SiteBlock sites;
-  for (size_t column = 0; column < kSiteColumnCount; ++column) {
-    if (!is_selected(columns, column)) continue;
+uint64_t SiteChunkReader::measure_page(uint32_t page_index,
+                                       const SiteProjection& projection) const {
+  uint64_t size_bytes = 0;
+  for (const size_t column : list_columns(select_columns(projection)))
+    size_bytes += get_column_range(page_index, column).size;
+  return size_bytes;
+}
+
+Result<StoredPage> SiteChunkReader::open_page(uint32_t page_index, const SiteProjection& projection,
+                                              const ChunkFragments& fragments) const {
+  FIDELIS_CHECK(page_index < pages_.size());
+  StoredPage stored{pages_[page_index], format_version_};
+  for (const size_t column : list_columns(select_columns(projection))) {
     const ByteRange range = get_column_range(page_index, column);
+    if (range.size == 0) continue;
     const uint8_t* bytes = fragments.find_range(range);
     if (bytes == nullptr) return make_site_corruption_error("column range");
-    const ByteSpan content = FIDELIS_TRY(verify_part({bytes, range.size}, range.offset));
-    FIDELIS_TRY(decode_site_column(pages_[page_index], get_site_column(column), content, sites));
+    stored.columns[column] = FIDELIS_TRY(verify_part({bytes, range.size}, range.offset));
   }
-  return sites;
+  return stored;
 }
 
 }  // namespace fidelis

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "codec/site_chunk.h"
+#include "codec/site_page.h"
 #include "codec/site_values.h"
 #include "codec/typed_value.h"
 

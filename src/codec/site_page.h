@@ -1,21 +1,83 @@
 #pragma once
 
-#include "codec/site_chunk.h"
+#include <array>
+#include <span>
+#include <vector>
 
+#include "base/result.h"
+#include "codec/site_block.h"
+#include "codec/site_projection.h"
+
+/// One page of a site chunk, in every format version. Thread-safe.
 namespace fidelis {
 
-/// Decodes the bytes that encode_site_page() produced for `column` into `sites`.
-Status decode_site_column(const SitePage& page, SiteColumn column, ByteSpan bytes,
-                          SiteBlock& sites);
+constexpr uint32_t kLatestSiteFormat = 2;
 
-/// The wire form of some sites, which needs no index: varints with the contig, the site count and
-/// the first and last position, then kSiteCore and each of `columns`, after its size as a varint.
-Result<Bytes> encode_site_columns(const SiteBlock& sites, SiteColumnMask columns);
-/// Errors: kCorruption.
-Result<SiteBlock> decode_site_columns(ByteSpan bytes, SiteColumnMask columns);
+/// Limits of one page, which bound the memory that decoding it takes.
+constexpr uint32_t kMaxPageSiteCount = 1U << 16;
+constexpr size_t kMaxPageColumnSizeBytes = size_t{1} << 27;
 
-constexpr SiteColumn get_site_column(size_t column_index) {
-  return static_cast<SiteColumn>(1U << column_index);
+/// From format 2 on, the values of INFO follow the SiteColumns, in a column per key. Keys share
+/// them, which bounds the size of the index and the number of ranges that a lookup reads.
+constexpr size_t kKeyColumnCount = 32;
+constexpr size_t kStoredColumnCount = kSiteColumnCount + kKeyColumnCount;
+
+constexpr size_t get_key_column_index(int32_t key_index) {
+  return kSiteColumnCount + (static_cast<uint32_t>(key_index) % kKeyColumnCount);
 }
+
+using EncodedColumns = std::array<Bytes, kStoredColumnCount>;
+using ColumnSpans = std::array<ByteSpan, kStoredColumnCount>;
+
+/// Ascending indexes of sites of a page. Empty for all of them.
+using PageRows = std::span<const uint32_t>;
+
+/// Consecutive sites of one SiteSpan of the manifest.
+struct SitePage {
+  uint32_t contig_index = 0;
+  /// Relative to the site group, and so to its tiles.
+  uint32_t first_site_index = 0;
+  uint32_t site_count = 0;
+  int64_t first_position = 0;
+  int64_t last_position = 0;
+  /// The largest SiteBlock::get_end().
+  int64_t max_end = 0;
+};
+
+struct EncodedSitePage {
+  /// first_site_index is 0.
+  SitePage page;
+  uint32_t format_version = kLatestSiteFormat;
+  EncodedColumns columns;
+  /// The keys whose values are in key columns.
+  std::vector<int32_t> info_key_indexes;
+};
+
+/// The bytes of a page. Those of the columns that a projection does not read may be absent.
+struct StoredPage {
+  SitePage page;
+  uint32_t format_version = kLatestSiteFormat;
+  ColumnSpans columns;
+
+  static StoredPage view_page(const EncodedSitePage& encoded);
+
+  /// Errors: kCorruption.
+  Result<SiteBlock> decode_rows(const SiteProjection& projection, PageRows rows = {}) const;
+  /// Appends the wire form of what decode_rows() returns, which is about as small per site as the
+  /// page. In the latest format, no value is decoded for it. Errors: kCorruption.
+  Status append_rows(Bytes& output, const SiteProjection& projection, PageRows rows) const;
+};
+
+/// Compresses `sites`, which has all columns and at least one site, and verifies that decoding
+/// reproduces it. Errors: kInvalidArgument for a malformed column or a page over the limits.
+Result<EncodedSitePage> encode_site_page(const SiteBlock& sites,
+                                         uint32_t format_version = kLatestSiteFormat);
+
+/// Appends the wire form of the `columns` of `sites`: a varint with a bit per stored column that
+/// is present, then each of these in the latest format, after its size as a varint.
+Status append_site_rows(Bytes& output, const SiteBlock& sites, SiteColumnMask columns);
+/// Decodes the wire form of `site_count` sites of `page`. Errors: kCorruption.
+Result<SiteBlock> decode_site_rows(ByteSpan bytes, SitePage page, uint32_t site_count,
+                                   const SiteProjection& projection);
 
 }  // namespace fidelis

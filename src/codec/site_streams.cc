@@ -12,8 +12,6 @@ namespace fidelis {
 namespace {
 
 constexpr int kZstdLevel = 3;
-/// A zstd frame's overhead leaves nothing to gain below this size.
-constexpr size_t kMinCompressedStreamBytes = 24;
 /// Takes the place of the plane count.
 constexpr uint8_t kSparseMarker = 0x80;
 
@@ -24,7 +22,6 @@ bool is_worth_decoding(size_t slow_size_bytes, size_t fast_size_bytes) {
 
 /// Returns nothing when the bytes are best stored as they are.
 std::optional<Bytes> compress_stream(ByteSpan bytes) {
-  if (bytes.size() < kMinCompressedStreamBytes) return std::nullopt;
   std::optional<Bytes> best;
   for (Bytes& frame : std::array{compress_zstd_literals(bytes), compress_zstd(bytes, kZstdLevel)}) {
     if (is_worth_decoding(frame.size(), best ? best->size() : bytes.size()))
@@ -122,8 +119,14 @@ Error make_site_corruption_error(std::string_view part) {
   return make_error(ErrorCode::kCorruption, "invalid {} in a site chunk", part);
 }
 
-void append_stream(Bytes& output, ByteSpan bytes) {
-  const std::optional<Bytes> frame = compress_stream(bytes);
+Status check_column_end(const ByteReader& reader) {
+  if (!reader.has_failed() && reader.get_remaining().empty()) return {};
+  return make_site_corruption_error("column length");
+}
+
+void append_stream(Bytes& output, ByteSpan bytes, size_t min_compressed_bytes) {
+  const std::optional<Bytes> frame =
+      bytes.size() < min_compressed_bytes ? std::nullopt : compress_stream(bytes);
   const ByteSpan stored = frame ? ByteSpan(*frame) : bytes;
   append_varint(output, (stored.size() * 2) + (frame ? 1 : 0));
   append_bytes(output, stored);

@@ -28,14 +28,32 @@ class ScratchArray {
   T* end() const { return data() + size_; }
   T& operator[](size_t index) const { return plane_[index]; }
   std::span<T> get_span() const { return {data(), size_}; }
+  /// `size` is at most the current size.
+  void truncate_elements(size_t size) { size_ = size; }
 
  private:
   codec::Plane<T> plane_;
   size_t size_ = 0;
 };
 
+/// Returns kCorruption unless `reader` has read exactly its bytes.
+Status check_column_end(const ByteReader& reader);
+
+/// A byte string after its size as a varint.
+inline void append_sized_bytes(Bytes& output, ByteSpan bytes) {
+  append_varint(output, bytes.size());
+  append_bytes(output, bytes);
+}
+inline ByteSpan read_sized_bytes(ByteReader& reader) {
+  return reader.read_bytes(reader.read_varint());
+}
+
+/// A zstd frame's overhead leaves nothing to gain below this size.
+constexpr size_t kMinCompressedStreamBytes = 24;
+
 /// A byte string, compressed where that saves enough to be worth the decoding.
-void append_stream(Bytes& output, ByteSpan bytes);
+void append_stream(Bytes& output, ByteSpan bytes,
+                   size_t min_compressed_bytes = kMinCompressedStreamBytes);
 Result<ScratchArray<uint8_t>> read_stream(ByteReader& reader, size_t max_size_bytes);
 Result<ScratchArray<uint8_t>> read_exact_stream(ByteReader& reader, size_t size_bytes);
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/process_limits.h"
@@ -36,6 +38,12 @@ struct ScanRequest {
   bool returns_alternate_counts = false;
   /// kSiteCore is always read, and so are the columns of the row key when batches are merged.
   SiteColumnMask site_columns = kAllSiteColumns;
+  /// The keys of SiteBlock::info that are read; absent for all of them. The keys of the row key are
+  /// added when batches are merged. A key that a batch lacks is ignored.
+  std::optional<std::vector<std::string>> info_key_names;
+  /// Leaves out the values of AC, AN and AF where only some samples of a batch are selected. Their
+  /// pairs then have the value of a flag.
+  bool omits_whole_batch_counts = false;
   /// Lets a scan of one batch without context omit rows at which no selected sample has an ALT
   /// allele in GT. It may keep any of them.
   bool needs_only_carrier_rows = false;
@@ -54,6 +62,12 @@ struct ScanRequest {
   size_t memory_limit_bytes = get_memory_limit() / 4;
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
 
+  /// Reads these INFO keys too.
+  void add_info_keys(std::span<const std::string_view> names) {
+    if ((site_columns & kSiteInfo) == 0) info_key_names.emplace();
+    site_columns |= kSiteInfo;
+    if (info_key_names) info_key_names->insert(info_key_names->end(), names.begin(), names.end());
+  }
   bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
   /// Whether a scan of `batch_count` batches continues after one of them is withdrawn. A request
   /// with names selects only the batches that they refer to.

@@ -19,8 +19,8 @@
 
 namespace fidelis {
 
-/// The chunk's digest, the page index, the decoded columns and the removed INFO keys.
-using SitePageKey = std::tuple<Digest, uint32_t, SiteColumnMask, std::vector<int32_t>>;
+/// The chunk's digest, the page index and what is decoded of the page.
+using SitePageKey = std::tuple<Digest, uint32_t, SiteProjection>;
 
 /// What the scans of one client share. Every member is thread-safe.
 struct ScanResources {
@@ -45,8 +45,9 @@ struct ScanResources {
   ManifestCache manifests{options.manifest_cache_bytes};
   LruCache<Digest, OpenedIndex> indexes{options.index_cache_bytes};
   LruCache<SitePageKey, std::shared_ptr<const SiteBlock>> site_pages{options.site_cache_bytes};
-  /// The pages of which a node has recently selected some sites. Each counts as 1 byte.
-  LruCache<SitePageKey, bool> filtered_site_pages{options.site_cache_bytes >> 18};
+  /// The recent searches that a node has run, with a hash of their positions as the page index.
+  /// Each counts as 1 byte.
+  LruCache<SitePageKey, bool> site_searches{options.site_cache_bytes >> 18};
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
   ReadSizer read_sizer;

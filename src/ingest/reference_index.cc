@@ -65,11 +65,10 @@ Status ReferenceIndex::add_page(const std::string& contig_name, const EncodedSit
 
 Result<std::shared_ptr<const SiteBlock>> ReferenceIndex::load_page(const Page& page) const {
   if (auto cached = decoded_pages_.find_value(&page)) return std::move(*cached);
-  auto sites = std::make_shared<SiteBlock>();
-  FIDELIS_TRY(
-      decode_site_column(page.page, kSiteCore, FIDELIS_TRY(page.core_column.load_bytes()), *sites));
-  FIDELIS_TRY(decode_site_column(page.page, kSiteAlleles,
-                                 FIDELIS_TRY(page.allele_column.load_bytes()), *sites));
+  const Buffer core = FIDELIS_TRY(page.core_column.load_bytes());
+  const Buffer alleles = FIDELIS_TRY(page.allele_column.load_bytes());
+  const StoredPage stored{.page = page.page, .columns = {core.get_span(), alleles.get_span()}};
+  auto sites = std::make_shared<const SiteBlock>(FIDELIS_TRY(stored.decode_rows({kSiteAlleles})));
   decoded_pages_.insert_value(&page, sites, sites->get_memory_size());
   return sites;
 }

@@ -58,7 +58,7 @@ RecordSchema make_record_schema(const proto::Manifest& manifest, const CallMask&
   if (std::ranges::count(manifest.info_keys(), "CHR2", &proto::KeyDefinition::name) == 0) {
     return schema;
   }
-  for (const std::string_view name : {"CHR2", "POS2", "END2", "END"}) {
+  for (const std::string_view name : kPartnerKeyNames) {
     if (const auto index = find_dictionary_index(manifest, "INFO", name)) {
       schema.partner_key_indexes.push_back(*index);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -46,6 +47,9 @@ struct RecordSchema {
   /// The dictionary indexes of CHR2, and then of POS2, END2 and END. Empty without CHR2.
   std::vector<int32_t> partner_key_indexes;
 };
+
+/// The INFO keys of RecordSchema::partner_key_indexes.
+inline constexpr std::array<std::string_view, 4> kPartnerKeyNames = {"CHR2", "POS2", "END2", "END"};
 
 RecordSchema make_record_schema(const proto::Manifest& manifest, const CallMask& mask = {});
 

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <span>
 #include <string_view>
-
-#include "codec/site_block.h"
 
 namespace fidelis {
 
@@ -12,8 +9,5 @@ bool is_structural_info_key(std::string_view name);
 
 /// Whether the INFO key is recomputed from the remaining samples after a withdrawal.
 bool is_recomputed_info_key(std::string_view name);
-
-/// Removes the pairs whose key is among the ascending dictionary indexes `key_indexes`.
-void remove_info_keys(std::span<const int32_t> key_indexes, InfoColumn& info);
 
 }  // namespace fidelis

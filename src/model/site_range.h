@@ -21,6 +21,9 @@ struct SiteRange {
 std::vector<SiteRange> find_overlapping_sites(const SiteBlock& sites,
                                               std::span<const PositionRange> regions);
 
+uint32_t count_range_sites(std::span<const SiteRange> ranges);
+std::vector<uint32_t> list_range_sites(std::span<const SiteRange> ranges);
+
 SiteBlock copy_site_ranges(const SiteBlock& sites, std::span<const SiteRange> ranges);
 
 }  // namespace fidelis

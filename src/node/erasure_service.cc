@@ -2,7 +2,6 @@
 
 #include "base/failpoint.h"
 #include "executor/chunk_recovery.h"
-#include "model/info_keys.h"
 #include "node/info_recount.h"
 #include "query/count/node_counter.h"
 
@@ -102,15 +101,16 @@ class StripeErasure {
     if (request_.count_keys().genotype_field_id() >= 0) {
       FIDELIS_TRY(count_site_group(site_group_index, erasure, allele_counts, counts));
     }
-    const std::vector erased_key_indexes(request_.erased_info_key_indexes().begin(),
-                                         request_.erased_info_key_indexes().end());
+    const InfoKeyFilter filter{
+        {request_.erased_info_key_indexes().begin(), request_.erased_info_key_indexes().end()}};
     uint32_t first_site_index = 0;
     for (SiteBlock& page : pages) {
-      remove_info_keys(erased_key_indexes, page.info);
+      filter.filter_info(page.info);
       recount_info(request_.count_keys(), counts, first_site_index, page);
       first_site_index += page.get_site_count();
     }
-    return encode_site_chunk(pages);
+    return encode_site_chunk(pages,
+                             FIDELIS_TRY(SiteChunkReader::open_index(chunk))->get_format_version());
   }
 
   Status count_site_group(uint32_t site_group_index, const proto::SlotErasure& erasure,

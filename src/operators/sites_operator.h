@@ -1,38 +1,30 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
-#include "model/site_range.h"
+#include "operators/site_request.h"
 #include "operators/tile_task.h"
 #include "proto/sites_operator.pb.h"
 
 namespace fidelis {
 
-/// Errors: kInvalidArgument for a page that the chunk lacks.
-Result<TaskPlan> plan_sites_operator(const proto::SitesOperator& request,
+/// Errors: kInvalidArgument for a selection that does not fit the chunk.
+Result<TaskPlan> plan_sites_operator(const proto::SitesOperator& message,
                                      const SiteChunkReader& reader);
 
-/// Decodes all sites of the request's page, whatever its regions.
-Result<SiteBlock> decode_requested_page(const proto::SitesOperator& request,
-                                        const SiteChunkReader& reader,
-                                        const ChunkFragments& fragments);
-
-/// The result is varints with the number of ranges and each one's start and length, and then,
-/// unless there is none, encode_site_columns() of their sites.
-Result<TaskResult> run_sites_operator(const proto::SitesOperator& request,
+Result<TaskResult> run_sites_operator(const proto::SitesOperator& message,
                                       const SiteChunkReader& reader,
                                       const ChunkFragments& fragments);
 
-struct SitesResult {
-  /// Relative to the page.
-  std::vector<SiteRange> ranges;
-  /// Only those of `ranges`.
-  SiteBlock sites;
-};
+/// Returns the wire form of element `index` of the task's `pages`; empty if `result` is too short.
+ByteSpan find_page_result(ByteSpan result, size_t index);
 
-/// Errors: kCorruption when `result` does not fit `page`.
-Result<SitesResult> parse_sites_result(ByteSpan result, const SitePage& page,
-                                       SiteColumnMask columns);
+/// The parts of the operator that site_search.h shares.
+TaskPlan plan_site_pages(const SiteChunkReader& reader, std::span<const uint32_t> page_indexes,
+                         const SiteProjection& projection);
+/// Returns the useful bytes. The page exists.
+Result<uint64_t> append_page_rows(Bytes& output, const SiteRequest& request,
+                                  const SiteChunkReader& reader, const proto::SitePageRows& rows,
+                                  const ChunkFragments& fragments);
 
 }  // namespace fidelis

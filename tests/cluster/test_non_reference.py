@@ -5,6 +5,7 @@ import json
 import pytest
 
 from harness import Cohort, read_bcftools_records
+from harness.scan_stats import wait_for_unhedged_scan
 
 COHORT = Cohort(samples_per_batch=40, site_count=50_000, seed=3)
 NAMES = COHORT.get_sample_names()
@@ -41,6 +42,25 @@ def test_only_rows_with_a_carrier_are_read(store, path, tmp_path, selection, opt
     assert records == read_bcftools_records(*selection, "-c1", path)
     if "-r" not in selection:
         assert stats["row_count"] == len(records) - 1
+
+
+def test_site_bytes_follow_the_selected_rows_and_keys(store, path, tmp_path):
+    def measure_site_bytes(*arguments):
+        def run_scan():
+            return view_with_stats(store, tmp_path, "-s", NAMES[7], *arguments)[1]
+
+        return wait_for_unhedged_scan(run_scan)["bytes_read"]["site"]
+
+    whole_bytes = measure_site_bytes()
+    assert measure_site_bytes("--no-info") <= measure_site_bytes("--info=AC") < whole_bytes * 0.9
+    assert measure_site_bytes("--non-reference") < whole_bytes / 4
+    # Every 50th record, which lie in all pages.
+    rows = [record.split("\t") for record in read_bcftools_records("-G", path)[1::50]]
+    bed_path = tmp_path / "sites.bed"
+    bed_path.write_text("".join(f"{row[0]}\t{int(row[1]) - 1}\t{row[1]}\n" for row in rows))
+    assert measure_site_bytes("-R", bed_path) < whole_bytes / 8
+    expected = read_bcftools_records("-s", NAMES[7], "-T", bed_path, "--targets-overlap=1", path)
+    assert store.view_records("-s", NAMES[7], "-R", bed_path) == expected
 
 
 def test_carriers_are_found_without_the_machines_that_found_them(store, path, tmp_path):

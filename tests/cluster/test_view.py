@@ -3,6 +3,7 @@
 import functools
 import gzip
 import json
+import re
 import signal
 import subprocess
 
@@ -194,6 +195,29 @@ def test_fields_and_no_info(store, paths):
     expected = run_program("bcftools", "annotate", "-x", "INFO,^FORMAT/GT,FORMAT/PL", paths[0])
     records = store.view_records("--batch=batch0", "--fields=PL,GT", "--no-info")
     assert records == split_records(expected.stdout)
+
+
+@pytest.mark.parametrize(
+    "selection",
+    [["--batch=batch0"], ["-s", "a5"], ["-s", "a5", "-G"], [], ["--split-alleles", "-rchr1:1-900"]],
+)
+def test_info_keeps_only_the_listed_keys(store, selection):
+    whole = [record.split("\t") for record in store.view_records(*selection)[1:]]
+    for keys in (["GENE", "DP"], ["DB", "AF"], ["N_UNLISTED", "AN"]):
+        text = store.run_command("view", *selection, f"--info={','.join(keys)}").stdout
+        expected = []
+        for row in whole:
+            pairs = [pair for pair in row[INFO_COLUMN].split(";") if pair.split("=")[0] in keys]
+            expected.append([*row[:INFO_COLUMN], ";".join(pairs) or ".", *row[INFO_COLUMN + 1 :]])
+        assert [record.split("\t") for record in split_records(text)[1:]] == expected
+        used_keys = {key for row in expected for key in parse_info(row)} - {"."}
+        assert set(re.findall(r"^##INFO=<ID=(\w+)", text, re.MULTILINE)) == used_keys
+
+
+def test_unknown_info_key_is_refused_by_name(store):
+    result = store.run_command("view", "--info=DP,GEN", check=False)
+    assert result.returncode != 0 and not result.stdout
+    assert 'unknown INFO key "GEN"' in result.stderr and "GENE" in result.stderr
 
 
 def test_non_reference_reads_genotypes_that_it_does_not_return(store, paths):

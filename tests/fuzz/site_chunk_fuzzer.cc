@@ -2,7 +2,7 @@
 // reach the parsers behind them.
 #include "base/byte_io.h"
 #include "base/digest.h"
-#include "codec/site_page.h"
+#include "codec/site_chunk.h"
 #include "model/record_span.h"
 
 namespace fidelis {
@@ -19,15 +19,18 @@ void seal_part(const Buffer& chunk, ByteRange range) {
                   compute_crc32c(content, static_cast<uint32_t>(range.offset)));
 }
 
-void seal_page(const Buffer& chunk, const SiteChunkReader& reader, uint32_t page_index) {
-  const ByteRange core = reader.plan_ranges({&page_index, 1}, kSiteCore)[0];
-  seal_part(chunk, core);
-  for (size_t column = 1; column < kSiteColumnCount; ++column) {
-    ByteRange range = reader.plan_ranges({&page_index, 1}, get_site_column(column)).back();
-    // Every plan includes the core column, which may be adjacent.
-    if (range.offset == core.offset) range = {core.offset + core.size, range.size - core.size};
-    seal_part(chunk, range);
-  }
+/// Selects every third row and some keys, as a node does, and decodes the result.
+void select_rows(const SiteChunkReader& reader, uint32_t page_index, const Buffer& chunk) {
+  const SiteProjection projection{kAllSiteColumns, {{4}, false, {2}}};
+  const Result<StoredPage> stored = reader.open_page(page_index, projection, ChunkFragments(chunk));
+  if (!stored) return;
+  std::vector<uint32_t> rows;
+  for (uint32_t row = 0; row < stored->page.site_count; row += 3) rows.push_back(row);
+  Bytes wire;
+  if (!stored->append_rows(wire, projection, rows)) return;
+  const auto sites = decode_site_rows(wire, stored->page, rows.size(), projection);
+  FIDELIS_CHECK(sites ? sites->get_site_count() == rows.size()
+                      : sites.has_code(ErrorCode::kCorruption));
 }
 
 void decode_chunk(const Buffer& chunk) {
@@ -35,8 +38,11 @@ void decode_chunk(const Buffer& chunk) {
     seal_part(chunk, {0, load_unaligned<uint32_t>(chunk.data() + kIndexSizeOffset)});
   const auto reader = SiteChunkReader::open_index(chunk);
   if (!reader) return;
-  for (uint32_t index = 0; index < (*reader)->get_pages().size(); ++index)
-    seal_page(chunk, **reader, index);
+  for (uint32_t index = 0; index < (*reader)->get_pages().size(); ++index) {
+    for (size_t column = 0; column < kStoredColumnCount; ++column)
+      seal_part(chunk, (*reader)->get_column_range(index, column));
+    select_rows(**reader, index, chunk);
+  }
   auto pages = decode_site_chunk(chunk);
   FIDELIS_CHECK(pages.is_ok() || pages.has_code(ErrorCode::kCorruption));
   if (!pages) return;

@@ -119,6 +119,9 @@ def test_fields_and_info_limit_the_arrays(client):
     arrays = client.read(fields=["DP"], info=False)
     assert [name for name in arrays if name.startswith("call_")] == ["call_DP"]
     assert "variant_DB" not in arrays
+    arrays = client.read(fields=["DP"], info=["DB"])
+    assert "variant_AF" not in arrays and "variant_GENE" not in arrays
+    assert (arrays["variant_DB"] == client.read(fields=["DP"])["variant_DB"]).all()
     assert client.read(fields=[]).stats["bytes_read"]["sample_major"] == 0
 
 

@@ -211,6 +211,7 @@ Result<MatrixScan> open_matrix_scan(ScanClient& client, ScanRequest request,
   if (options.filter_names) request.site_columns |= kSiteFilters;
   if (row_form == RowForm::kSplit || options.max_frequency) {
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
+    if (request.info_key_names) request.add_info_keys(kPartnerKeyNames);
   }
   return MatrixScanOpener(client, std::move(request)).open_scan(options, row_form, use);
 }

@@ -47,7 +47,7 @@ Result<std::unique_ptr<ScanExecution>> ScanExecution::create_execution(ScanResou
     request.needs_only_carrier_rows = false;
     // The columns of the row key.
     request.site_columns |= kSiteAlleles | kSiteStructuralInfo;
-    if (!schema.partner_key_indexes.empty()) request.site_columns |= kSiteInfo;
+    if (!schema.partner_key_indexes.empty()) request.add_info_keys(kPartnerKeyNames);
   }
   std::unique_ptr<ScanExecution> scan(
       new ScanExecution(resources, std::move(request), std::move(snapshot), start_time));

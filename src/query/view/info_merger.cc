@@ -96,6 +96,7 @@ void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> alle
   }
   if (plan_.counts_alleles) {
     const auto write_pair = [&](int32_t key_index, InfoAction action) {
+      if (key_index == kNoKey) return;
       site.info_pair_count += write_computed_pair(end, key_index, action, allele_counts);
     };
     write_pair(plan_.allele_counts_key_index, InfoAction::kAlleleCounts);
@@ -103,6 +104,8 @@ void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> alle
     if (absent_samples.defines_frequency) {
       write_pair(plan_.allele_frequencies_key_index, InfoAction::kAlleleFrequencies);
     }
+  }
+  if (plan_.unlisted_count_key_index != kNoKey) {
     end = write_typed_index(write_typed_index(end, plan_.unlisted_count_key_index),
                             absent_samples.unlisted_count);
     ++site.info_pair_count;

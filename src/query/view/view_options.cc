@@ -8,6 +8,11 @@ bool ViewOptions::includes_field(std::string_view name) const {
   return !field_names || std::ranges::find(*field_names, name) != field_names->end();
 }
 
+bool ViewOptions::includes_info_key(std::string_view name) const {
+  return std::ranges::count(kRequiredInfoKeyNames, name) > 0 ||
+         (includes_info && (!info_key_names || std::ranges::count(*info_key_names, name) > 0));
+}
+
 void ViewOptions::configure_request(ScanRequest& request) const {
   request.field_names = field_names;
   request.returns_alternate_counts = false;
@@ -18,6 +23,9 @@ void ViewOptions::configure_request(ScanRequest& request) const {
   request.loads_sample_names = (request.loads_sample_names || request.names_samples()) &&
                                (!field_names || !field_names->empty());
   request.site_columns = kAllSiteColumns & ~(includes_info ? kSiteStructuralInfo : kSiteInfo);
+  request.omits_whole_batch_counts = true;
+  request.info_key_names = includes_info ? info_key_names : std::nullopt;
+  if (request.info_key_names) request.add_info_keys(kRequiredInfoKeyNames);
 }
 
 }  // namespace fidelis

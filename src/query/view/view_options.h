@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,9 @@
 #include "matrix/matrix_options.h"
 
 namespace fidelis {
+
+/// They define the record, so every output has them.
+inline constexpr std::array<std::string_view, 3> kRequiredInfoKeyNames = {"END", "SVLEN", "SVTYPE"};
 
 /// Which parts of the selected records are returned.
 struct ViewOptions {
@@ -21,8 +25,11 @@ struct ViewOptions {
   MatrixOptions matrix;
   /// False promises that the scan will not run, as for only the header.
   bool reads_records = true;
+  /// With `includes_info`, the INFO keys besides those three; absent for all of them.
+  std::optional<std::vector<std::string>> info_key_names;
 
   bool includes_field(std::string_view name) const;
+  bool includes_info_key(std::string_view name) const;
   bool reads_genotypes() const {
     return is_non_reference_only || matrix.max_frequency || includes_field("GT");
   }

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "base/text.h"
+#include "model/info_keys.h"
 #include "query/selection/shard_selection.h"
 #include "query/view/header_merger.h"
 
 namespace fidelis {
 namespace {
+
+constexpr std::array<std::string_view, 4> kComputedKeyNames = {"AC", "AN", "AF", "N_UNLISTED"};
 
 BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
                        const ViewOptions& options, HeaderMerger& merger) {
@@ -39,16 +43,16 @@ SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& optio
   const ScanBatch& batch = snapshot.batches[0];
   const bool is_whole = batch.selects_all_samples() && !batch.has_unerased_samples;
   const bool has_counts =
-      std::ranges::any_of(batch.manifest->info_keys(), [](const proto::KeyDefinition& key) {
-        return key.name() == "AC" || key.name() == "AN" || key.name() == "AF";
+      std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
+        return is_recomputed_info_key(key.name()) && options.includes_info_key(key.name());
       });
   return is_whole || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
 }
 
 InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan) {
   const std::string_view name = line.find_attribute("ID");
-  if (name == "END" || name == "SVLEN" || name == "SVTYPE") return InfoAction::kCopy;
-  if (!plan.options.includes_info) return InfoAction::kDrop;
+  if (std::ranges::count(kRequiredInfoKeyNames, name) > 0) return InfoAction::kCopy;
+  if (!plan.options.includes_info_key(name)) return InfoAction::kDrop;
   if (plan.site_mode == SiteMode::kUnchanged) return InfoAction::kCopy;
   if (name == "AC") return InfoAction::kAlleleCounts;
   if (name == "AN") return InfoAction::kAlleleNumber;
@@ -61,6 +65,7 @@ void define_computed_keys(ViewPlan& plan, HeaderMerger& merger) {
   const bool is_merged = plan.site_mode == SiteMode::kMerged;
   const auto define_key = [&](std::string_view name, std::string_view number, std::string_view type,
                               std::string_view description) {
+    if (!plan.options.includes_info_key(name)) return kNoKey;
     const HeaderLine* const line = merger.find_line("INFO", name);
     const bool is_required = is_merged || (line != nullptr && line->find_attribute("Type") != type);
     return is_required ? merger.define_info_key(name, number, type, description) : kNoKey;
@@ -180,6 +185,24 @@ Status ViewPlan::check_contig_index(uint32_t snapshot_index) const {
                     snapshot_index);
 }
 
+Status check_info_key_names(const ScanSnapshot& snapshot, const ViewOptions& options) {
+  if (!options.info_key_names || snapshot.batches.empty()) return {};
+  std::vector<std::string> known_names(kRequiredInfoKeyNames.begin(), kRequiredInfoKeyNames.end());
+  // Only some selections compute them, and the same options should suit every selection.
+  known_names.insert(known_names.end(), kComputedKeyNames.begin(), kComputedKeyNames.end());
+  for (const ScanBatch& batch : snapshot.batches) {
+    for (const proto::KeyDefinition& key : batch.manifest->info_keys())
+      known_names.push_back(key.name());
+  }
+  for (const std::string& name : *options.info_key_names) {
+    if (std::ranges::count(known_names, name) > 0) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown INFO key \"{}\" in the selected batches{}", name,
+                      suggest_near_match(name, known_names));
+  }
+  return {};
+}
+
 ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const MatrixPlan> matrix,
                         const ViewOptions& options, const std::vector<std::string>& sample_names) {
   ViewPlan plan{.options = options,
@@ -203,8 +226,10 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const Matr
     // All batches have LGT instead, from which these rows get their GT.
     merger.add_header("##FORMAT=<ID=GT,Number=1,Type=String,Description=\"Genotype\",IDX=1>\n");
   }
-  plan.counts_alleles =
-      reads_genotypes && options.includes_info && plan.site_mode != SiteMode::kUnchanged;
+  plan.counts_alleles = reads_genotypes && plan.site_mode != SiteMode::kUnchanged &&
+                        std::ranges::any_of(kComputedKeyNames, [&](std::string_view name) {
+                          return options.includes_info_key(name);
+                        });
   if (plan.counts_alleles) define_computed_keys(plan, merger);
   build_header(plan, snapshot, merger);
   select_header_keys(plan);

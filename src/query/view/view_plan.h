@@ -92,7 +92,7 @@ struct ViewPlan {
   int32_t end_key_index = kNoKey;
   /// Whether INFO has values that are computed from GT.
   bool counts_alleles = false;
-  /// Set when the mode is kMerged and `counts_alleles` holds.
+  /// Set when the mode is kMerged, `counts_alleles` holds and the key is returned.
   int32_t allele_counts_key_index = kNoKey;
   int32_t allele_number_key_index = kNoKey;
   int32_t allele_frequencies_key_index = kNoKey;
@@ -112,6 +112,10 @@ struct ViewPlan {
     return find_info_action(info_actions, key_index);
   }
 };
+
+/// Errors: kInvalidArgument for an INFO key of `options` that no batch defines, or that a
+/// withdrawal hides.
+Status check_info_key_names(const ScanSnapshot& snapshot, const ViewOptions& options);
 
 /// `snapshot` is that of a request that `options` configured. `sample_names` is the output order,
 /// or empty for the order of batch and input.

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "codec/site_projection.h"
 #include "codec/site_values.h"
-#include "model/info_keys.h"
 
 namespace fidelis {
 namespace {
@@ -61,7 +61,7 @@ TEST(InfoColumn, AppendsGathersAndRemovesKeysInEitherForm) {
       EXPECT_EQ(joined, make_info(expected));
       EXPECT_EQ(joined.gather_values(std::vector<uint32_t>{0, static_cast<uint32_t>(first.size())}),
                 make_info({first.front(), second.back()}));
-      remove_info_keys(std::vector{1, 2}, joined);
+      InfoKeyFilter{{1, 2}}.filter_info(joined);
       for (auto& keys : expected) std::erase_if(keys, [](int32_t key) { return key <= 2; });
       EXPECT_EQ(joined, make_info(expected));
     }

@@ -6,97 +6,133 @@
 #include <bit>
 
 #include "base/files.h"
-#include "base/random.h"
-#include "codec/typed_value.h"
-#include "operators/sites_operator.h"
+#include "tests/unit/site_chunk/site_generator.h"
 
 namespace fidelis {
 namespace {
 
-/// Draws from mix_bits(), so that the golden file does not depend on the standard library.
-class SiteGenerator {
- public:
-  explicit SiteGenerator(uint64_t seed) : state_(seed << 32) {}
-
-  SiteBlock generate_page(uint32_t contig_index, uint32_t site_count) {
-    SiteBlock sites{.contig_index = contig_index};
-    int64_t position = static_cast<int64_t>(draw_below(3)) - 1;
-    for (uint32_t site = 0; site < site_count; ++site) {
-      sites.positions.push_back(position);
-      position += static_cast<int64_t>(draw_below(draw_below(50) == 0 ? 1000000 : 40));
-      append_variant(sites);
-      append_info(sites);
-    }
-    return sites;
+class SiteFormat : public testing::TestWithParam<uint32_t> {
+ protected:
+  static Buffer encode_chunk(const std::vector<SiteBlock>& pages) {
+    return encode_site_chunk(pages, GetParam()).take_value().chunk;
   }
-
- private:
-  uint32_t draw_below(uint32_t limit) { return mix_bits(++state_) % limit; }
-
-  void append_variant(SiteBlock& sites) {
-    const uint32_t allele_count = 1 + draw_below(3);
-    sites.allele_counts.push_back(allele_count);
-    sites.reference_lengths.push_back(draw_below(20) == 0 ? draw_below(3000000) : 1);
-    for (uint32_t index = 0; index < allele_count; ++index) {
-      const std::string allele(draw_below(10) == 0 ? 1 + draw_below(40) : 1, "ACGT"[draw_below(4)]);
-      append_typed_string(sites.alleles.bytes, view_as_bytes(allele));
-    }
-    sites.alleles.finish_value();
-    const std::string id = draw_below(2) == 0 ? "" : fmt::format("rs{}", draw_below(100000000));
-    append_typed_string(sites.ids.bytes, view_as_bytes(id));
-    sites.ids.finish_value();
-    sites.quality_bits.push_back(draw_below(UINT32_MAX));
-    sites.filters.append_value(draw_below(5) == 0 ? Bytes{0x21, 3, 4} : Bytes{0x11, 0});
-    RecordFormat format = {{0, {ValueType::kInt8, 2}},
-                           {300, {ValueType::kInt16, allele_count * 9}}};
-    format.resize(draw_below(3));
-    sites.format_indexes.push_back(sites.add_format(format));
-  }
-
-  void append_info(SiteBlock& sites) {
-    const uint32_t pair_count = draw_below(4);
-    for (uint32_t index = 0; index < pair_count; ++index) {
-      const uint32_t key = draw_below(4) * 100;
-      Bytes& bytes = sites.info.pairs.bytes;
-      append_typed_integer(bytes, static_cast<int32_t>(key));
-      if (key == 0) append_type_descriptor(bytes, {});
-      if (key == 100) append_typed_integer(bytes, static_cast<int32_t>(draw_below(300)));
-      if (key == 200) append_typed_string(bytes, view_as_bytes(std::string(draw_below(60), 'x')));
-      if (key != 300) continue;
-      append_type_descriptor(bytes, {ValueType::kFloat, 1});
-      append_fixed(bytes, draw_below(UINT32_MAX));
-    }
-    sites.info.pair_counts.push_back(pair_count);
-    sites.info.pairs.finish_value();
-    const bool is_structural = draw_below(30) == 0;
-    sites.sv_lengths.append_value(is_structural ? Bytes{9, 0, 0, 0} : Bytes());
-    sites.structural_info.pair_counts.push_back(is_structural ? 1 : 0);
-    sites.structural_info.pairs.append_value(is_structural ? Bytes{0x11, 7, 0x11, 9} : Bytes());
-  }
-
-  uint64_t state_;
 };
+INSTANTIATE_TEST_SUITE_P(Versions, SiteFormat, testing::Range(1U, kLatestSiteFormat + 1));
 
-std::vector<SiteBlock> generate_pages(uint64_t seed, const std::vector<uint32_t>& site_counts) {
-  SiteGenerator generator(seed);
-  std::vector<SiteBlock> pages;
-  pages.reserve(site_counts.size());
-  for (const uint32_t count : site_counts) {
-    pages.push_back(generator.generate_page(static_cast<uint32_t>(pages.size()), count));
-  }
-  return pages;
+ChunkFragments read_ranges(const Buffer& chunk, std::span<const ByteRange> ranges) {
+  ChunkFragments fragments;
+  for (const ByteRange range : ranges)
+    fragments.add_fragment(range.offset, chunk.get_slice(range.offset, range.size));
+  return fragments;
 }
 
-TEST(SiteChunk, RoundTripsEveryColumn) {
+/// Returns `sites` with each site's own FORMAT, because a selection may drop or reorder the table.
+SiteBlock normalize_formats(const SiteBlock& sites) {
+  SiteBlock normalized = sites;
+  normalized.formats.clear();
+  for (uint32_t& index : normalized.format_indexes)
+    index = normalized.add_format(sites.formats[index]);
+  return normalized;
+}
+
+/// Returns the pairs of `sites` whose keys are among `kept_keys`, without the values of `stub_key`.
+InfoColumn select_pairs(const SiteBlock& sites, const std::vector<int32_t>& kept_keys,
+                        int32_t stub_key) {
+  InfoColumn info;
+  for (uint32_t site = 0; site < sites.get_site_count(); ++site) {
+    info.pair_counts.push_back(0);
+    ByteReader reader(sites.info.pairs.get_value(site));
+    while (const std::optional<InfoPair> pair = read_info_pair(reader)) {
+      if (std::ranges::count(kept_keys, pair->key_index) == 0) continue;
+      ++info.pair_counts.back();
+      const Bytes stub = {0x11, static_cast<uint8_t>(stub_key), 0};
+      append_bytes(info.pairs.bytes, pair->key_index == stub_key ? ByteSpan(stub) : pair->bytes);
+    }
+    info.pairs.finish_value();
+  }
+  return info;
+}
+
+TEST_P(SiteFormat, SelectsRowsAndKeysInTheClientAndForTheWire) {
+  const std::vector<SiteBlock> pages = generate_mixed_pages(8, {1, 37, 1500});
+  const Buffer chunk = encode_chunk(pages);
+  const auto reader = SiteChunkReader::open_index(chunk).take_value();
+  const std::vector<int32_t> all_keys = {0, 2, 3, 4, 5, 9, 10, 12, 35, 100, 200, 300};
+  const std::vector<std::tuple<InfoKeyFilter, std::vector<int32_t>, int32_t>> cases = {
+      {{}, all_keys, -1},
+      {{{9, 35, 200}, true, {9}}, {9, 35, 200}, 9},
+      {{{0, 2, 4, 5, 9, 10, 12, 200}, false, {3}}, {3, 35, 100, 300}, 3},
+      {{{100}, true, {100}}, {100}, 100},
+      {{{}, true}, {}, -1}};
+  for (uint32_t index = 0; index < pages.size(); ++index) {
+    for (const uint32_t period : {1, 2, 10, 400}) {
+      std::vector<uint32_t> rows;
+      for (uint32_t row = 0; row < pages[index].get_site_count(); ++row) {
+        if (mix_bits(row + index) % period == 0) rows.push_back(row);
+      }
+      if (rows.empty()) continue;
+      for (const auto& [filter, kept_keys, stub_key] : cases) {
+        SCOPED_TRACE(fmt::format("page={} period={} stub_key={}", index, period, stub_key));
+        SiteBlock expected = normalize_formats(pages[index].gather_sites(rows));
+        expected.info = select_pairs(expected, kept_keys, stub_key);
+        const SiteProjection projection{kAllSiteColumns, filter};
+        const ChunkFragments fragments =
+            read_ranges(chunk, reader->plan_ranges({&index, 1}, projection));
+        const StoredPage stored = reader->open_page(index, projection, fragments).take_value();
+        ASSERT_EQ(normalize_formats(stored.decode_rows(projection, rows).take_value()), expected);
+        Bytes wire;
+        ASSERT_TRUE(stored.append_rows(wire, projection, rows).is_ok());
+        ASSERT_EQ(normalize_formats(
+                      decode_site_rows(wire, stored.page, rows.size(), projection).take_value()),
+                  expected);
+      }
+    }
+  }
+}
+
+TEST(SiteChunk, ReadsOnlyTheValuesOfTheSelectedKeys) {
+  const SiteBlock page = SiteGenerator(1).generate_caller_page(0, 4096);
+  const auto reader =
+      SiteChunkReader::open_index(encode_site_chunk({&page, 1})->chunk).take_value();
+  const auto measure_keys = [&](InfoKeyFilter filter) {
+    return reader->measure_page(0, {kSiteInfo, std::move(filter)});
+  };
+  const uint64_t layout_bytes = measure_keys({{}, true});
+  EXPECT_EQ(measure_keys({{2}, true, {2}}), layout_bytes);
+  EXPECT_EQ(measure_keys({{2}, true}),
+            layout_bytes + reader->get_column_range(0, get_key_column_index(2)).size);
+  // Its 4-byte values ascend in steps of about 1,000.
+  EXPECT_LT(measure_keys({{4}, true}) - layout_bytes, 4096 * 2);
+}
+
+TEST(SiteChunk, StoresByKeyWhenAFewSitesReorderOrRepeatKeys) {
+  SiteBlock sites = SiteGenerator(2).generate_caller_page(0, 300);
+  InfoColumn info;
+  info.append_values(sites.info, 0, 298);
+  for (const Bytes& pairs : {Bytes{0x11, 5, 0x11, 1, 0x11, 2, 0}, {0x11, 10, 0, 0x11, 10, 0}}) {
+    info.pair_counts.push_back(2);
+    info.pairs.append_value(pairs);
+  }
+  sites.info = info;
+  EXPECT_EQ(std::ranges::count(encode_site_page(sites).take_value().info_key_indexes, 10), 2);
+}
+
+TEST(SiteChunk, KeepsPositionsThatAreMoreThan32BitsApart) {
+  SiteBlock sites = generate_pages(2, {3})[0];
+  sites.positions = {-1, int64_t{1} << 33, (int64_t{1} << 45) + 7};
+  EXPECT_EQ(decode_site_chunk(encode_site_chunk({&sites, 1})->chunk).take_value()[0], sites);
+}
+
+TEST_P(SiteFormat, RoundTripsEveryColumn) {
   for (uint32_t seed = 0; seed < 50; ++seed) {
-    const std::vector<SiteBlock> pages = generate_pages(seed, {1, 2 + seed, seed * 40 + 1});
-    const EncodedSiteChunk encoded = encode_site_chunk(pages).take_value();
+    const std::vector<SiteBlock> pages = generate_mixed_pages(seed, {1, 2 + seed, seed * 40 + 1});
+    const EncodedSiteChunk encoded = encode_site_chunk(pages, GetParam()).take_value();
     EXPECT_EQ(encoded.summary.digest, compute_digest(encoded.chunk));
     EXPECT_EQ(decode_site_chunk(encoded.chunk).take_value(), pages) << "seed=" << seed;
   }
 }
 
-TEST(SiteChunk, NearlyConstantColumnsCostUnderABitPerSite) {
+TEST_P(SiteFormat, NearlyConstantColumnsCostUnderABitPerSite) {
   SiteBlock sites = generate_pages(1, {4096})[0];
   for (size_t site = 0; site < 4096; ++site) {
     // Exceptions at both ends, and with a gap that needs two bytes.
@@ -104,7 +140,7 @@ TEST(SiteChunk, NearlyConstantColumnsCostUnderABitPerSite) {
         site == 0 || site == 4095 || (site > 1000 && mix_bits(site) % 50 == 0);
     sites.quality_bits[site] = is_exception ? mix_bits(site) % 3 : 0x7f800001;
   }
-  const EncodedSitePage page = encode_site_page(sites).take_value();
+  const EncodedSitePage page = encode_site_page(sites, GetParam()).take_value();
   EXPECT_LT(page.columns[std::countr_zero<unsigned>(kSiteQualities)].size(), 256);
 }
 
@@ -126,53 +162,19 @@ TEST(SiteChunk, IndexDescribesThePages) {
   EXPECT_EQ(page.max_end, max_end);
 }
 
-TEST(SiteChunk, DecodesColumnsFromTheirPlannedRangesAlone) {
+TEST_P(SiteFormat, DecodesColumnsFromTheirPlannedRangesAlone) {
   const std::vector<SiteBlock> pages = generate_pages(2, {300, 200, 100});
-  const Buffer chunk = encode_site_chunk(pages)->chunk;
+  const Buffer chunk = encode_chunk(pages);
   const auto reader = SiteChunkReader::open_index(chunk).take_value();
   const std::vector<ByteRange> ranges =
-      reader->plan_ranges(std::vector<uint32_t>{1, 2}, kSiteStructuralInfo);
+      reader->plan_ranges(std::vector<uint32_t>{1, 2}, {kSiteStructuralInfo});
   EXPECT_EQ(ranges.size(), 2);
-  ChunkFragments fragments;
-  for (const ByteRange range : ranges) {
-    fragments.add_fragment(range.offset, chunk.get_slice(range.offset, range.size));
-  }
-  const SiteBlock sites = reader->decode_page(1, kSiteStructuralInfo, fragments).take_value();
+  const ChunkFragments fragments = read_ranges(chunk, ranges);
+  const SiteBlock sites = reader->decode_page(1, {kSiteStructuralInfo}, fragments).take_value();
   EXPECT_EQ(sites.positions, pages[1].positions);
   EXPECT_EQ(sites.structural_info, pages[1].structural_info);
   EXPECT_TRUE(sites.info.pair_counts.empty());
-  EXPECT_TRUE(reader->decode_page(1, kSiteInfo, fragments).has_code(ErrorCode::kCorruption));
-}
-
-TEST(SitesOperator, ReturnsTheSitesThatTheClientWouldSelect) {
-  const std::vector<SiteBlock> pages = generate_pages(5, {50, 500});
-  const Buffer chunk = encode_site_chunk(pages).take_value().chunk;
-  const auto reader = SiteChunkReader::open_index(chunk).take_value();
-  const ChunkFragments fragments(chunk);
-  const std::vector<int64_t>& positions = pages[1].positions;
-  const PositionRange regions[] = {{positions[70], positions[70] + 1},
-                                   {positions[300], positions[340]}};
-  proto::SitesOperator request;
-  request.set_page_index(1);
-  const auto run_operator = [&](const SitePage& page) {
-    const TaskResult result = run_sites_operator(request, *reader, fragments).take_value();
-    return parse_sites_result(result.bytes.get_span(), page, request.columns());
-  };
-  EXPECT_TRUE(run_operator(reader->get_pages()[1])->ranges.empty());
-  for (const auto [start, end] : regions) {
-    request.add_region_starts(start);
-    request.add_region_ends(end);
-  }
-  for (const SiteColumnMask columns : {kAllSiteColumns, SiteColumnMask{kSiteAlleles}}) {
-    request.set_columns(columns);
-    const SiteBlock page = reader->decode_page(1, columns, fragments).take_value();
-    const SitesResult result = run_operator(reader->get_pages()[1]).take_value();
-    EXPECT_EQ(result.ranges, find_overlapping_sites(page, regions));
-    EXPECT_EQ(result.sites, copy_site_ranges(page, result.ranges));
-  }
-  EXPECT_TRUE(run_operator(reader->get_pages()[0]).has_code(ErrorCode::kCorruption));
-  request.set_page_index(2);
-  EXPECT_TRUE(plan_sites_operator(request, *reader).has_code(ErrorCode::kInvalidArgument));
+  EXPECT_TRUE(reader->decode_page(1, {kSiteInfo}, fragments).has_code(ErrorCode::kCorruption));
 }
 
 TEST(SiteChunk, AppendedRangesEqualTheWhole) {
@@ -183,27 +185,27 @@ TEST(SiteChunk, AppendedRangesEqualTheWhole) {
   EXPECT_EQ(joined, whole);
 }
 
-TEST(SiteChunk, RefusesMalformedPages) {
+TEST_P(SiteFormat, RefusesMalformedPages) {
   SiteBlock wrong_pair_count = generate_pages(4, {50})[0];
   ++wrong_pair_count.info.pair_counts[7];
   SiteBlock unsorted = generate_pages(4, {50})[0];
   unsorted.positions[9] = unsorted.positions.back() + 1;
   for (const SiteBlock& sites : {wrong_pair_count, unsorted, SiteBlock()}) {
-    EXPECT_TRUE(encode_site_page(sites).has_code(ErrorCode::kInvalidArgument));
+    EXPECT_TRUE(encode_site_page(sites, GetParam()).has_code(ErrorCode::kInvalidArgument));
   }
 }
 
-TEST(SiteChunk, RefusesTruncationAndLaterVersions) {
-  const Buffer chunk = encode_site_chunk(generate_pages(5, {40, 3}))->chunk;
+TEST_P(SiteFormat, RefusesTruncationAndLaterVersions) {
+  const Buffer chunk = encode_chunk(generate_mixed_pages(5, {40, 3}));
   for (size_t size = 0; size < chunk.size(); ++size) {
     EXPECT_TRUE(decode_site_chunk(chunk.get_slice(0, size)).has_code(ErrorCode::kCorruption));
   }
-  chunk.data()[4] = 2;
+  chunk.data()[4] = kLatestSiteFormat + 1;
   EXPECT_TRUE(decode_site_chunk(chunk).has_code(ErrorCode::kUnsupported));
 }
 
-TEST(SiteChunk, DetectsDamageToAnyByte) {
-  const Buffer chunk = encode_site_chunk(generate_pages(6, {50, 9}))->chunk;
+TEST_P(SiteFormat, DetectsDamageToAnyByte) {
+  const Buffer chunk = encode_chunk(generate_mixed_pages(6, {50, 9}));
   for (uint8_t& byte : chunk) {
     byte ^= 4;
     ASSERT_FALSE(decode_site_chunk(chunk).is_ok()) << "offset=" << &byte - chunk.data();
@@ -211,20 +213,28 @@ TEST(SiteChunk, DetectsDamageToAnyByte) {
   }
 }
 
-TEST(SiteChunk, InvalidColumnsUnderAValidChecksumGiveAnErrorOrConsistentSites) {
-  std::vector pages = {encode_site_page(generate_pages(6, {120})[0]).take_value()};
-  for (Bytes& column : pages[0].columns) {
-    for (size_t bit = 0; bit < column.size() * 8; bit += 3) {
-      column[bit / 8] ^= 1U << (bit % 8);
-      const auto decoded = decode_site_chunk(build_site_chunk(pages).chunk);
-      column[bit / 8] ^= 1U << (bit % 8);
-      if (!decoded) continue;
-      const SiteBlock& sites = decoded->at(0);
-      ASSERT_TRUE(std::ranges::is_sorted(sites.positions));
-      ASSERT_EQ(sites.info.pairs.offsets.back(), sites.info.pairs.bytes.size());
-      for (const InfoKeyColumn& key : sites.info.keys)
-        ASSERT_EQ(key.pairs.offsets.back(), key.pairs.bytes.size());
-      ASSERT_LT(std::ranges::max(sites.format_indexes), sites.formats.size());
+TEST_P(SiteFormat, InvalidColumnsUnderAValidChecksumGiveAnErrorOrConsistentSites) {
+  const std::vector<uint32_t> rows = {0, 3, 4, 50, 119};
+  for (const SiteBlock& page : generate_mixed_pages(6, {120})) {
+    EncodedSitePage encoded = encode_site_page(page, GetParam()).take_value();
+    const StoredPage stored = StoredPage::view_page(encoded);
+    for (Bytes& column : encoded.columns) {
+      for (size_t bit = 0; bit < column.size() * 8; bit += 3) {
+        column[bit / 8] ^= 1U << (bit % 8);
+        const auto decoded = stored.decode_rows({});
+        Bytes wire;
+        if (bit % 5 == 0 && stored.append_rows(wire, {}, rows) && decoded) {
+          ASSERT_EQ(decode_site_rows(wire, stored.page, rows.size(), {})->ids,
+                    decoded->ids.gather_values(rows));
+        }
+        column[bit / 8] ^= 1U << (bit % 8);
+        if (!decoded) continue;
+        InfoColumn info = decoded->info;
+        interleave_info(info);
+        ASSERT_TRUE(std::ranges::is_sorted(decoded->positions));
+        ASSERT_EQ(info.pairs.offsets.back(), info.pairs.bytes.size());
+        ASSERT_LT(std::ranges::max(decoded->format_indexes), decoded->formats.size());
+      }
     }
   }
 }
@@ -234,6 +244,14 @@ TEST(SiteChunk, DecodesTheGoldenFileOfFormat1) {
   const std::string path = FIDELIS_SOURCE_DIRECTORY "/tests/unit/site_chunk/format-1.sites";
   const Buffer chunk = Buffer::copy_from(view_as_bytes(read_file(path).take_value()));
   EXPECT_EQ(decode_site_chunk(chunk).take_value(), generate_pages(7, {400, 1, 60}));
+}
+
+// The file holds generate_mixed_pages(7, {600, 1, 60}). It must never change.
+TEST(SiteChunk, DecodesTheGoldenFileOfFormat2) {
+  const std::string path = FIDELIS_SOURCE_DIRECTORY "/tests/unit/site_chunk/format-2.sites";
+  const Buffer chunk = Buffer::copy_from(view_as_bytes(read_file(path).take_value()));
+  EXPECT_EQ(SiteChunkReader::open_index(chunk).take_value()->get_format_version(), 2);
+  EXPECT_EQ(decode_site_chunk(chunk).take_value(), generate_mixed_pages(7, {600, 1, 60}));
 }
 
 }  // namespace

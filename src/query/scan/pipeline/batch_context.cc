@@ -1,6 +1,63 @@
 #include "query/scan/pipeline/batch_context.h"
 
+#include <algorithm>
+
+#include "matrix/record_schema.h"
+#include "model/info_keys.h"
+
 namespace fidelis {
+namespace {
+
+/// A decoded site with few INFO keys.
+constexpr uint64_t kMinDecodedSiteBytes = 64;
+
+InfoKeyFilter make_info_key_filter(const ScanRequest& request, const ScanBatch& batch) {
+  // A withdrawal's hidden keys are not among the definitions.
+  const proto::Manifest& manifest = *batch.manifest;
+  InfoKeyFilter filter{.lists_kept_keys = request.info_key_names.has_value()};
+  if (!filter.lists_kept_keys) {
+    filter.key_indexes = {manifest.hidden_info_key_indexes().begin(),
+                          manifest.hidden_info_key_indexes().end()};
+  }
+  const bool omits_counts = request.omits_whole_batch_counts && !batch.selects_all_samples();
+  for (const proto::KeyDefinition& key : manifest.info_keys()) {
+    const bool is_listed =
+        request.info_key_names && std::ranges::count(*request.info_key_names, key.name()) > 0;
+    const bool is_valueless = omits_counts && is_recomputed_info_key(key.name());
+    if (!is_listed && !is_valueless) continue;
+    const std::optional<int32_t> index = find_dictionary_index(manifest, "INFO", key.name());
+    if (index && is_listed) filter.key_indexes.push_back(*index);
+    if (index && is_valueless) filter.valueless_key_indexes.push_back(*index);
+  }
+  std::ranges::sort(filter.key_indexes);
+  std::ranges::sort(filter.valueless_key_indexes);
+  return filter;
+}
+
+std::shared_ptr<const SiteRequest> make_site_request(const ScanRequest& request,
+                                                     const BatchPlan& plan) {
+  SiteRequest site_request{{request.site_columns}, plan.has_unknown_ends};
+  if (site_request.projection.has_column(kSiteInfo))
+    site_request.projection.info_keys = make_info_key_filter(request, *plan.batch);
+  return std::make_shared<const SiteRequest>(std::move(site_request));
+}
+
+bool fits_site_cache(const BatchPlan& plan, const ScanClientOptions& options) {
+  uint64_t site_count = 0;
+  for (const GroupPlan& group : plan.groups) site_count += group.estimated_site_count;
+  return site_count * kMinDecodedSiteBytes <= options.site_cache_bytes / 2;
+}
+
+}  // namespace
+
+BatchContext::BatchContext(FetchContext& fetch_context, const ScanRequest& scan_request,
+                           const BatchPlan& batch_plan, const BatchLimits& batch_limits)
+    : fetch(fetch_context),
+      request(scan_request),
+      plan(batch_plan),
+      limits(batch_limits),
+      site_request(make_site_request(request, plan)),
+      caches_site_pages(fits_site_cache(plan, fetch.resources.options)) {}
 
 std::shared_ptr<SlotState> BatchContext::get_slot_state(const proto::LocatedSlot& located) {
   return share_slot_state(*plan.batch, located, slot_states_[&located]);

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "executor/slot_read.h"
+#include "operators/site_request.h"
 #include "query/scan/pipeline/scan_limits.h"
 
 namespace fidelis {
@@ -13,8 +14,7 @@ namespace fidelis {
 class BatchContext {
  public:
   BatchContext(FetchContext& fetch_context, const ScanRequest& scan_request,
-               const BatchPlan& batch_plan, const BatchLimits& batch_limits)
-      : fetch(fetch_context), request(scan_request), plan(batch_plan), limits(batch_limits) {}
+               const BatchPlan& batch_plan, const BatchLimits& batch_limits);
 
   /// The GroupPlans of a site group share its slots, and a pending read of an index.
   std::shared_ptr<SlotState> get_slot_state(const proto::LocatedSlot& located);
@@ -29,6 +29,9 @@ class BatchContext {
   const ScanRequest& request;
   const BatchPlan& plan;
   const BatchLimits& limits;
+  const std::shared_ptr<const SiteRequest> site_request;
+  /// False when the scan's site pages would only flush the client's cache.
+  const bool caches_site_pages;
 
  private:
   const uint64_t seed_ = Clock::now().time_since_epoch().count();

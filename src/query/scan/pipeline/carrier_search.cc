@@ -92,9 +92,8 @@ void CarrierSearch::start_tasks(const proto::TileTask& sites) {
     SlotSources sources{context_.get_slot_state(located),
                         rank_tile_sources(located.slot(), shape, context_.request.layout),
                         description_};
-    for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = is_direct(ranked.source);
     reads_.push_back(SlotRead::start_read(
-        context_.fetch, std::make_shared<const SlotSources>(std::move(sources)),
+        context_.fetch, make_task_sources(std::move(sources)),
         {.make_task = [task] { return task; },
          .estimated_result_bytes = shape.selected_site_count / kEstimatedSitesPerCarrier}));
   }

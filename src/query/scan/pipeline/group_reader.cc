@@ -136,11 +136,10 @@ double GroupReader::estimate_site_size() const {
     measured_bytes += tiles_[i].measure_selection();
     measured_cost = total_cost;
   }
-  std::vector<uint32_t> page_indexes;
-  for (const SitePageLoad& load : page_loads_) page_indexes.push_back(load.page_index);
-  const uint64_t site_column_bytes =
-      sum_range_sizes(locator_->get_index_data().index.site->plan_ranges(
-          page_indexes, context_.request.site_columns));
+  // Whole pages, which are what arrives when a node cannot select their sites.
+  uint64_t site_column_bytes = 0;
+  for (const SitePageLoad& load : page_loads_)
+    site_column_bytes += load.sites ? 0 : load.size_bytes;
   const double cell_bytes = tiles_.empty() ? 0 : measured_bytes * total_cost / measured_cost;
   return (cell_bytes + site_column_bytes + 1) / get_site_count();
 }
@@ -180,8 +179,8 @@ void GroupReader::request_pages(uint32_t end_rank, double output_fraction) {
     loads.push_back(&page_loads_[requested_page_count_++]);
     requested_page_rank_ += loads.back()->count_selected_sites();
   }
-  start_page_loads(context_.fetch, locator_->get_sources(), locator_->get_index_data(),
-                   context_.request.site_columns, loads, output_fraction);
+  start_page_loads(context_.fetch, locator_->get_sources(), context_.site_request, loads,
+                   output_fraction);
   for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), description_);
 }
 

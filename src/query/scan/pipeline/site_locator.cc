@@ -2,28 +2,61 @@
 
 #include <algorithm>
 
+#include "operators/site_search.h"
+#include "proto/tile_task.pb.h"
+
 namespace fidelis {
 namespace {
 
 /// Up to this many edge pages are read with all their columns and kept, which saves reading them
 /// again. More would hold too much memory until the scan reaches them.
 constexpr size_t kMaxKeptPageCount = 4;
-/// A node selects the sites of a page if the regions cover less than 1 in this many of its
-/// positions.
-constexpr size_t kMinFilterFactor = 8;
+/// Of the pages of short regions, only the selected sites are kept.
+constexpr size_t kMaxKeptShortPageCount = 32;
+/// An eighth of a page.
+constexpr uint64_t kMaxShortRegionSiteCount = 512;
+/// Bounds the size of a request.
+constexpr uint32_t kMaxSearchedRegionCount = 1 << 16;
+/// Regions that start within about this many positions are likely to need the same page.
+constexpr int64_t kRepetitionWindowSize = 1 << 16;
+constexpr uint64_t kEstimatedSiteBytes = 32;
+/// Decoding a result of this size takes less than the trip through a busy pool.
+constexpr size_t kMaxInlineResultBytes = 2 << 10;
 
-std::span<const PositionRange> find_regions(const BatchPlan& plan, const SelectedSpan& span,
-                                            const SitePage& page) {
-  return find_overlapping_ranges(span.regions, {page.first_position, plan.bound_end(page.max_end)});
-}
+/// The `span` of a page is null, and `span_indexes` has its index.
+struct FoundPages {
+  std::vector<SitePageLoad> pages;
+  std::vector<uint32_t> span_indexes;
+};
 
-bool selects_few_sites(const SitePage& page, std::span<const PositionRange> regions) {
-  uint64_t length = 0;
-  for (const auto [start, end] : regions) {
-    length += std::max<int64_t>(
-        0, std::min(end, page.last_position + 1) - std::max(start, page.first_position));
+Result<FoundPages> parse_found_pages(ByteSpan bytes, std::span<const uint32_t> contig_indexes,
+                                     const SiteProjection& projection) {
+  proto::SiteSearchResult result;
+  if (!result.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kCorruption, "invalid result of a site search");
   }
-  return length < (page.last_position - page.first_position) / kMinFilterFactor;
+  FoundPages found;
+  uint64_t end_index = 0;
+  for (const proto::FoundSitePage& entry : result.pages()) {
+    if (entry.span_index() >= contig_indexes.size() || entry.first_site_index() < end_index ||
+        entry.site_count() > kMaxPageSiteCount) {
+      return make_error(ErrorCode::kCorruption, "a site search has found an invalid page_index={}",
+                        entry.rows().page_index());
+    }
+    end_index = uint64_t{entry.first_site_index()} + entry.site_count();
+    SitePageLoad load{.page_index = entry.rows().page_index(),
+                      .page = {contig_indexes[entry.span_index()], entry.first_site_index(),
+                               entry.site_count(), entry.first_position(), entry.last_position()},
+                      .size_bytes = entry.size_bytes(),
+                      .ranges = FIDELIS_TRY(parse_page_rows(entry.rows(), entry.site_count()))};
+    if (!entry.sites().empty()) {
+      load.sites = std::make_shared<const SiteBlock>(FIDELIS_TRY(decode_site_rows(
+          view_as_bytes(entry.sites()), load.page, load.count_selected_sites(), projection)));
+    }
+    found.pages.push_back(std::move(load));
+    found.span_indexes.push_back(entry.span_index());
+  }
+  return found;
 }
 
 }  // namespace
@@ -35,87 +68,148 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
   sources_ = std::make_shared<const SlotSources>(SlotSources{
       context.get_slot_state(*group.site_slot),
       rank_site_sources(group.site_slot->slot(), prefers_replica), std::move(description)});
-  index_read_ = context.start_index_read(sources_);
+  if (has_short_regions() && group.region_count <= kMaxSearchedRegionCount &&
+      !record_repetition()) {
+    start_node_search();
+  } else {
+    read_ = context.start_index_read(sources_);
+  }
+}
+
+bool SiteLocator::has_short_regions() const {
+  const auto is_whole = [](const SelectedSpan& span) {
+    return span.regions[0].start <= span.span->first_position() &&
+           span.span->last_position() < span.regions[0].end;
+  };
+  return group_.estimated_site_count < group_.region_count * kMaxShortRegionSiteCount &&
+         !std::ranges::all_of(group_.spans, is_whole);
+}
+
+bool SiteLocator::record_repetition() const {
+  // The client would not keep so many pages.
+  if (group_.region_count > kMaxKeptShortPageCount &&
+      group_.estimated_site_count > kMaxKeptShortPageCount * kMaxShortRegionSiteCount) {
+    return false;
+  }
+  const SelectedSpan& span = group_.spans.front();
+  const uint64_t window =
+      mix_bits(span.span->first_site_index()) + (span.regions[0].start / kRepetitionWindowSize);
+  const SitePageKey key{Digest::parse_bytes(group_.site_slot->slot().primary().digest()),
+                        static_cast<uint32_t>(window), context_.site_request->projection};
+  auto& searches = context_.fetch.resources.site_searches;
+  if (searches.find_value(key).has_value()) return true;
+  searches.insert_value(key, true, 1);
+  return false;
+}
+
+void SiteLocator::start_node_search() {
+  const auto task = std::make_shared<proto::TileTask>();
+  context_.site_request->set_request(*task->mutable_sites());
+  for (const SelectedSpan& span : group_.spans) {
+    proto::SiteSpanRegions& message = *task->mutable_sites()->add_spans();
+    message.set_first_site_index(span.span->first_site_index());
+    message.set_site_count(span.span->site_count());
+    for (const auto [start, end] : span.regions) {
+      message.add_region_starts(start);
+      message.add_region_ends(end);
+    }
+  }
+  const uint64_t site_count =
+      std::min<uint64_t>(group_.estimated_site_count, kMaxKeptPageCount * kMaxShortRegionSiteCount);
+  read_ = SlotRead::start_read(context_.fetch, make_task_sources(*sources_),
+                               {.make_task = [task] { return task; },
+                                .estimated_result_bytes = site_count * kEstimatedSiteBytes});
 }
 
 bool SiteLocator::advance_search(bool is_blocking_output) {
-  if (!index_read_->get_data()) {
-    if (is_blocking_output) index_read_->mark_urgent();
+  if (!read_->get_data()) {
+    if (is_blocking_output) read_->mark_urgent();
     return false;
   }
-  if (!std::exchange(has_listed_pages_, true)) {
-    for (const SelectedSpan& span : group_.spans) list_pages(span);
-    load_edge_pages();
+  if (!std::exchange(has_used_read_, true)) {
+    if (read_->get_data()->task_result) {
+      parse_node_search();
+    } else if (const Status status = list_pages(); !status) {
+      fail_scan(status.get_error());
+    }
   }
   while (started_filter_count_ < edge_pages_.size() &&
          started_filter_count_ - finished_filter_count_ < context_.limits.decoded_page_count) {
-    SitePageLoad& load = *edge_pages_[started_filter_count_];
-    if (!load.has_arrived()) {
-      if (is_blocking_output) load.read->mark_urgent();
+    const EdgePage& edge = edge_pages_[started_filter_count_];
+    if (!edge.load->has_arrived()) {
+      if (is_blocking_output) edge.load->read->mark_urgent();
       break;
     }
     ++started_filter_count_;
-    start_filter(load);
+    start_filter(edge);
   }
-  if (finished_filter_count_ < edge_pages_.size()) return false;
+  if (!has_listed_pages_ || finished_filter_count_ < edge_pages_.size()) return false;
   edge_pages_.clear();
   std::erase_if(pages_, [](const SitePageLoad& load) { return load.ranges.empty(); });
   return true;
 }
 
-void SiteLocator::list_pages(const SelectedSpan& span) {
-  const std::vector<SitePage>& all_pages = get_index_data().index.site->get_pages();
-  const uint32_t first_site = span.span->first_site_index();
-  uint32_t site_count = 0;
-  for (auto page = std::ranges::lower_bound(all_pages, first_site, {}, &SitePage::first_site_index);
-       page != all_pages.end() && site_count < span.span->site_count(); ++page) {
-    site_count += page->site_count;
-    const std::span<const PositionRange> regions = find_regions(context_.plan, span, *page);
-    if (regions.empty()) continue;
-    pages_.push_back({&span, static_cast<uint32_t>(page - all_pages.begin()), *page});
-    if (regions.front().start <= page->first_position &&
-        page->last_position < regions.front().end) {
-      pages_.back().ranges = {{0, page->site_count}};
+void SiteLocator::parse_node_search() {
+  const TaskResult& result = *read_->get_data()->task_result;
+  context_.fetch.stats.useful_bytes += result.useful_bytes;
+  std::vector<uint32_t> contig_indexes;
+  for (const SelectedSpan& span : group_.spans) contig_indexes.push_back(span.span->contig_index());
+  auto parse = [bytes = result.bytes, contig_indexes = std::move(contig_indexes),
+                request = context_.site_request] {
+    return parse_found_pages(bytes.get_span(), contig_indexes, request->projection);
+  };
+  const auto store = [](SiteLocator& locator, Result<FoundPages> found) {
+    if (!found) return locator.fail_scan(found.get_error());
+    locator.pages_ = std::move(found->pages);
+    for (size_t index = 0; index < locator.pages_.size(); ++index)
+      locator.pages_[index].span = &locator.group_.spans[found->span_indexes[index]];
+    locator.has_listed_pages_ = true;
+  };
+  if (result.bytes.size() <= kMaxInlineResultBytes) return store(*this, parse());
+  context_.fetch.loop->offload_task(*context_.fetch.resources.options.thread_pool, std::move(parse),
+                                    bind_weakly(*this, store));
+}
+
+Status SiteLocator::list_pages() {
+  const SiteChunkReader& reader = *read_->get_data()->index.site;
+  std::vector<std::span<const PositionRange>> edge_regions;
+  for (const SelectedSpan& span : group_.spans) {
+    const std::vector<OverlappingPage> pages = FIDELIS_TRY(
+        find_overlapping_pages(reader, {span.span->first_site_index(), span.span->site_count()},
+                               span.regions, context_.plan.has_unknown_ends));
+    for (const auto& [page_index, regions] : pages) {
+      const SitePage& page = reader.get_pages()[page_index];
+      pages_.push_back({&span, page_index, page,
+                        reader.measure_page(page_index, context_.site_request->projection)});
+      if (regions.empty()) pages_.back().ranges = {{0, page.site_count}};
+      edge_regions.push_back(regions);
     }
   }
-  if (site_count != span.span->site_count()) {
-    context_.fetch.fail_scan(make_error(
-        ErrorCode::kCorruption, "{}: the site chunk has site_count={}, and the manifest {}",
-        *sources_->description, site_count, span.span->site_count()));
+  for (size_t index = 0; index < pages_.size(); ++index) {
+    if (!edge_regions[index].empty()) edge_pages_.push_back({&pages_[index], edge_regions[index]});
   }
+  has_listed_pages_ = true;
+  load_edge_pages();
+  return {};
 }
 
 void SiteLocator::load_edge_pages() {
-  for (SitePageLoad& load : pages_) {
-    if (load.ranges.empty()) edge_pages_.push_back(&load);
-  }
-  if (context_.plan.has_unknown_ends) edge_columns_ |= kSiteAlleles | kSiteStructuralInfo;
-  size_t weight = 0;
-  for (SitePageLoad* load : edge_pages_) {
-    const auto regions = find_regions(context_.plan, *load->span, load->page);
-    if (selects_few_sites(load->page, regions)) load->filter_regions = regions;
-    weight += load->filter_regions.empty() ? kMinFilterFactor : 1;
-  }
-  keeps_edge_pages_ = weight <= kMaxKeptPageCount * kMinFilterFactor;
-  if (keeps_edge_pages_) {
-    edge_columns_ = context_.request.site_columns;
-  } else {
-    for (SitePageLoad* load : edge_pages_) load->filter_regions = {};
-  }
-  start_page_loads(context_.fetch, sources_, get_index_data(), edge_columns_, edge_pages_);
+  keeps_edge_pages_ =
+      edge_pages_.size() <= (has_short_regions() ? kMaxKeptShortPageCount : kMaxKeptPageCount);
+  std::vector<SitePageLoad*> loads;
+  for (const EdgePage& edge : edge_pages_) loads.push_back(edge.load);
+  start_page_loads(context_.fetch, sources_,
+                   keeps_edge_pages_ ? context_.site_request
+                                     : std::make_shared<const SiteRequest>(
+                                           context_.site_request->make_span_request()),
+                   loads);
 }
 
-void SiteLocator::start_filter(SitePageLoad& load) {
+void SiteLocator::start_filter(const EdgePage& edge) {
+  SitePageLoad& load = *edge.load;
   const SitePageTask task(load);
-  const std::span<const PositionRange> regions = find_regions(context_.plan, *load.span, load.page);
-  auto filter = [task,
-                 regions = std::vector(regions.begin(), regions.end())]() -> Result<FilteredPage> {
-    if (task.data && task.data->task_result) {
-      SitesResult result = FIDELIS_TRY(parse_sites_result(task.data->task_result->bytes.get_span(),
-                                                          task.page, task.request.columns()));
-      return FilteredPage{std::make_shared<const SiteBlock>(std::move(result.sites)),
-                          std::move(result.ranges)};
-    }
+  auto filter = [task, regions = std::vector(edge.regions.begin(),
+                                             edge.regions.end())]() -> Result<FilteredPage> {
     auto sites = FIDELIS_TRY(task.decode_page());
     return FilteredPage{sites, find_overlapping_sites(*sites, regions)};
   };
@@ -131,18 +225,21 @@ void SiteLocator::start_filter(SitePageLoad& load) {
 
 void SiteLocator::finish_filter(SitePageLoad& load, const SitePageTask& task,
                                 Result<FilteredPage> filtered) {
-  if (!filtered) {
-    return context_.fetch.fail_scan(filtered.get_error().add_context(*sources_->description));
-  }
+  if (!filtered) return fail_scan(filtered.get_error());
   ++finished_filter_count_;
   task.cache_page(context_.fetch.resources, filtered->sites);
   load.ranges = std::move(filtered->ranges);
   load.read.reset();
   load.sites = keeps_edge_pages_ ? std::move(filtered->sites) : nullptr;
-  if (load.sites) context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
-  if (load.sites && load.count_selected_sites() * kMinFilterFactor < load.sites->get_site_count()) {
+  if (!load.sites) return;
+  context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
+  if (load.count_selected_sites() < kMaxShortRegionSiteCount) {
     load.sites = std::make_shared<const SiteBlock>(copy_site_ranges(*load.sites, load.ranges));
   }
+}
+
+void SiteLocator::fail_scan(const Error& error) const {
+  context_.fetch.fail_scan(error.add_context(*sources_->description));
 }
 
 }  // namespace fidelis

@@ -1,119 +1,133 @@
 #include "query/scan/pipeline/site_page_load.h"
 
-#include "model/record_span.h"
+#include "operators/sites_operator.h"
 #include "proto/tile_task.pb.h"
 
 namespace fidelis {
 namespace {
 
-constexpr uint64_t kEstimatedResultBytes = 1 << 10;
+/// A node selects the sites if at most 1 in this many is selected.
+constexpr uint64_t kMinFilterFactor = 2;
+/// A few milliseconds of a node's time.
+constexpr size_t kMaxTaskPageCount = 32;
 
-SitePageKey make_page_key(const Digest& digest, const proto::SitesOperator& request) {
-  return {digest,
-          request.page_index(),
-          request.columns(),
-          {request.hidden_key_indexes().begin(), request.hidden_key_indexes().end()}};
-}
-
-PlanFunction make_plan_function(std::vector<uint32_t> page_indexes, SiteColumnMask columns) {
+PlanFunction make_plan_function(std::span<SitePageLoad* const> pages) {
+  std::vector<uint32_t> page_indexes;
+  for (const SitePageLoad* load : pages) page_indexes.push_back(load->page_index);
   return [page_indexes = std::move(page_indexes),
-          columns](const OpenedIndex& index) -> Result<std::vector<ByteRange>> {
+          request = pages[0]->request](const OpenedIndex& index) -> Result<std::vector<ByteRange>> {
     // A withdrawal may have replaced the chunk since the pages were chosen.
     if (page_indexes.back() >= index.site->get_pages().size()) {
       return make_error(ErrorCode::kCorruption, "no page_index={}", page_indexes.back());
     }
-    return index.site->plan_ranges(page_indexes, columns);
+    return index.site->plan_ranges(page_indexes, request->projection);
   };
 }
 
-std::shared_ptr<SlotRead> start_sites_task(FetchContext& context, SlotSources sources,
-                                           const proto::SitesOperator& request,
-                                           std::span<const PositionRange> regions) {
+void start_sites_task(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
+                      std::span<SitePageLoad* const> pages, double output_fraction) {
   const auto task = std::make_shared<proto::TileTask>();
-  *task->mutable_sites() = request;
-  for (const auto [start, end] : regions) {
-    task->mutable_sites()->add_region_starts(start);
-    task->mutable_sites()->add_region_ends(end);
+  proto::SitesOperator& message = *task->mutable_sites();
+  pages[0]->request->set_request(message);
+  uint64_t result_bytes = 0;
+  for (SitePageLoad* load : pages) {
+    load->task_page_index = message.pages_size();
+    set_page_rows(load->page_index, load->ranges, *message.add_pages());
+    result_bytes += load->size_bytes * load->count_selected_sites() / load->page.site_count;
   }
-  for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = true;
-  return SlotRead::start_read(
-      context, std::make_shared<const SlotSources>(std::move(sources)),
-      {.plan_ranges = make_plan_function({request.page_index()}, request.columns()),
-       .make_task = [task] { return task; },
-       .estimated_result_bytes = kEstimatedResultBytes});
+  const auto read = SlotRead::start_read(context, sources,
+                                         {.plan_ranges = make_plan_function(pages),
+                                          .output_fraction = output_fraction,
+                                          .make_task = [task] { return task; },
+                                          .estimated_result_bytes = result_bytes});
+  for (SitePageLoad* load : pages) load->read = read;
+}
+
+bool selects_few_sites(std::span<SitePageLoad* const> pages) {
+  uint64_t selected_count = 0;
+  uint64_t site_count = 0;
+  for (const SitePageLoad* load : pages) {
+    if (load->ranges.empty()) return false;
+    selected_count += load->count_selected_sites();
+    site_count += load->page.site_count;
+  }
+  return selected_count * kMinFilterFactor <= site_count;
 }
 
 }  // namespace
 
-uint32_t SitePageLoad::count_selected_sites() const {
-  uint32_t site_count = 0;
-  for (const SiteRange& range : ranges) site_count += range.count;
-  return site_count;
+std::shared_ptr<const SlotSources> make_task_sources(SlotSources sources) {
+  for (RankedSource& ranked : sources.ranking) ranked.runs_on_node = true;
+  return std::make_shared<const SlotSources>(std::move(sources));
 }
 
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
-                      const SlotData& index_data, SiteColumnMask columns,
+                      const std::shared_ptr<const SiteRequest>& request,
                       std::span<SitePageLoad* const> pages, double output_fraction) {
-  const auto& hidden_keys = sources->state->batch->manifest->hidden_info_key_indexes();
-  const bool extends_spans = lacks_symbolic_spans(*sources->state->batch->manifest);
-  std::vector<uint32_t> page_indexes;
+  // The replica has the same bytes.
+  SitePageKey key{Digest::parse_bytes(sources->state->slot.primary().digest()), 0,
+                  request->projection};
+  std::vector<SitePageLoad*> missing_pages;
   for (SitePageLoad* load : pages) {
     if (load->sites) continue;
-    proto::SitesOperator& request = load->request;
-    request.set_page_index(load->page_index);
-    request.set_columns(columns);
-    request.set_extends_spans(extends_spans);
-    *request.mutable_hidden_key_indexes() = hidden_keys;
-    const auto regions = std::exchange(load->filter_regions, {});
-    const SitePageKey key = make_page_key(index_data.digest, request);
+    load->request = request;
+    std::get<uint32_t>(key) = load->page_index;
     load->sites = context.resources.site_pages.find_value(key).value_or(nullptr);
-    if (load->sites) continue;
-    if (regions.empty() || context.resources.filtered_site_pages.find_value(key).has_value()) {
-      page_indexes.push_back(load->page_index);
-      continue;
-    }
-    context.resources.filtered_site_pages.insert_value(key, true, 1);
-    load->read = start_sites_task(context, *sources, request, regions);
+    if (!load->sites) missing_pages.push_back(load);
   }
-  if (page_indexes.empty()) return;
-
-  const auto read = SlotRead::start_read(
-      context, sources, {make_plan_function(std::move(page_indexes), columns), output_fraction});
-  for (SitePageLoad* load : pages) {
-    if (!load->sites && !load->read) load->read = read;
+  if (missing_pages.empty()) return;
+  if (!selects_few_sites(missing_pages)) {
+    const auto read = SlotRead::start_read(context, sources,
+                                           {make_plan_function(missing_pages), output_fraction});
+    for (SitePageLoad* load : missing_pages) load->read = read;
+    return;
+  }
+  const std::shared_ptr<const SlotSources> task_sources = make_task_sources(*sources);
+  for (std::span remaining = missing_pages; !remaining.empty();) {
+    const size_t page_count = std::min(remaining.size(), kMaxTaskPageCount);
+    start_sites_task(context, task_sources, remaining.first(page_count), output_fraction);
+    remaining = remaining.subspan(page_count);
   }
 }
 
 SitePageTask::SitePageTask(const SitePageLoad& load)
     : request(load.request),
+      page_index(load.page_index),
+      task_page_index(load.task_page_index),
       page(load.page),
       sites(load.sites),
       data(load.sites ? nullptr : load.read->get_data()) {}
 
-Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page() const {
+Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
+    std::span<const SiteRange> selected_ranges) const {
   if (sites) return sites;
-  SiteBlock decoded =
-      FIDELIS_TRY(decode_requested_page(request, *data->index.site, data->fragments));
-  if (decoded.get_site_count() != page.site_count) {
-    return make_error(ErrorCode::kCorruption, "page_index={} has site_count={}, expected {}",
-                      request.page_index(), decoded.get_site_count(), page.site_count);
+  if (data->task_result) {
+    const ByteSpan bytes = find_page_result(data->task_result->bytes.get_span(), *task_page_index);
+    return std::make_shared<const SiteBlock>(FIDELIS_TRY(
+        decode_site_rows(bytes, page, count_range_sites(selected_ranges), request->projection)));
   }
-  return std::make_shared<const SiteBlock>(std::move(decoded));
+  const SiteChunkReader& reader = *data->index.site;
+  if (const uint32_t count = reader.get_pages()[page_index].site_count; count != page.site_count) {
+    return make_error(ErrorCode::kCorruption, "page_index={} has site_count={}, expected {}",
+                      page_index, count, page.site_count);
+  }
+  // The node of a task has declined it, or is down.
+  const std::vector<uint32_t> rows =
+      task_page_index ? list_range_sites(selected_ranges) : std::vector<uint32_t>();
+  return std::make_shared<const SiteBlock>(
+      FIDELIS_TRY(request->decode_page(reader, page_index, data->fragments, rows)));
 }
 
 void SitePageTask::cache_page(ScanResources& resources,
                               std::shared_ptr<const SiteBlock> decoded) const {
-  if (!data || data->task_result || resources.options.site_cache_bytes == 0) return;
+  if (!data || task_page_index || resources.options.site_cache_bytes == 0) return;
   const size_t size_bytes = decoded->get_memory_size();
-  resources.site_pages.insert_value(make_page_key(data->digest, request), std::move(decoded),
-                                    size_bytes);
+  resources.site_pages.insert_value({data->digest, page_index, request->projection},
+                                    std::move(decoded), size_bytes);
 }
 
 uint64_t SitePageTask::count_useful_bytes(const SitePageLoad& load) const {
-  if (!data) return 0;
-  if (data->task_result) return data->task_result->useful_bytes;
-  return sum_range_sizes(data->index.site->plan_ranges({&load.page_index, 1}, request.columns())) *
-         load.count_selected_sites() / page.site_count;
+  return data ? load.size_bytes * load.count_selected_sites() / page.site_count : 0;
 }
 
 }  // namespace fidelis

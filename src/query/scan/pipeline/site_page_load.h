@@ -4,7 +4,6 @@
 #include <span>
 #include <vector>
 
-#include "operators/sites_operator.h"
 #include "query/scan/pipeline/batch_context.h"
 #include "query/scan/pipeline/site_selection.h"
 
@@ -15,39 +14,46 @@ struct SitePageLoad {
   const SelectedSpan* span = nullptr;
   uint32_t page_index = 0;
   SitePage page;
-  /// The selected sites, relative to the page.
+  /// The stored size of the scan's columns of the whole page.
+  uint64_t size_bytes = 0;
+  /// The selected sites, relative to the page. Empty until they are known.
   std::vector<SiteRange> ranges;
-  /// What is decoded of the page; set by start_page_loads().
-  proto::SitesOperator request;
-  /// If not empty, a node may send only the sites that overlap these. start_page_loads() clears it.
-  std::span<const PositionRange> filter_regions;
   /// Set when the page, or its selected sites, is decoded already; otherwise `read` fetches it.
   std::shared_ptr<const SiteBlock> sites;
+  /// These are set by start_page_loads().
+  std::shared_ptr<const SiteRequest> request;
   std::shared_ptr<SlotRead> read;
+  /// The page's index in the task of `read`, which selects `ranges`. Absent without a task.
+  std::optional<uint32_t> task_page_index;
 
   bool has_arrived() const { return sites || read->get_data(); }
-  uint32_t count_selected_sites() const;
+  uint32_t count_selected_sites() const { return count_range_sites(ranges); }
 };
 
-/// Takes `columns` of `pages` from the client's cache, and starts one read for the others.
-/// A page with `filter_regions` gets a task instead, unless the client has lacked it before, and so
-/// would use it again from its cache.
+/// Takes `pages` from the client's cache, and starts reads for the others. If few of their sites
+/// are selected, the node sends only those.
 void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSources>& sources,
-                      const SlotData& index_data, SiteColumnMask columns,
+                      const std::shared_ptr<const SiteRequest>& request,
                       std::span<SitePageLoad* const> pages, double output_fraction = 0);
+
+/// Returns `sources` with each of them running tasks on a node.
+std::shared_ptr<const SlotSources> make_task_sources(SlotSources sources);
 
 /// What a worker needs to decode a page that has arrived. It may outlive the scan.
 struct SitePageTask {
   explicit SitePageTask(const SitePageLoad& load);
 
-  /// Errors: kCorruption.
-  Result<std::shared_ptr<const SiteBlock>> decode_page() const;
+  /// Returns the whole page, or only its `selected_ranges`. Errors: kCorruption.
+  Result<std::shared_ptr<const SiteBlock>> decode_page(
+      std::span<const SiteRange> selected_ranges = {}) const;
   /// Call it on the control thread with the result of decode_page().
   void cache_page(ScanResources& resources, std::shared_ptr<const SiteBlock> decoded) const;
   /// Returns the selected sites' share of the page's compressed bytes; zero for a cached page.
   uint64_t count_useful_bytes(const SitePageLoad& load) const;
 
-  proto::SitesOperator request;
+  std::shared_ptr<const SiteRequest> request;
+  uint32_t page_index = 0;
+  std::optional<uint32_t> task_page_index;
   SitePage page;
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<const SlotData> data;

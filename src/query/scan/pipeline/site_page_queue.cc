@@ -38,7 +38,7 @@ void SitePageQueue::start_decode(Entry& entry) {
                  has_alternate_counts = context_.plan.batch->has_alternate_counts,
                  contig_index = entry.load.span->contig_index,
                  site_group_index = entry.load.span->site_group_index]() -> Result<DecodedPage> {
-    const auto page = FIDELIS_TRY(task.decode_page());
+    const auto page = FIDELIS_TRY(task.decode_page(ranges));
     SelectedSites selected =
         select_sites(page, first_site_index, ranges, field_ids, has_alternate_counts);
     selected.contig_index = contig_index;
@@ -46,9 +46,10 @@ void SitePageQueue::start_decode(Entry& entry) {
     return DecodedPage{page, std::make_shared<const SelectedSites>(std::move(selected))};
   };
   // An entry stays in the queue until it is decoded, and the queue outlives the scan's events.
-  auto store = [&fetch = context_.fetch, &entry, task](Result<DecodedPage> decoded) {
+  auto store = [&fetch = context_.fetch, &entry, task,
+                is_cached = context_.caches_site_pages](Result<DecodedPage> decoded) {
     if (!decoded) return fetch.fail_scan(decoded.get_error().add_context(*entry.description));
-    task.cache_page(fetch.resources, std::move(decoded->whole_page));
+    if (is_cached) task.cache_page(fetch.resources, std::move(decoded->whole_page));
     entry.sites.page = std::move(decoded->selected);
   };
   entry.load.sites.reset();

@@ -1,0 +1,315 @@
+#include "codec/packed_sites/packed_integers.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <utility>
+
+#include "codec/packed_sites/bit_packing.h"
+
+namespace fidelis::packed_sites {
+namespace {
+
+/// How a value becomes the unsigned residual that is packed. All arithmetic is modulo 2^32.
+enum class Transform : uint8_t {
+  /// value - base.
+  kOffset,
+  /// zigzag(value - base).
+  kCentered,
+  /// zigzag(value - previous value), where the base precedes the first.
+  kDelta,
+};
+constexpr uint32_t kTransformBits = 2;
+
+/// How a level lists the values that have higher bits.
+enum class OutlierForm : uint8_t { kNone, kBitmap, kGaps };
+constexpr uint32_t kOutlierFormShift = 6;
+constexpr uint32_t kMaxWidthBits = 32;
+constexpr uint32_t kMaxLevelCount = 4;
+
+/// The widths are chosen from a sample of at most this many values.
+constexpr size_t kMaxSampleCount = 256;
+constexpr size_t kMedianSampleCount = 15;
+/// What an encoding that decodes slower has to save, in bits per value.
+constexpr float kLevelPenaltyBits = 0.2F;
+constexpr float kCenteredPenaltyBits = 0.1F;
+constexpr float kDeltaPenaltyBits = 2;
+constexpr float kLevelHeaderBits = 24;
+
+uint32_t fold_sign(uint32_t value) { return (value << 1) ^ (0 - (value >> 31)); }
+uint32_t unfold_sign(uint32_t value) { return (value >> 1) ^ (0 - (value & 1)); }
+
+/// Estimates the bits per outlier of a list of gaps.
+float estimate_gap_bits(float outlier_fraction) {
+  return static_cast<float>(std::bit_width(static_cast<uint32_t>(1 / outlier_fraction))) + 2;
+}
+
+struct LevelChoice {
+  uint32_t width_bits;
+  float bits_per_value;
+};
+
+/// `get_residual(index)` has at most `max_width_bits`.
+template <typename Function>
+LevelChoice choose_level(size_t count, uint32_t max_width_bits, const Function& get_residual) {
+  // Odd, so that it does not follow the period of a vector's elements.
+  const size_t step = std::max<size_t>(count / kMaxSampleCount, count >= 128 ? 4 : 0) | 1;
+  std::array<uint16_t, kMaxWidthBits + 1> histogram{};
+  uint32_t sample_count = 0;
+  for (size_t index = 0; index < count; index += step, ++sample_count) {
+    ++histogram[std::bit_width(get_residual(index))];
+  }
+  LevelChoice best{max_width_bits, static_cast<float>(max_width_bits)};
+  const float weight = 1.0F / static_cast<float>(sample_count);
+  const float fixed_bits = kLevelPenaltyBits + (kLevelHeaderBits / static_cast<float>(count));
+  // The sample may lack the widest value.
+  float outlier_fraction = 1.0F / static_cast<float>(count);
+  float high_bits = 0;
+  for (uint32_t width = max_width_bits; width-- > 0 && outlier_fraction < 0.6F;) {
+    outlier_fraction += static_cast<float>(histogram[width + 1]) * weight;
+    high_bits += outlier_fraction;
+    const float next_level_bits =
+        std::min(high_bits + outlier_fraction,
+                 outlier_fraction * static_cast<float>(max_width_bits - width));
+    const float bits = static_cast<float>(width) + fixed_bits + next_level_bits +
+                       std::min(1.0F, outlier_fraction * estimate_gap_bits(outlier_fraction));
+    if (bits < best.bits_per_value) best = {width, bits};
+  }
+  return best;
+}
+
+void append_level(Bytes& output, std::span<const uint32_t> values, uint32_t level_index);
+
+void append_outlier_indexes(Bytes& output, OutlierForm form, std::span<uint32_t> indexes,
+                            size_t count, uint32_t level_index) {
+  if (form == OutlierForm::kBitmap) {
+    const size_t start = output.size();
+    output.resize(start + get_packed_size(count, 1));
+    uint8_t* const bitmap = &output[start];
+    for (const uint32_t index : indexes) bitmap[index / 8] |= 1U << (index % 8);
+    return;
+  }
+  uint32_t run_start = 0;
+  for (uint32_t& index : indexes) index -= std::exchange(run_start, index + 1);
+  append_varint(output, indexes.size());
+  append_level(output, indexes, level_index + 1);
+}
+
+/// `width_bits` is less than the width of the largest value.
+void append_level_with_outliers(Bytes& output, std::span<const uint32_t> values,
+                                uint32_t width_bits, uint32_t level_index) {
+  const Integers indexes(values.size());
+  size_t outlier_count = 0;
+  uint32_t* const next_index = indexes.data();
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    next_index[outlier_count] = index;
+    outlier_count += values[index] >> width_bits != 0 ? 1 : 0;
+  }
+  const Integers high_bits(outlier_count);
+  uint32_t min_high_bits = UINT32_MAX;
+  for (size_t outlier = 0; outlier < outlier_count; ++outlier) {
+    high_bits[outlier] = values[indexes[outlier]] >> width_bits;
+    min_high_bits = std::min(min_high_bits, high_bits[outlier]);
+  }
+  for (uint32_t& bits : high_bits) bits -= min_high_bits;
+  const float fraction = static_cast<float>(outlier_count) / static_cast<float>(values.size());
+  const OutlierForm form =
+      fraction * estimate_gap_bits(fraction) < 1 ? OutlierForm::kGaps : OutlierForm::kBitmap;
+  output.push_back(width_bits | (static_cast<uint32_t>(form) << kOutlierFormShift));
+  append_packed_bits(output, values, width_bits);
+  append_outlier_indexes(output, form, indexes.get_span().first(outlier_count), values.size(),
+                         level_index);
+  append_varint(output, min_high_bits);
+  append_level(output, high_bits, level_index + 1);
+}
+
+void append_level(Bytes& output, std::span<const uint32_t> values, uint32_t level_index) {
+  const uint32_t max_width_bits = std::bit_width(find_maximum(values));
+  if (max_width_bits > 0 && level_index + 1 < kMaxLevelCount) {
+    const LevelChoice choice =
+        choose_level(values.size(), max_width_bits, [&](size_t index) { return values[index]; });
+    if (choice.width_bits < max_width_bits) {
+      return append_level_with_outliers(output, values, choice.width_bits, level_index);
+    }
+  }
+  output.push_back(max_width_bits);
+  append_packed_bits(output, values, max_width_bits);
+}
+
+uint32_t estimate_median(std::span<const uint32_t> values) {
+  std::array<int32_t, kMedianSampleCount> sample{};
+  for (size_t index = 0; index < sample.size(); ++index) {
+    sample[index] = static_cast<int32_t>(values[index * values.size() / sample.size()]);
+  }
+  // Counting the ranks takes no branch, and so less time than sorting.
+  int32_t median = INT32_MAX;
+  for (const int32_t candidate : sample) {
+    uint32_t rank = 0;
+    for (const int32_t value : sample) rank += value <= candidate ? 1 : 0;
+    median = std::min(median, rank > sample.size() / 2 ? candidate : INT32_MAX);
+  }
+  return median;
+}
+
+std::pair<Transform, uint32_t> choose_transform(std::span<const uint32_t> values, uint32_t minimum,
+                                                uint32_t maximum) {
+  std::pair best(Transform::kOffset, minimum);
+  const uint32_t range_bits = std::bit_width(maximum - minimum);
+  if (values.size() < kMedianSampleCount) return best;
+  float best_bits = choose_level(values.size(), range_bits, [&](size_t index) {
+                      return values[index] - minimum;
+                    }).bits_per_value;
+  const auto try_transform = [&](Transform transform, uint32_t base, float penalty_bits,
+                                 const auto& get_difference) {
+    const float bits =
+        choose_level(values.size(), std::min(range_bits + 1, kMaxWidthBits), [&](size_t index) {
+          return fold_sign(get_difference(index));
+        }).bits_per_value;
+    if (bits + penalty_bits >= best_bits) return;
+    best_bits = bits + penalty_bits;
+    best = {transform, base};
+  };
+  if (const uint32_t median = estimate_median(values); median != minimum) {
+    try_transform(Transform::kCentered, median, kCenteredPenaltyBits,
+                  [&](size_t index) { return values[index] - median; });
+  }
+  if (best_bits > 4 * kDeltaPenaltyBits) {
+    try_transform(Transform::kDelta, values[0], kDeltaPenaltyBits,
+                  [&](size_t index) { return index == 0 ? 0 : values[index] - values[index - 1]; });
+  }
+  return best;
+}
+
+Status read_level(ByteReader& reader, uint32_t level_index, uint32_t addend,
+                  std::span<uint32_t> values);
+
+Status add_bitmap_outliers(ByteReader& reader, uint32_t level_index, uint32_t width_bits,
+                           std::span<uint32_t> values) {
+  const ByteSpan bitmap = reader.read_bytes(get_packed_size(values.size(), 1));
+  if (reader.has_failed()) return make_site_corruption_error("outlier bitmap");
+  const ScratchArray<uint64_t> words((values.size() + 63) / 64);
+  uint64_t& last_word = words[words.size() - 1];
+  last_word = 0;
+  std::memcpy(words.data(), bitmap.data(), bitmap.size());
+  if (last_word >> ((values.size() - 1) % 64) > 1) {
+    return make_site_corruption_error("outlier bitmap");
+  }
+  size_t outlier_count = 0;
+  for (const uint64_t word : words) outlier_count += std::popcount(word);
+  if (outlier_count == 0) return make_site_corruption_error("outlier count");
+  const Integers high_bits(outlier_count);
+  FIDELIS_TRY(read_level(reader, level_index + 1, reader.read_varint(), high_bits.get_span()));
+  codec::run_vectorized(
+      [=, words = words.get_span(), high = high_bits.data(), group = values.data()]() mutable {
+        for (uint64_t word : words) {
+          for (; word != 0; word &= word - 1)
+            group[std::countr_zero(word)] += *high++ << width_bits;
+          group += 64;
+        }
+      });
+  return {};
+}
+
+Status add_listed_outliers(ByteReader& reader, uint32_t level_index, uint32_t width_bits,
+                           std::span<uint32_t> values) {
+  const uint64_t outlier_count = reader.read_varint();
+  if (outlier_count == 0 || outlier_count > values.size()) {
+    return make_site_corruption_error("outlier count");
+  }
+  const Integers gaps(outlier_count);
+  const Integers high_bits(outlier_count);
+  FIDELIS_TRY(read_level(reader, level_index + 1, 0, gaps.get_span()));
+  FIDELIS_TRY(read_level(reader, level_index + 1, reader.read_varint(), high_bits.get_span()));
+  const uint32_t* high = high_bits.data();
+  size_t index = 0;
+  for (const uint32_t gap : gaps) {
+    index += gap;
+    if (index >= values.size()) return make_site_corruption_error("outlier index");
+    values[index++] += *high++ << width_bits;
+  }
+  return {};
+}
+
+/// `values` is not empty.
+Status read_level(ByteReader& reader, uint32_t level_index, uint32_t addend,
+                  std::span<uint32_t> values) {
+  const auto header = reader.read_fixed<uint8_t>();
+  const uint32_t width_bits = header % (1U << kOutlierFormShift);
+  const auto form = static_cast<OutlierForm>(header >> kOutlierFormShift);
+  const ByteSpan packed = reader.read_bytes(get_packed_size(values.size(), width_bits));
+  const bool allows_outliers = level_index + 1 < kMaxLevelCount && width_bits < kMaxWidthBits;
+  if (reader.has_failed() || width_bits > kMaxWidthBits ||
+      form > (allows_outliers ? OutlierForm::kGaps : OutlierForm::kNone)) {
+    return make_site_corruption_error("integer level");
+  }
+  unpack_bits(packed, width_bits, addend, values);
+  if (form == OutlierForm::kNone) return {};
+  return form == OutlierForm::kBitmap
+             ? add_bitmap_outliers(reader, level_index, width_bits, values)
+             : add_listed_outliers(reader, level_index, width_bits, values);
+}
+
+}  // namespace
+
+uint32_t find_maximum(std::span<const uint32_t> values) {
+  return codec::run_vectorized([=] {
+    uint32_t maximum = 0;
+    for (const uint32_t value : values) maximum = value > maximum ? value : maximum;
+    return maximum;
+  });
+}
+
+void append_packed_integers(Bytes& output, std::span<const uint32_t> values) {
+  if (values.empty()) return;
+  const auto [minimum, maximum] = codec::run_vectorized([=] {
+    int32_t low = INT32_MAX;
+    int32_t high = INT32_MIN;
+    for (const uint32_t bits : values) {
+      const auto value = static_cast<int32_t>(bits);
+      low = value < low ? value : low;
+      high = value > high ? value : high;
+    }
+    return std::pair<uint32_t, uint32_t>(low, high);
+  });
+  const auto [transform, base] = minimum == maximum ? std::pair(Transform::kOffset, minimum)
+                                                    : choose_transform(values, minimum, maximum);
+  append_varint(output,
+                (uint64_t{fold_sign(base)} << kTransformBits) | static_cast<uint32_t>(transform));
+  const Integers residuals(values.size());
+  codec::run_vectorized([=, residuals = residuals.data()] {
+    residuals[0] = 0;
+    if (transform == Transform::kDelta) {
+      for (size_t index = 1; index < values.size(); ++index)
+        residuals[index] = fold_sign(values[index] - values[index - 1]);
+      return;
+    }
+    for (size_t index = 0; index < values.size(); ++index) {
+      const uint32_t difference = values[index] - base;
+      residuals[index] = transform == Transform::kOffset ? difference : fold_sign(difference);
+    }
+  });
+  append_level(output, residuals, 0);
+}
+
+Result<Integers> read_packed_integers(ByteReader& reader, size_t count) {
+  if (count == 0) return Integers();
+  const uint64_t header = reader.read_varint();
+  const auto transform = static_cast<Transform>(header % (1U << kTransformBits));
+  if (transform > Transform::kDelta || header >> kTransformBits > UINT32_MAX) {
+    return make_site_corruption_error("integer base");
+  }
+  uint32_t base = unfold_sign(header >> kTransformBits);
+  Integers integers(count);
+  const std::span<uint32_t> values = integers.get_span();
+  FIDELIS_TRY(read_level(reader, 0, transform == Transform::kOffset ? base : 0, values));
+  if (transform == Transform::kCentered) {
+    codec::run_vectorized([=] {
+      for (uint32_t& value : values) value = unfold_sign(value) + base;
+    });
+  } else if (transform == Transform::kDelta) {
+    for (uint32_t& value : values) value = base += unfold_sign(value);
+  }
+  return integers;
+}
+
+}  // namespace fidelis::packed_sites

@@ -1,0 +1,178 @@
+#include "codec/packed_sites/packed_values.h"
+
+#include <algorithm>
+
+#include "codec/packed_sites/distinct_values.h"
+#include "codec/site_values.h"
+
+namespace fidelis::packed_sites {
+namespace {
+
+/// Up to this bound of its size, a column is written without being measured first.
+constexpr size_t kMaxUnmeasuredBytes = size_t{1} << 20;
+
+static_assert(kCopySizeBytes <= TemplatedValues::kSlackBytes);
+
+std::vector<ByteSpan> list_values(const ByteColumn& column) {
+  std::vector<ByteSpan> values(column.offsets.size() - 1);
+  for (size_t index = 0; index < values.size(); ++index) values[index] = column.get_value(index);
+  return values;
+}
+
+/// Calls `visit_entry` with the index of each code's entry.
+template <typename Visitor>
+[[gnu::always_inline]] inline void visit_entries(IndexSpan codes, uint32_t repeated_count,
+                                                 Visitor visit_entry) {
+  uint32_t next_single = repeated_count + 1;
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (const uint32_t code : codes) {
+    // Arithmetic, because a branch would be mispredicted.
+    const auto is_single = static_cast<uint32_t>(code == 0);
+    [[clang::always_inline]] visit_entry(size_t{code + (next_single & (0 - is_single))} - 1);
+    next_single += is_single;
+  }
+}
+
+size_t measure_encoding(const PackedValues& values) {
+  Bytes bytes;
+  values.append_values(bytes);
+  return bytes.size();
+}
+
+}  // namespace
+
+PackedValues::PackedValues(const ByteColumn& column, ValueSyntax syntax)
+    : PackedValues(list_values(column), syntax) {}
+
+PackedValues::PackedValues(std::span<const ByteSpan> values, ValueSyntax syntax)
+    : entries_(values, syntax) {
+  DistinctValues distinct_values(values.size());
+  std::vector<uint32_t> first_indexes;
+  Integers entry_indexes(values.size());
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    const uint32_t number = distinct_values.add_value(values[index]);
+    if (number == first_indexes.size()) first_indexes.push_back(index);
+    entry_indexes[index] = first_indexes[number];
+  }
+  const bool is_uniform = entries_.get_template_count() == 1 && !entries_.has_text();
+  // The numbers of one template unpack faster than a dictionary, and are rarely larger.
+  if (distinct_values.get_count() > values.size() * (is_uniform ? 1 : 7) / 8) return;
+  std::vector<uint32_t> repeated_entries = distinct_values.rank_values(2);
+  for (uint32_t& entry : repeated_entries) entry = first_indexes[entry];
+  PackedValues dictionary = build_dictionary(entries_, std::move(entry_indexes), repeated_entries);
+  const double max_size_ratio = is_uniform ? 0.7 : 1.15;
+  if (entries_.has_text() || static_cast<double>(measure_encoding(dictionary)) <
+                                 max_size_ratio * static_cast<double>(measure_encoding(*this))) {
+    *this = std::move(dictionary);
+  }
+}
+
+PackedValues PackedValues::build_dictionary(const TemplatedValues& source, Integers entry_indexes,
+                                            IndexSpan repeated_entries) {
+  const Integers entry_codes(source.get_count());
+  std::ranges::fill(entry_codes, 0);
+  const Integers kept_entries(entry_indexes.size());
+  uint32_t* next_entry = kept_entries.data();
+  for (const uint32_t entry : repeated_entries) {
+    *next_entry++ = entry;
+    entry_codes[entry] = next_entry - kept_entries.data();
+  }
+  for (const uint32_t* const codes = entry_codes.data(); uint32_t& value : entry_indexes) {
+    *next_entry = value;
+    value = codes[value];
+    next_entry += value == 0 ? 1 : 0;
+  }
+  PackedValues dictionary;
+  dictionary.repeated_count_ = repeated_entries.size();
+  if (!repeated_entries.empty()) dictionary.codes_ = std::move(entry_indexes);
+  dictionary.entries_ = source.select_values({kept_entries.data(), next_entry});
+  return dictionary;
+}
+
+void PackedValues::append_values(Bytes& output) const {
+  append_varint(output, repeated_count_);
+  append_packed_integers(output, codes_);
+  entries_.append_values(output);
+}
+
+Result<PackedValues> PackedValues::read_values(ByteReader& reader, size_t count,
+                                               size_t max_size_bytes) {
+  PackedValues values;
+  const uint64_t repeated_count = reader.read_varint();
+  if (repeated_count > count) return make_site_corruption_error("dictionary size");
+  values.repeated_count_ = repeated_count;
+  size_t entry_count = count;
+  if (repeated_count > 0) {
+    values.codes_ = FIDELIS_TRY(read_packed_integers(reader, count));
+    entry_count = repeated_count + FIDELIS_TRY(check_codes(values.codes_, repeated_count));
+  }
+  values.entries_ = FIDELIS_TRY(TemplatedValues::read_values(reader, entry_count, max_size_bytes));
+  return values;
+}
+
+PackedValues PackedValues::select_values(IndexSpan indexes) const {
+  if (repeated_count_ == 0) {
+    PackedValues selected;
+    selected.entries_ = entries_.select_values(indexes);
+    return selected;
+  }
+  Integers entry_indexes = gather_elements(codes_, indexes);
+  if (entries_.get_count() == repeated_count_) {
+    for (uint32_t& index : entry_indexes) --index;
+  } else {
+    const Integers all_entry_indexes(codes_.size());
+    visit_entries(codes_, repeated_count_,
+                  [next = all_entry_indexes.data()](size_t entry) mutable { *next++ = entry; });
+    entry_indexes = gather_elements(all_entry_indexes, indexes);
+  }
+  const Integers use_counts(entries_.get_count());
+  std::ranges::fill(use_counts, 0);
+  for (const uint32_t entry : entry_indexes) ++use_counts[entry];
+  Integers repeated_entries(repeated_count_);
+  size_t repeated_count = 0;
+  for (uint32_t entry = 0; entry < repeated_count_; ++entry) {
+    repeated_entries[repeated_count] = entry;
+    repeated_count += use_counts[entry] > 1 ? 1 : 0;
+  }
+  repeated_entries.truncate_elements(repeated_count);
+  return build_dictionary(entries_, std::move(entry_indexes), repeated_entries);
+}
+
+Result<ByteColumn> PackedValues::unpack_column(size_t max_size_bytes) && {
+  ByteColumn column;
+  const size_t entry_size_bytes = entries_.get_size_bytes();
+  if (repeated_count_ == 0) {
+    if (entry_size_bytes > max_size_bytes) return make_site_corruption_error("column size");
+    column.offsets.resize(entries_.get_count() + 1);
+    column.bytes.resize(entry_size_bytes + TemplatedValues::kSlackBytes);
+    std::move(entries_).unpack_values(column.bytes.data(), column.offsets.data());
+    column.bytes.resize(entry_size_bytes);
+    return column;
+  }
+  size_t capacity_bytes = entries_.get_max_value_size() * codes_.size();
+  const ScratchArray<uint8_t> entry_bytes(entry_size_bytes);
+  const Integers entry_offsets(entries_.get_count() + 1);
+  std::move(entries_).unpack_values(entry_bytes.data(), entry_offsets.data());
+  const uint32_t* const offsets = entry_offsets.data();
+  if (capacity_bytes > std::min(kMaxUnmeasuredBytes, max_size_bytes)) {
+    capacity_bytes = 0;
+    visit_entries(codes_, repeated_count_,
+                  [&](size_t entry) { capacity_bytes += offsets[entry + 1] - offsets[entry]; });
+    if (capacity_bytes > max_size_bytes) return make_site_corruption_error("column size");
+  }
+  const ScratchArray<uint8_t> bytes(capacity_bytes);
+  column.offsets.resize(codes_.size() + 1);
+  visit_entries(codes_, repeated_count_,
+                [offsets, source = entry_bytes.data(), destination = bytes.data(),
+                 next_offset = column.offsets.data(), offset = size_t{0}](size_t entry) mutable {
+                  const uint32_t start = offsets[entry];
+                  const uint32_t size_bytes = offsets[entry + 1] - start;
+                  copy_padded(source + start, size_bytes, destination + offset);
+                  *++next_offset = offset += size_bytes;
+                });
+  column.bytes.reserve(column.offsets.back() + TemplatedValues::kSlackBytes);
+  column.bytes.assign(bytes.data(), bytes.data() + column.offsets.back());
+  return column;
+}
+
+}  // namespace fidelis::packed_sites

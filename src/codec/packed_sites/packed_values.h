@@ -1,0 +1,35 @@
+#pragma once
+
+#include "codec/packed_sites/templated_values.h"
+#include "codec/site_block.h"
+
+namespace fidelis::packed_sites {
+
+/// At least one byte string. Where it saves space or time, the repeated ones are stored once.
+class PackedValues {
+ public:
+  PackedValues(std::span<const ByteSpan> values, ValueSyntax syntax);
+  PackedValues(const ByteColumn& column, ValueSyntax syntax);
+  static Result<PackedValues> read_values(ByteReader& reader, size_t count, size_t max_size_bytes);
+
+  void append_values(Bytes& output) const;
+  /// `indexes` is not empty.
+  PackedValues select_values(IndexSpan indexes) const;
+  /// Errors: kCorruption when the values have more than `max_size_bytes`.
+  Result<ByteColumn> unpack_column(size_t max_size_bytes) &&;
+
+ private:
+  PackedValues() = default;
+
+  /// Value i is entry `entry_indexes[i]` of `source`. `repeated_entries` are those that get a code.
+  static PackedValues build_dictionary(const TemplatedValues& source, Integers entry_indexes,
+                                       IndexSpan repeated_entries);
+
+  uint32_t repeated_count_ = 0;
+  /// Empty without repeated values. Code c > 0 is entry c - 1, and the zero codes take the entries
+  /// from `repeated_count_` on, in order.
+  Integers codes_;
+  TemplatedValues entries_;
+};
+
+}  // namespace fidelis::packed_sites

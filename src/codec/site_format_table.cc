@@ -1,0 +1,47 @@
+#include "codec/site_format_table.h"
+
+#include "codec/site_page.h"
+#include "codec/typed_value.h"
+
+namespace fidelis {
+namespace {
+
+/// BCF counts a record's FORMAT keys in one byte.
+constexpr size_t kMaxFieldCount = 255;
+
+}  // namespace
+
+void append_formats(Bytes& output, const std::vector<RecordFormat>& formats,
+                    size_t min_compressed_bytes) {
+  Bytes table;
+  for (const RecordFormat& format : formats) {
+    append_varint(table, format.size());
+    for (const RecordField& field : format) {
+      append_fixed(table, field.field_id);
+      append_type_descriptor(table, field.shape);
+    }
+  }
+  append_stream(output, table, min_compressed_bytes);
+}
+
+Result<std::vector<RecordFormat>> read_formats(ByteReader& page_reader) {
+  const ScratchArray<uint8_t> table =
+      FIDELIS_TRY(read_stream(page_reader, kMaxPageColumnSizeBytes));
+  ByteReader reader(table);
+  std::vector<RecordFormat> formats;
+  while (!reader.get_remaining().empty()) {
+    const uint64_t field_count = reader.read_varint();
+    if (field_count > kMaxFieldCount || formats.size() == kMaxPageSiteCount) {
+      return make_site_corruption_error("format table");
+    }
+    for (RecordField& field : formats.emplace_back(field_count)) {
+      field.field_id = reader.read_fixed<FieldId>();
+      const std::optional<FieldShape> shape = read_type_descriptor(reader);
+      if (!shape) return make_site_corruption_error("field shape");
+      field.shape = *shape;
+    }
+  }
+  return formats;
+}
+
+}  // namespace fidelis

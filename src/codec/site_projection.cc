@@ -1,0 +1,83 @@
+#include "codec/site_projection.h"
+
+#include <algorithm>
+
+#include "codec/typed_value.h"
+
+namespace fidelis {
+namespace {
+
+void append_valueless_pair(Bytes& output, int32_t key_index) {
+  append_typed_integer(output, key_index);
+  append_type_descriptor(output, {});
+}
+
+void filter_key_columns(const InfoKeyFilter& filter, InfoColumn& info) {
+  std::vector<uint32_t> presence(info.pair_counts.size());
+  for (auto& [key_index, pairs] : info.keys) {
+    if (filter.reads_values(key_index)) continue;
+    for (size_t site = 0; site < presence.size(); ++site) presence[site] = pairs.has_value(site);
+    if (filter.keeps_key(key_index)) {
+      pairs = make_valueless_pairs(key_index, presence);
+      continue;
+    }
+    for (size_t site = 0; site < presence.size(); ++site) info.pair_counts[site] -= presence[site];
+  }
+  std::erase_if(info.keys,
+                [&](const InfoKeyColumn& key) { return !filter.keeps_key(key.key_index); });
+  if (info.keys.empty()) info.pairs.offsets.resize(presence.size() + 1);
+}
+
+void filter_site_pairs(const InfoKeyFilter& filter, InfoColumn& info) {
+  ByteColumn kept;
+  for (size_t site = 0; site < info.pair_counts.size(); ++site) {
+    uint16_t pair_count = 0;
+    ByteReader reader(info.pairs.get_value(site));
+    while (const std::optional<InfoPair> pair = read_info_pair(reader)) {
+      if (!filter.keeps_key(pair->key_index)) continue;
+      ++pair_count;
+      if (filter.reads_values(pair->key_index)) {
+        append_bytes(kept.bytes, pair->bytes);
+      } else {
+        append_valueless_pair(kept.bytes, pair->key_index);
+      }
+    }
+    info.pair_counts[site] = pair_count;
+    kept.finish_value();
+  }
+  info.pairs = std::move(kept);
+}
+
+}  // namespace
+
+bool InfoKeyFilter::keeps_key(int32_t key_index) const {
+  return std::ranges::binary_search(key_indexes, key_index) == lists_kept_keys;
+}
+
+bool InfoKeyFilter::reads_values(int32_t key_index) const {
+  return keeps_key(key_index) && !std::ranges::binary_search(valueless_key_indexes, key_index);
+}
+
+void InfoKeyFilter::filter_info(InfoColumn& info) const {
+  if (*this == InfoKeyFilter()) return;
+  info.is_by_key() ? filter_key_columns(*this, info) : filter_site_pairs(*this, info);
+}
+
+ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence) {
+  Bytes pair;
+  append_valueless_pair(pair, key_index);
+  const auto pair_size_bytes = static_cast<uint32_t>(pair.size());
+  ByteColumn column{std::vector<uint32_t>(presence.size() + 1)};
+  uint32_t size_bytes = 0;
+  for (uint32_t* offset = column.offsets.data(); const uint32_t is_present : presence)
+    *++offset = size_bytes += is_present * pair_size_bytes;
+  column.bytes.resize(size_bytes + kCopySizeBytes);
+  uint8_t* const bytes = column.bytes.data();
+  std::ranges::copy(pair, bytes);
+  for (size_t filled = pair_size_bytes; filled < size_bytes; filled *= 2)
+    std::memcpy(bytes + filled, bytes, std::min(filled, size_bytes - filled));
+  column.bytes.resize(size_bytes);
+  return column;
+}
+
+}  // namespace fidelis

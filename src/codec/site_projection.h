@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "codec/info_column.h"
+
+namespace fidelis {
+
+/// Parts of a SiteBlock that are stored and read separately. Combine them with `|`.
+enum SiteColumn : uint8_t {
+  /// positions, reference_lengths, allele_counts, format_indexes and formats. Always read.
+  kSiteCore = 1 << 0,
+  kSiteAlleles = 1 << 1,
+  kSiteIds = 1 << 2,
+  kSiteQualities = 1 << 3,
+  kSiteFilters = 1 << 4,
+  /// sv_lengths and structural_info.
+  kSiteStructuralInfo = 1 << 5,
+  kSiteInfo = 1 << 6,
+};
+using SiteColumnMask = uint32_t;
+constexpr size_t kSiteColumnCount = 7;
+constexpr SiteColumnMask kAllSiteColumns = (1U << kSiteColumnCount) - 1;
+
+constexpr SiteColumn get_site_column(size_t column_index) {
+  return static_cast<SiteColumn>(1U << column_index);
+}
+
+/// Which pairs of SiteBlock::info are read. The default keeps all. The lists hold ascending
+/// dictionary indexes.
+struct InfoKeyFilter {
+  /// The keys to omit, or with `lists_kept_keys` those to keep.
+  std::vector<int32_t> key_indexes;
+  bool lists_kept_keys = false;
+  /// Kept keys whose values are not read. Their pairs have the value of a flag.
+  std::vector<int32_t> valueless_key_indexes;
+
+  bool keeps_key(int32_t key_index) const;
+  bool reads_values(int32_t key_index) const;
+  void filter_info(InfoColumn& info) const;
+
+  auto operator<=>(const InfoKeyFilter&) const = default;
+};
+
+/// Returns the column of a valueless key. `presence` has a 1 for each site with the key, or a 0.
+ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence);
+
+/// What is read of each site.
+struct SiteProjection {
+  SiteColumnMask columns = kAllSiteColumns;
+  InfoKeyFilter info_keys;
+
+  bool has_column(SiteColumn column) const { return ((columns | kSiteCore) & column) != 0; }
+
+  auto operator<=>(const SiteProjection&) const = default;
+};
+
+}  // namespace fidelis

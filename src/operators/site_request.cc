@@ -1,0 +1,86 @@
+#include "operators/site_request.h"
+
+#include <algorithm>
+
+#include "model/record_span.h"
+#include "proto/sites_operator.pb.h"
+
+namespace fidelis {
+
+Result<SiteRequest> SiteRequest::parse_request(const proto::SitesOperator& message) {
+  if (message.extends_spans() && (message.columns() & kSpanColumns) != kSpanColumns) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "extends_spans needs the alleles and SVLEN: columns={}", message.columns());
+  }
+  const auto& keys = message.key_indexes();
+  const auto& valueless_keys = message.valueless_key_indexes();
+  if (!std::ranges::is_sorted(keys) || !std::ranges::is_sorted(valueless_keys)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "key_indexes and valueless_key_indexes must be ascending");
+  }
+  InfoKeyFilter filter{{keys.begin(), keys.end()},
+                       message.lists_kept_keys(),
+                       {valueless_keys.begin(), valueless_keys.end()}};
+  return SiteRequest{{message.columns(), std::move(filter)}, message.extends_spans()};
+}
+
+void SiteRequest::set_request(proto::SitesOperator& message) const {
+  const auto& [keys, lists_kept_keys, valueless_keys] = projection.info_keys;
+  message.set_columns(projection.columns);
+  message.set_extends_spans(extends_spans);
+  message.mutable_key_indexes()->Assign(keys.begin(), keys.end());
+  message.set_lists_kept_keys(lists_kept_keys);
+  message.mutable_valueless_key_indexes()->Assign(valueless_keys.begin(), valueless_keys.end());
+}
+
+Result<SiteBlock> SiteRequest::decode_page(const SiteChunkReader& reader, uint32_t page_index,
+                                           const ChunkFragments& fragments, PageRows rows) const {
+  SiteBlock sites = FIDELIS_TRY(reader.decode_page(page_index, projection, fragments, rows));
+  if (extends_spans) extend_symbolic_spans(sites);
+  return sites;
+}
+
+Status SiteRequest::append_rows(Bytes& output, const SiteChunkReader& reader, uint32_t page_index,
+                                const ChunkFragments& fragments, PageRows rows) const {
+  if (extends_spans) {
+    return append_site_rows(output, FIDELIS_TRY(decode_page(reader, page_index, fragments, rows)),
+                            projection.columns);
+  }
+  return FIDELIS_TRY(reader.open_page(page_index, projection, fragments))
+      .append_rows(output, projection, rows);
+}
+
+void set_page_rows(uint32_t page_index, std::span<const SiteRange> ranges,
+                   proto::SitePageRows& message) {
+  message.set_page_index(page_index);
+  auto& run_lengths = *message.mutable_run_lengths();
+  run_lengths.Reserve(static_cast<int>(2 * ranges.size()));
+  uint32_t end = 0;
+  for (const SiteRange range : ranges) {
+    run_lengths.AddAlreadyReserved(range.first - end);
+    run_lengths.AddAlreadyReserved(range.count);
+    end = range.get_end();
+  }
+}
+
+Result<std::vector<SiteRange>> parse_page_rows(const proto::SitePageRows& message,
+                                               uint32_t site_count) {
+  const std::span run_lengths(message.run_lengths().data(), message.run_lengths().size());
+  std::vector<SiteRange> ranges(run_lengths.size() / 2);
+  uint64_t end = 0;
+  bool has_empty_range = ranges.empty();
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    end += run_lengths[2 * index];
+    ranges[index] = {static_cast<uint32_t>(end), run_lengths[(2 * index) + 1]};
+    end += ranges[index].count;
+    has_empty_range |= ranges[index].count == 0;
+  }
+  if (has_empty_range || run_lengths.size() % 2 != 0 || end > site_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid run_lengths for page_index={} of site_count={}",
+                      message.page_index(), site_count);
+  }
+  return ranges;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "codec/site_chunk.h"
+#include "model/site_range.h"
+
+namespace fidelis {
+
+namespace proto {
+class SitePageRows;
+class SitesOperator;
+}  // namespace proto
+
+/// What a scan reads of each site of one batch, on a node or in the client.
+struct SiteRequest {
+  SiteProjection projection;
+  /// As lacks_symbolic_spans(). It needs kSpanColumns.
+  bool extends_spans = false;
+
+  static constexpr SiteColumnMask kSpanColumns = kSiteAlleles | kSiteStructuralInfo;
+
+  /// Errors: kInvalidArgument.
+  static Result<SiteRequest> parse_request(const proto::SitesOperator& message);
+  void set_request(proto::SitesOperator& message) const;
+
+  /// Returns the request for only what decides whether a site overlaps a region.
+  SiteRequest make_span_request() const {
+    return {{extends_spans ? kSpanColumns : kSiteCore}, extends_spans};
+  }
+
+  /// These are as the methods of SiteChunkReader and StoredPage.
+  Result<SiteBlock> decode_page(const SiteChunkReader& reader, uint32_t page_index,
+                                const ChunkFragments& fragments, PageRows rows = {}) const;
+  Status append_rows(Bytes& output, const SiteChunkReader& reader, uint32_t page_index,
+                     const ChunkFragments& fragments, PageRows rows) const;
+};
+
+void set_page_rows(uint32_t page_index, std::span<const SiteRange> ranges,
+                   proto::SitePageRows& message);
+/// Errors: kInvalidArgument unless the runs select at least one of `site_count` sites.
+Result<std::vector<SiteRange>> parse_page_rows(const proto::SitePageRows& message,
+                                               uint32_t site_count);
+
+}  // namespace fidelis
