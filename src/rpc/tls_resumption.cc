@@ -38,6 +38,7 @@ SSL_SESSION* make_session(SSL& connection, const std::string& serialized_key,
   SSL_SESSION_set1_master_key(session, view_as_bytes(key.secret()).data(), kSecretBytes);
   SSL_SESSION_set_cipher(session, SSL_CIPHER_find(&connection, kAes128GcmSha256.data()));
   SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION);
+  SSL_SESSION_set1_id_context(session, view_as_bytes("fidelis").data(), 7);
   return session;
 }
 
