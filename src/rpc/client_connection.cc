@@ -142,7 +142,7 @@ void ClientConnection::handle_close(const Error& error) {
 void ClientConnection::open_channel() {
   const Result<HostPort> target = parse_host_port(address_);
   if (!target) return handle_close(target.get_error());
-  channel_ = std::make_shared<Channel>(tcp::socket(context_), tls_->create_connection(address_));
+  channel_ = std::make_shared<Channel>(tcp::socket(context_), tls_->create_connection());
 
   error_code error;
   const asio::ip::address numeric_address = asio::ip::make_address(target->host, error);

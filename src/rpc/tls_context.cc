@@ -3,7 +3,6 @@
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
-#include "base/digest.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "rpc/certificate.h"
@@ -86,18 +85,6 @@ Signer find_signer(const SSL& connection) {
   return X509_cmp(root, current_root) == 0 ? Signer::kCurrentRoot : Signer::kFormerRoot;
 }
 
-/// Resumption is off unless $FIDELIS_TLS_CACHE names a directory, because its files are secrets
-/// (journal/cold-lookup.md).
-std::filesystem::path get_resumption_directory(
-    const TlsFiles& files, std::span<const std::filesystem::file_time_type> times) {
-  const char* const parent = std::getenv("FIDELIS_TLS_CACHE");
-  if (parent == nullptr) return {};
-  DigestBuilder digest;
-  digest.add_bytes(view_as_bytes(files.certificate_file.native()));
-  digest.add_bytes({reinterpret_cast<const uint8_t*>(times.data()), times.size_bytes()});
-  return std::filesystem::path(parent) / digest.get_digest().format_hex();
-}
-
 Metric& get_reload_failure_counter() {
   return get_counter(
       "fidelis_certificate_reload_failures_total",
@@ -114,7 +101,7 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
   return context;
 }
 
-SslPointer TlsContext::create_connection(const std::string& address) {
+SslPointer TlsContext::create_connection() {
   const std::lock_guard lock(mutex_);
   const Status status = reload_if_changed();
   const std::string error = status ? "" : status.get_error().message;
@@ -124,7 +111,6 @@ SslPointer TlsContext::create_connection(const std::string& address) {
   }
   SslPointer connection(SSL_new(context_.get()), SSL_free);
   FIDELIS_CHECK(connection != nullptr);
-  resumption_->attach_connection(*connection, address);
   return connection;
 }
 
@@ -148,14 +134,12 @@ Status TlsContext::reload_if_changed() {
   // A key of another algorithm than the certificate's loads without an error.
   FIDELIS_TRY(check_loaded(SSL_CTX_check_private_key(context.get()), files_.key_file));
   parse_extensions(context.get());
-  resumption_ = std::make_shared<TlsResumption>(*context, get_resumption_directory(files_, times));
   context_ = std::move(context);
   file_times_ = times;
   return {};
 }
 
-Result<PeerIdentity> get_peer_identity(SSL& connection) {
-  if (auto peer = TlsResumption::find_resumed_peer(connection)) return std::move(*peer);
+Result<PeerIdentity> get_peer_identity(const SSL& connection) {
   const X509* certificate = SSL_get0_peer_certificate(&connection);
   FIDELIS_CHECK(certificate != nullptr);
   CertificateSummary summary = summarize_certificate(*certificate);
@@ -164,15 +148,13 @@ Result<PeerIdentity> get_peer_identity(SSL& connection) {
     return make_error(ErrorCode::kPermissionDenied, "the certificate has the unknown role \"{}\"",
                       summary.role_name);
   }
-  PeerIdentity peer{.name = std::move(summary.name),
-                    .role = *role,
-                    .serial_number = std::move(summary.serial_number),
-                    .key_fingerprint = std::move(summary.key_fingerprint),
-                    .expiry_unix_seconds = summary.expiry_unix_seconds,
-                    .signer = find_signer(connection),
-                    .handshake_time = Clock::now()};
-  TlsResumption::store_key(connection, peer);
-  return peer;
+  return PeerIdentity{.name = std::move(summary.name),
+                      .role = *role,
+                      .serial_number = std::move(summary.serial_number),
+                      .key_fingerprint = std::move(summary.key_fingerprint),
+                      .expiry_unix_seconds = summary.expiry_unix_seconds,
+                      .signer = find_signer(connection),
+                      .handshake_time = Clock::now()};
 }
 
 }  // namespace fidelis

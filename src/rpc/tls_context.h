@@ -9,7 +9,6 @@
 #include "base/result.h"
 #include "rpc/identity.h"
 #include "rpc/pem.h"
-#include "rpc/tls_resumption.h"
 
 namespace fidelis {
 
@@ -22,8 +21,7 @@ class TlsContext {
 
   /// Reads the files again if they have changed. While they are invalid, as in the middle of a
   /// renewal, the previous certificate stays in use, and the reason is logged.
-  /// `address` is the server's, or empty on a server.
-  SslPointer create_connection(const std::string& address = "");
+  SslPointer create_connection();
 
  private:
   using ContextPointer = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
@@ -37,10 +35,9 @@ class TlsContext {
   FileTimes file_times_{};
   std::string logged_error_;
   ContextPointer context_{nullptr, SSL_CTX_free};
-  std::shared_ptr<TlsResumption> resumption_;
 };
 
 /// Returns the identity in the certificate of a completed handshake.
-Result<PeerIdentity> get_peer_identity(SSL& connection);
+Result<PeerIdentity> get_peer_identity(const SSL& connection);
 
 }  // namespace fidelis
