@@ -106,7 +106,7 @@ void Channel::schedule_transfer() {
 void Channel::transfer_bytes() {
   if (!listener_) return;
   Status read_status = is_established_ ? check_connection_peer(peer_) : advance_handshake();
-  if (read_status && is_established_) {
+  if (read_status && is_established_ && !is_waiting_to_read_) {
     read_status = catch_allocation_failure([this] { return read_frames(); });
   }
   if (!listener_) return;
@@ -170,7 +170,13 @@ Status Channel::read_frames() {
     std::optional<Frame> frame = FIDELIS_TRY(parser_.commit_bytes(result));
     if (turn_bytes == 0) listener->handle_input();
     turn_bytes += result;
-    if (frame) listener->handle_frame(std::move(*frame));
+    if (!frame) continue;
+    listener->handle_frame(std::move(*frame));
+    // Another recv(2) would most often find nothing.
+    if (listener_ && SSL_has_pending(connection_.get()) == 0) {
+      wait_for_socket(asio::socket_base::wait_read, &Channel::is_waiting_to_read_);
+      break;
+    }
   }
   return {};
 }
