@@ -107,7 +107,8 @@ class CoordinatorCall {
   }
 
  private:
-  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy.
+  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, by an
+  /// error or by announcing that the call is queued.
   Duration get_remaining_time() const {
     const TimePoint start =
         is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
@@ -150,7 +151,10 @@ class CoordinatorCall {
                                      ? Duration::zero()
                                      : draw_duration(delay, delay * 5 / 4);
     while (!has_ended() && !attempts_->pending_calls.empty()) {
-      cancel_redundant_calls(delay);
+      if (const std::optional<size_t> queued_call_index = find_queued_call(delay)) {
+        attempts_->last_busy_time = Clock::now();
+        cancel_later_calls(*queued_call_index);
+      }
       const Duration inactivity = get_inactivity();
       if (is_read && inactivity >= hedge_delay && budget_.take_tokens(RetryBudget::kHedgeCost)) {
         return;
@@ -165,17 +169,21 @@ class CoordinatorCall {
     }
   }
 
-  /// A coordinator that announces a queued call or handshake is live, so the hedges of that call
-  /// would only multiply the load. A call younger than `min_age` may not have begun to wait.
-  void cancel_redundant_calls(Duration min_age) {
-    if (attempts_->pending_calls.size() < 2) return;
-    size_t queued_call_index = call_count_;
+  /// Returns the first call that its coordinator has announced as queued, or whose handshake is. A
+  /// call younger than `min_age` may not have begun to wait.
+  std::optional<size_t> find_queued_call(Duration min_age) const {
+    std::optional<size_t> queued_call_index;
     for (const auto& [address, call] : attempts_->pending_calls) {
       if (Clock::now() - call.start_time >= min_age &&
           rpc_client_.get_inactivity_duration(address) == Duration::zero()) {
-        queued_call_index = std::min(queued_call_index, call.call_index);
+        queued_call_index = std::min(queued_call_index.value_or(SIZE_MAX), call.call_index);
       }
     }
+    return queued_call_index;
+  }
+
+  /// The coordinator of a queued call is live, so its hedges would only multiply the load.
+  void cancel_later_calls(size_t queued_call_index) {
     std::erase_if(attempts_->pending_calls, [&](const auto& entry) {
       const bool is_redundant = entry.second.call_index > queued_call_index;
       if (is_redundant) entry.second.cancel();

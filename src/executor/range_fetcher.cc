@@ -52,7 +52,7 @@ RangeFetcher::~RangeFetcher() {
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
-  transport_.update_nodes(endpoints);
+  transport_.update_nodes(endpoints, /*slot_count=*/0);
   std::set<std::string_view> machines;
   std::set<std::string_view> failed_machines;
   for (const proto::NodeEndpoint& endpoint : endpoints) {

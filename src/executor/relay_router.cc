@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "proto/access.pb.h"
 #include "proto/relay.pb.h"
 #include "rpc/frame.h"
 
@@ -73,7 +74,7 @@ class RelayRouter::RelayedCall : public std::enable_shared_from_this<RelayedCall
   bool is_cancelled_ = false;
 };
 
-void RelayRouter::assign_relays(const NodeEndpoints& nodes) {
+void RelayRouter::assign_relays(const NodeEndpoints& nodes, size_t slot_count) {
   const std::lock_guard lock(mutex_);
   if (std::exchange(has_assigned_relays_, true) ||
       static_cast<size_t>(nodes.size()) < options_.min_node_count) {
@@ -91,6 +92,13 @@ void RelayRouter::assign_relays(const NodeEndpoints& nodes) {
     } else {
       relay = std::make_shared<Relay>(*address);
     }
+  }
+  constexpr size_t kMinSlotsPerRelay = 4;
+  if (slot_count < kMinSlotsPerRelay * group_relays.size()) return;
+  for (const auto& [group_index, relay] : group_relays) {
+    // The cheapest request without an effect.
+    rpc_client_.start_raw_call(relay->address, proto::ListRevokedServersRequest(),
+                               {.timeout = options_.timeout}, [](const auto&) {});
   }
 }
 

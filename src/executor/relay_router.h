@@ -38,8 +38,9 @@ class RelayRouter {
   explicit RelayRouter(RpcClient& rpc_client, const RelayOptions& options = {})
       : rpc_client_(rpc_client), options_(options) {}
 
-  /// Chooses the relays from the first node list. Nodes that it lacks are called directly.
-  void assign_relays(const NodeEndpoints& nodes);
+  /// Chooses the relays from the first node list. Nodes that it lacks are called directly. If
+  /// `slot_count` reads are likely to need every relay, it starts connecting to them.
+  void assign_relays(const NodeEndpoints& nodes, size_t slot_count = 0);
 
   /// As RpcClient::start_raw_call(), for a read without an attachment.
   CancelFunction start_call(const std::string& address,

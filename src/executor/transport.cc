@@ -18,7 +18,9 @@ class SessionTransport final : public Transport {
     return session_->get_rpc_client().start_raw_call(address, request, std::move(options),
                                                      std::move(callback));
   }
-  void update_nodes(const NodeEndpoints& nodes) override { relay_router_.assign_relays(nodes); }
+  void update_nodes(const NodeEndpoints& nodes, size_t slot_count) override {
+    relay_router_.assign_relays(nodes, slot_count);
+  }
   CancelFunction start_small_call(const std::string& address,
                                   const google::protobuf::MessageLite& request, CallOptions options,
                                   ReplyCallback callback) override {

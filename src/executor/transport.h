@@ -30,8 +30,9 @@ class Transport {
   virtual Duration get_inactivity_duration(const std::string& address) = 0;
   virtual void report_corruption(const std::string& address, const ChunkKey& chunk) = 0;
 
-  /// Takes the node list of a coordinator's response.
-  virtual void update_nodes(const NodeEndpoints&) {}
+  /// Takes the node list of a coordinator's response, and the number of slots that are about to be
+  /// read, or zero if that is unknown.
+  virtual void update_nodes(const NodeEndpoints&, size_t /*slot_count*/) {}
   /// As start_call(), for a user's read with a response of about kMaxSmallCallBytes or less that no
   /// large read from the node is likely to follow. It may pass through another node.
   virtual CancelFunction start_small_call(const std::string& address,

@@ -69,7 +69,8 @@ void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {
       pending_calls_.size() == 1 && get_inactivity_duration() > inactivity_timeout_ / 8;
   // An overloaded server then skips the handshake of a hedge that is no longer needed.
   const bool is_handshake_unused = pending_calls_.size() == 1 &&
-                                   error.code == ErrorCode::kCancelled && !channel_->has_tls_input();
+                                   error.code == ErrorCode::kCancelled &&
+                                   !channel_->has_tls_input();
   channel_->send_frame(encode_empty_frame(FrameKind::kCancel, call_id));
   finish_call(call_id, error);
   if (is_abandoned || is_handshake_unused) fail_connection(error);

@@ -93,6 +93,10 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
       resources.manifests.choose_max_description_bytes(!message.sample_names().empty()));
   proto::PlanScanResponse response = FIDELIS_TRY(
       request_scan_plan(*resources.session, message, resources.options.thread_pool.get()));
+  size_t slot_count = 0;
+  for (const proto::BatchPlan& plan : response.batches()) slot_count += plan.slots_size();
+  // Handshakes with nodes then overlap with the loading of the manifests.
+  resources.transport->update_nodes(response.nodes(), slot_count);
   if (response.contigs_digest() != contig_list->digest) {
     contig_list = std::make_shared<ContigList>(
         ContigList{response.contigs_digest(),

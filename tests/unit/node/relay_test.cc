@@ -147,6 +147,14 @@ TEST_F(RelayTest, GroupIsReadAsTheUserThroughItsFirstLiveNode) {
   EXPECT_FALSE(client_->has_called(get_address(4)));
 }
 
+TEST_F(RelayTest, OnlyAWideScanConnectsToAllRelaysInAdvance) {
+  RelayRouter(*client_, kOptions).assign_relays(endpoints_, 2);
+  EXPECT_FALSE(client_->has_called(get_address(4)));
+  RelayRouter(*client_, kOptions).assign_relays(endpoints_, 100);
+  EXPECT_TRUE(client_->has_called(get_address(4)));
+  EXPECT_FALSE(client_->has_called(get_address(1)));
+}
+
 TEST_F(RelayTest, SmallClusterIsReadDirectly) {
   start_nodes({.min_node_count = 7});
   EXPECT_TRUE(is_read_direct(1));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <atomic>
 #include <boost/asio/ip/tcp.hpp>
@@ -166,6 +167,28 @@ TEST_F(RetryTest, QueuedHandshakeIsNotTakenForInactivityAndEndsAsBusy) {
     send(socket.native_handle(), &kHandshakeKeepaliveByte, 1, MSG_NOSIGNAL);
   }
   EXPECT_TRUE(call.get().has_code(ErrorCode::kBusy));
+}
+
+TEST_F(RetryTest, ScanOutlastsItsTimeoutWhileItsHandshakeIsQueued) {
+  add_paused_server();
+  add_servers(1, {});
+  empty_budget();
+  auto read = std::async(std::launch::async, [&] { return send_request<ReadRequest>(3s); });
+  auto socket = listeners_.front().accept();
+  do {
+    send(socket.native_handle(), &kHandshakeKeepaliveByte, 1, MSG_NOSIGNAL);
+  } while (read.wait_for(100ms) == std::future_status::timeout);
+  EXPECT_TRUE(read.get());
+}
+
+TEST_F(RetryTest, CancelledCallClosesItsConnectionBeforeTheHandshake) {
+  add_paused_server();
+  const CancelFunction cancel_call =
+      client_->start_raw_call(addresses_[0], ReadRequest(), {1h}, [](const auto&) {});
+  auto socket = listeners_.front().accept();
+  cancel_call();
+  pollfd request{socket.native_handle(), POLLRDHUP, 0};
+  EXPECT_EQ(poll(&request, 1, 60'000), 1);
 }
 
 TEST(Backoff, DelaysDoubleUpToTheLimitAndHaveJitter) {
