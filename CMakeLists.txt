@@ -10,6 +10,7 @@ set(FIDELIS_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/libraries.cmake)
+include(cmake/api.cmake)
 
 if(FIDELIS_BUILD_TESTS)
   enable_testing()

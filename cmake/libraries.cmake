@@ -12,7 +12,7 @@ foreach(proto_file IN LISTS proto_files)
 endforeach()
 file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/generated)
 target_include_directories(fidelis_proto SYSTEM PUBLIC ${PROJECT_BINARY_DIR}/generated)
-target_link_libraries(fidelis_proto PUBLIC protobuf::libprotobuf)
+target_link_libraries(fidelis_proto PUBLIC dependency::protobuf)
 
 # Makes "<name>/..." includable by `target` and its dependents. src/ itself is on no include path,
 # so an #include of a library that is not a dependency does not compile.
@@ -33,16 +33,17 @@ function(add_fidelis_library name)
 endfunction()
 
 add_fidelis_library(base Threads::Threads fmt::fmt spdlog::spdlog_header_only ${isal_LIBRARY}
-                    ${xxhash_LIBRARY} ${zstd_LIBRARY})
+                    ${xxhash_LIBRARY} dependency::zstd)
 target_include_directories(fidelis_base PUBLIC ${PROJECT_SOURCE_DIR}/include)
 add_fidelis_library(codec fidelis_base ${hwy_LIBRARY})
 add_fidelis_library(reed_solomon fidelis_base)
 add_fidelis_library(model fidelis_codec fidelis_proto fidelis_reed_solomon)
 add_fidelis_library(matrix fidelis_model)
 add_fidelis_library(operators fidelis_matrix)
-add_fidelis_library(rpc fidelis_base fidelis_proto Boost::headers OpenSSL::SSL)
+add_fidelis_library(rpc fidelis_base fidelis_proto Boost::headers dependency::ssl
+                    dependency::crypto)
 add_fidelis_library(executor fidelis_operators fidelis_rpc)
-add_fidelis_library(formats fidelis_matrix ${hts_LIBRARY} ${deflate_LIBRARY} ${z_LIBRARY})
+add_fidelis_library(formats fidelis_matrix dependency::hts dependency::deflate dependency::z)
 add_fidelis_library(query fidelis_executor fidelis_formats fidelis_operators)
 add_fidelis_library(ingest fidelis_query)
 add_fidelis_library(storage fidelis_model)

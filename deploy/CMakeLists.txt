@@ -12,7 +12,8 @@ function(install_program target component)
                                              BUILD_WITH_INSTALL_RPATH ON)
   set_property(TARGET ${target} APPEND PROPERTY LINK_OPTIONS -Wl,--disable-new-dtags)
   install(TARGETS ${target} RUNTIME DESTINATION bin COMPONENT ${component} ${ARGN})
-  install(CODE "set(program \"$<TARGET_FILE:${target}>\")" COMPONENT ${component} ${ARGN})
+  install(CODE "set(binary EXECUTABLES \"$<TARGET_FILE:${target}>\")
+                set(library_directory lib)" COMPONENT ${component} ${ARGN})
   install(SCRIPT install_libraries.cmake COMPONENT ${component} ${ARGN})
 endfunction()
 
@@ -20,6 +21,24 @@ install_program(fidelis runtime)
 install(SCRIPT install_etcd.cmake COMPONENT runtime)
 install(DIRECTORY systemd prometheus ${PROJECT_SOURCE_DIR}/docs DESTINATION share COMPONENT runtime
         PATTERN "*_test.yml" EXCLUDE)
+
+# `cmake --install build/release --prefix DIR --component api` installs the C++ API. The library's
+# dependencies have a directory of their own, so that a program does not load them for itself.
+set_target_properties(fidelis_api PROPERTIES INSTALL_RPATH "$ORIGIN/fidelis"
+                                             BUILD_WITH_INSTALL_RPATH ON)
+target_link_options(fidelis_api PRIVATE -Wl,--disable-new-dtags)
+set(api_options COMPONENT api EXCLUDE_FROM_ALL)
+install(TARGETS fidelis_api EXPORT fidelis-targets LIBRARY DESTINATION lib ${api_options})
+install(CODE "set(binary LIBRARIES \"$<TARGET_FILE:fidelis_api>\")
+              set(library_directory lib/fidelis)" ${api_options})
+install(SCRIPT install_libraries.cmake ${api_options})
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ DESTINATION include ${api_options})
+install(FILES api/scan_client.h DESTINATION include/client/scan ${api_options})
+include(CMakePackageConfigHelpers)
+write_basic_package_version_file(fidelis-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(EXPORT fidelis-targets NAMESPACE fidelis:: DESTINATION lib/cmake/fidelis ${api_options})
+install(FILES api/fidelis-config.cmake ${CMAKE_CURRENT_BINARY_DIR}/fidelis-config-version.cmake
+        DESTINATION lib/cmake/fidelis ${api_options})
 
 # Only in the .deb.
 install(DIRECTORY systemd/ DESTINATION /lib/systemd/system COMPONENT system EXCLUDE_FROM_ALL)

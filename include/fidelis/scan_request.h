@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+namespace fidelis::api {
+
+/// Zero-based and half-open. The default is a whole contig.
+struct PositionRange {
+  int64_t start = 0;
+  int64_t end = std::numeric_limits<int64_t>::max();
+};
+
+/// Genomic regions. The ranges may be unsorted, overlapping or empty.
+struct RegionSet {
+  using RangesByContig = std::map<std::string, std::vector<PositionRange>>;
+
+  /// Selects nothing.
+  RegionSet() = default;
+  explicit RegionSet(RangesByContig ranges_by_contig) : ranges(std::move(ranges_by_contig)) {}
+  RegionSet(const std::string& contig, PositionRange range) : ranges{{contig, {range}}} {}
+
+  RangesByContig ranges;
+};
+
+/// Parts of a SiteBlock that are stored and read separately. Combine them with `|`.
+enum SiteColumn : uint8_t {
+  /// Positions, reference lengths and allele counts. Always read.
+  kSiteCore = 1 << 0,
+  kSiteAlleles = 1 << 1,
+  kSiteIds = 1 << 2,
+  kSiteQualities = 1 << 3,
+  kSiteFilters = 1 << 4,
+  /// The INFO keys END, SVLEN and SVTYPE.
+  kSiteStructuralInfo = 1 << 5,
+  kSiteInfo = 1 << 6,
+  kAllSiteColumns = (1 << 7) - 1,
+};
+using SiteColumnMask = uint32_t;
+
+enum class Layout : uint8_t { kSampleMajor, kPositionMajor };
+
+/// What a scan selects, and how it runs. The default selects the whole matrix.
+struct ScanRequest {
+  /// Absent for the whole genome. A record that overlaps any region is returned, once.
+  std::optional<RegionSet> regions = {};
+  /// Empty for all samples. Blocks hold samples in batch order, not in this order.
+  std::vector<std::string> sample_names = {};
+  /// Selects every sample but `sample_names`.
+  bool excludes_samples = false;
+  /// Empty for all batches.
+  std::vector<std::string> batch_names = {};
+  /// Empty for the current catalog.
+  std::string freeze_name = {};
+
+  /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no cell.
+  std::optional<std::vector<std::string>> field_names = {};
+  /// Returns each GT cell as one int8, as PLINK 2 does: its number of non-REF alleles, or -9 if
+  /// one is missing. `field_names` must be only GT.
+  bool returns_alternate_counts = false;
+  SiteColumnMask site_columns = kAllSiteColumns;
+  /// False leaves ScanBatch::sample_names empty, which saves fetching them.
+  bool loads_sample_names = true;
+
+  /// Absent for the cheapest source. A forced layout never falls back to the other one.
+  std::optional<Layout> layout = {};
+  /// False delivers each block as soon as it is processed, in any order.
+  bool is_ordered = true;
+  /// Bounds the scan's buffers. Absent for a share of the process's memory.
+  std::optional<size_t> memory_limit_bytes = {};
+};
+
+}  // namespace fidelis::api

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "fidelis/scan_client.h"
+#include "query/scan/scan_client.h"
+
+/// What the classes of include/fidelis wrap. Here `fidelis::` names the internal type.
+namespace fidelis::api {
+
+struct SessionConfig::State {
+  fidelis::SessionConfig config;
+};
+
+struct Session::State {
+  std::shared_ptr<fidelis::Session> session;
+};
+
+struct ThreadPool::State {
+  std::shared_ptr<fidelis::ThreadPool> pool;
+};
+
+struct ScanClient::State : fidelis::ScanClient {
+  using ScanClient::ScanClient;
+};
+
+struct Scan::State {
+  /// Outlives `scan`.
+  std::shared_ptr<const fidelis::ScanClient> client;
+  std::unique_ptr<fidelis::Scan> scan;
+  /// Made by the first get_snapshot().
+  std::once_flag snapshot_flag;
+  ScanSnapshot snapshot;
+};
+
+/// Moves the data of `block`, and copies only the shapes.
+RowBlock convert_block(fidelis::RowBlock block);
+
+}  // namespace fidelis::api

@@ -1,0 +1,62 @@
+#include "client/api/api_states.h"
+
+namespace fidelis::api {
+namespace {
+
+constexpr std::pair<SiteColumn, fidelis::SiteColumn> kSiteColumns[] = {
+    {kSiteAlleles, fidelis::kSiteAlleles},
+    {kSiteIds, fidelis::kSiteIds},
+    {kSiteQualities, fidelis::kSiteQualities},
+    {kSiteFilters, fidelis::kSiteFilters},
+    {kSiteStructuralInfo, fidelis::kSiteStructuralInfo},
+    {kSiteInfo, fidelis::kSiteInfo}};
+
+fidelis::RegionSet convert_regions(const RegionSet& regions) {
+  fidelis::RegionSet::RangesByContig result;
+  for (const auto& [contig, ranges] : regions.ranges) {
+    auto& converted = result[contig];
+    for (const auto [start, end] : ranges) converted.push_back({start, end});
+  }
+  return fidelis::RegionSet(std::move(result));
+}
+
+fidelis::ScanRequest convert_request(const ScanRequest& request) {
+  fidelis::ScanRequest result{.sample_names = request.sample_names,
+                              .excludes_samples = request.excludes_samples,
+                              .batch_names = request.batch_names,
+                              .freeze_name = request.freeze_name,
+                              .field_names = request.field_names,
+                              .returns_alternate_counts = request.returns_alternate_counts,
+                              .site_columns = fidelis::kSiteCore,
+                              .loads_sample_names = request.loads_sample_names,
+                              .is_ordered = request.is_ordered};
+  if (request.regions) result.regions = convert_regions(*request.regions);
+  for (const auto [column, internal_column] : kSiteColumns) {
+    if ((request.site_columns & column) != 0) result.site_columns |= internal_column;
+  }
+  if (request.layout) {
+    result.layout = *request.layout == Layout::kSampleMajor ? fidelis::Layout::kSampleMajor
+                                                            : fidelis::Layout::kPositionMajor;
+  }
+  if (request.memory_limit_bytes) result.memory_limit_bytes = *request.memory_limit_bytes;
+  return result;
+}
+
+}  // namespace
+
+ScanClient::ScanClient(const std::shared_ptr<Session>& session, const ScanClientOptions& options) {
+  fidelis::ScanClientOptions result{.hedges_slow_reads = options.hedges_slow_reads};
+  if (options.thread_pool) result.thread_pool = options.thread_pool->state_->pool;
+  if (options.manifest_cache_bytes) result.manifest_cache_bytes = *options.manifest_cache_bytes;
+  if (options.index_cache_bytes) result.index_cache_bytes = *options.index_cache_bytes;
+  if (options.site_cache_bytes) result.site_cache_bytes = *options.site_cache_bytes;
+  if (options.retry_timeout) result.retry_timeout = *options.retry_timeout;
+  state_ = std::make_shared<State>(session->state_->session, std::move(result));
+}
+
+Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) {
+  auto scan = FIDELIS_TRY(state_->open_scan(convert_request(request)));
+  return std::unique_ptr<Scan>(new Scan(std::make_unique<Scan::State>(state_, std::move(scan))));
+}
+
+}  // namespace fidelis::api
