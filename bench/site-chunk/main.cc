@@ -22,6 +22,7 @@ struct Options {
   uint32_t selected_percent = 10;
   uint32_t first_version = 1;
   int pass_count = 10;
+  std::string row_filter;
 };
 
 Result<std::vector<SiteBlock>> read_pages(const Options& options) {
@@ -72,6 +73,7 @@ class FormatBenchmark {
     for (size_t index = 0; index < kSiteColumnCount; ++index) {
       FIDELIS_TRY(print_decoding(kColumnNames[index], {(2U << index) - 1}));
     }
+    if (std::string_view("select").find(options_.row_filter) == std::string_view::npos) return {};
     return print_selection({kAllSiteColumns & ~kSiteStructuralInfo});
   }
 
@@ -96,6 +98,7 @@ class FormatBenchmark {
   }
 
   Status print_decoding(std::string_view name, const SiteProjection& projection) const {
+    if (name.find(options_.row_filter) == std::string_view::npos) return {};
     size_t size_bytes = 0;
     for (uint32_t index = 0; index < pages_.size(); ++index)
       size_bytes += reader_->measure_page(index, projection);
@@ -158,6 +161,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--first-version", options.first_version)
       ->check(CLI::Range(1U, fidelis::kLatestSiteFormat));
   application.add_option("--passes", options.pass_count)->check(CLI::PositiveNumber);
+  application.add_option("--only", options.row_filter, "One measurement, such as INFO or select");
   CLI11_PARSE(application, argument_count, arguments);
   const fidelis::Status status = fidelis::print_formats(options);
   if (!status) fmt::print(stderr, "{}\n", status.get_error().message);

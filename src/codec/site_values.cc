@@ -92,6 +92,19 @@ Status read_entries(ByteReader& reader, size_t count, size_t max_size_bytes,
   return read_transposed_suffixes(reader, prefix.size(), count, column.entry_bytes);
 }
 
+/// Returns the number of zero codes.
+Result<uint32_t> check_codes(std::span<const uint32_t> codes, uint32_t repeated_count) {
+  const auto [max_code, zero_count] = codec::run_vectorized([=] {
+    std::pair<uint32_t, uint32_t> result;
+    for (const uint32_t code : codes) {
+      result = {code > result.first ? code : result.first, result.second + (code == 0 ? 1 : 0)};
+    }
+    return result;
+  });
+  if (max_code > repeated_count) return make_site_corruption_error("dictionary code");
+  return zero_count;
+}
+
 /// Replaces each zero code by the index of its entry, and returns the sum of the values' sizes.
 size_t resolve_codes(const DictionaryColumn& column, uint32_t repeated_count) {
   const uint32_t* const offsets = column.entry_offsets.data();
@@ -136,18 +149,6 @@ std::vector<ByteSpan> assign_codes(std::vector<DistinctValue>& distinct_values) 
 }
 
 }  // namespace
-
-Result<uint32_t> check_codes(std::span<const uint32_t> codes, uint32_t repeated_count) {
-  const auto [max_code, zero_count] = codec::run_vectorized([=] {
-    std::pair<uint32_t, uint32_t> result;
-    for (const uint32_t code : codes) {
-      result = {code > result.first ? code : result.first, result.second + (code == 0 ? 1 : 0)};
-    }
-    return result;
-  });
-  if (max_code > repeated_count) return make_site_corruption_error("dictionary code");
-  return zero_count;
-}
 
 void append_values(Bytes& output, std::span<const ByteSpan> values) {
   std::unordered_map<std::string_view, uint32_t> distinct_indexes(values.size());

@@ -53,9 +53,6 @@ class ValueCursor {
   const uint8_t* bytes_;
 };
 
-/// Returns the number of zero codes. Errors: kCorruption for a code over `repeated_count`.
-Result<uint32_t> check_codes(std::span<const uint32_t> codes, uint32_t repeated_count);
-
 /// Byte strings: a code per value, then the repeated values once each, then the others in order.
 void append_values(Bytes& output, std::span<const ByteSpan> values);
 Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t max_size_bytes);

@@ -80,45 +80,45 @@ LevelChoice choose_level(size_t count, uint32_t max_width_bits, const Function& 
 
 void append_level(Bytes& output, std::span<const uint32_t> values, uint32_t level_index);
 
-void append_outlier_indexes(Bytes& output, OutlierForm form, std::span<uint32_t> indexes,
-                            size_t count, uint32_t level_index) {
-  if (form == OutlierForm::kBitmap) {
-    const size_t start = output.size();
-    output.resize(start + get_packed_size(count, 1));
-    uint8_t* const bitmap = &output[start];
-    for (const uint32_t index : indexes) bitmap[index / 8] |= 1U << (index % 8);
-    return;
-  }
+void append_outlier_gaps(Bytes& output, std::span<const uint64_t> bitmap, size_t outlier_count,
+                         uint32_t level_index) {
+  const Integers gaps(outlier_count);
+  uint32_t* next_gap = gaps.data();
   uint32_t run_start = 0;
-  for (uint32_t& index : indexes) index -= std::exchange(run_start, index + 1);
-  append_varint(output, indexes.size());
-  append_level(output, indexes, level_index + 1);
+  for (size_t word_index = 0; word_index < bitmap.size(); ++word_index) {
+    for (uint64_t word = bitmap[word_index]; word != 0; word &= word - 1) {
+      const uint32_t index = (64 * word_index) + std::countr_zero(word);
+      *next_gap++ = index - std::exchange(run_start, index + 1);
+    }
+  }
+  append_varint(output, outlier_count);
+  append_level(output, gaps, level_index + 1);
 }
 
 /// `width_bits` is less than the width of the largest value.
 void append_level_with_outliers(Bytes& output, std::span<const uint32_t> values,
                                 uint32_t width_bits, uint32_t level_index) {
-  const Integers indexes(values.size());
-  size_t outlier_count = 0;
-  uint32_t* const next_index = indexes.data();
-  for (uint32_t index = 0; index < values.size(); ++index) {
-    next_index[outlier_count] = index;
-    outlier_count += values[index] >> width_bits != 0 ? 1 : 0;
-  }
-  const Integers high_bits(outlier_count);
-  uint32_t min_high_bits = UINT32_MAX;
-  for (size_t outlier = 0; outlier < outlier_count; ++outlier) {
-    high_bits[outlier] = values[indexes[outlier]] >> width_bits;
-    min_high_bits = std::min(min_high_bits, high_bits[outlier]);
-  }
-  for (uint32_t& bits : high_bits) bits -= min_high_bits;
-  const float fraction = static_cast<float>(outlier_count) / static_cast<float>(values.size());
+  const ScratchArray<uint64_t> bitmap((values.size() + 63) / 64);
+  auto* const bitmap_bytes = reinterpret_cast<uint8_t*>(bitmap.data());
+  bitmap[bitmap.size() - 1] = 0;
+  Integers high_bits(values.size());
+  high_bits.truncate_elements(split_high_bits(values, width_bits, bitmap_bytes, high_bits.data()));
+  const uint32_t min_high_bits = codec::run_vectorized([values = high_bits.get_span()] {
+    uint32_t minimum = UINT32_MAX;
+    for (const uint32_t value : values) minimum = value < minimum ? value : minimum;
+    for (uint32_t& value : values) value -= minimum;
+    return minimum;
+  });
+  const float fraction = static_cast<float>(high_bits.size()) / static_cast<float>(values.size());
   const OutlierForm form =
       fraction * estimate_gap_bits(fraction) < 1 ? OutlierForm::kGaps : OutlierForm::kBitmap;
   output.push_back(width_bits | (static_cast<uint32_t>(form) << kOutlierFormShift));
   append_packed_bits(output, values, width_bits);
-  append_outlier_indexes(output, form, indexes.get_span().first(outlier_count), values.size(),
-                         level_index);
+  if (form == OutlierForm::kBitmap) {
+    append_bytes(output, {bitmap_bytes, get_packed_size(values.size(), 1)});
+  } else {
+    append_outlier_gaps(output, bitmap, high_bits.size(), level_index);
+  }
   append_varint(output, min_high_bits);
   append_level(output, high_bits, level_index + 1);
 }
@@ -186,27 +186,18 @@ Status read_level(ByteReader& reader, uint32_t level_index, uint32_t addend,
 Status add_bitmap_outliers(ByteReader& reader, uint32_t level_index, uint32_t width_bits,
                            std::span<uint32_t> values) {
   const ByteSpan bitmap = reader.read_bytes(get_packed_size(values.size(), 1));
-  if (reader.has_failed()) return make_site_corruption_error("outlier bitmap");
-  const ScratchArray<uint64_t> words((values.size() + 63) / 64);
-  uint64_t& last_word = words[words.size() - 1];
-  last_word = 0;
-  std::memcpy(words.data(), bitmap.data(), bitmap.size());
-  if (last_word >> ((values.size() - 1) % 64) > 1) {
+  if (reader.has_failed() || bitmap.back() >> ((values.size() - 1) % 8) > 1) {
     return make_site_corruption_error("outlier bitmap");
   }
   size_t outlier_count = 0;
-  for (const uint64_t word : words) outlier_count += std::popcount(word);
+  size_t offset = 0;
+  for (; offset + sizeof(uint64_t) <= bitmap.size(); offset += sizeof(uint64_t))
+    outlier_count += std::popcount(load_unaligned<uint64_t>(&bitmap[offset]));
+  for (const uint8_t byte : bitmap.subspan(offset)) outlier_count += std::popcount(byte);
   if (outlier_count == 0) return make_site_corruption_error("outlier count");
   const Integers high_bits(outlier_count);
   FIDELIS_TRY(read_level(reader, level_index + 1, reader.read_varint(), high_bits.get_span()));
-  codec::run_vectorized(
-      [=, words = words.get_span(), high = high_bits.data(), group = values.data()]() mutable {
-        for (uint64_t word : words) {
-          for (; word != 0; word &= word - 1)
-            group[std::countr_zero(word)] += *high++ << width_bits;
-          group += 64;
-        }
-      });
+  add_high_bits(bitmap, high_bits.data(), width_bits, values.data());
   return {};
 }
 

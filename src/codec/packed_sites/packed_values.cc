@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "codec/packed_sites/bit_packing.h"
 #include "codec/packed_sites/distinct_values.h"
-#include "codec/site_values.h"
 
 namespace fidelis::packed_sites {
 namespace {
@@ -19,17 +19,17 @@ std::vector<ByteSpan> list_values(const ByteColumn& column) {
   return values;
 }
 
-/// Calls `visit_entry` with the index of each code's entry.
-template <typename Visitor>
-[[gnu::always_inline]] inline void visit_entries(IndexSpan codes, uint32_t repeated_count,
-                                                 Visitor visit_entry) {
-  uint32_t next_single = repeated_count + 1;
+/// With `kIsShort`, no entry has more than kCopySizeBytes.
+template <bool kIsShort>
+void copy_entries(IndexSpan entry_indexes, const uint32_t* entry_offsets,
+                  const uint8_t* entry_bytes, uint32_t* offsets, uint8_t* bytes) {
+  uint32_t offset = 0;
 #pragma clang loop vectorize(disable) unroll_count(4)
-  for (const uint32_t code : codes) {
-    // Arithmetic, because a branch would be mispredicted.
-    const auto is_single = static_cast<uint32_t>(code == 0);
-    [[clang::always_inline]] visit_entry(size_t{code + (next_single & (0 - is_single))} - 1);
-    next_single += is_single;
+  for (const size_t entry : entry_indexes) {
+    const uint32_t start = entry_offsets[entry];
+    const uint32_t size_bytes = entry_offsets[entry + 1] - start;
+    copy_padded(entry_bytes + start, kIsShort ? 0 : size_bytes, bytes + offset);
+    *++offsets = offset += size_bytes;
   }
 }
 
@@ -69,29 +69,36 @@ PackedValues::PackedValues(std::span<const ByteSpan> values, ValueSyntax syntax)
 
 PackedValues PackedValues::build_dictionary(const TemplatedValues& source, Integers entry_indexes,
                                             IndexSpan repeated_entries) {
-  const Integers entry_codes(source.get_count());
-  std::ranges::fill(entry_codes, 0);
+  const Integers codes(source.get_count());
+  std::ranges::fill(codes, 0);
   const Integers kept_entries(entry_indexes.size());
   uint32_t* next_entry = kept_entries.data();
   for (const uint32_t entry : repeated_entries) {
     *next_entry++ = entry;
-    entry_codes[entry] = next_entry - kept_entries.data();
+    codes[entry] = next_entry - kept_entries.data();
   }
-  for (const uint32_t* const codes = entry_codes.data(); uint32_t& value : entry_indexes) {
-    *next_entry = value;
-    value = codes[value];
-    next_entry += value == 0 ? 1 : 0;
+  for (const uint32_t* const entry_codes = codes.data(); uint32_t& value : entry_indexes) {
+    const uint32_t code = entry_codes[*next_entry = value];
+    next_entry += code == 0 ? 1 : 0;
+    value = code;
   }
+  resolve_codes(entry_indexes.get_span(), repeated_entries.size());
   PackedValues dictionary;
   dictionary.repeated_count_ = repeated_entries.size();
-  if (!repeated_entries.empty()) dictionary.codes_ = std::move(entry_indexes);
+  if (!repeated_entries.empty()) dictionary.entry_indexes_ = std::move(entry_indexes);
   dictionary.entries_ = source.select_values({kept_entries.data(), next_entry});
   return dictionary;
 }
 
 void PackedValues::append_values(Bytes& output) const {
   append_varint(output, repeated_count_);
-  append_packed_integers(output, codes_);
+  const Integers codes(entry_indexes_.size());
+  codec::run_vectorized(
+      [limit = repeated_count_, indexes = entry_indexes_.get_span(), codes = codes.data()] {
+        for (size_t index = 0; index < indexes.size(); ++index)
+          codes[index] = indexes[index] < limit ? indexes[index] + 1 : 0;
+      });
+  append_packed_integers(output, codes);
   entries_.append_values(output);
 }
 
@@ -103,8 +110,10 @@ Result<PackedValues> PackedValues::read_values(ByteReader& reader, size_t count,
   values.repeated_count_ = repeated_count;
   size_t entry_count = count;
   if (repeated_count > 0) {
-    values.codes_ = FIDELIS_TRY(read_packed_integers(reader, count));
-    entry_count = repeated_count + FIDELIS_TRY(check_codes(values.codes_, repeated_count));
+    const Integers& codes = values.entry_indexes_ =
+        FIDELIS_TRY(read_packed_integers(reader, count));
+    if (find_maximum(codes) > repeated_count) return make_site_corruption_error("dictionary code");
+    entry_count = repeated_count + resolve_codes(codes.get_span(), repeated_count);
   }
   values.entries_ = FIDELIS_TRY(TemplatedValues::read_values(reader, entry_count, max_size_bytes));
   return values;
@@ -116,15 +125,7 @@ PackedValues PackedValues::select_values(IndexSpan indexes) const {
     selected.entries_ = entries_.select_values(indexes);
     return selected;
   }
-  Integers entry_indexes = gather_elements(codes_, indexes);
-  if (entries_.get_count() == repeated_count_) {
-    for (uint32_t& index : entry_indexes) --index;
-  } else {
-    const Integers all_entry_indexes(codes_.size());
-    visit_entries(codes_, repeated_count_,
-                  [next = all_entry_indexes.data()](size_t entry) mutable { *next++ = entry; });
-    entry_indexes = gather_elements(all_entry_indexes, indexes);
-  }
+  Integers entry_indexes = gather_elements(entry_indexes_, indexes);
   const Integers use_counts(entries_.get_count());
   std::ranges::fill(use_counts, 0);
   for (const uint32_t entry : entry_indexes) ++use_counts[entry];
@@ -149,27 +150,25 @@ Result<ByteColumn> PackedValues::unpack_column(size_t max_size_bytes) && {
     column.bytes.resize(entry_size_bytes);
     return column;
   }
-  size_t capacity_bytes = entries_.get_max_value_size() * codes_.size();
+  const size_t max_value_size = entries_.get_max_value_size();
+  const size_t count = entry_indexes_.size();
   const ScratchArray<uint8_t> entry_bytes(entry_size_bytes);
   const Integers entry_offsets(entries_.get_count() + 1);
   std::move(entries_).unpack_values(entry_bytes.data(), entry_offsets.data());
-  const uint32_t* const offsets = entry_offsets.data();
+  size_t capacity_bytes = max_value_size * count;
   if (capacity_bytes > std::min(kMaxUnmeasuredBytes, max_size_bytes)) {
     capacity_bytes = 0;
-    visit_entries(codes_, repeated_count_,
-                  [&](size_t entry) { capacity_bytes += offsets[entry + 1] - offsets[entry]; });
+    for (const size_t entry : entry_indexes_)
+      capacity_bytes += entry_offsets[entry + 1] - entry_offsets[entry];
     if (capacity_bytes > max_size_bytes) return make_site_corruption_error("column size");
   }
+  column.offsets.resize(count + 1);
+  if (capacity_bytes == 0) return column;
   const ScratchArray<uint8_t> bytes(capacity_bytes);
-  column.offsets.resize(codes_.size() + 1);
-  visit_entries(codes_, repeated_count_,
-                [offsets, source = entry_bytes.data(), destination = bytes.data(),
-                 next_offset = column.offsets.data(), offset = size_t{0}](size_t entry) mutable {
-                  const uint32_t start = offsets[entry];
-                  const uint32_t size_bytes = offsets[entry + 1] - start;
-                  copy_padded(source + start, size_bytes, destination + offset);
-                  *++next_offset = offset += size_bytes;
-                });
+  (max_value_size <= kCopySizeBytes ? copy_entries<true>
+                                    : copy_entries<false>)(entry_indexes_, entry_offsets.data(),
+                                                           entry_bytes.data(),
+                                                           column.offsets.data(), bytes.data());
   column.bytes.reserve(column.offsets.back() + TemplatedValues::kSlackBytes);
   column.bytes.assign(bytes.data(), bytes.data() + column.offsets.back());
   return column;

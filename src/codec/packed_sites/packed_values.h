@@ -26,9 +26,9 @@ class PackedValues {
                                        IndexSpan repeated_entries);
 
   uint32_t repeated_count_ = 0;
-  /// Empty without repeated values. Code c > 0 is entry c - 1, and the zero codes take the entries
-  /// from `repeated_count_` on, in order.
-  Integers codes_;
+  /// Per value; empty without repeated values. The entries from `repeated_count_` on are used once
+  /// each, in order, so one code stands for all of them.
+  Integers entry_indexes_;
   TemplatedValues entries_;
 };
 
