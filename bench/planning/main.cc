@@ -7,6 +7,7 @@
 
 #include "base/large_allocator.h"
 #include "base/text.h"
+#include "coordinator/operations/grant_keys.h"
 #include "coordinator/planning/query_service.h"
 #include "coordinator/planning/scan_planner.h"
 #include "etcd/etcd_config.h"
@@ -133,7 +134,7 @@ void check_plan(const Options& options, const Query& query, const proto::PlanSca
 
 void print_percentiles(const std::string& label, std::vector<double> seconds) {
   std::ranges::sort(seconds);
-  fmt::print("  {:22} p50 {:6.2f} ms  p99 {:6.2f} ms  max {:6.2f} ms\n", label,
+  fmt::print("  {:34} p50 {:6.3f} ms  p99 {:6.2f} ms  max {:6.2f} ms\n", label,
              1e3 * seconds[seconds.size() / 2], 1e3 * seconds[seconds.size() * 99 / 100],
              1e3 * seconds.back());
 }
@@ -196,14 +197,26 @@ Status measure_planner_cpu(const Catalog& catalog, const Options& options,
   };
   const SnapshotPointer snapshot = catalog.get_snapshot();
   const auto index = FIDELIS_TRY(MatrixIndex::build_index(*snapshot, nullptr));
-  std::vector<double> seconds;
-  for (uint32_t seed = 0; seed < options.plan_count; ++seed) {
-    const Query query = make_query(options, query_class, seed, contigs_digest);
-    const double start = get_thread_seconds();
-    FIDELIS_TRY(plan_scan(*snapshot, *index, query.request, SIZE_MAX)).SerializeAsString();
-    seconds.push_back(get_thread_seconds() - start);
+  // A server gets no grants.
+  for (const Role role : {Role::kServer, Role::kReader}) {
+    const PeerIdentity peer{.role = role, .key_fingerprint = std::string(64, 'a')};
+    std::vector<double> seconds;
+    size_t size_bytes = 0;
+    for (uint32_t seed = 0; seed < options.plan_count; ++seed) {
+      const Query query = make_query(options, query_class, seed, contigs_digest);
+      const double start = get_thread_seconds();
+      const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+      size_bytes +=
+          FIDELIS_TRY(plan_scan(*snapshot, *index, query.request, SIZE_MAX, nullptr, issuer))
+              .SerializeAsString()
+              .size();
+      seconds.push_back(get_thread_seconds() - start);
+    }
+    print_percentiles(
+        fmt::format("planner CPU, {}, {}", get_role_name(role),
+                    format_byte_count(static_cast<double>(size_bytes) / options.plan_count)),
+        seconds);
   }
-  print_percentiles("planner CPU time", seconds);
   return {};
 }
 
@@ -303,6 +316,7 @@ Status run_benchmark(const Options& options) {
   FIDELIS_TRY(fill_catalog(etcd, options));
   Catalog catalog(etcd);
   FIDELIS_TRY(load_catalog(catalog, member));
+  FIDELIS_TRY(commit_key_rotation(catalog, *catalog.get_snapshot()));
 
   // The voters share one cache, but each has a server and a client of its own.
   std::vector<std::unique_ptr<RpcServer>> servers;

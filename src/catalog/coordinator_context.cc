@@ -29,6 +29,7 @@ Result<CoordinatorConfig> CoordinatorConfig::parse_config(const ConfigFile& file
   FIDELIS_TRY(read_timeout(file, "node_timeout_seconds", config.node_timeout));
   FIDELIS_TRY(read_timeout(file, "ingest_timeout_seconds", config.ingest_timeout));
   FIDELIS_TRY(read_timeout(file, "part_retention_seconds", config.part_retention));
+  FIDELIS_TRY(read_timeout(file, "grant_key_seconds", config.grant_key_interval));
   return config;
 }
 

@@ -32,6 +32,8 @@ struct CoordinatorConfig {
   Duration ingest_timeout = 60s;
   /// `part_retention_seconds`: finished parts are kept for this long after the last writer.
   Duration part_retention = 7 * 24h;
+  /// `grant_key_seconds`: the grant keys are rotated this often.
+  Duration grant_key_interval = 30min;
 
   static Result<CoordinatorConfig> parse_config(const ConfigFile& file);
 };

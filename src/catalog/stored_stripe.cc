@@ -31,6 +31,14 @@ WireField read_field(ByteReader& reader) {
   return field;
 }
 
+uint32_t read_chunk_version(ByteSpan chunk) {
+  for (ByteReader reader(chunk); !reader.get_remaining().empty();) {
+    const WireField field = read_field(reader);
+    if (field.number == proto::Chunk::kVersionFieldNumber) return field.varint;
+  }
+  return 0;
+}
+
 /// Returns false for a parity slot or an invalid one.
 bool locate_data_slot(ByteSpan slot, SlotExtent& extent) {
   uint64_t kind = proto::SLOT_KIND_UNSPECIFIED;
@@ -44,6 +52,8 @@ bool locate_data_slot(ByteSpan slot, SlotExtent& extent) {
       extent.site_group_index = field.varint;
     } else if (field.number == proto::Slot::kSampleGroupIndexFieldNumber) {
       extent.sample_group_index = field.varint;
+    } else if (field.number == proto::Slot::kPrimaryFieldNumber) {
+      extent.version = read_chunk_version(field.bytes);
     } else if (field.number == proto::Slot::kIntervalsFieldNumber) {
       continue;
     }
@@ -65,6 +75,8 @@ StoredStripe::StoredStripe(std::string serialized_record, int64_t record_mod_rev
     SlotExtent extent;
     if (field.number == proto::Stripe::kErasedSampleCountFieldNumber) {
       erased_sample_count = field.varint;
+    } else if (field.number == proto::Stripe::kVersionFieldNumber) {
+      version = field.varint;
     } else if (field.number == proto::Stripe::kSlotsFieldNumber &&
                locate_data_slot(field.bytes, extent)) {
       extent.offset = field.bytes.data() - bytes.data();

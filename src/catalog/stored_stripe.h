@@ -12,6 +12,8 @@ namespace fidelis {
 struct SlotExtent {
   uint32_t site_group_index = 0;
   uint32_t sample_group_index = 0;
+  /// Of both of its chunks.
+  uint32_t version = 0;
   uint32_t offset = 0;
   /// Without `Slot.intervals`, which scans do not need.
   uint16_t size_bytes = 0;
@@ -31,6 +33,7 @@ struct StoredStripe {
 
   std::string serialized_stripe;
   int64_t mod_revision;
+  uint32_t version = 0;
   uint32_t erased_sample_count = 0;
   /// By slot index.
   std::vector<SlotExtent> data_slots;

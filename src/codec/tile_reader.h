@@ -62,6 +62,11 @@ class TileReader {
   virtual Result<CellBlock> decode_block(const TileSelection& selection,
                                          const ChunkFragments& fragments) const = 0;
 
+  /// Makes the cells of `sample_indexes` missing, which index the samples of `cells`, a result of
+  /// decode_block().
+  virtual void erase_cells(const CellBlock& cells,
+                           std::span<const uint32_t> sample_indexes) const = 0;
+
   /// As decode_cells() for GT, which is the only field of `selection`. Writes the number of non-REF
   /// alleles of site_indexes[i] and sample_indexes[j] to `output[i * row_stride + j]`, or
   /// kMissingAlternateCount if an allele is missing or the record has no GT.

@@ -104,7 +104,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
                      [&] { return maintenance.is_leader(); });
   QueryService queries(context, indexes);
   IngestService ingests(context, indexes, placer);
-  DataManagementService data_management(context, indexes);
+  DataManagementService data_management(context, indexes, access);
   GeneService genes(context, indexes);
   HeartbeatService heartbeats(context, *supervisor, access);
   add_recovery_method(context, etcd, *supervisor, voter_check);

@@ -123,8 +123,8 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
 }  // namespace
 
 DataManagementService::DataManagementService(const CoordinatorContext& context,
-                                             MatrixIndexCache& indexes)
-    : context_(context), indexes_(indexes) {
+                                             MatrixIndexCache& indexes, AccessService& access)
+    : context_(context), indexes_(indexes), access_(access) {
   using Service = DataManagementService;
   add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this, &Service::create_freeze);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &Service::list_freezes);
@@ -193,6 +193,8 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_data(
   if (!request.is_dry_run()) {
     hit_failpoint("withdrawal_after_transaction");
     FIDELIS_TRY(context_.event_log.replicate_events());
+    // The nodes then refuse the grants of running scans.
+    access_.ensure_announcement();
   }
   return response;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/coordinator_context.h"
+#include "coordinator/operations/access_service.h"
 #include "coordinator/planning/matrix_index.h"
 
 namespace fidelis {
@@ -9,7 +10,8 @@ namespace fidelis {
 /// on the nodes. Maintenance erases the withdrawn cells afterwards.
 class DataManagementService {
  public:
-  DataManagementService(const CoordinatorContext& context, MatrixIndexCache& indexes);
+  DataManagementService(const CoordinatorContext& context, MatrixIndexCache& indexes,
+                        AccessService& access);
 
  private:
   Result<proto::FreezeSummary> create_freeze(const proto::CreateFreezeRequest& request);
@@ -27,6 +29,7 @@ class DataManagementService {
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;
+  AccessService& access_;
 };
 
 }  // namespace fidelis

@@ -10,6 +10,7 @@
 #include "base/digest.h"
 #include "base/failpoint.h"
 #include "base/thread_pool.h"
+#include "executor/decoder_choice.h"
 
 namespace fidelis {
 namespace {
@@ -190,7 +191,8 @@ class ChunkRecovery {
         ErrorCode::kCorruption, "cannot recover {}: {}", format_chunk_key(target),
         has_decoded_mismatch_ ? "digest mismatch after parity decoding" : "too few usable chunks");
     for (const auto& [chunk, failure] : failures_) {
-      if (failure.code == ErrorCode::kCancelled) return failure;
+      if (failure.code == ErrorCode::kCancelled || failure.code == ErrorCode::kConflict)
+        return failure;
       if (failure.is_retryable()) error.code = ErrorCode::kUnavailable;
       error.message += fmt::format("; slot_index={} is_secondary={}: {}", chunk.first, chunk.second,
                                    failure.message);
@@ -218,6 +220,22 @@ Result<RecoveredChunk> recover_chunk(RpcClient& rpc_client, const NodeEndpoints&
                                      bool is_secondary, const TransferOptions& options) {
   FIDELIS_TRY(validate_stripe_chunk(stripe, slot_index, is_secondary));
   return ChunkRecovery(rpc_client, nodes, stripe, options).recover_chunk(slot_index, is_secondary);
+}
+
+Result<ByteSource> read_site_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                                   proto::Stripe stripe, uint32_t slot_index,
+                                   TransferOptions options) {
+  auto payload = read_chunk(rpc_client, nodes, stripe, slot_index, false, options);
+  if (!payload) payload = read_chunk(rpc_client, nodes, stripe, slot_index, true, options);
+  std::deque<uint32_t> decoder_node_ids = rank_decoder_nodes(stripe, slot_index);
+  decoder_node_ids.resize(std::min(decoder_node_ids.size(), kMaxDecoderCount));
+  options.access.reconstruction = proto::RECONSTRUCTION_RECOVERY;
+  for (const uint32_t node_id : decoder_node_ids) {
+    if (payload) break;
+    get_mutable_chunk(stripe, slot_index, false).set_node_id(node_id);
+    payload = read_chunk(rpc_client, nodes, stripe, slot_index, false, options);
+  }
+  return payload;
 }
 
 }  // namespace fidelis

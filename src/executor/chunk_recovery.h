@@ -21,9 +21,16 @@ struct RecoveredChunk {
 /// not read either; as the result, it is verified against the cell digest. Chunks are held in
 /// `options.storage`, and a parity decode also holds one in memory, plus one for each concurrent
 /// source. Blocks; outside the scan class it transposes at low priority.
-/// Errors: kUnavailable when a source that would suffice may return; otherwise kCorruption.
+/// Errors: kConflict for an expired grant; kUnavailable when a source that would suffice may
+/// return; otherwise kCorruption.
 Result<RecoveredChunk> recover_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
                                      const proto::Stripe& stripe, uint32_t slot_index,
                                      bool is_secondary, const TransferOptions& options);
+
+/// Returns a site chunk to a caller whose grant covers only its slot: from either copy, or else
+/// from a node that reconstructs it. Blocks. Errors: those of read_chunk() at the last source.
+Result<ByteSource> read_site_chunk(RpcClient& rpc_client, const NodeEndpoints& nodes,
+                                   proto::Stripe stripe, uint32_t slot_index,
+                                   TransferOptions options);
 
 }  // namespace fidelis

@@ -98,6 +98,7 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
     request.set_traffic_class(options.traffic_class);
     proto::ChunkRead& read = *request.add_reads();
     *read.mutable_chunk_id() = make_chunk_id(chunk);
+    options.access.fill_message(*read.mutable_access());
     read.add_first_pages(part.first_page);
     read.add_page_counts(static_cast<uint32_t>(part.page_count));
     return rpc_client.submit_call<proto::ReadChunksResponse>(address, request,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "codec/byte_source.h"
+#include "executor/chunk_access.h"
 #include "model/page_format.h"
 #include "proto/node.pb.h"
 #include "rpc/rpc_client.h"
@@ -27,6 +28,8 @@ struct TransferOptions {
   ByteStorage storage = store_in_memory;
   /// Parts in flight, and so in memory. 4 keep one disk and one network link busy.
   size_t max_pending_part_count = 4;
+  /// Of the reads.
+  ChunkAccess access = {};
 };
 
 /// Errors: kUnavailable when `nodes` lacks `node_id`.

@@ -3,9 +3,13 @@
 #include <deque>
 
 #include "proto/stripe.pb.h"
+#include "reed_solomon/reed_solomon.h"
 
 /// Chooses the machine that reconstructs a lost primary (journal/node-parity.md).
 namespace fidelis {
+
+/// One of this many nodes works while 3 machines are down.
+inline constexpr size_t kMaxDecoderCount = kParitySlotCount + 1;
 
 /// Returns the nodes of the stripe's other primaries, in an order that depends only on the slot
 /// and the nodes' IDs, so that all clients share the first one's cache.

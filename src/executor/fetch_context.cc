@@ -15,6 +15,7 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       stats(scan_stats),
       fetcher(resources, loop, traffic_class, stats),
       directory(resources, *loop, fetcher, request, stats),
+      grants(resources, *loop, request, stats),
       free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
       next_check_time_(resources.get_time() + tuning::kMinCheckInterval),
       base_latency_(std::max(tuning::kMinBaseLatency, resources.hedge_policy.get_p90_latency())) {}

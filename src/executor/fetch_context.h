@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 
+#include "executor/grant_directory.h"
 #include "executor/stripe_directory.h"
 
 namespace fidelis {
@@ -54,6 +55,7 @@ class FetchContext {
   ScanStats& stats;
   RangeFetcher fetcher;
   StripeDirectory directory;
+  GrantDirectory grants;
   /// Negative when a single parity read exceeds the limit.
   int64_t free_parity_bytes;
   /// The same for the pages of the tasks that the client runs.

@@ -6,13 +6,11 @@
 
 namespace fidelis {
 
-std::shared_ptr<ParityRead> ParityRead::start_read(FetchContext& context,
-                                                   std::shared_ptr<const LocatedStripe> record,
-                                                   uint32_t slot_index,
-                                                   std::vector<ByteRange> ranges,
-                                                   FragmentsCallback callback) {
+std::shared_ptr<ParityRead> ParityRead::start_read(
+    FetchContext& context, std::shared_ptr<const LocatedStripe> record, uint32_t slot_index,
+    std::vector<ByteRange> ranges, FragmentsCallback callback, const ChunkAccess& access) {
   auto read = std::make_shared<ParityRead>(context, std::move(record), slot_index,
-                                           std::move(ranges), std::move(callback));
+                                           std::move(ranges), std::move(callback), access);
   context.watch_read(read);
   context.loop->post_event(bind_weakly(*read, &ParityRead::advance_read));
   return read;
@@ -20,7 +18,7 @@ std::shared_ptr<ParityRead> ParityRead::start_read(FetchContext& context,
 
 ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
                        uint32_t slot_index, std::vector<ByteRange> ranges,
-                       FragmentsCallback callback)
+                       FragmentsCallback callback, const ChunkAccess& access)
     : context_(context),
       record_(std::move(record)),
       slot_index_(slot_index),
@@ -39,7 +37,7 @@ ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStrip
       const uint32_t node_id = get_chunk(slot, is_secondary).node_id();
       if (node_id == 0 || (is_secondary && slot.kind() != proto::SLOT_KIND_SITE)) continue;
       members_.push_back({{make_chunk_key(stripe, index, is_secondary),
-                           get_chunk_kind(slot, is_secondary), node_id}});
+                           get_chunk_kind(slot, is_secondary), node_id, access}});
     }
   }
 }
@@ -143,6 +141,8 @@ void ParityRead::finish_member(size_t member_index, Result<ChunkFragments> fragm
   member.read.reset();
   const uint32_t slot_index = member.location.chunk.slot_index;
   if (!fragments) {
+    // Every other member would refuse the grant too.
+    if (fragments.has_code(ErrorCode::kConflict)) return finish_read(std::move(fragments));
     if (!member_error_ || !member_error_->is_retryable()) member_error_ = fragments.get_error();
   } else if (std::ranges::count(sources_, slot_index, &ParitySource::slot_index) == 0) {
     sources_.push_back({slot_index, fragments.take_value()});
@@ -186,7 +186,8 @@ std::function<Result<RecoveredChunk>()> make_recovery_task(FetchContext& context
   return [transport = context.resources.transport, nodes = record.nodes, stripe = std::move(stripe),
           slot_index, options = std::move(options), has_hidden_chunk]() -> Result<RecoveredChunk> {
     auto recovered = transport->recover_primary(*nodes, stripe, slot_index, options);
-    if (recovered || !has_hidden_chunk) return recovered;
+    if (recovered || !has_hidden_chunk || recovered.has_code(ErrorCode::kConflict))
+      return recovered;
     return Error{ErrorCode::kUnavailable, recovered.get_error().message};
   };
 }

@@ -18,10 +18,12 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   static std::shared_ptr<ParityRead> start_read(FetchContext& context,
                                                 std::shared_ptr<const LocatedStripe> record,
                                                 uint32_t slot_index, std::vector<ByteRange> ranges,
-                                                FragmentsCallback callback);
+                                                FragmentsCallback callback,
+                                                const ChunkAccess& access = {});
 
   ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
-             uint32_t slot_index, std::vector<ByteRange> ranges, FragmentsCallback callback);
+             uint32_t slot_index, std::vector<ByteRange> ranges, FragmentsCallback callback,
+             const ChunkAccess& access);
   ~ParityRead() override;
 
   /// Whether the read depends on a node that has failed or gone silent.

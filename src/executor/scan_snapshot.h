@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "codec/cell_block.h"
+#include "executor/batch_grants.h"
 #include "executor/sample_names.h"
 #include "proto/coordinator.pb.h"
 
@@ -28,6 +29,8 @@ struct ScanBatch {
   bool has_unerased_samples = false;
   /// The name of each of `sample_indexes`, if ScanRequest::loads_sample_names is set.
   SampleNames sample_names = {};
+  /// What the nodes serve of `slots`. A scan renews them for the plan's regions when they expire.
+  std::shared_ptr<const BatchGrants> grants = {};
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

@@ -3,6 +3,12 @@
 #include "executor/decoder_choice.h"
 
 namespace fidelis {
+namespace {
+
+/// About two minutes of retries, for a tile whose pages cannot be read instead.
+constexpr size_t kMaxDeclineCount = 160;
+
+}  // namespace
 
 std::shared_ptr<SlotState> share_slot_state(const ScanBatch& batch,
                                             const proto::LocatedSlot& located,
@@ -31,10 +37,16 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
                 chunk_.node_id()},
       recovered_chunk_(state.recovered_chunk),
       data_{source.source, Digest::parse_bytes(chunk_.digest())} {
-  if (source.source == Source::kParity &&
-      (runs_on_node_ || prefers_decoder_node(state.slot, source.cost_bytes))) {
-    decoder_node_ids_ = rank_decoder_nodes(record_->stripe, state.slot_index);
-  }
+  load_grant();
+  if (is_direct(source.source)) return;
+  location_.access.reconstruction = source.source == Source::kParity
+                                        ? proto::RECONSTRUCTION_PARITY
+                                        : proto::RECONSTRUCTION_RECOVERY;
+  decoder_node_ids_ = rank_decoder_nodes(record_->stripe, state.slot_index);
+  const bool prefers_node = source.source == Source::kParity &&
+                            (runs_on_node_ || prefers_decoder_node(state.slot, source.cost_bytes));
+  // Otherwise the nodes remain for a renewed grant that no longer allows the parity.
+  if (!prefers_node && grant_.allows_parity(record_->stripe)) failed_decoder_count_ = 1;
 }
 
 SourceRead::~SourceRead() {
@@ -56,46 +68,79 @@ bool SourceRead::is_stalled() const {
   return (read != nullptr && read->is_stalled()) || (parity_read_ && parity_read_->is_stalled());
 }
 
-bool SourceRead::check_progress(TimePoint /*now*/) {
-  if (const NodeRead* const read = find_pending_read(); read != nullptr && read->is_stalled()) {
+bool SourceRead::check_progress(TimePoint now) {
+  if (retry_time_ && now >= *retry_time_) {
+    retry_time_.reset();
+    start_first_step();
+  }
+  const NodeRead* const read = find_pending_read();
+  if (!is_direct(data_.source) && read != nullptr && read->is_stalled()) {
     fail_read(make_error(ErrorCode::kUnavailable, "decoder node_id={} does not answer",
                          location_.node_id));
   }
-  return is_served_by_node();
+  return true;
 }
 
 void SourceRead::start_read() {
-  if (!is_direct(data_.source)) {
-    choose_decoder();
-    if (is_served_by_node()) context_.watch_read(weak_from_this());
-  }
-  start_first_step();
+  if (is_direct(data_.source)) return start_first_step();
+  context_.watch_read(weak_from_this());
+  if (choose_decoder()) return start_first_step();
+  context_.loop->post_event(
+      std::bind_front(bind_weakly(*this, &SourceRead::finish_task),
+                      Error{ErrorCode::kUnavailable, "no node of the stripe can decode it"}));
 }
 
-void SourceRead::choose_decoder() {
+void SourceRead::load_grant() {
+  grant_ = context_.grants.find_grant(*state_.batch, state_.stripe_index, state_.slot_index);
+  location_.access.grant = grant_.signed_grant;
+}
+
+bool SourceRead::choose_decoder() {
+  const bool allows_parity = grant_.allows_parity(record_->stripe);
   location_.node_id = 0;
-  location_.access.reconstruction = data_.source == Source::kParity
-                                        ? proto::RECONSTRUCTION_PARITY
-                                        : proto::RECONSTRUCTION_RECOVERY;
+  if (failed_decoder_count_ >= (allows_parity ? 1 : kMaxDecoderCount)) return allows_parity;
   for (; location_.node_id == 0 && !decoder_node_ids_.empty(); decoder_node_ids_.pop_front()) {
     const uint32_t node_id = decoder_node_ids_.front();
     if (context_.fetcher.is_node_healthy(node_id)) location_.node_id = node_id;
   }
+  return location_.node_id != 0 || allows_parity;
 }
 
 void SourceRead::fail_read(const Error& error) {
-  if (is_direct(data_.source) || !is_served_by_node()) return callback_(error);
-  // A decoder that answers has read the same chunks that any other would.
-  if (context_.fetcher.is_node_healthy(location_.node_id)) decoder_node_ids_.clear();
   task_read_.reset();
   range_read_.reset();
+  parity_read_.reset();
+  ++restart_count_;
   context_.free_task_input_bytes += std::exchange(reserved_bytes_, 0);
-  choose_decoder();
+  if (error.code == ErrorCode::kConflict && grant_.signed_grant && !has_renewed_grant_) {
+    const auto refused_grant = grant_.signed_grant;
+    load_grant();
+    if (grant_.signed_grant != refused_grant) return apply_renewal({});
+    has_renewed_grant_ = true;
+    return context_.grants.renew_grants(*state_.batch,
+                                        bind_weakly(*this, &SourceRead::apply_renewal));
+  }
+  if (!is_direct(data_.source) && is_served_by_node() && error.code != ErrorCode::kNotFound) {
+    failed_decoder_count_ += context_.fetcher.is_node_healthy(location_.node_id) ? 1 : 0;
+    if (choose_decoder()) return start_first_step();
+  }
+  // A node that refuses a new grant has yet to fetch its key.
+  callback_(error.code == ErrorCode::kConflict ? Error{ErrorCode::kUnavailable, error.message}
+                                               : error);
+}
+
+void SourceRead::apply_renewal(const Status& status) {
+  if (status.has_code(ErrorCode::kFailedPrecondition)) context_.fail_scan(status.get_error());
+  if (!status) return callback_(status.get_error());
+  load_grant();
+  if (!is_served_by_node() && !choose_decoder()) {
+    return callback_(Error{ErrorCode::kUnavailable, "no node of the stripe can decode it"});
+  }
   start_first_step();
 }
 
 void SourceRead::start_first_step() {
-  const bool sends_tasks = runs_on_node_ && is_served_by_node();
+  const bool sends_tasks = (runs_on_node_ || !grant_.allows_pages) && is_served_by_node();
   if (sends_tasks && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
   if (!sends_tasks || !plan_.make_task) return fetch_index();
   task_read_ = context_.fetcher.start_task(
@@ -108,8 +153,14 @@ void SourceRead::finish_node_task(TaskOutcome outcome) {
   task_read_.reset();
   if (!outcome) return fail_read(outcome.get_error());
   std::optional<TaskResult> result = outcome.take_value();
-  if (!result) return fetch_index();
-  finish_task(std::move(*result));
+  if (result) return finish_task(std::move(*result));
+  if (grant_.allows_pages) return fetch_index();
+  if (++decline_count_ > kMaxDeclineCount) {
+    return callback_(make_error(ErrorCode::kOutOfMemory, "node_id={} keeps declining the task",
+                                location_.node_id));
+  }
+  if (decline_count_ == 1 && is_direct(data_.source)) context_.watch_read(weak_from_this());
+  retry_time_ = context_.resources.get_time() + backoff_.take_delay();
 }
 
 void SourceRead::fetch_index() {
@@ -126,18 +177,18 @@ void SourceRead::fetch_index() {
 }
 
 void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order) {
-  auto callback = bind_weakly(*this, [next_step, node_id = location_.node_id](
+  auto callback = bind_weakly(*this, [next_step, restart_count = restart_count_](
                                          SourceRead& read, Result<ChunkFragments> fragments) {
-    // A successor may have kept the read from a replaced decoder alive.
-    if (read.location_.node_id == node_id) (read.*next_step)(std::move(fragments));
+    // A successor may have kept a replaced read alive.
+    if (read.restart_count_ == restart_count) (read.*next_step)(std::move(fragments));
   });
   if (ranges.empty()) {
     context_.loop->post_event(std::bind_front(callback, ChunkFragments()));
   } else if (is_served_by_node()) {
     range_read_ = context_.fetcher.start_read(location_, ranges, callback, std::move(order));
   } else if (data_.source == Source::kParity) {
-    parity_read_ =
-        ParityRead::start_read(context_, record_, state_.slot_index, std::move(ranges), callback);
+    parity_read_ = ParityRead::start_read(context_, record_, state_.slot_index, std::move(ranges),
+                                          callback, {.grant = grant_.signed_grant});
   } else {
     context_.loop->post_event(std::bind_front(callback, ChunkFragments(recovered_chunk_)));
   }
@@ -146,14 +197,16 @@ void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, Rea
 void SourceRead::start_recovery() {
   context_.loop->offload_task(
       context_.resources.recovery_pool,
-      make_recovery_task(context_, *record_, state_.slot_index,
-                         {context_.traffic_class,
-                          [is_cancelled = is_cancelled_] { return is_cancelled->load(); }}),
+      make_recovery_task(
+          context_, *record_, state_.slot_index,
+          {.traffic_class = context_.traffic_class,
+           .is_cancelled = [is_cancelled = is_cancelled_] { return is_cancelled->load(); },
+           .access = {.grant = grant_.signed_grant}}),
       bind_weakly(*this, &SourceRead::finish_recovery));
 }
 
 void SourceRead::finish_recovery(Result<RecoveredChunk> recovered) {
-  if (!recovered) return callback_(recovered.get_error());
+  if (!recovered) return fail_read(recovered.get_error());
   context_.stats.recovery_bytes_read += recovered->bytes_read;
   recovered_chunk_ = recovered->payload.load_all().take_value();
   if (state_.slot.primary().digest() == chunk_.digest()) state_.recovered_chunk = recovered_chunk_;

@@ -8,6 +8,7 @@
 #include "executor/chunk_recovery.h"
 #include "executor/parity_read.h"
 #include "executor/source_choice.h"
+#include "rpc/retry_policy.h"
 
 namespace fidelis {
 
@@ -93,7 +94,7 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   /// Whether it waits for a node that has failed or gone silent.
   bool is_stalled() const;
 
-  /// Replaces a decoder node that has gone silent.
+  /// Replaces a decoder node that has gone silent, and repeats a task that cannot be declined.
   bool check_progress(TimePoint now) override;
 
  private:
@@ -102,8 +103,10 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   /// Whether a node serves the read, from its disk or by reconstruction.
   bool is_served_by_node() const { return location_.node_id != 0 || is_direct(data_.source); }
   const NodeRead* find_pending_read() const;
-  /// Takes the next healthy decoder node, or else the client.
-  void choose_decoder();
+  /// Takes the next healthy decoder node, or else the client. Returns false if it has no grant.
+  bool choose_decoder();
+  void load_grant();
+  void apply_renewal(const Status& status);
   void start_first_step();
   void fail_read(const Error& error);
   void fetch_ranges(std::vector<ByteRange> ranges, Step next_step, ReadOrder order = {});
@@ -130,6 +133,15 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   ChunkLocation location_;
   /// The decoder nodes that have not been tried.
   std::deque<uint32_t> decoder_node_ids_;
+  size_t failed_decoder_count_ = 0;
+  SlotGrant grant_;
+  bool has_renewed_grant_ = false;
+  /// Counts the restarts, so that the reads from before one are ignored.
+  uint32_t restart_count_ = 0;
+  /// Set while a declined task waits to be sent again.
+  std::optional<TimePoint> retry_time_;
+  size_t decline_count_ = 0;
+  Backoff backoff_;
   Buffer recovered_chunk_;
   SlotData data_;
   /// Of FetchContext::free_task_input_bytes.

@@ -48,6 +48,10 @@ Error make_batch_withdrawal_error(const ScanBatch& batch) {
                     batch.manifest->batch_name());
 }
 
+Error make_sample_withdrawal_error() {
+  return {ErrorCode::kFailedPrecondition, "a selected sample was withdrawn during the scan"};
+}
+
 void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index,
                                    TimePoint min_time, Callback callback) {
   const auto found = entries_.find({&batch, stripe_index});
@@ -116,9 +120,7 @@ Status StripeDirectory::store_lookup(const ScanBatch& batch, TimePoint request_t
     withdrawn_batches_.insert(&batch);
     return make_batch_withdrawal_error(batch);
   }
-  if (lookup.has_withdrawn_samples && names_samples_) {
-    return Error{ErrorCode::kFailedPrecondition, "a selected sample was withdrawn during the scan"};
-  }
+  if (lookup.has_withdrawn_samples && names_samples_) return make_sample_withdrawal_error();
   stats_.has_withdrawn_samples |= lookup.has_withdrawn_samples;
   proto::GetStripesResponse& response = lookup.response;
   uint32_t& checked_count = checked_erasure_counts_[&batch];

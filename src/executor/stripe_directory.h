@@ -16,6 +16,7 @@ struct LocatedStripe {
 };
 
 Error make_batch_withdrawal_error(const ScanBatch& batch);
+Error make_sample_withdrawal_error();
 
 /// Fetches the current records of stripes for one scan, in one call per batch for all the requests
 /// between two flushes. Use it on the scan's control thread.

@@ -35,6 +35,9 @@ class SessionTransport final : public Transport {
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override {
     return session_->call_coordinator<proto::GetStripesResponse>(request, kCoordinatorTimeout);
   }
+  Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request) override {
+    return session_->call_coordinator<proto::GetGrantsResponse>(request, kCoordinatorTimeout);
+  }
   Result<proto::ListBatchesResponse> list_batches(
       const proto::ListBatchesRequest& request) override {
     return session_->call_coordinator<proto::ListBatchesResponse>(request, kCoordinatorTimeout);

@@ -7,6 +7,7 @@
 #include "executor/chunk_recovery.h"
 #include "executor/session.h"
 #include "proto/coordinator.pb.h"
+#include "proto/grant.pb.h"
 
 namespace fidelis {
 
@@ -41,9 +42,10 @@ class Transport {
     return start_call(address, request, std::move(options), std::move(callback));
   }
 
-  /// These block. The first two call a coordinator, and the last is recover_chunk().
+  /// These block. The first three call a coordinator, and the last is recover_chunk().
   virtual Result<proto::GetStripesResponse> get_stripes(
       const proto::GetStripesRequest& request) = 0;
+  virtual Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request) = 0;
   virtual Result<proto::ListBatchesResponse> list_batches(
       const proto::ListBatchesRequest& request) = 0;
   virtual Result<RecoveredChunk> recover_primary(const NodeEndpoints& nodes,

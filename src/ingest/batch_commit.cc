@@ -9,6 +9,7 @@
 #include "executor/chunk_recovery.h"
 #include "ingest/part_merge.h"
 #include "ingest/reference_index.h"
+#include "proto/grant.pb.h"
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
@@ -97,14 +98,26 @@ class PartCommit {
     for (const proto::Stripe& stripe : response.stripes()) {
       for (int slot_index = 0; slot_index < stripe.slots_size(); ++slot_index) {
         if (stripe.slots(slot_index).kind() != proto::SLOT_KIND_SITE) continue;
-        const RecoveredChunk chunk = FIDELIS_TRY(
-            recover_chunk(session_.get_rpc_client(), response.nodes(), stripe, slot_index,
-                          /*is_secondary=*/false, {.traffic_class = proto::TRAFFIC_CLASS_INGEST}));
-        const Buffer payload = FIDELIS_TRY(chunk.payload.load_all());
+        const ByteSource chunk = FIDELIS_TRY(
+            repeat_on_conflict([&] { return read_sites(response.nodes(), stripe, slot_index); }));
+        const Buffer payload = FIDELIS_TRY(chunk.load_all());
         FIDELIS_TRY(add_pages(FIDELIS_TRY(decode_site_chunk(payload)), references));
       }
     }
     return {};
+  }
+
+  Result<ByteSource> read_sites(const NodeEndpoints& nodes, const proto::Stripe& stripe,
+                                uint32_t slot_index) {
+    proto::GetSiteGrantRequest request;
+    request.set_attempt_id(stripe.attempt_id());
+    request.set_stripe_index(stripe.stripe_index());
+    const auto response = FIDELIS_TRY(session_.call_coordinator<proto::GetGrantsResponse>(request));
+    TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_INGEST};
+    if (!response.grants().empty()) {
+      options.access.grant = std::make_shared<const std::string>(response.grants(0));
+    }
+    return read_site_chunk(session_.get_rpc_client(), nodes, stripe, slot_index, options);
   }
 
   Status add_pages(const std::vector<SiteBlock>& blocks, ReferenceIndex& references) const {

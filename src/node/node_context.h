@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lru_cache.h"
+#include "node/grant_verifier.h"
 #include "node/load_meter.h"
 #include "operators/opened_index.h"
 #include "rpc/rpc_client.h"
@@ -34,6 +35,7 @@ struct NodeContext {
   IndexCache& indexes;
   ReconstructionService& reconstruction;
   LoadMeter& load_meter;
+  const GrantVerifier& grants;
   uint32_t node_id;
   /// Changes when the process starts.
   uint64_t incarnation_id;

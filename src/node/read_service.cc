@@ -111,6 +111,12 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
       std::make_shared<ReadResponder>(context, call, request, std::move(reservation));
   for (int read_index = 0; read_index < request.reads_size(); ++read_index) {
     const proto::ChunkRead& read = request.reads(read_index);
+    const ChunkKey key = make_chunk_key(read.chunk_id());
+    if (const Status status = context.grants.authorize_pages(call->get_peer(), key, read.access());
+        !status) {
+      responder->set_result(read_index, status.get_error());
+      continue;
+    }
     PageReadRequest page_read{.flow = flow};
     page_read.flow.amplification = read.amplification();
     for (int index = 0; index < read.first_pages_size(); ++index) {
@@ -120,8 +126,7 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
     page_read.callback = [responder, read_index](PagesResult pages) {
       responder->set_result(read_index, std::move(pages));
     };
-    start_chunk_read(context, make_chunk_key(read.chunk_id()), read.access().reconstruction(),
-                     std::move(page_read));
+    start_chunk_read(context, key, read.access().reconstruction(), std::move(page_read));
   }
   return {};
 }

@@ -6,7 +6,7 @@
 
 namespace fidelis {
 
-/// Registers ReadChunksRequest and ReportCorruptionRequest, for every role.
+/// Registers ReadChunksRequest and ReportCorruptionRequest, for every role. A user needs a grant.
 void add_read_methods(const NodeContext& context, DegradedReadLog& degraded_reads);
 
 /// Returns the total time between the arrival and the answer of scan-class reads.

@@ -65,11 +65,13 @@ Status StorageNode::start_components() {
     return session_->call_coordinator<proto::GetAccessListResponse>(request, kAccessListTimeout);
   };
   access_ = std::make_unique<AccessControl>(
-      *server_, AccessControlOptions{.cluster_id = config_.cluster_id,
-                                     .data_directory = config_.data_directory,
-                                     .tls = tls,
-                                     .fetch_list = fetch_list,
-                                     .lease_duration = kAccessLeaseDuration});
+      *server_,
+      AccessControlOptions{.cluster_id = config_.cluster_id,
+                           .data_directory = config_.data_directory,
+                           .tls = tls,
+                           .fetch_list = fetch_list,
+                           .handle_list = std::bind_front(&GrantVerifier::update_keys, &grants_),
+                           .lease_duration = kAccessLeaseDuration});
   metrics_endpoint_ = FIDELIS_TRY(start_metrics_endpoint(config_.metrics_address, tls));
   heartbeat_sender_ = std::make_unique<HeartbeatSender>(
       *session_, *access_, config_.session.standby_addresses, config_.heartbeat_interval,
@@ -87,13 +89,21 @@ Status StorageNode::start_components() {
                               }
                             }});
 
-  const NodeContext context{*server_,        session_->get_rpc_client(),
-                            *store_,         *scrubber_,
-                            records_,        control_pool_,
-                            build_pool_,     verify_pool_,
-                            indexes_,        *reconstruction_,
-                            *load_meter_,    config_.node_id,
-                            incarnation_id_, config_.build_memory_bytes};
+  const NodeContext context{*server_,
+                            session_->get_rpc_client(),
+                            *store_,
+                            *scrubber_,
+                            records_,
+                            control_pool_,
+                            build_pool_,
+                            verify_pool_,
+                            indexes_,
+                            *reconstruction_,
+                            *load_meter_,
+                            grants_,
+                            config_.node_id,
+                            incarnation_id_,
+                            config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);

@@ -35,6 +35,7 @@ class StorageNode {
   const uint64_t incarnation_id_;
   RecordStore records_;
   DegradedReadLog degraded_reads_;
+  GrantVerifier grants_{[this] { access_->request_refresh(); }};
   IndexCache indexes_{config_.store.reader.cache_size_bytes / 4};
   const std::shared_ptr<LoadMeter> load_meter_ = std::make_shared<LoadMeter>();
   /// Only the heartbeat thread uses these.

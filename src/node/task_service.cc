@@ -102,6 +102,17 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
         outcome_(batch_->outcomes[task_index]) {}
 
   void start_task() {
+    const auto hidden_samples =
+        context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access());
+    if (!hidden_samples) {
+      outcome_ = hidden_samples.get_error();
+      return;
+    }
+    if (!hidden_samples->empty()) {
+      masked_task_.emplace(request_.task())
+          .mutable_hidden_sample_indexes()
+          ->Assign(hidden_samples->begin(), hidden_samples->end());
+    }
     const auto& site_counts = request_.task().site_counts();
     const int64_t site_count = std::reduce(site_counts.begin(), site_counts.end(), int64_t{0});
     schedule_step(site_count * kPlanSiteTime, &TaskRun::find_index);
@@ -110,8 +121,11 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
  private:
   using Step = Status (TaskRun::*)();
 
+  const proto::TileTask& get_task() const { return masked_task_ ? *masked_task_ : request_.task(); }
+
+  /// A masked task always waits, because the user cannot read its pages.
   bool is_congested(Duration cpu_time) const {
-    return service_.compute_queue_.is_congested(batch_->flow.user_name, cpu_time);
+    return !masked_task_ && service_.compute_queue_.is_congested(batch_->flow.user_name, cpu_time);
   }
 
   /// Whether a decline would save this node CPU time, and the client waiting time.
@@ -192,13 +206,13 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   }
 
   Status read_input() {
-    const TaskPlan plan = FIDELIS_TRY(plan_tile_task(request_.task(), index_));
+    const TaskPlan plan = FIDELIS_TRY(plan_tile_task(get_task(), index_));
     return read_ranges(plan.ranges, plan.cpu_time, &TaskRun::run_operator);
   }
 
   Status run_operator() {
     const ChunkFragments fragments = FIDELIS_TRY(take_fragments());
-    outcome_ = std::optional(FIDELIS_TRY(run_tile_task(request_.task(), index_, fragments)));
+    outcome_ = std::optional(FIDELIS_TRY(run_tile_task(get_task(), index_, fragments)));
     return {};
   }
 
@@ -208,6 +222,8 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   const proto::ChunkTask& request_;
   Result<std::optional<TaskResult>>& outcome_;
   const ChunkKey key_ = make_chunk_key(request_.chunk_id());
+  /// Replaces the request's task for a tile that holds a withdrawn sample.
+  std::optional<proto::TileTask> masked_task_;
   /// Of the latest read.
   int64_t input_bytes_ = 0;
   uint64_t file_id_ = 0;

@@ -47,6 +47,11 @@ Result<TaskSelection> TaskSelection::expand_task(const proto::TileTask& task,
     selection.sample_indexes.resize(tile_sample_count);
     std::iota(selection.sample_indexes.begin(), selection.sample_indexes.end(), 0);
   }
+  for (uint32_t index = 0; index < selection.sample_indexes.size(); ++index) {
+    if (std::ranges::binary_search(task.hidden_sample_indexes(), selection.sample_indexes[index])) {
+      selection.hidden_sample_indexes.push_back(index);
+    }
+  }
   for (const uint32_t field_id : task.field_ids()) {
     if (field_id > std::numeric_limits<FieldId>::max() ||
         (!selection.field_ids.empty() && field_id <= selection.field_ids.back())) {
@@ -103,6 +108,7 @@ Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
   for (std::span<const uint32_t> remaining = selection.site_indexes; !remaining.empty();) {
     slice.site_indexes = take_unit_sites(remaining, slice_site_count);
     const CellBlock cells = FIDELIS_TRY(reader.decode_block(slice, fragments));
+    if (!hidden_sample_indexes.empty()) reader.erase_cells(cells, hidden_sample_indexes);
     FIDELIS_TRY(visit_slice(slice.site_indexes, cells));
   }
   return {};

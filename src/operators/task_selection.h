@@ -10,7 +10,8 @@
 /// The cells that a tile task selects.
 namespace fidelis {
 
-inline constexpr uint32_t kMaxTaskSiteCount = 1U << 20;
+/// A whole tile, because only tasks can read one that holds a withdrawn sample.
+inline constexpr uint32_t kMaxTaskSiteCount = 4U << 20;
 
 /// These take ascending indexes, relative to the tile.
 void set_task_sites(std::span<const uint32_t> site_indexes, proto::TileTask& task);
@@ -27,6 +28,8 @@ struct TaskSelection {
   std::vector<uint32_t> site_indexes;
   std::vector<uint32_t> sample_indexes;
   std::vector<FieldId> field_ids;
+  /// Indexes into `sample_indexes`.
+  std::vector<uint32_t> hidden_sample_indexes;
 };
 
 /// Removes and returns the leading `site_indexes` that are below the next multiple of
@@ -57,6 +60,8 @@ struct SelectedTile {
   const TileReader& reader;
   TileSelection selection;
   const ChunkFragments& fragments;
+  /// Among the selected samples. No result may depend on their cells; decode_slices() erases them.
+  std::span<const uint32_t> hidden_sample_indexes;
 };
 
 }  // namespace fidelis

@@ -54,7 +54,8 @@ Result<TaskResult> run_tile_task(const proto::TileTask& task, const OpenedIndex&
   if (task.has_sites()) return run_sites_operator(task.sites(), *index.site, fragments);
   const TileReader& reader = *index.tile;
   const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));
-  const Bytes bytes = FIDELIS_TRY(run_operator(task, {reader, selection.get_view(), fragments}));
+  const Bytes bytes = FIDELIS_TRY(run_operator(
+      task, {reader, selection.get_view(), fragments, selection.hidden_sample_indexes}));
   return TaskResult{
       Buffer::copy_from(bytes),
       count_useful_bytes(reader, selection.get_view(), selection.site_indexes.size(),

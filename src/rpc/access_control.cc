@@ -72,6 +72,7 @@ Status AccessControl::refresh_list(const AccessListSource& fetch_list) {
   if (is_new && !response.has_list()) {
     return Error{ErrorCode::kUnavailable, "the access list changed during its refresh"};
   }
+  if (is_new) options_.handle_list(response);
   const bool has_changed = is_new && store_.update_state([&](proto::AccessState& state) {
     *state.mutable_catalog_list() = response.list();
   });

@@ -22,6 +22,8 @@ struct AccessControlOptions {
   TlsFiles tls;
   /// Returns a list with every change that was acknowledged before the call. It may block.
   AccessListSource fetch_list;
+  /// Called with each new list, before it counts as confirmed.
+  std::function<void(const proto::GetAccessListResponse&)> handle_list = [](const auto&) {};
   /// Called after each change of the policy. It may block.
   std::function<void()> handle_change = [] {};
   /// If set, users get kUnavailable unless the list was confirmed within this time. Servers are

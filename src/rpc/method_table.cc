@@ -30,6 +30,8 @@ const MethodInfo& get_method_info() {
 FIDELIS_METHOD(PlanScanRequest, kRead, kScan);
 FIDELIS_METHOD(GetSlotsRequest, kRead, kScan);
 FIDELIS_METHOD(GetStripesRequest, kRead, kScan);
+FIDELIS_METHOD(GetGrantsRequest, kRead, kScan);
+FIDELIS_METHOD(GetSiteGrantRequest, kRead, kNormal);
 FIDELIS_METHOD(ListBatchesRequest, kRead, kScan);
 FIDELIS_METHOD(ListFreezesRequest, kRead, kScan);
 FIDELIS_METHOD(FindGenesRequest, kRead, kScan);

@@ -27,12 +27,12 @@ READER_METHODS = {
     *("ReadChunks", "ReportCorruption", "RunTasks", "PlanScan", "GetSlots", "GetStripes"),
     *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
     *("RenewUser", "ListContigs", "FindSamples", "FindUnknownSamples", "GetManifestParts"),
-    *("GetRevision", "ListRevokedServers", "GetSiteDensity"),
+    *("GetRevision", "ListRevokedServers", "GetSiteDensity", "GetGrants", "RelayCall"),
 }
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),
     *("CommitBatch", "AbortIngest", "CreateFreeze", "ImportGenes"),
-    *("ExtendDictionary", "AllocateIndexes", "FinishPart", "GetParts"),
+    *("ExtendDictionary", "AllocateIndexes", "FinishPart", "GetParts", "GetSiteGrant"),
 }
 
 

@@ -218,9 +218,11 @@ def test_corrupt_chunks_are_bypassed_or_refused(start_cluster, reference):
     # More primaries than parity covers: position-major chunks stand in for them.
     for path in store.list_chunk_files("*-[0-3]-primary-*"):
         damage_every_page(path)
+    # The nodes recover them for a scan whose grants lack the other tiles of their stripes.
     stats = store.check_scan("sample", "--layout=sample")
     assert stats["corrupt_read_count"] > 0
-    assert stats["recovery_bytes_read"] > 0
+    assert stats["parity_read_count"] > 0
+    assert store.check_scan("matrix", "--layout=sample")["recovery_bytes_read"] > 0
     assert store.check_scan("sample")["bytes_read"]["position_major"] > 0
 
     for path in store.list_chunk_files("*-secondary-*"):

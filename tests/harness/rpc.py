@@ -1,11 +1,13 @@
 """A minimal client of the protocol in docs/format/wire.md."""
 
 import contextlib
+import io
 import secrets
 import socket
 import ssl
 import struct
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from harness.cluster import Cluster
@@ -57,19 +59,57 @@ def send_request(
     connection.sendall(header + name + message + request_header)
 
 
-def call_method(
+def fetch_response(
     connection: ssl.SSLSocket, method: str, message: bytes = b"", request_id: int = 0
-) -> int | None:
-    """Returns the error code, 0 for success, or None for a closed peer."""
+) -> tuple[int | None, bytes]:
+    """Returns the result of call_method(), and the response's message."""
     with contextlib.suppress(ssl.SSLError, ConnectionError), connection.makefile("rb", 0) as stream:
         send_request(connection, method, message, request_id)
         while header := stream.read(FRAME_HEADER.size):
             _, _, kind, error_code, _, _, message_size, attachment_size, _ = FRAME_HEADER.unpack(
                 header
             )
-            remaining_size = message_size + attachment_size
-            while remaining_size > 0:
-                remaining_size -= len(stream.read(remaining_size)) or remaining_size
+            body = b""
+            size = message_size + attachment_size
+            while len(body) < size and (part := stream.read(size - len(body))):
+                body += part
             if kind != KEEPALIVE_KIND:
-                return int(error_code)
-    return None
+                return int(error_code), body[:message_size]
+    return None, b""
+
+
+def call_method(
+    connection: ssl.SSLSocket, method: str, message: bytes = b"", request_id: int = 0
+) -> int | None:
+    """Returns the error code, 0 for success, or None for a closed peer."""
+    return fetch_response(connection, method, message, request_id)[0]
+
+
+def encode_varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + encode_varint(value >> 7)
+
+
+def encode_fields(fields: Mapping[int, int | bytes]) -> bytes:
+    """Returns a protobuf message of varints and length-delimited values, by field number."""
+    return b"".join(
+        encode_varint(number << 3) + encode_varint(value)
+        if isinstance(value, int)
+        else encode_varint(number << 3 | 2) + encode_varint(len(value)) + value
+        for number, value in fields.items()
+    )
+
+
+def parse_fields(message: bytes) -> defaultdict[int, list[int | bytes]]:
+    """Returns the values of each field number: integers for varints, and bytes for the others."""
+    stream = io.BytesIO(message)
+
+    def read_varint() -> int:
+        byte = stream.read(1)[0]
+        return byte if byte < 128 else byte & 127 | read_varint() << 7
+
+    fields: defaultdict[int, list[int | bytes]] = defaultdict(list)
+    while stream.tell() < len(message):
+        number, wire_type = divmod(read_varint(), 8)
+        value = {1: 8, 5: 4}.get(wire_type) or read_varint()
+        fields[number].append(value if wire_type == 0 else stream.read(value))
+    return fields

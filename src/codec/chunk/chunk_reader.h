@@ -28,6 +28,7 @@ class ChunkReader final : public TileReader {
                                  int8_t* output, size_t row_stride) const override;
   Status decode_packed_genotypes(const TileSelection& selection, const ChunkFragments& fragments,
                                  const PackedDestination& destination) const override;
+  void erase_cells(const CellBlock& cells, std::span<const uint32_t> sample_indexes) const override;
 
  private:
   /// A field that a selection needs, as an index into the header's.

@@ -11,25 +11,6 @@ std::vector<uint32_t> list_indexes(uint32_t first, uint32_t count) {
   return indexes;
 }
 
-/// Returns a cell that prints as ".", or as "./." for a diploid GT.
-Bytes build_missing_cell(FieldRole role, FieldShape shape) {
-  const size_t value_size = get_value_size(shape.type);
-  Bytes cell;
-  for (uint32_t index = 0; index < shape.value_count && value_size != 0; ++index) {
-    const uint32_t is_end = index != 0;
-    uint32_t value = (1U << (value_size * 8 - 1)) + is_end;
-    if (shape.type == ValueType::kChar) {
-      value = is_end != 0 ? 0 : '.';
-    } else if (shape.type == ValueType::kFloat) {
-      value = 0x7f800001 + is_end;
-    } else if (role == FieldRole::kGenotype) {
-      value = 0;
-    }
-    append_bytes(cell, {reinterpret_cast<const uint8_t*>(&value), value_size});
-  }
-  return cell;
-}
-
 }  // namespace
 
 Result<TileSource> TileSource::open_chunk(ByteSource chunk) {
@@ -54,18 +35,6 @@ void TileSource::erase_samples(std::span<const uint32_t> sample_indexes) {
   erased_samples_.assign(sample_indexes.begin(), sample_indexes.end());
 }
 
-void TileSource::erase_cells(const CellBlock& cells) const {
-  for (const FieldColumn& column : cells.columns) {
-    const FieldRole role =
-        std::ranges::find(get_header().fields, column.field_id, &ChunkField::id)->role;
-    for (uint32_t site = 0; site < cells.site_count; ++site) {
-      const Bytes cell = build_missing_cell(role, column.shapes[site]);
-      for (const uint32_t sample : erased_samples_)
-        std::ranges::copy(cell, column.rows[site] + sample * cell.size());
-    }
-  }
-}
-
 Result<CellBlock> TileSource::decode_segment(uint32_t segment_index) const {
   const uint32_t first_site = segment_index * kSegmentSiteCount;
   const std::vector<uint32_t> sites =
@@ -76,7 +45,7 @@ Result<CellBlock> TileSource::decode_segment(uint32_t segment_index) const {
   for (const ByteRange range : FIDELIS_TRY(reader_.plan_ranges(selection)))
     fragments.add_fragment(range.offset, FIDELIS_TRY(chunk_.load_range(range)));
   CellBlock cells = FIDELIS_TRY(reader_.decode_block(selection, fragments));
-  if (!erased_samples_.empty()) erase_cells(cells);
+  if (!erased_samples_.empty()) reader_.erase_cells(cells, erased_samples_);
   return cells;
 }
 

@@ -25,7 +25,6 @@ class TileSource {
 
  private:
   TileSource(ByteSource chunk, ChunkIndex index);
-  void erase_cells(const CellBlock& cells) const;
 
   ByteSource chunk_;
   ChunkReader reader_;

@@ -6,8 +6,10 @@
 #include "base/log.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
+#include "coordinator/operations/grant_keys.h"
 #include "coordinator/operations/user_records.h"
 #include "etcd/revocation_file.h"
+#include "maintenance/status_report.h"
 
 namespace fidelis {
 namespace {
@@ -30,7 +32,10 @@ AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
                 .tls = context.config.session.tls,
                 .fetch_list = [this](const auto& request) { return read_list(request); },
                 .handle_change = [this] { static_cast<void>(update_revocation_file(etcd_)); }}),
-      task_(1s, [this] { refresh_list(); }) {
+      task_(1s, [this] {
+        refresh_list();
+        rotate_due_keys();
+      }) {
   add_method(context, Access::kServerOnly, Audit::kOmitted, *this, &AccessService::read_list);
 }
 
@@ -76,16 +81,33 @@ void AccessService::ensure_announcement() {
 
 Result<proto::GetAccessListResponse> AccessService::read_list(
     const proto::GetAccessListRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  // So that no node serves users without the keys. A full catalog must not keep back the list.
+  if (snapshot->find_value(kGrantKeysKey) == nullptr) {
+    static_cast<void>(commit_key_rotation(context_.catalog, *snapshot));
+    snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  }
   proto::GetAccessListResponse response;
   response.set_digest(compute_access_digest(*snapshot).serialize_bytes());
   if (response.digest() == request.known_digest()) return response;
   const std::lock_guard lock(cache_mutex_);
   if (cached_response_.digest() != response.digest()) {
     *response.mutable_list() = build_access_list(*snapshot);
+    *response.mutable_grant_keys() = snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey);
+    response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
     cached_response_ = std::move(response);
   }
   return cached_response_;
+}
+
+void AccessService::rotate_due_keys() {
+  const SnapshotPointer snapshot = context_.catalog.get_snapshot();
+  const int64_t revision = snapshot->get_mod_revision(kGrantKeysKey);
+  if (std::exchange(key_revision_, revision) != revision) key_time_ = Clock::now();
+  if (revision != 0 && Clock::now() >= key_time_ + context_.config.grant_key_interval) {
+    // After a failure, this or another coordinator tries again.
+    static_cast<void>(commit_key_rotation(context_.catalog, *snapshot));
+  }
 }
 
 void AccessService::refresh_list() {

@@ -36,6 +36,7 @@ class AccessService {
  private:
   Result<proto::GetAccessListResponse> read_list(const proto::GetAccessListRequest& request);
   void refresh_list();
+  void rotate_due_keys();
 
   const CoordinatorContext& context_;
   const EtcdConfig etcd_;
@@ -45,7 +46,9 @@ class AccessService {
   /// The list has the events up to this revision.
   std::atomic<int64_t> applied_head_revision_ = 0;
   AccessControl control_;
-  /// Only `task_` uses it.
+  /// Only `task_` uses these. The first two say since when it has seen which grant keys.
+  int64_t key_revision_ = 0;
+  TimePoint key_time_;
   TimePoint next_remote_time_ = Clock::now() + 2s;
   PeriodicTask task_;
 };

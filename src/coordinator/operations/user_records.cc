@@ -4,6 +4,8 @@
 
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
+#include "coordinator/operations/grant_keys.h"
+#include "maintenance/status_report.h"
 #include "rpc/certificate.h"
 
 namespace fidelis {
@@ -78,12 +80,14 @@ proto::AccessList build_access_list(const CatalogSnapshot& snapshot) {
 
 Digest compute_access_digest(const CatalogSnapshot& snapshot) {
   DigestBuilder builder;
-  for (const std::string& prefix : {kUserPrefix, kRevocationPrefix}) {
+  for (const std::string& prefix : {kUserPrefix, kRevocationPrefix, kGrantKeysKey}) {
     for (const KeyValue* entry : snapshot.list_values(prefix)) {
       builder.add_bytes(view_as_bytes(entry->key));
       builder.add_bytes(view_as_bytes(entry->value));
     }
   }
+  const int64_t withdrawal_revision = find_withdrawal_revision(snapshot);
+  builder.add_bytes(view_as_bytes(std::to_string(withdrawal_revision)));
   return builder.get_digest();
 }
 

@@ -39,6 +39,9 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
     : context_(context), indexes_(indexes), endpoints_(context.registry) {
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::plan_scan);
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_slots);
+  add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_grants);
+  add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this,
+             &QueryService::get_site_grant);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_stripes);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_nodes);
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::list_batches);
@@ -55,14 +58,16 @@ Result<std::shared_ptr<const MatrixIndex>> QueryService::read_index() {
   return indexes_.get_index(*snapshot);
 }
 
-Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanRequest& request) {
+Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanRequest& request,
+                                                      const PeerIdentity& peer) {
   static Histogram& latency = get_histogram(
       "fidelis_plan_seconds", "Time to plan a scan, including the catalog revision check");
   const TimePoint start = Clock::now();
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  proto::SerializedPlan response = FIDELIS_TRY(
-      fidelis::plan_scan(*snapshot, *index, request, kMaxResponseSlotCount, &manifest_parts_));
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+  proto::SerializedPlan response = FIDELIS_TRY(fidelis::plan_scan(
+      *snapshot, *index, request, kMaxResponseSlotCount, &manifest_parts_, issuer));
   proto::PlanScanResponse part;
   part.set_revision(snapshot->get_revision());
   response.add_parts(part.SerializeAsString());
@@ -71,10 +76,43 @@ Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanReque
   return response;
 }
 
-Result<proto::BatchPlan> QueryService::get_slots(const proto::GetSlotsRequest& request) {
+Result<proto::BatchPlan> QueryService::get_slots(const proto::GetSlotsRequest& request,
+                                                 const PeerIdentity& peer) {
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  return list_slots(*snapshot, *index, request, kMaxResponseSlotCount);
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+  return list_slots(*snapshot, *index, request, kMaxResponseSlotCount, issuer);
+}
+
+Result<proto::GetGrantsResponse> QueryService::get_grants(const proto::GetGrantsRequest& request,
+                                                          const PeerIdentity& peer) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+  return renew_grants(*snapshot, *index, request, issuer);
+}
+
+Result<proto::GetGrantsResponse> QueryService::get_site_grant(
+    const proto::GetSiteGrantRequest& request, const PeerIdentity& peer) {
+  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  const Batch* batch = snapshot->find_batch(request.attempt_id());
+  const StoredStripe* stripe = batch != nullptr && !batch->is_removed()
+                                   ? batch->find_stripe(request.stripe_index())
+                                   : nullptr;
+  if (stripe == nullptr) {
+    return make_error(ErrorCode::kNotFound, "unknown stripe: attempt_id={:016x} stripe_index={}",
+                      request.attempt_id(), request.stripe_index());
+  }
+  std::vector<SlotPosition> positions;
+  for (uint32_t slot_index = 0; slot_index < stripe->data_slots.size(); ++slot_index) {
+    if (stripe->data_slots[slot_index].is_site) {
+      positions.push_back({request.stripe_index(), slot_index});
+    }
+  }
+  proto::GetGrantsResponse response;
+  FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer))
+      .add_grants(*batch, positions, *response.mutable_grants());
+  return response;
 }
 
 Result<proto::GetStripesResponse> QueryService::get_stripes(

@@ -4,6 +4,7 @@
 #include "coordinator/planning/endpoint_cache.h"
 #include "coordinator/planning/manifest_part_encoder.h"
 #include "coordinator/planning/matrix_index.h"
+#include "proto/grant.pb.h"
 #include "proto/site_density.pb.h"
 
 namespace fidelis {
@@ -15,8 +16,14 @@ class QueryService {
   QueryService(const CoordinatorContext& context, MatrixIndexCache& indexes);
 
  private:
-  Result<proto::SerializedPlan> plan_scan(const proto::PlanScanRequest& request);
-  Result<proto::BatchPlan> get_slots(const proto::GetSlotsRequest& request);
+  Result<proto::SerializedPlan> plan_scan(const proto::PlanScanRequest& request,
+                                          const PeerIdentity& peer);
+  Result<proto::BatchPlan> get_slots(const proto::GetSlotsRequest& request,
+                                     const PeerIdentity& peer);
+  Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request,
+                                              const PeerIdentity& peer);
+  Result<proto::GetGrantsResponse> get_site_grant(const proto::GetSiteGrantRequest& request,
+                                                  const PeerIdentity& peer);
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request);
   Result<proto::ListNodesResponse> list_nodes(const proto::ListNodesRequest& request);
   Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest& request);

@@ -54,19 +54,27 @@ struct SelectedSlot {
   std::string_view serialized_slot;
 };
 
-/// Each slot lies behind four dependent cache misses. A loop per step keeps the iterations
-/// independent, so that their misses overlap (journal/catalog.md).
-std::vector<SelectedSlot> gather_slots(const Batch& batch, const BatchIndex& index,
-                                       const GroupSelection& groups) {
-  std::vector<SelectedSlot> slots;
-  slots.reserve(groups.get_slot_count());
+std::vector<SlotPosition> list_positions(const BatchIndex& index, const GroupSelection& groups) {
+  std::vector<SlotPosition> positions;
+  positions.reserve(groups.get_slot_count());
   for (const uint32_t site_group : groups.site_groups) {
-    slots.push_back({index.get_site_slot(site_group)});
+    positions.push_back(index.get_site_slot(site_group));
     for (const uint32_t sample_group : groups.sample_groups) {
-      slots.push_back({index.get_tile_slot(site_group, sample_group)});
+      positions.push_back(index.get_tile_slot(site_group, sample_group));
     }
   }
-  for (SelectedSlot& slot : slots) slot.stripe = batch.stripes[slot.position.stripe_index].get();
+  return positions;
+}
+
+/// Each slot lies behind four dependent cache misses. A loop per step keeps the iterations
+/// independent, so that their misses overlap (journal/catalog.md).
+std::vector<SelectedSlot> gather_slots(const Batch& batch,
+                                       std::span<const SlotPosition> positions) {
+  std::vector<SelectedSlot> slots;
+  slots.reserve(positions.size());
+  for (const SlotPosition position : positions) {
+    slots.push_back({position, batch.stripes[position.stripe_index].get()});
+  }
   for (const SelectedSlot& slot : slots) {
     __builtin_prefetch(&slot.stripe->data_slots[slot.position.slot_index]);
   }
@@ -132,7 +140,8 @@ proto::BatchPlan describe_batch(const SelectedBatch& selected,
 
 Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                         const proto::PlanScanRequest& request,
-                                        size_t max_slot_count, ManifestPartEncoder* encoder) {
+                                        size_t max_slot_count, ManifestPartEncoder* encoder,
+                                        const GrantIssuer& issuer) {
   const BatchSet& set = *FIDELIS_TRY(index.get_batch_set(request.freeze_name()));
   const auto batches = FIDELIS_TRY(set.select_batches(request.batch_names()));
   const RegionSet regions = parse_regions(request.regions());
@@ -163,15 +172,19 @@ Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const M
     slot_count += groups.get_slot_count();
     plan.set_has_deferred_slots(slot_count > max_slot_count);
     std::string& serialized_plan = *response.add_batches();
+    std::vector<SlotPosition> positions;
+    if (!plan.has_deferred_slots()) positions = list_positions(*indexed->index, groups);
+    const std::vector<SelectedSlot> slots = gather_slots(batch, positions);
+    issuer.add_grants(batch, positions, *plan.mutable_grants());
     plan.SerializeToString(&serialized_plan);
-    if (!plan.has_deferred_slots())
-      append_slots(gather_slots(batch, *indexed->index, groups), serialized_plan);
+    append_slots(slots, serialized_plan);
   }
   return response;
 }
 
 Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const MatrixIndex& index,
-                                    const proto::GetSlotsRequest& request, size_t max_slot_count) {
+                                    const proto::GetSlotsRequest& request, size_t max_slot_count,
+                                    const GrantIssuer& issuer) {
   const IndexedBatch* indexed = index.find_batch(request.attempt_id());
   if (indexed == nullptr) {
     return make_error(ErrorCode::kConflict, "no committed batch has attempt_id={:016x}",
@@ -196,10 +209,33 @@ Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const Matri
   plan.set_has_deferred_slots(groups.site_groups.size() > max_site_group_count);
   if (plan.has_deferred_slots()) groups.site_groups.resize(max_site_group_count);
   std::string slots;
-  append_slots(gather_slots(*snapshot.find_batch(request.attempt_id()), *indexed->index, groups),
-               slots);
+  const Batch& batch = *snapshot.find_batch(request.attempt_id());
+  const std::vector<SlotPosition> positions = list_positions(*indexed->index, groups);
+  append_slots(gather_slots(batch, positions), slots);
   FIDELIS_CHECK(plan.MergeFromString(slots));
+  issuer.add_grants(batch, positions, *plan.mutable_grants());
   return plan;
+}
+
+Result<proto::GetGrantsResponse> renew_grants(const CatalogSnapshot& snapshot,
+                                              const MatrixIndex& index,
+                                              const proto::GetGrantsRequest& request,
+                                              const GrantIssuer& issuer) {
+  const IndexedBatch* indexed = index.find_batch(request.attempt_id());
+  if (indexed == nullptr) {
+    return make_error(ErrorCode::kNotFound, "no committed batch has attempt_id={:016x}",
+                      request.attempt_id());
+  }
+  const std::vector<uint32_t> sample_indexes = FIDELIS_TRY(
+      decode_sample_runs(request.sample_runs(), indexed->manifest->sample_names_size()));
+  const GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
+                                              sample_indexes, request.omits_tiles());
+  proto::GetGrantsResponse response;
+  response.set_has_withdrawn_samples(
+      !std::ranges::includes(indexed->sample_indexes, sample_indexes));
+  issuer.add_grants(*snapshot.find_batch(request.attempt_id()),
+                    list_positions(*indexed->index, groups), *response.mutable_grants());
+  return response;
 }
 
 }  // namespace fidelis

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "coordinator/planning/grant_issuer.h"
 #include "coordinator/planning/manifest_part_encoder.h"
 #include "coordinator/planning/matrix_index.h"
 #include "proto/coordinator.pb.h"
+#include "proto/grant.pb.h"
 
 namespace fidelis {
 
@@ -13,12 +15,20 @@ namespace fidelis {
 Result<proto::SerializedPlan> plan_scan(const CatalogSnapshot& snapshot, const MatrixIndex& index,
                                         const proto::PlanScanRequest& request,
                                         size_t max_slot_count,
-                                        ManifestPartEncoder* encoder = nullptr);
+                                        ManifestPartEncoder* encoder = nullptr,
+                                        const GrantIssuer& issuer = {});
 
 /// Returns the slots of whole site groups, about `max_slot_count` at most.
 /// Errors: kInvalidArgument for sample runs; kConflict when the batch or a selected sample has been
 /// withdrawn.
 Result<proto::BatchPlan> list_slots(const CatalogSnapshot& snapshot, const MatrixIndex& index,
-                                    const proto::GetSlotsRequest& request, size_t max_slot_count);
+                                    const proto::GetSlotsRequest& request, size_t max_slot_count,
+                                    const GrantIssuer& issuer = {});
+
+/// Errors: kInvalidArgument for sample runs; kNotFound when the batch has been withdrawn.
+Result<proto::GetGrantsResponse> renew_grants(const CatalogSnapshot& snapshot,
+                                              const MatrixIndex& index,
+                                              const proto::GetGrantsRequest& request,
+                                              const GrantIssuer& issuer);
 
 }  // namespace fidelis

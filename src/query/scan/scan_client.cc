@@ -111,6 +111,11 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
       .nodes = std::move(*response.mutable_nodes())};
   FIDELIS_TRY(check_field_names(request, snapshot.format_keys));
   snapshot.batches = FIDELIS_TRY(load_batches(resources, request, *response.mutable_batches()));
+  const auto plan_request = std::make_shared<const proto::PlanScanRequest>(std::move(message));
+  for (int index = 0; ScanBatch & batch : snapshot.batches) {
+    batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(
+        std::move(*response.mutable_batches(index++)->mutable_grants()), plan_request));
+  }
   return snapshot;
 }
 

@@ -3,9 +3,11 @@
 
 #include "catalog/snapshot_builder.h"
 #include "coordinator/ingest/batch_conflicts.h"
+#include "coordinator/operations/grant_keys.h"
 #include "coordinator/planning/manifest_part_encoder.h"
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
+#include "executor/batch_grants.h"
 #include "executor/catalog_queries.h"
 #include "model/manifest_parts.h"
 #include "model/sample_runs.h"
@@ -314,6 +316,39 @@ TEST_F(PlanningTest, ConflictsNameBothSides) {
   EXPECT_EQ(get_conflict(manifest), "");
   manifest.mutable_contigs(1)->set_name("2");
   EXPECT_THAT(get_conflict(manifest), HasSubstr("contig \"2\" is named \"chr2\""));
+}
+
+TEST_F(PlanningTest, GrantsCoverThePlannedSlotsAndOnlyParityThatRevealsNoMore) {
+  apply_writes({{kGrantKeysKey, rotate_grant_keys({}).SerializeAsString()}});
+  apply_writes(first_.make_writes(first_.make_manifest(), /*withdrawn=*/{5}));
+  const PeerIdentity peer{.key_fingerprint = "reader"};
+  const GrantIssuer issuer = *GrantIssuer::create_issuer(*snapshot_, peer);
+  request_.add_batch_names("batch-0");
+  for (const bool has_region : {false, true}) {
+    if (has_region) add_region("chr1", 0, 15 * SyntheticBatch::kSiteGroupBases);
+    const proto::BatchPlan plan =
+        parse_scan_plan(*plan_scan(*snapshot_, *index_, request_, 1000, nullptr, issuer))
+            ->batches(0);
+    const auto grants = *BatchGrants::parse_grants(plan.grants(), nullptr);
+    std::set<bool> parity_outcomes;
+    for (const proto::Stripe& stripe : first_.make_stripes()) {
+      bool expects_parity = true;
+      for (uint32_t slot_index = 0; slot_index < get_data_slot_count(stripe); ++slot_index) {
+        const proto::Slot& slot = stripe.slots(static_cast<int>(slot_index));
+        const bool is_planned = !has_region || slot.site_group_index() < 15;
+        const bool is_hidden = is_planned && slot.sample_group_index() == 1;
+        const SlotGrant grant = grants->find_grant(stripe.stripe_index(), slot_index);
+        EXPECT_EQ(grant.signed_grant != nullptr, is_planned);
+        EXPECT_EQ(grant.allows_pages, !is_hidden);
+        expects_parity &= is_planned && !is_hidden;
+      }
+      const SlotGrant parity =
+          grants->find_grant(stripe.stripe_index(), get_data_slot_count(stripe));
+      EXPECT_EQ(parity.signed_grant != nullptr, expects_parity);
+      parity_outcomes.insert(expects_parity);
+    }
+    EXPECT_TRUE(has_region || parity_outcomes.size() == 2);
+  }
 }
 
 }  // namespace

@@ -191,6 +191,10 @@ Result<proto::GetStripesResponse> SimulatedNodes::get_stripes(
   return response;
 }
 
+Result<proto::GetGrantsResponse> SimulatedNodes::get_grants(const proto::GetGrantsRequest&) {
+  return Error{ErrorCode::kUnsupported, "grants are not simulated"};
+}
+
 Result<proto::ListBatchesResponse> SimulatedNodes::list_batches(const proto::ListBatchesRequest&) {
   return Error{ErrorCode::kUnsupported, "withdrawals are not simulated"};
 }

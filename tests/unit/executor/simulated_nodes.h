@@ -39,6 +39,7 @@ class SimulatedNodes final : public Transport {
   Duration get_inactivity_duration(const std::string& address) override;
   void report_corruption(const std::string&, const ChunkKey&) override {}
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override;
+  Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest&) override;
   Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest&) override;
   Result<RecoveredChunk> recover_primary(const NodeEndpoints&, const proto::Stripe&, uint32_t,
                                          const TransferOptions&) override;

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "coordinator/operations/grant_keys.h"
 #include "executor/chunk_transfer.h"
 #include "node/storage_node.h"
 #include "rpc/certificate_authority.h"
+#include "rpc/grant_signature.h"
 #include "rpc/listed_keys.h"
 #include "tests/unit/storage/test_support.h"
 
@@ -18,15 +20,17 @@ class NodeFixture : public testing::Test {
     coordinator_->add_async_method<proto::HeartbeatRequest>(
         Access::kServerOnly,
         [](const auto&, const auto& call) { call->send_response(proto::HeartbeatResponse()); });
-    proto::GetAccessListResponse users;
-    users.set_digest("users");
+    access_list_.set_digest("users");
+    *access_list_.mutable_grant_keys() = rotate_grant_keys({});
     for (const Role role : {Role::kReader, Role::kIngester, Role::kAdmin}) {
-      *users.mutable_list()->add_keys() =
+      *access_list_.mutable_list()->add_keys() =
           make_listed_key(read_certificate(get_tls_files(role).certificate_file).take_value());
     }
     coordinator_->add_async_method<proto::GetAccessListRequest>(
-        Access::kServerOnly,
-        [users](const auto&, const auto& call) { call->send_response(users); });
+        Access::kServerOnly, [this](const auto&, const auto& call) {
+          const std::lock_guard lock(catalog_mutex_);
+          call->send_response(access_list_);
+        });
     coordinator_->add_async_method<proto::GetStripesRequest>(
         Access::kAnyRole, [this](const auto&, const auto& call) {
           const std::lock_guard lock(catalog_mutex_);
@@ -95,6 +99,35 @@ class NodeFixture : public testing::Test {
     }
   }
 
+  /// Returns once every node has applied the change.
+  void change_access_list(const std::function<void(proto::GetAccessListResponse&)>& change) {
+    std::unique_lock lock(catalog_mutex_);
+    change(access_list_);
+    access_list_.mutable_digest()->push_back('+');
+    lock.unlock();
+    for (const proto::NodeEndpoint& node : endpoints_) {
+      get_client()
+          .call_method<proto::Empty>(node.address(), proto::RefreshAccessRequest())
+          .take_value();
+    }
+  }
+
+  /// Returns an unsigned grant of the slots of `slot_mask`.
+  static proto::Grant make_grant(const proto::Stripe& stripe, uint32_t slot_mask) {
+    proto::Grant grant;
+    grant.set_attempt_id(stripe.attempt_id());
+    grant.add_stripe_indexes(stripe.stripe_index());
+    grant.add_slot_masks(slot_mask);
+    return grant;
+  }
+
+  std::shared_ptr<const std::string> sign_grant(proto::Grant grant, Role role = Role::kReader) {
+    const auto certificate = read_certificate(get_tls_files(role).certificate_file).take_value();
+    const std::lock_guard lock(catalog_mutex_);
+    return std::make_shared<std::string>(GrantSigner(access_list_.grant_keys().keys(1))
+                                             .sign_grant(grant, certificate.key_fingerprint));
+  }
+
   void publish_stripe(const proto::Stripe& stripe) {
     const std::lock_guard lock(catalog_mutex_);
     catalog_.Clear();
@@ -123,6 +156,7 @@ class NodeFixture : public testing::Test {
       CertificateAuthority::open_directory(directory_.get_path() / "authority").take_value();
   std::mutex catalog_mutex_;
   proto::GetStripesResponse catalog_;
+  proto::GetAccessListResponse access_list_;
   std::unique_ptr<RpcServer> coordinator_;
   std::vector<std::unique_ptr<StorageNode>> nodes_;
   NodeEndpoints endpoints_;

@@ -11,8 +11,12 @@ class StorageNodeTest : public NodeFixture {
 
   Result<Buffer> read_slot(uint32_t slot_index) {
     return FIDELIS_TRY(read_chunk(get_client(Role::kReader), endpoints_, stripe_.record, slot_index,
-                                  false, {}))
+                                  false, make_read_options()))
         .load_all();
+  }
+
+  TransferOptions make_read_options() {
+    return {.access = {.grant = sign_grant(make_grant(stripe_.record, 0b111))}};
   }
 
   Result<proto::Empty> call_node(Role role, const google::protobuf::MessageLite& request) {
@@ -29,8 +33,8 @@ TEST_F(StorageNodeTest, ChunksAndRangesRoundTrip) {
   }
   Bytes range;
   ASSERT_TRUE(read_chunk_range(get_client(Role::kReader), get_address(1),
-                               make_chunk_key(stripe_.record, 0, false), {4090, 5}, {},
-                               [&](ByteSpan part) {
+                               make_chunk_key(stripe_.record, 0, false), {4090, 5},
+                               make_read_options(), [&](ByteSpan part) {
                                  append_bytes(range, part);
                                  return Status();
                                }));

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "catalog/catalog.h"
+#include "proto/access.pb.h"
+
+/// The keys that sign grants. Nodes learn each one a rotation before it signs, and accept it until
+/// a rotation after, so a grant lasts one to two intervals and no two clocks are compared.
+namespace fidelis {
+
+inline const std::string kGrantKeysKey = "grant_keys";
+
+/// Errors: kUnavailable while the catalog has no keys.
+Result<std::string> read_signing_key(const CatalogSnapshot& snapshot);
+
+/// Drops the oldest key and adds one, or creates all three.
+proto::GrantKeys rotate_grant_keys(proto::GrantKeys keys);
+
+/// Rotates the keys of `snapshot`. Errors: kConflict when another coordinator has done so; those of
+/// Catalog::commit_transaction().
+Status commit_key_rotation(Catalog& catalog, const CatalogSnapshot& snapshot);
+
+}  // namespace fidelis

@@ -1,0 +1,95 @@
+#include "coordinator/planning/grant_issuer.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "coordinator/operations/grant_keys.h"
+#include "reed_solomon/reed_solomon.h"
+#include "rpc/grant_signature.h"
+
+namespace fidelis {
+namespace {
+
+/// Every read carries one grant, and each grant costs a plan one HMAC.
+constexpr int kMaxStripeCount = 32;
+
+/// Returns whether a tile of `slot_mask` still holds a withdrawn sample.
+bool add_hidden_samples(const Batch& batch, uint32_t stripe_index, uint32_t slot_mask,
+                        proto::Grant& grant) {
+  const StoredStripe& stripe = *batch.stripes[stripe_index];
+  const auto& withdrawn = batch.record.withdrawn_sample_indexes();
+  if (std::cmp_greater_equal(stripe.erased_sample_count, withdrawn.size())) return false;
+  std::vector<uint32_t> unerased(withdrawn.begin() + stripe.erased_sample_count, withdrawn.end());
+  std::ranges::sort(unerased);
+  const auto& starts = batch.manifest->sample_group_starts();
+  const int former_count = grant.hidden_samples_size();
+  for (; slot_mask != 0; slot_mask &= slot_mask - 1) {
+    const uint32_t slot_index = std::countr_zero(slot_mask);
+    if (stripe.data_slots[slot_index].is_site) continue;
+    const auto group = static_cast<int>(stripe.data_slots[slot_index].sample_group_index);
+    const std::span samples(std::ranges::lower_bound(unerased, starts[group]),
+                            std::ranges::lower_bound(unerased, starts[group + 1]));
+    if (samples.empty()) continue;
+    proto::HiddenSamples& hidden = *grant.add_hidden_samples();
+    hidden.set_stripe_index(stripe_index);
+    hidden.set_slot_index(slot_index);
+    for (const uint32_t sample : samples) hidden.add_sample_indexes(sample - starts[group]);
+  }
+  return grant.hidden_samples_size() > former_count;
+}
+
+void add_stripe(const Batch& batch, uint32_t stripe_index, uint32_t slot_mask,
+                proto::Grant& grant) {
+  const StoredStripe& stripe = *batch.stripes[stripe_index];
+  const size_t data_slot_count = stripe.data_slots.size();
+  if (!add_hidden_samples(batch, stripe_index, slot_mask, grant) &&
+      std::cmp_equal(std::popcount(slot_mask), data_slot_count)) {
+    slot_mask = (1U << (data_slot_count + kParitySlotCount)) - 1;
+  }
+  grant.add_stripe_indexes(stripe_index);
+  grant.add_slot_masks(slot_mask);
+  // Only the versions that an erasure of samples has replaced must be refused.
+  if (batch.record.withdrawn_sample_indexes().empty()) return;
+  for (; slot_mask != 0; slot_mask &= slot_mask - 1) {
+    const size_t slot_index = std::countr_zero(slot_mask);
+    grant.add_min_versions(slot_index < data_slot_count ? stripe.data_slots[slot_index].version
+                                                        : stripe.version);
+  }
+}
+
+}  // namespace
+
+Result<GrantIssuer> GrantIssuer::create_issuer(const CatalogSnapshot& snapshot,
+                                               const PeerIdentity& peer) {
+  GrantIssuer issuer;
+  if (peer.role == Role::kServer) return issuer;
+  issuer.key_ = FIDELIS_TRY(read_signing_key(snapshot));
+  issuer.user_fingerprint_ = peer.key_fingerprint;
+  issuer.revision_ = snapshot.get_revision();
+  return issuer;
+}
+
+void GrantIssuer::add_grants(const Batch& batch, std::span<const SlotPosition> slots,
+                             SignedGrants& grants) const {
+  if (key_.empty()) return;
+  std::vector<SlotPosition> sorted(slots.begin(), slots.end());
+  std::ranges::sort(sorted, {}, [](SlotPosition slot) -> uint32_t { return slot.stripe_index; });
+  // Kept, so that its lists are allocated once.
+  thread_local proto::Grant grant;
+  for (auto next = sorted.begin(); next != sorted.end();) {
+    grant.Clear();
+    grant.set_attempt_id(batch.record.attempt_id());
+    grant.set_revision(revision_);
+    while (next != sorted.end() && grant.stripe_indexes_size() < kMaxStripeCount) {
+      const uint32_t stripe_index = next->stripe_index;
+      uint32_t slot_mask = 0;
+      for (; next != sorted.end() && next->stripe_index == stripe_index; ++next) {
+        slot_mask |= 1U << next->slot_index;
+      }
+      add_stripe(batch, stripe_index, slot_mask, grant);
+    }
+    grants.Add(get_thread_signer(key_).sign_grant(grant, user_fingerprint_));
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <google/protobuf/repeated_ptr_field.h>
+
+#include <span>
+#include <string>
+
+#include "coordinator/planning/batch_index.h"
+#include "rpc/identity.h"
+
+namespace fidelis {
+
+using SignedGrants = google::protobuf::RepeatedPtrField<std::string>;
+
+/// Signs one user's grants from one snapshot. Not thread-safe.
+class GrantIssuer {
+ public:
+  /// Issues nothing, as for a server.
+  GrantIssuer() = default;
+  /// `peer` must outlive the issuer. Errors: kUnavailable while the catalog has no keys.
+  static Result<GrantIssuer> create_issuer(const CatalogSnapshot& snapshot,
+                                           const PeerIdentity& peer);
+
+  /// Appends grants of `slots`, which are data slots of `batch`. They also grant the parity of each
+  /// stripe whose data slots are all among them and hold no withdrawn sample.
+  void add_grants(const Batch& batch, std::span<const SlotPosition> slots,
+                  SignedGrants& grants) const;
+
+ private:
+  /// Empty for a server.
+  std::string key_;
+  std::string_view user_fingerprint_;
+  int64_t revision_ = 0;
+};
+
+}  // namespace fidelis
