@@ -28,6 +28,18 @@ TEST(HeaderMerger, WidensNumberAndRemapsIndexes) {
             "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n");
 }
 
+TEST(HeaderMerger, KeepsTheLinesAroundRepeatedContigs) {
+  const std::string contigs =
+      "##fileformat=VCFv4.2\n##contig=<ID=1,IDX=0>\n##contig=<ID=2,IDX=1>\n";
+  HeaderMerger merger;
+  merger.add_header(contigs);
+  EXPECT_THAT(merger.add_header(contigs + "##FILTER=<ID=B,IDX=1>\n##contig=<ID=3,IDX=2>\n"),
+              ElementsAre(0, 1));
+  merger.add_header(contigs + "##contig=<ID=4,IDX=2>");
+  EXPECT_THAT(merger.build_header({"1", "2", "3", "4"}).contig_names,
+              ElementsAre("1", "2", "3", "4"));
+}
+
 TEST(AlleleList, ExtendsTheShorterReference) {
   AlleleList merged = {"AC", "A", "*"};
   EXPECT_THAT(merge_allele_lists({"ACC", "AC", "A"}, merged), ElementsAre(0, 1, 3));
