@@ -45,8 +45,21 @@ separately.
 The first attempt ended at batch 13 with every coordinator dead. Two libraries defined a
 `fidelis::SampleTable`, and the linker kept one destructor for both.
 
-Still unpaged: the lists of batches and of freezes, and a plan's entry per batch. Each batch's
-description repeats its 3,366 contigs, so a cold query of all batches parses them once per batch.
+## What is not paged
+
+By arithmetic, at 1,000 nodes, 125 batches and 3,366 contigs; a message may have 64 MiB.
+
+| Message part | Size | Reaches the limit at |
+|---|---|---|
+| A plan's nodes | 45 kB | 1.5 M nodes |
+| A plan's contigs, sent once per client | 100 kB | 2 M contigs |
+| A plan's entries per batch, without slots and descriptions, which are paged | 5 kB | 1.6 M batches |
+| The list of batches | 12 kB | 600,000 batches |
+| The list of freezes, one per batch, each with its batches' names | 160 kB | 2,500 weekly batches and freezes |
+
+So none was paged. Each batch's description repeats its contigs. In a cold lookup of 25 `--realistic`
+batches (113 ms of CPU under load), parsing the descriptions and names took 25% on all threads, and
+merging the headers 12% on one. The merge now skips a run of contig lines that equals the previous batch's.
 
 ## The REF comparison
 
