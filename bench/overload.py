@@ -115,7 +115,7 @@ def measure_overload(store: LoadedStore, arguments: argparse.Namespace) -> None:
         pending_probes = executor.submit(run_probes, store, *probe_options)
         overload = run_closed_loop(
             store,
-            OVERLOAD_FACTOR * saturating_count,
+            arguments.sessions or OVERLOAD_FACTOR * saturating_count,
             f"--warmup-seconds={arguments.ramp_seconds}",
             *(start_option, f"--seconds={arguments.overload_seconds}"),
             f"--check-delay={RECOVERY_SECONDS}",
@@ -129,6 +129,7 @@ def measure_overload(store: LoadedStore, arguments: argparse.Namespace) -> None:
         else f"no normal latency within {RECOVERY_SECONDS - 1} s"
     )
     ramp = dataclasses.replace(overload, start_time=start_time, end_time=overload.start_time)
+    print(f"peak: {peak_rate:.0f} scans/s; saturating concurrency: {saturating_count}")
     print(f"while the sessions connect: {compute_success_rate(ramp):.0f} scans/s")
     ratio = compute_success_rate(overload) / peak_rate
     print(f"overload / peak = {ratio:.2f}; {failure_count} failed; {recovery_text}")
@@ -142,6 +143,9 @@ def main() -> None:
         nargs="+",
         default=[3, 6, 12, 24, 48, 96, 192],
         help="concurrencies that find the peak",
+    )
+    parser.add_argument(
+        "--sessions", type=int, help="of the overload; None for 30 times the saturating concurrency"
     )
     parser.add_argument(
         "--warmup-seconds", type=float, default=3, help="before each step of the sweep"
