@@ -101,6 +101,14 @@ TEST_F(DiskSchedulerTest, BackgroundGetsItsShareAndThenAllIdleTime) {
   EXPECT_EQ(order.size(), 400);
 }
 
+TEST_F(DiskSchedulerTest, IngestsOfManyHostsTogetherGetOneShare) {
+  for (uint64_t host = 0; host < 20; ++host) {
+    submit_requests('i', 5, {proto::TRAFFIC_CLASS_INGEST, "writer" + std::to_string(host), host});
+  }
+  submit_requests('s', 300, {proto::TRAFFIC_CLASS_SCAN});
+  EXPECT_NEAR(std::ranges::count(run_requests().substr(0, 190), 'i'), 10, 1);
+}
+
 TEST_F(DiskSchedulerTest, FlowWithOneRequestAtATimeGetsOnlyItsShare) {
   std::function<void()> submit_next = [&, scheduler = scheduler_.get()] {
     order_ += 'm';
