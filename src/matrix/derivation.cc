@@ -75,6 +75,39 @@ bool contradicts_reference(const Evidence& evidence, const StoredCall& call) {
          (evidence.end > 0 && !call.is_complete());
 }
 
+DerivedCall derive_call(const Derivation& derivation, std::span<const EvidenceCells> cells,
+                        size_t sample_index, uint32_t first_sample_index) {
+  if (derivation.rule == DerivationRule::kOtherRecords)
+    return derive_from_records(cells, sample_index);
+  if (derivation.rule == DerivationRule::kReferenceBlocks)
+    return derive_from_blocks(derivation, cells, sample_index);
+  DerivedCall call = derivation.reference_calls->calls[first_sample_index + sample_index];
+  for (size_t index = 0; index < cells.size(); ++index) {
+    if (contradicts_reference(derivation.evidence[index], read_call(cells[index], sample_index)))
+      call.called_count = 0;
+  }
+  return call;
+}
+
+/// Returns, per sample, whether each of its `cells` is known to be 0/0 without a LEN. Nearly all
+/// are, and they differ only in their assumed ploidy.
+Bytes flag_reference_samples(std::span<const EvidenceCells> cells, size_t sample_count) {
+  constexpr uint16_t kWithoutPhases = 0xfefe;
+  constexpr uint16_t kTwoReferences = encode_allele(0) * 0x0101;
+  Bytes flags(sample_count, 1);
+  for (const EvidenceCells& record : cells) {
+    if (record.genotypes.shape != FieldShape{ValueType::kInt8, 2} || record.lengths.has_integers())
+      return Bytes(sample_count, 0);
+    const uint8_t* const codes = record.genotypes.data;
+    uint8_t* const is_reference = flags.data();
+    for (size_t sample = 0; sample < sample_count; ++sample) {
+      is_reference[sample] &=
+          (load_unaligned<uint16_t>(codes + (2 * sample)) & kWithoutPhases) == kTwoReferences;
+    }
+  }
+  return flags;
+}
+
 }  // namespace
 
 SiteTally tally_calls(std::span<const DerivedCall> calls) {
@@ -118,23 +151,24 @@ ReferenceCalls::ReferenceCalls(std::span<const uint8_t> ploidies) {
 
 void derive_calls(const Derivation& derivation, std::span<const EvidenceCells> cells,
                   uint32_t first_sample_index, std::span<DerivedCall> calls) {
+  const Bytes is_reference = flag_reference_samples(cells, calls.size());
+  const DerivedCall* const assumed_calls =
+      derivation.rule == DerivationRule::kAssumedReference
+          ? derivation.reference_calls->calls.data() + first_sample_index
+          : nullptr;
+  // The result for the latest reference sample, and that sample's assumed ploidy.
+  DerivedCall reference_call;
+  int reference_ploidy = -1;
   for (size_t sample = 0; sample < calls.size(); ++sample) {
-    DerivedCall& call = calls[sample];
-    switch (derivation.rule) {
-      case DerivationRule::kOtherRecords:
-        call = derive_from_records(cells, sample);
-        break;
-      case DerivationRule::kReferenceBlocks:
-        call = derive_from_blocks(derivation, cells, sample);
-        break;
-      case DerivationRule::kAssumedReference:
-        call = derivation.reference_calls->calls[first_sample_index + sample];
-        for (size_t index = 0; index < cells.size(); ++index) {
-          const StoredCall stored = read_call(cells[index], sample);
-          if (contradicts_reference(derivation.evidence[index], stored)) call.called_count = 0;
-        }
-        break;
+    const int ploidy = assumed_calls != nullptr ? assumed_calls[sample].ploidy : 0;
+    if (is_reference[sample] != 0 && ploidy == reference_ploidy) {
+      calls[sample] = reference_call;
+      continue;
     }
+    calls[sample] = derive_call(derivation, cells, sample, first_sample_index);
+    if (is_reference[sample] == 0) continue;
+    reference_call = calls[sample];
+    reference_ploidy = ploidy;
   }
 }
 

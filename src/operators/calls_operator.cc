@@ -83,8 +83,11 @@ class CallsWriter {
 
   Bytes finish_result() const {
     Bytes result;
-    for (const Bytes& stream : streams_) {
-      const Bytes frame = compress_zstd(stream, 1);
+    for (size_t index = 0; index < streams_.size(); ++index) {
+      // The other streams have few repeats, and the search would take a tenth of the task's time.
+      const bool has_repeats = index == kAlleleStream || index == kFirstFieldStream;
+      const Bytes frame =
+          has_repeats ? compress_zstd(streams_[index], 1) : compress_zstd_literals(streams_[index]);
       append_varint(result, frame.size());
       append_bytes(result, frame);
     }

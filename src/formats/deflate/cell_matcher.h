@@ -20,7 +20,8 @@ struct Match {
 };
 
 /// Searches `cells`, of less than 64 KiB, for repeated cells of `cell_size` bytes. Writes disjoint
-/// matches in ascending order, at most one per kMinMatchBytes, and returns their end.
+/// matches in ascending order, at most one per kMinMatchBytes, and returns their end. With cells
+/// of 3 to 8 bytes, each gap between them has whole cells.
 Match* find_cell_matches(ByteSpan cells, size_t cell_size, Match* matches);
 
 }  // namespace fidelis::cell_deflate

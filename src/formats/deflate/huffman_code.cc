@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 namespace fidelis::cell_deflate {
 namespace {
@@ -9,6 +10,20 @@ namespace {
 /// A leaf is a symbol's count, shifted left by this, and the symbol.
 constexpr uint32_t kSymbolBits = 9;
 constexpr uint32_t kSymbolMask = (1U << kSymbolBits) - 1;
+
+/// A radix sort by count; comparisons of counts are unpredictable.
+void sort_leaves(std::span<uint32_t> leaves, uint32_t max_count) {
+  constexpr uint32_t kDigitBits = 6;
+  constexpr uint32_t kDigitMask = (1U << kDigitBits) - 1;
+  std::array<uint32_t, kLiteralSymbolCount> sorted;
+  for (uint32_t shift = kSymbolBits; max_count != 0; shift += kDigitBits, max_count >>= kDigitBits) {
+    std::array<uint32_t, kDigitMask + 1> offsets{};
+    for (const uint32_t leaf : leaves) ++offsets[(leaf >> shift) & kDigitMask];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    for (const uint32_t leaf : leaves) sorted[offsets[(leaf >> shift) & kDigitMask]++] = leaf;
+    std::copy_n(sorted.begin(), leaves.size(), leaves.begin());
+  }
+}
 
 /// Sets the bit counts of the ascending `leaves`, whose counts are divided by 2^`count_shift`.
 /// Returns the largest.
@@ -92,16 +107,18 @@ void build_huffman_code(std::span<const uint32_t> counts, uint32_t max_bit_count
                         std::span<Codeword> codewords) {
   std::array<uint32_t, kLiteralSymbolCount> leaves;
   size_t leaf_count = 0;
+  uint32_t max_count = 0;
   for (uint32_t symbol = 0; symbol < counts.size(); ++symbol) {
     leaves[leaf_count] = (counts[symbol] << kSymbolBits) | symbol;
     leaf_count += counts[symbol] != 0 ? 1 : 0;
+    max_count = std::max(max_count, counts[symbol]);
   }
   // A complete code has at least two codewords.
   for (uint32_t symbol = 0; leaf_count < 2; ++symbol) {
     if (counts[symbol] == 0) leaves[leaf_count++] = symbol;
   }
   const std::span used_leaves(leaves.data(), leaf_count);
-  std::ranges::sort(used_leaves);
+  sort_leaves(used_leaves, max_count);
   std::ranges::fill(codewords, Codeword{});
   uint32_t count_shift = 0;
   while (assign_bit_counts(used_leaves, count_shift, codewords) > max_bit_count) ++count_shift;

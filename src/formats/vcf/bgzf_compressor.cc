@@ -1,6 +1,7 @@
 #include "formats/vcf/bgzf_compressor.h"
 
 #include <isa-l/igzip_lib.h>
+#include <isa-l/crc.h>
 #include <libdeflate.h>
 
 #include <algorithm>
@@ -61,7 +62,7 @@ void append_block(ByteSpan input, OutputBuffer& output, const PayloadWriter& wri
   store_unaligned<uint16_t>(block + kHeaderBytes - 2,
                             kHeaderBytes + deflated_size + kTrailerBytes - 1);
   uint8_t* const trailer = block + kHeaderBytes + deflated_size;
-  store_unaligned<uint32_t>(trailer, libdeflate_crc32(0, input.data(), input.size()));
+  store_unaligned<uint32_t>(trailer, crc32_gzip_refl(0, input.data(), input.size()));
   store_unaligned<uint32_t>(trailer + 4, input.size());
   output.commit_bytes(trailer + kTrailerBytes);
 }
