@@ -4,18 +4,18 @@ import json
 import statistics
 from pathlib import Path
 
-from ingest_runs import BenchmarkStore, make_parser, measure_process, open_store
+from ingest_runs import (
+    BenchmarkStore,
+    make_parser,
+    measure_node_seconds,
+    measure_process,
+    open_store,
+)
 
 from harness import Cohort, get_program_path, run_program
 
 REPEAT_COUNT = 3
 GENE_REGION = "chr17:43000001-43200000"
-
-
-def read_node_cpu_seconds(store: BenchmarkStore) -> float:
-    command = [get_program_path("fidelis-node-stats"), f"--config={store.cluster.config_path}"]
-    nodes = map(json.loads, run_program(*command).stdout.splitlines())
-    return sum(float(node["stats"]["cpu_seconds"]) for node in nodes)
 
 
 def make_bcftools_command(path: Path, selection: list[str], output_path: Path) -> list[object]:
@@ -40,9 +40,9 @@ def measure_selection(store: BenchmarkStore, path: Path, selection: list[str]) -
     speed_ratios = []
     for _ in range(REPEAT_COUNT):
         peer = measure_process(make_bcftools_command(path, selection, Path("/dev/null")))
-        node_cpu_seconds = -read_node_cpu_seconds(store)
+        node_cpu_seconds = -measure_node_seconds(store.cluster)
         count = store.measure_command("count", "--stats", stats_path, *selection)
-        cpu_seconds = count.cpu_seconds + node_cpu_seconds + read_node_cpu_seconds(store)
+        cpu_seconds = count.cpu_seconds + node_cpu_seconds + measure_node_seconds(store.cluster)
         speed_ratios.append(peer.seconds / count.seconds)
         print(
             f"  count {count.seconds:.3f} s ({cpu_seconds:.2f} CPU s with the nodes); "

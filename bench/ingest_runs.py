@@ -56,6 +56,15 @@ def measure_process(
     )
 
 
+def measure_node_seconds(cluster: Cluster) -> float:
+    """Returns the CPU time of the running nodes, from the clocks of clock_getcpuclockid(3)."""
+    return sum(
+        time.clock_gettime((~process_id << 3) | 2)
+        for machine in cluster.get_machine_names()
+        for process_id in cluster.get_process_ids(machine, "node*")
+    )
+
+
 def measure_disk_usage(*paths: Path) -> int:
     """Returns the allocated bytes as `du` counts them."""
     output = run_program("du", "--summarize", "--total", "--block-size=1", *paths).stdout

@@ -1,5 +1,6 @@
 """The peers of decode_speed.py. Each converts a batch once, and returns a function for queries."""
 
+import functools
 import subprocess
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -7,7 +8,6 @@ from pathlib import Path
 
 import numpy
 import pgenlib
-import zarr
 
 from harness import run_program
 
@@ -80,6 +80,8 @@ def open_savvy(bcf_path: Path, _: list[Query]) -> Reader:
 
 
 def open_zarr(bcf_path: Path, queries: list[Query]) -> Reader:
+    import zarr  # noqa: PLC0415 - the other peers do not need it.
+
     path = bcf_path.with_suffix(".vcz")
     run_silently("vcf2zarr", "convert", "--force", "-p", 16, bcf_path, path)
     derived_names = ("call_genotype_mask", "call_genotype_phased")
@@ -92,10 +94,34 @@ def open_zarr(bcf_path: Path, queries: list[Query]) -> Reader:
     return lambda query: [array[ranges[query].start : ranges[query].stop] for array in arrays]
 
 
+@functools.cache
 def write_pgen(bcf_path: Path) -> Path:
     prefix = bcf_path.with_suffix("")
     run_silently("plink2", "--bcf", bcf_path, "--allow-extra-chr", "--make-pgen", "--out", prefix)
     return prefix
+
+
+def open_pgen_reader(prefix: Path) -> pgenlib.PgenReader:
+    variants = pgenlib.PvarReader(f"{prefix}.pvar".encode())
+    return pgenlib.PgenReader(f"{prefix}.pgen".encode(), pvar=variants)
+
+
+def has_equal_pgen_calls(pgen_path: Path, bcf_path: Path, query: Query) -> bool:
+    """Compares the alleles and phases of `pgen_path` with plink2's for a region of `bcf_path`."""
+    readers = [open_pgen_reader(pgen_path.with_suffix("")), open_pgen_reader(write_pgen(bcf_path))]
+    sites = find_site_ranges(bcf_path, [query])[query]
+    sample_count = readers[1].get_raw_sample_ct()
+
+    def read_calls(reader: pgenlib.PgenReader, variant_index: int) -> bytes:
+        alleles = numpy.empty(2 * sample_count, numpy.int32)
+        phases = numpy.empty(sample_count, numpy.uint8)
+        reader.read_alleles_and_phasepresent(variant_index, alleles, phases)
+        return alleles.tobytes() + phases.tobytes()
+
+    return readers[0].get_variant_ct() == len(sites) and all(
+        read_calls(readers[0], index) == read_calls(readers[1], site)
+        for index, site in enumerate(sites)
+    )
 
 
 def open_plink2(bcf_path: Path, _: list[Query]) -> Reader:
@@ -113,9 +139,7 @@ def open_plink2(bcf_path: Path, _: list[Query]) -> Reader:
 
 def open_pgenlib(bcf_path: Path, queries: list[Query]) -> Reader:
     """Reads ALT counts, its fastest form, into one buffer that stays in the core's cache."""
-    prefix = write_pgen(bcf_path)
-    variants = pgenlib.PvarReader(f"{prefix}.pvar".encode())
-    reader = pgenlib.PgenReader(f"{prefix}.pgen".encode(), pvar=variants)
+    reader = open_pgen_reader(write_pgen(bcf_path))
     sample_count = reader.get_raw_sample_ct()
     counts = numpy.empty((max(1, 2**19 // sample_count), sample_count), numpy.int8)
     ranges = find_site_ranges(bcf_path, queries)

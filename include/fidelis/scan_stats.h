@@ -36,6 +36,8 @@ struct ScanStats {
   /// Worker time, summed over the threads.
   double decode_seconds = 0;
   double process_seconds = 0;
+  /// CPU time of the scan's control thread and of the thread that consumes its blocks.
+  double serial_seconds = 0;
 
   uint64_t row_count = 0;
   /// Selected samples times sites, summed over the batches.

@@ -160,6 +160,11 @@ void retain_freed_memory() {
   mi_option_set(mi_option_eager_commit_delay, 0);
 }
 
+void delay_memory_return() {
+  constexpr long kDelayMilliseconds = 5000;  // NOLINT(google-runtime-int)
+  if (mi_option_set != nullptr) mi_option_set(mi_option_decommit_delay, kDelayMilliseconds);
+}
+
 void configure_heap_for_throughput() {
   retain_freed_memory();
   if (mi_option_set != nullptr) mi_option_set(mi_option_large_os_pages, 1);

@@ -23,6 +23,10 @@ inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 /// ends with its job or reuses its peak. See journal/scan-memory.md.
 void retain_freed_memory();
 
+/// Makes mimalloc, if it is linked, keep freed memory for some seconds and not for 25 ms. For a
+/// server, whose next request would fault it in again.
+void delay_memory_return();
+
 /// As retain_freed_memory(), and puts the heaps of threads that start later on huge pages. That
 /// removes nearly all other page faults, but each thread first clears about 6 MiB. Call it for a
 /// long job or for few threads.

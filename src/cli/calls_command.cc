@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/output_paths.h"
+#include "cli/query_process.h"
 #include "cli/table_arguments.h"
 #include "formats/text_output.h"
 #include "query/calls/call_format.h"
@@ -16,6 +17,7 @@ struct CallsArguments : TableArguments {
 
 Status run_calls(const CommandLine& command_line, const CallsArguments& arguments) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
+  configure_query_memory(arguments.memory_limit_bytes, get_cpu_count());
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(get_cpu_count()));
@@ -42,7 +44,9 @@ Status run_calls(const CommandLine& command_line, const CallsArguments& argument
   FIDELIS_TRY(write_header());
   FIDELIS_TRY(output.finish_output());
   print_count_warnings(stats.counts);
-  return stats_file.write_json(format_calls_stats_json(stats));
+  FIDELIS_TRY(stats_file.write_json(format_calls_stats_json(stats)));
+  if (!stats.counts.has_corrupt_reads) exit_without_teardown();
+  return {};
 }
 
 void add_calls_command(CommandLine& command_line) {
@@ -56,7 +60,7 @@ void add_calls_command(CommandLine& command_line) {
       [arguments](const std::string& text) {
         arguments->options.field_names = split_name_list(text);
       },
-      "Comma-separated FORMAT fields, such as GT,DP; default: all");
+      "Comma-separated FORMAT fields, such as GT,DP, and END; default: all FORMAT fields");
 }
 
 const CommandRegistration kRegistration(add_calls_command);

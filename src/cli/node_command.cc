@@ -1,3 +1,4 @@
+#include "base/large_allocator.h"
 #include "cli/command.h"
 #include "node/storage_node.h"
 
@@ -6,6 +7,7 @@ namespace {
 
 Status run_node(const std::string& config_path) {
   block_termination_signals();
+  delay_memory_return();
   const auto node =
       FIDELIS_TRY(StorageNode::start_node(FIDELIS_TRY(NodeConfig::load_file(config_path))));
   wait_for_termination_signal();

@@ -1,12 +1,11 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdlib>
 
-#include "base/large_allocator.h"
 #include "cli/command.h"
 #include "cli/output_paths.h"
 #include "cli/progress_bar.h"
+#include "cli/query_process.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
 #include "query/view/stats_json.h"
@@ -49,34 +48,15 @@ Status complete_arguments(ViewArguments& arguments) {
   return {};
 }
 
-void configure_memory(const ViewArguments& arguments) {
-  // Below this limit, the retained memory would be much of the peak.
-  constexpr size_t kMinRetainingLimitBytes = size_t{1} << 30;
-  // With more threads, clearing their heaps lengthens the slowest short queries.
-  constexpr unsigned kMaxHugeHeapThreadCount = 4;
-  if (arguments.memory_limit_bytes < kMinRetainingLimitBytes) return;
-  if (arguments.thread_count > kMaxHugeHeapThreadCount) return retain_freed_memory();
-  configure_heap_for_throughput();
-}
-
 /// Ends the process as a shell expects of a writer whose reader has gone: silently, by SIGPIPE.
 void exit_on_closed_pipe() {
   std::signal(SIGPIPE, SIG_DFL);
   std::raise(SIGPIPE);
 }
 
-/// Ends the process without joining its threads and freeing their memory, which takes a sixth of a
-/// short scan's time (journal/start-up.md). Sanitized builds return, so that they check those
-/// steps.
-void exit_without_teardown() {
-  if (!__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)) {
-    std::_Exit(EXIT_SUCCESS);
-  }
-}
-
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   FIDELIS_TRY(complete_arguments(arguments));
-  configure_memory(arguments);
+  configure_query_memory(arguments.memory_limit_bytes, arguments.thread_count);
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
@@ -101,7 +81,6 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   if (view.plan.matrix->has_undeclared_cells) {
     print_diagnostic("fidelis: warning: {}\n", kUndeclaredBatchWarning);
   }
-  // The report of a corrupt read may still be queued on its connection.
   if (stats.corrupt_read_count == 0) exit_without_teardown();
   return {};
 }

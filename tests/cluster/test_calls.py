@@ -231,6 +231,15 @@ def test_masked_carrier_of_an_overlapping_allele_is_not_reference(batches):
     assert batches.count_alleles(*options)[1] == "50 G 1 6 0.166667 2 0 0 2"
 
 
+def test_end_tells_symbolic_alleles_apart(batches):
+    batches.add_batch(["10 A <DEL> . END=50 GT 0/1 0/0", "10 A <DEL> . END=90 GT 0/0 1/1"])
+    rows, _ = batches.run_query("calls", "--fields=END,GT")
+    assert [[row[1], row[3], *row[5:]] for row in rows] == [
+        ["10", "<DEL>", "50", "0/1"],
+        ["10", "<DEL>", "90", "1/1"],
+    ]
+
+
 def test_local_alleles_and_fields_that_cannot_be_split(batches):
     keys = ["LGT 1 String", "LA . Integer", "LAD . Integer", "GQ 1 Float", "DS 1 Float"]
     cells = "LGT:LA:LAD:GQ:DS 1|2:0,1,2:1,4,5:20.5:1 0/1:0,2:3,6:19.5:1"

@@ -16,7 +16,8 @@ void sort_leaves(std::span<uint32_t> leaves, uint32_t max_count) {
   constexpr uint32_t kDigitBits = 6;
   constexpr uint32_t kDigitMask = (1U << kDigitBits) - 1;
   std::array<uint32_t, kLiteralSymbolCount> sorted;
-  for (uint32_t shift = kSymbolBits; max_count != 0; shift += kDigitBits, max_count >>= kDigitBits) {
+  for (uint32_t shift = kSymbolBits; max_count != 0;
+       shift += kDigitBits, max_count >>= kDigitBits) {
     std::array<uint32_t, kDigitMask + 1> offsets{};
     for (const uint32_t leaf : leaves) ++offsets[(leaf >> shift) & kDigitMask];
     std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);

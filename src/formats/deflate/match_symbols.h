@@ -41,8 +41,8 @@ inline constexpr uint32_t kNearDistanceCount = 256;
 inline constexpr auto kDistanceSymbols = [] {
   std::array<MatchSymbol, kNearDistanceCount + (kMaxDistance >> 7)> symbols;
   for (uint32_t index = 0; index < symbols.size(); ++index) {
-    symbols[index] =
-        make_match_symbol(index < kNearDistanceCount ? index : (index - kNearDistanceCount) << 7, 1);
+    symbols[index] = make_match_symbol(
+        index < kNearDistanceCount ? index : (index - kNearDistanceCount) << 7, 1);
   }
   return symbols;
 }();

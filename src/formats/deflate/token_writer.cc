@@ -72,7 +72,8 @@ class TokenWriter {
     const MatchSymbol distance = get_distance_symbol(match.distance);
     BitString string;
     string.append_codeword(codes_.literals[length.symbol]);
-    string.append_bits(length.get_extra_bits(match.length - kMinMatchBytes), length.extra_bit_count);
+    string.append_bits(length.get_extra_bits(match.length - kMinMatchBytes),
+                       length.extra_bit_count);
     string.append_codeword(codes_.distances[distance.symbol]);
     string.append_bits(distance.get_extra_bits(match.distance - 1), distance.extra_bit_count);
     return string;

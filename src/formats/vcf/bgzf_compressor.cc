@@ -1,7 +1,7 @@
 #include "formats/vcf/bgzf_compressor.h"
 
-#include <isa-l/igzip_lib.h>
 #include <isa-l/crc.h>
+#include <isa-l/igzip_lib.h>
 #include <libdeflate.h>
 
 #include <algorithm>

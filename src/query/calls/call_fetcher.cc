@@ -56,6 +56,18 @@ Result<FieldCells> split_field(const BatchCalls& calls, const FetchedFields& fet
   return make_error(ErrorCode::kFailedPrecondition, "the record has neither LAA nor LA");
 }
 
+Result<FieldCells> repeat_allele_end(const BatchCalls& calls, ScratchArena& arena) {
+  const int64_t end = calls.row->allele.end;
+  if (end > INT32_MAX) {
+    return make_error(ErrorCode::kUnsupported, "{}: END={} does not fit the 32-bit column",
+                      calls.row->contig, end);
+  }
+  uint8_t* const cells = arena.allocate_bytes(calls.sample_indexes.size() * sizeof(int32_t));
+  for (size_t index = 0; index < calls.sample_indexes.size(); ++index)
+    store_unaligned(cells + (index * sizeof(int32_t)), static_cast<int32_t>(end));
+  return FieldCells{{ValueType::kInt32, 1}, cells};
+}
+
 Status set_columns(const CallSchema& schema, std::span<const CallsReader* const> readers,
                    ScratchArena& arena, BatchCalls& calls) {
   const FetchedFields& fetched = schema.batches[calls.record->batch_index];
@@ -66,6 +78,8 @@ Status set_columns(const CallSchema& schema, std::span<const CallsReader* const>
   }
   calls.columns.resize(schema.columns.size());
   for (size_t column = 0; column < schema.columns.size(); ++column) {
+    if (schema.columns[column].is_end)
+      calls.columns[column] = FIDELIS_TRY(repeat_allele_end(calls, arena));
     const std::optional<size_t> field_index = fetched.field_indexes[column];
     if (!field_index) continue;
     const Result<FieldCells> cells = split_field(calls, fetched, fields, *field_index, arena);

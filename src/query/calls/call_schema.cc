@@ -11,6 +11,8 @@ namespace {
 constexpr std::array<std::string_view, 5> kFixedColumnNames = {"CHROM", "POS", "REF", "ALT",
                                                                "SAMPLE"};
 
+constexpr std::string_view kEndColumnName = "END";
+
 std::vector<std::string> list_field_names(const ScanSnapshot& snapshot) {
   std::vector<std::string> names = {std::string(kGenotypeFieldName)};
   for (const ScanBatch& batch : snapshot.batches) {
@@ -67,6 +69,11 @@ Result<CallSchema> make_call_schema(const ScanSnapshot& snapshot,
   for (const std::string& name : names) {
     if (std::ranges::count(names, name) > 1) {
       return make_error(ErrorCode::kInvalidArgument, "field \"{}\" is listed twice", name);
+    }
+    if (name == kEndColumnName &&
+        std::ranges::count(snapshot.format_keys, name, &proto::KeyDefinition::name) == 0) {
+      schema.columns.push_back({.name = name, .is_end = true});
+      continue;
     }
     if (field_names && name != kGenotypeFieldName) {
       FIDELIS_TRY(check_field_names({.field_names = std::vector{name}}, snapshot.format_keys));

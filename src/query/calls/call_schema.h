@@ -19,6 +19,8 @@ struct CallColumn {
   /// Whether a batch declares a Number other than 1.
   bool is_vector = false;
   bool is_genotype = false;
+  /// Whether it has the allele's END instead of a field.
+  bool is_end = false;
 };
 
 /// The fields that are fetched from one batch: GT, and then those of `field_ids`.
@@ -37,7 +39,8 @@ struct CallSchema {
   std::vector<FetchedFields> batches;
 };
 
-/// Without `field_names`, the columns are GT and all other fields of the selected batches.
+/// Without `field_names`, the columns are GT and all other fields of the selected batches. The
+/// name END is the allele's end, unless a batch of the store has such a field.
 /// Errors: kInvalidArgument for a name that is repeated, or that no batch of the store defines.
 Result<CallSchema> make_call_schema(const ScanSnapshot& snapshot,
                                     const std::optional<std::vector<std::string>>& field_names);

@@ -71,6 +71,8 @@ struct CountStats {
   bool has_undeclared_cells = false;
   /// As ScanStats::has_withdrawn_samples. Later rows may count the sample as missing.
   bool has_withdrawn_samples = false;
+  /// Whether ScanStats::corrupt_read_count of any part of the query is above 0.
+  bool has_corrupt_reads = false;
 };
 
 }  // namespace fidelis

@@ -111,7 +111,8 @@ CountStats NodeCounter::finish_counting() {
           .fallback_tile_count = fallback_task_count,
           .fallback_bytes = reads.bytes_read.get_total() - reads.task_result_bytes,
           .boundary_bytes = boundary_bytes,
-          .has_withdrawn_samples = reads.has_withdrawn_samples};
+          .has_withdrawn_samples = reads.has_withdrawn_samples,
+          .has_corrupt_reads = reads.corrupt_read_count > 0};
 }
 
 proto::TileTask NodeCounter::make_task(size_t batch_index, const SiteSegment& segment) const {

@@ -1,6 +1,7 @@
 #include "query/scan/scan_execution.h"
 
 #include <algorithm>
+#include <ctime>
 #include <deque>
 #include <future>
 #include <numeric>
@@ -12,6 +13,12 @@
 
 namespace fidelis {
 namespace {
+
+double read_thread_cpu_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + (1e-9 * static_cast<double>(time.tv_nsec));
+}
 
 /// Counts the rows, sites and cells of `block` that are not context.
 BlockResult measure_block(const RowBlock& block, bool has_context) {
@@ -98,12 +105,14 @@ void ScanExecution::stop_scan(const Error& error) {
 }
 
 template <typename Function>
-void ScanExecution::run_stage(const Function& function) {
+double ScanExecution::run_stage(const Function& function) {
+  const double start_seconds = read_thread_cpu_seconds();
   const Status status = catch_allocation_failure([&] {
     function();
     return Status();
   });
   if (!status) stop_scan(status.get_error());
+  return read_thread_cpu_seconds() - start_seconds;
 }
 
 Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
@@ -111,19 +120,19 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   FIDELIS_CHECK(!std::exchange(has_run_, true));
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
                                resources_.options.thread_pool->get_max_thread_count());
-  const auto control_promise = std::make_shared<std::promise<void>>();
-  const std::future<void> control_end = control_promise->get_future();
+  const auto control_promise = std::make_shared<std::promise<double>>();
+  std::future<double> control_seconds = control_promise->get_future();
   resources_.control_pool.submit_task([&, control_promise] {
-    run_stage([&] { run_control_thread(process); });
+    const double seconds = run_stage([&] { run_control_thread(process); });
     loop_->close_queue();
     results_.close_queue();
-    control_promise->set_value();
+    control_promise->set_value(seconds);
   });
-  run_stage([&] { consume_results(progress); });
+  const double consumer_seconds = run_stage([&] { consume_results(progress); });
   Status status = results_.get_status();
   // After a worker's error the control thread may be waiting for a read.
   loop_->wake_thread();
-  control_end.wait();
+  stats_.serial_seconds += control_seconds.get() + consumer_seconds;
   results_.drain_blocks();
   stats_.total_seconds = get_elapsed_seconds(start_time_);
   return status;

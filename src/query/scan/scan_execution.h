@@ -41,9 +41,9 @@ class ScanExecution {
   ScanExecution(ScanResources& resources, ScanRequest request, ScanSnapshot snapshot,
                 TimePoint start_time);
 
-  /// Stops the scan if `function` fails to allocate memory.
+  /// Stops the scan if `function` fails to allocate memory. Returns its CPU seconds.
   template <typename Function>
-  void run_stage(const Function& function);
+  double run_stage(const Function& function);
   void run_control_thread(const Scan::ProcessFunction& process);
   void advance_batch(FetchContext& fetch, const ScanBatch& batch, BatchStream& stream);
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);

@@ -20,6 +20,7 @@ std::string format_stats_json(const ScanStats& stats) {
                      {"first_block_seconds", stats.first_block_seconds},
                      {"decode_seconds", stats.decode_seconds},
                      {"format_seconds", stats.process_seconds},
+                     {"serial_seconds", stats.serial_seconds},
                      {"row_count", stats.row_count},
                      {"cell_count", stats.cell_count},
                      {"bytes_read",

@@ -1,0 +1,24 @@
+#include "cli/query_process.h"
+
+#include <cstdlib>
+
+#include "base/large_allocator.h"
+
+namespace fidelis {
+
+void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count) {
+  constexpr size_t kMinRetainingLimitBytes = size_t{1} << 30;
+  // With more threads, clearing their heaps lengthens the slowest short queries.
+  constexpr unsigned kMaxHugeHeapThreadCount = 4;
+  if (memory_limit_bytes < kMinRetainingLimitBytes) return;
+  if (thread_count > kMaxHugeHeapThreadCount) return retain_freed_memory();
+  configure_heap_for_throughput();
+}
+
+void exit_without_teardown() {
+  if (!__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)) {
+    std::_Exit(EXIT_SUCCESS);
+  }
+}
+
+}  // namespace fidelis

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+/// Savings for a process that ends with its one query.
+namespace fidelis {
+
+/// Keeps freed memory for reuse, unless that would be much of the peak under `memory_limit_bytes`.
+void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count);
+
+/// Ends the process without joining its threads and freeing their memory, which takes a sixth of a
+/// short query's time (journal/start-up.md). Do not call it after a corrupt read, whose report may
+/// still be queued on its connection. Sanitized builds return, so that they check those steps.
+void exit_without_teardown();
+
+}  // namespace fidelis
