@@ -12,7 +12,7 @@ from ingest_runs import (
     open_store,
 )
 
-from harness import Cohort, get_program_path, run_program
+from harness import Cohort, run_program
 
 REPEAT_COUNT = 3
 GENE_REGION = "chr17:43000001-43200000"

@@ -241,7 +241,8 @@ class Comparison:
             }
 
         cluster = self.store.cluster
-        readers = list_programs(cluster) | {
+        readers: dict[str, Measurement] = {
+            **list_programs(cluster),
             "pgen": functools.partial(self.measure_export, cluster, "own.pgen"),
             "library": self.measure_library,
             "python": self.measure_python,

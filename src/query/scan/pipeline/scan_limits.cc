@@ -13,6 +13,9 @@ constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
 constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
 /// About what a thread decodes in 100 ms.
 constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
+/// With a larger stage, less of the limit is needed for what the allocators retain, and the
+/// prefetch gets the excess twice.
+constexpr uint64_t kFullStageBytes = 256 << 20;
 constexpr size_t kMaxOpenGroupCount = 32;
 
 uint64_t estimate_site_size(const BatchPlan& plan) {
@@ -70,9 +73,11 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     long_unit_weight += weigh_long_units(plan);
     ++batch_count;
   }
-  // The prefetch takes a quarter of the limit, and three stages an eighth each. The rest covers a
-  // segment's successor, which is allocated before it is freed, and what the allocators retain.
+  // Four stages take half of the limit. The rest covers a segment's successor, which is allocated
+  // before it is freed, and the memory that the allocators retain.
   const uint64_t stage_bytes = memory_limit_bytes / 8;
+  const uint64_t prefetch_bytes =
+      stage_bytes + (stage_bytes - std::min(stage_bytes, kFullStageBytes));
   limits.target_block_size_bytes =
       std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
   limits.max_running_block_count = 2 * thread_count + 3;
@@ -87,7 +92,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     const double share = std::min(1.0, 1.0 * sources / std::max<uint64_t>(source_count, 1));
     const auto take_share = [&](uint64_t total) { return static_cast<uint64_t>(total * share); };
     limits.batches.push_back({
-        .max_prefetch_size_bytes = take_share(2 * stage_bytes),
+        .max_prefetch_size_bytes = take_share(prefetch_bytes),
         .source_count = sources,
         .prefetch_source_count = share * std::max<uint64_t>(node_count, source_count),
         .decoder_prefetch_size_bytes = take_share(kPrefetchBytesPerThread * thread_count),
