@@ -67,6 +67,7 @@ void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heart
 void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
   Contact& contact = contacts_[heartbeat.node_id()];
   contact.time = clock_.get_time();
+  contact.has_failed_probe = false;
   if (contact.heartbeat.incarnation_id() != heartbeat.incarnation_id()) {
     last_node_start_time_ = contact.time;
   }
@@ -119,6 +120,29 @@ bool NodeRegistry::has_recent_node_start() const {
   return clock_.get_time() < last_node_start_time_ + kRecentStartDuration;
 }
 
+bool NodeRegistry::is_overdue(const Contact& contact, TimePoint now) const {
+  // The timeout is over 3 heartbeat intervals.
+  return now - contact.time > liveness_timeout_ / 3 && now - contact.time < liveness_timeout_;
+}
+
+std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
+  std::vector<proto::HeartbeatRequest> nodes;
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = clock_.get_time();
+  for (const auto& [node_id, contact] : contacts_) {
+    if (!contact.has_failed_probe && is_overdue(contact, now)) nodes.push_back(contact.heartbeat);
+  }
+  return nodes;
+}
+
+void NodeRegistry::record_failed_probe(uint32_t node_id) {
+  const std::lock_guard lock(mutex_);
+  const auto contact = contacts_.find(node_id);
+  if (contact != contacts_.end() && is_overdue(contact->second, clock_.get_time())) {
+    contact->second.has_failed_probe = true;
+  }
+}
+
 void NodeRegistry::add_endpoints(
     google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const {
   const SnapshotPointer snapshot = catalog_.get_snapshot();
@@ -136,6 +160,7 @@ void NodeRegistry::add_endpoints(
     endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) < liveness_timeout_);
     if (const auto contact = contacts_.find(endpoint.node_id()); contact != contacts_.end()) {
       *endpoint.mutable_load() = contact->second.heartbeat.load();
+      if (contact->second.has_failed_probe) endpoint.set_is_live(false);
     }
   }
 }

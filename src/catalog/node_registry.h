@@ -52,14 +52,21 @@ class NodeRegistry {
   Status check_first_contact() const;
   /// Whether a node process has started so recently that others may still be starting.
   bool has_recent_node_start() const;
+  /// Returns the live nodes whose heartbeat is overdue, and which have not failed a probe.
+  std::vector<proto::HeartbeatRequest> list_overdue_nodes() const;
+  /// Makes add_endpoints() report an overdue node as not live, until its next heartbeat.
+  /// Maintenance and ingest wait for the liveness timeout.
+  void record_failed_probe(uint32_t node_id);
   void add_endpoints(google::protobuf::RepeatedPtrField<proto::NodeEndpoint>& endpoints) const;
 
  private:
   struct Contact {
     proto::HeartbeatRequest heartbeat;
     TimePoint time;
+    bool has_failed_probe = false;
   };
 
+  bool is_overdue(const Contact& contact, TimePoint now) const;
   void store_contact(const proto::HeartbeatRequest& heartbeat);
   Duration get_inactivity_duration(uint32_t node_id, TimePoint now) const;
   void register_nodes();
