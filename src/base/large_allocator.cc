@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 #include <bit>
 #include <deque>
 #include <mutex>
@@ -27,6 +28,12 @@ constexpr size_t kMinStepBytes = size_t{64} << 10;
 /// takes it several milliseconds.
 constexpr size_t kInitialSmallPageBytes = size_t{4} << 20;
 constexpr size_t kMinRetainedBytes = size_t{64} << 20;
+constexpr size_t kCachedBytes = size_t{512} << 20;
+
+/// The results of start_buffer_cache() that are alive.
+std::atomic<int> cache_count = 0;
+/// Creating the pool maps memory, which may fail.
+std::atomic<bool> has_pool = false;
 
 /// A mapping, or a part of one.
 struct Block {
@@ -61,7 +68,7 @@ Block cut_block(Block& uncut, size_t size_bytes) {
 
 class BlockPool {
  public:
-  BlockPool() { madvise(uncut_pages_.memory.get(), kInitialSmallPageBytes, MADV_NOHUGEPAGE); }
+  BlockPool() { madvise(uncut_pages_.memory.get(), kInitialSmallPageBytes, MADV_NOHUGEPAGE); has_pool = true; }
 
   /// Returns a block of `size_bytes` to 1.5 times that.
   Block acquire_block(size_t size_bytes) {
@@ -95,6 +102,13 @@ class BlockPool {
     surplus = take_surplus();
   }
 
+  void release_surplus() {
+    // Declared first, so that it is unmapped after the unlock.
+    std::vector<Block> surplus;
+    const std::lock_guard lock(mutex_);
+    surplus = take_surplus();
+  }
+
   void keep_peak() {
     const std::lock_guard lock(mutex_);
     keeps_peak_ = true;
@@ -103,8 +117,9 @@ class BlockPool {
  private:
   std::vector<Block> take_surplus() {
     const size_t below_peak_bytes = peak_bytes_ - used_bytes_;
+    const size_t reusable_bytes = std::max(used_bytes_, cache_count > 0 ? kCachedBytes : 0);
     const size_t max_free_bytes =
-        std::max(keeps_peak_ ? below_peak_bytes : std::min(used_bytes_, below_peak_bytes),
+        std::max(keeps_peak_ ? below_peak_bytes : std::min(reusable_bytes, below_peak_bytes),
                  kMinRetainedBytes);
     std::vector<Block> surplus;
     while (free_bytes_ > max_free_bytes) {
@@ -150,6 +165,11 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
   return {address, [block = std::move(block)](uint8_t*) mutable {
             get_pool().release_block(std::move(block));
           }};
+}
+
+std::shared_ptr<void> start_buffer_cache() {
+  ++cache_count;
+  return {nullptr, [](void*) { if (--cache_count == 0 && has_pool) get_pool().release_surplus(); }};
 }
 
 void retain_freed_memory() {

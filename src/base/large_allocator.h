@@ -17,6 +17,10 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes);
 
 inline constexpr size_t kHugePageBytes = size_t{2} << 20;
 
+/// Until the result is released, the process keeps up to 512 MiB of released memory, as far as that
+/// does not raise its peak. A client's next scan then takes no page faults for its buffers.
+std::shared_ptr<void> start_buffer_cache();
+
 /// Keeps released large memory up to the most that was in use, and makes mimalloc, if it is linked,
 /// keep freed memory. That saves the page faults of taking it again: 15% of a long scan's CPU time.
 /// It is off by default because the memory is then never returned, so call it in a process that

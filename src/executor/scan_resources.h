@@ -3,6 +3,7 @@
 #include <atomic>
 #include <tuple>
 
+#include "base/large_allocator.h"
 #include "base/lru_cache.h"
 #include "executor/hedge_policy.h"
 #include "executor/link_share.h"
@@ -48,6 +49,9 @@ struct ScanResources {
   /// The recent searches that a node has run, with a hash of their positions as the page index.
   /// Each counts as 1 byte.
   LruCache<SitePageKey, bool> site_searches{options.site_cache_bytes >> 18};
+  /// A client without a site cache runs one scan.
+  const std::shared_ptr<void> buffer_cache =
+      options.site_cache_bytes > 0 ? start_buffer_cache() : nullptr;
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
   ReadSizer read_sizer;
