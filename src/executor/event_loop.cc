@@ -2,6 +2,8 @@
 
 #include <new>
 
+#include "executor/tuning.h"
+
 namespace fidelis {
 
 void EventLoop::post_event(std::function<void()> event) {
@@ -50,8 +52,12 @@ void EventLoop::run_events() {
 }
 
 void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task) {
-  // Bounded, so that a stream of short scans cannot starve a long one.
-  constexpr Duration kMaxDeferral = 500ms;
+  // Before its first output, a scan is taken to need as much time again.
+  const double fraction = progress_fraction_;
+  const double remaining_seconds =
+      convert_to_seconds(Duration(task_ticks_)) * (fraction > 0 ? (1 - fraction) / fraction : 1);
+  const double deferral_seconds = std::min(convert_to_seconds(tuning::kMaxDeferral),
+                                           tuning::kDeferralFraction * remaining_seconds);
   thread_pool.submit_task(
       [loop = shared_from_this(), task = std::move(task)] {
         const TimePoint start_time = Clock::now();
@@ -62,7 +68,7 @@ void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task)
         }
         loop->task_ticks_ += (Clock::now() - start_time).count();
       },
-      std::min(kMaxDeferral, Duration(task_ticks_)));
+      convert_from_seconds(deferral_seconds));
 }
 
 void EventLoop::close_queue() {

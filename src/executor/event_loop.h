@@ -34,8 +34,11 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   /// Drops the queued events and all later ones.
   void close_queue();
 
-  /// Queues `task` behind those of scans that have used less of the pool's time, so that a lookup
-  /// does not wait for an export. The loop lives until the task has run.
+  /// Sets the share of the scan's output that is complete. Thread-safe.
+  void record_progress(double fraction) { progress_fraction_ = fraction; }
+
+  /// Queues `task` behind those of scans that need less further CPU time, so that a lookup does not
+  /// wait for an export. The loop lives until the task has run.
   virtual void submit_task(ThreadPool& thread_pool, std::function<void()> task);
 
   /// Runs `task` as submit_task() does, then `callback` with its result as an event. `task` may
@@ -59,6 +62,7 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
   bool is_closed_ = false;
   bool is_woken_ = false;
   std::atomic<bool> has_failed_allocation_ = false;
+  std::atomic<double> progress_fraction_ = 0;
   std::atomic<Duration::rep> task_ticks_ = 0;
 };
 

@@ -6,16 +6,6 @@
 #include <memory>
 
 namespace fidelis {
-namespace {
-
-/// However large the requests are, this many overlap their disks with the link.
-constexpr uint64_t kMinRequestCount = 4;
-/// A scan yields only to one that ranks lower by more, so that two do not alternate per request.
-constexpr uint64_t kRankToleranceBytes = 1 << 20;
-/// The queue delay is a mean over about this many bytes.
-constexpr double kDelayWindowBytes = 4 << 20;
-
-}  // namespace
 
 ClientLink& ClientLink::get_process_link() {
   // Never destroyed, because a scan may still run when the process exits.
@@ -32,7 +22,7 @@ Duration ClientLink::get_queue_delay(TimePoint now) const {
 }
 
 bool ClientLink::has_room(uint64_t size_bytes) const {
-  return pending_bytes_ < std::max(limit_bytes_, kMinRequestCount * size_bytes);
+  return pending_bytes_ < std::max(limit_bytes_, tuning::kMinRequestCount * size_bytes);
 }
 
 LinkShare* ClientLink::find_first_waiter() const {
@@ -45,17 +35,16 @@ void ClientLink::wake_first_waiter() const {
 }
 
 uint64_t LinkShare::get_scan_limit(Duration longest_wait) const {
-  // The limit never holds a scan under this rate.
-  constexpr double kMinBytesPerSecond = 1e9;
-  constexpr uint64_t kReceivedBytesDivisor = 4;
-  return std::max({std::min(kInitialLimitBytes + received_bytes_, kShortScanBytes),
-                   received_bytes_ / kReceivedBytesDivisor,
-                   static_cast<uint64_t>(convert_to_seconds(longest_wait) * kMinBytesPerSecond)});
+  return std::max({std::min(tuning::kInitialScanLimitBytes + received_bytes_, tuning::kRampedScanLimitBytes),
+                   received_bytes_ / tuning::kReceivedBytesDivisor,
+                   static_cast<uint64_t>(convert_to_seconds(longest_wait) * tuning::kMinScanBytesPerSecond)});
 }
 
 uint64_t LinkShare::get_rank() const {
-  constexpr uint64_t kShortScanWeight = 4;
-  return pending_bytes_ * (received_bytes_ < kShortScanBytes ? 1 : kShortScanWeight);
+  const uint64_t remaining_bytes = pending_bytes_ + unsent_bytes_;
+  if (received_bytes_ + remaining_bytes <= tuning::kLongScanBytes) return remaining_bytes;
+  if (pending_bytes_ < link_.limit_bytes_ / tuning::kLongScanShareDivisor) return 0;
+  return tuning::kLongScanBytes + pending_bytes_;
 }
 
 bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
@@ -63,9 +52,10 @@ bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
   const bool was_waiting = std::erase(link_.waiters_, this) > 0;
   if (pending_bytes_ < get_scan_limit(longest_wait)) {
     const LinkShare* const first = link_.find_first_waiter();
-    const bool is_first = first == nullptr || get_rank() <= first->get_rank() + kRankToleranceBytes;
-    if (pending_bytes_ < kReservedBytes || (is_first && link_.has_room(size_bytes))) {
+    const bool is_first = first == nullptr || get_rank() <= first->get_rank() + tuning::kRankToleranceBytes;
+    if (pending_bytes_ < tuning::kReservedScanBytes || (is_first && link_.has_room(size_bytes))) {
       pending_bytes_ += size_bytes;
+      unsent_bytes_ -= std::min(unsent_bytes_, size_bytes);
       link_.pending_bytes_ += size_bytes;
       if (was_waiting) link_.wake_first_waiter();
       return true;
@@ -77,9 +67,10 @@ bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
   return false;
 }
 
-void LinkShare::update_state(uint64_t pending_bytes, bool has_requests) {
+void LinkShare::update_state(uint64_t pending_bytes, uint64_t unsent_bytes) {
   const std::lock_guard lock(link_.mutex_);
-  const bool stops_waiting = !has_requests && std::erase(link_.waiters_, this) > 0;
+  unsent_bytes_ = unsent_bytes;
+  const bool stops_waiting = unsent_bytes == 0 && std::erase(link_.waiters_, this) > 0;
   if (pending_bytes == pending_bytes_ && !stops_waiting) return;
   link_.pending_bytes_ = link_.pending_bytes_ - pending_bytes_ + pending_bytes;
   pending_bytes_ = pending_bytes;
@@ -93,13 +84,13 @@ void LinkShare::record_response(uint64_t size_bytes, Duration link_delay, TimePo
   const Duration queue_delay = link_delay - link_.min_link_delay_;
   link_.queue_delay_ += std::chrono::duration_cast<Duration>(
       (queue_delay - link_.queue_delay_) *
-      std::clamp(size_bytes / kDelayWindowBytes, 1.0 / 256, 1.0));
+      std::clamp(size_bytes / tuning::kDelayWindowBytes, 1.0 / 256, 1.0));
   link_.response_time_ = now;
   uint64_t& limit_bytes = link_.limit_bytes_;
-  if (queue_delay > ClientLink::kTargetQueueDelay) {
-    limit_bytes -= std::min(size_bytes / 2, limit_bytes - ClientLink::kMinLimitBytes);
+  if (queue_delay > tuning::kTargetQueueDelay) {
+    limit_bytes -= std::min(size_bytes / 2, limit_bytes - tuning::kMinLinkLimitBytes);
   } else if (2 * link_.pending_bytes_ >= limit_bytes) {
-    limit_bytes = std::min(limit_bytes + (size_bytes / 2), ClientLink::kMaxLimitBytes);
+    limit_bytes = std::min(limit_bytes + (size_bytes / 2), tuning::kMaxLinkLimitBytes);
   }
 }
 

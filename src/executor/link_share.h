@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/time.h"
+#include "executor/tuning.h"
 
 namespace fidelis {
 
@@ -19,13 +19,6 @@ class LinkShare;
 /// node, so a slow disk does not lower it (journal/client-link.md). Thread-safe.
 class ClientLink {
  public:
-  static constexpr uint64_t kMinLimitBytes = uint64_t{2} << 20;
-  static constexpr uint64_t kInitialLimitBytes = uint64_t{64} << 20;
-  /// Enough to keep a hundred disks busy with large reads.
-  static constexpr uint64_t kMaxLimitBytes = uint64_t{128} << 20;
-  /// The limit settles where half of the bytes queue for longer than this.
-  static constexpr Duration kTargetQueueDelay = 80ms;
-
   static ClientLink& get_process_link();
 
   /// Returns the link delay of the recent bytes beyond the round trip; zero once the link is idle.
@@ -40,7 +33,7 @@ class ClientLink {
   void wake_first_waiter() const;
 
   mutable std::mutex mutex_;
-  uint64_t limit_bytes_ = kInitialLimitBytes;
+  uint64_t limit_bytes_ = tuning::kInitialLinkLimitBytes;
   uint64_t pending_bytes_ = 0;
   std::vector<LinkShare*> waiters_;
   Duration min_link_delay_ = Duration::max();
@@ -48,29 +41,24 @@ class ClientLink {
   TimePoint response_time_;
 };
 
-/// One scan's use of a ClientLink. The scan with the least in flight goes first, and a short scan
-/// gets 4 times the share of a long one. Use it on one thread.
+/// One scan's use of a ClientLink. The scan with the fewest remaining bytes goes first, so it ends
+/// and frees its buffers while the others wait. Long scans share the rest equally, and each keeps
+/// an eighth of the link. Use it on one thread.
 class LinkShare {
  public:
-  /// A scan may have this much in flight whatever the others have, so a lookup never waits.
-  static constexpr uint64_t kReservedBytes = 256 << 10;
-  /// The first limit of a scan. It doubles with each round trip, up to kShortScanBytes.
-  static constexpr uint64_t kInitialLimitBytes = uint64_t{4} << 20;
-  static constexpr uint64_t kShortScanBytes = uint64_t{16} << 20;
-
   /// `wake_scan` runs on any thread, and must not use the link.
   LinkShare(ClientLink& link, std::function<void()> wake_scan)
       : link_(link), wake_scan_(std::move(wake_scan)) {}
   LinkShare(const LinkShare&) = delete;
   LinkShare& operator=(const LinkShare&) = delete;
-  ~LinkShare() { update_state(0, false); }
+  ~LinkShare() { update_state(0, 0); }
 
   /// Counts a request as pending, or refuses it; `wake_scan` then runs when the link has room.
   /// `longest_wait` is the age of the scan's oldest pending request.
   bool admit_request(uint64_t size_bytes, Duration longest_wait);
 
-  /// Sets the bytes that live nodes have yet to send. Without `has_requests`, it stops waiting.
-  void update_state(uint64_t pending_bytes, bool has_requests);
+  /// Sets the bytes that live nodes have yet to send. Without `unsent_bytes`, it stops waiting.
+  void update_state(uint64_t pending_bytes, uint64_t unsent_bytes);
 
   void record_response(uint64_t size_bytes, Duration link_delay, TimePoint now);
 
@@ -88,6 +76,7 @@ class LinkShare {
   const std::function<void()> wake_scan_;
   /// The link's mutex guards these.
   uint64_t pending_bytes_ = 0;
+  uint64_t unsent_bytes_ = 0;
   uint64_t received_bytes_ = 0;
   uint64_t refused_bytes_ = 0;
 };

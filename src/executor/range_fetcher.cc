@@ -206,9 +206,10 @@ void RangeFetcher::flush_requests() {
     while (!unsent_calls_.empty() && !unsent_calls_.begin()->second.has_waiting_read()) {
       const Call call = std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped());
       call.node->backlog_bytes -= call.size_bytes;
+      unsent_bytes_ -= call.size_bytes;
     }
     link_share_.update_state(pending_bytes_ - std::min(stalled_bytes_, pending_bytes_),
-                             !unsent_calls_.empty());
+                             unsent_bytes_);
     if (unsent_calls_.empty()) return;
     const Duration longest_wait =
         calls_.empty() ? Duration::zero() : resources_.get_time() - calls_.front().start_time;
@@ -260,6 +261,7 @@ void RangeFetcher::close_task_request(Node& node) {
 RangeFetcher::Call& RangeFetcher::queue_call(
     Node& node, OpenRequest& request, std::function<CancelFunction(CallIterator)> send_request) {
   OpenRequest closed = std::exchange(request, {});
+  unsent_bytes_ += closed.size_bytes;
   return unsent_calls_
       .emplace(closed.output_fraction,
                Call{&node, std::move(closed.reads), closed.size_bytes, std::move(send_request)})
@@ -274,6 +276,7 @@ void RangeFetcher::send_call(Call unsent_call) {
   }
   call->node->pending_bytes += call->size_bytes;
   pending_bytes_ += call->size_bytes;
+  unsent_bytes_ -= call->size_bytes;
   call->cancel = std::exchange(call->send_request, {})(call);
 }
 

@@ -153,6 +153,7 @@ class RangeFetcher {
   std::vector<Node*> queued_nodes_;
   /// By ReadOrder::output_fraction.
   std::multimap<double, Call> unsent_calls_;
+  uint64_t unsent_bytes_ = 0;
   /// Those that have been sent, oldest first.
   std::list<Call> calls_;
   uint64_t pending_bytes_ = 0;

@@ -59,6 +59,39 @@ inline constexpr int kChecksPerLatency = 16;
 inline constexpr Duration kMinCheckInterval = 10ms;
 inline constexpr Duration kMaxCheckInterval = 100ms;
 
+// The client's link (journal/client-link.md).
+
+/// The bytes that a process has in flight. The maximum keeps a hundred disks busy with large reads.
+inline constexpr uint64_t kMinLinkLimitBytes = 2 << 20;
+inline constexpr uint64_t kInitialLinkLimitBytes = 64 << 20;
+inline constexpr uint64_t kMaxLinkLimitBytes = 128 << 20;
+/// However large the requests are, this many overlap their disks with the link.
+inline constexpr uint64_t kMinRequestCount = 4;
+/// The limit settles where half of the bytes queue for longer than this.
+inline constexpr Duration kTargetQueueDelay = 80ms;
+/// The queue delay is a mean over about this many bytes.
+inline constexpr double kDelayWindowBytes = 4 << 20;
+/// A scan may have this much in flight whatever the others have, so a lookup never waits.
+inline constexpr uint64_t kReservedScanBytes = 256 << 10;
+/// A scan's own limit doubles with each round trip from the first value to the second. After that
+/// it is a fraction of the received bytes, but never holds the scan under the rate.
+inline constexpr uint64_t kInitialScanLimitBytes = 4 << 20;
+inline constexpr uint64_t kRampedScanLimitBytes = 16 << 20;
+inline constexpr uint64_t kReceivedBytesDivisor = 4;
+inline constexpr double kMinScanBytesPerSecond = 1e9;
+/// A larger scan requests only a part of its bytes ahead, so its remaining bytes are unknown.
+inline constexpr uint64_t kLongScanBytes = 512 << 20;
+inline constexpr uint64_t kLongScanShareDivisor = 8;
+/// A scan yields only to one that ranks lower by more, so that two do not alternate per request.
+inline constexpr uint64_t kRankToleranceBytes = 1 << 20;
+
+// The client's CPU.
+
+/// A scan's work is overtaken for this fraction of its remaining CPU time. The maximum keeps a
+/// stream of short scans from starving a long one.
+inline constexpr double kDeferralFraction = 0.5;
+inline constexpr Duration kMaxDeferral = 500ms;
+
 // Requests.
 
 /// The estimated results of the tasks that share a request, and so wait for each other.

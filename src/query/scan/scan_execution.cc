@@ -246,7 +246,9 @@ void ScanExecution::consume_results(const ProgressCallback& progress) {
     stats_.decode_seconds += result->decode_seconds;
     stats_.process_seconds += result->process_seconds;
     site_count += result->site_count;
-    if (progress) progress(site_count, std::max(site_count, estimated_site_count_.load()));
+    const uint64_t total_count = std::max(site_count, estimated_site_count_.load());
+    loop_->record_progress(1.0 * site_count / std::max<uint64_t>(total_count, 1));
+    if (progress) progress(site_count, total_count);
   }
 }
 

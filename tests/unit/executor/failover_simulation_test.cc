@@ -142,7 +142,7 @@ TEST(FailoverSimulation, SeedDeterminesTheRun) {
 
 TEST(FailoverSimulation, FarSlowerDiskIsHedgedEvenOnABusyLink) {
   FailoverSimulation simulation(2);
-  simulation.other_scan_delay = ClientLink::kTargetQueueDelay;
+  simulation.other_scan_delay = tuning::kTargetQueueDelay;
   simulation.nodes->slow_disk_time = 100s;
   simulation.inject_fault(0, true, NodeFault::kSlow);
   EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 1.5);

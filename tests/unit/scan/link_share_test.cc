@@ -55,7 +55,7 @@ class LinkSimulation {
   };
 
   void send_requests(SimulatedScan& scan) {
-    scan.share.update_state(scan.pending_count * kRequestBytes, scan.unsent_count > 0);
+    scan.share.update_state(scan.pending_count * kRequestBytes, scan.unsent_count * kRequestBytes);
     for (; scan.unsent_count > 0 && scan.share.admit_request(kRequestBytes, disk_time_);
          --scan.unsent_count, ++scan.pending_count) {
       const TimePoint ready_time = now_ + disk_time_;
@@ -91,9 +91,32 @@ TEST(ClientLink, ShortScanOvertakesLongOnesThatFillTheLinkEqually) {
   for (const double seconds : {first_seconds, second_seconds}) EXPECT_NEAR(seconds, 10, 0.6);
 }
 
+TEST(ClientLink, ScanWithFewerRemainingBytesEndsFirst) {
+  LinkSimulation simulation(200e6, 20ms);
+  std::vector<const double*> seconds;
+  for (int index = 1; index <= 4; ++index) {
+    seconds.push_back(&simulation.start_scan(200e6));
+    simulation.run_until(index * 300ms);
+  }
+  simulation.run_until(10s);
+  // Each needs the link for 1 s. With equal shares, none would end within 2.5 s.
+  EXPECT_LT(*seconds.front(), 1.5);
+  for (const double* scan_seconds : seconds) EXPECT_LT(*scan_seconds, 3.2);
+}
+
+TEST(ClientLink, StreamOfShortScansDoesNotStarveALongOne) {
+  LinkSimulation simulation(200e6, 20ms);
+  const double& long_seconds = simulation.start_scan(600e6);
+  for (int index = 1; index <= 60; ++index) {
+    simulation.start_scan(100e6);
+    simulation.run_until(index * 500ms);
+  }
+  EXPECT_LT(long_seconds, 30);
+}
+
 TEST(ClientLink, SlowDisksRaiseTheLimitToItsMaximum) {
   LinkSimulation simulation(10e9, 1s);
-  const double& seconds = simulation.start_scan(20 * ClientLink::kMaxLimitBytes);
+  const double& seconds = simulation.start_scan(20 * tuning::kMaxLinkLimitBytes);
   simulation.run_until(60s);
   EXPECT_NEAR(seconds, 21, 1);
 }
@@ -110,18 +133,18 @@ TEST(ClientLink, QueueDelayShowsCongestionUntilTheLinkIsIdle) {
 TEST(ClientLink, ScanStartsBelowTheLimitAndALookupNeverWaits) {
   ClientLink link;
   LinkShare first(link, [] {});
-  EXPECT_TRUE(first.admit_request(LinkShare::kInitialLimitBytes, 1ms));
+  EXPECT_TRUE(first.admit_request(tuning::kInitialScanLimitBytes, 1ms));
   EXPECT_FALSE(first.admit_request(1, 1ms));
-  EXPECT_TRUE(first.admit_request(ClientLink::kMaxLimitBytes, 200ms));
+  EXPECT_TRUE(first.admit_request(tuning::kMaxLinkLimitBytes, 200ms));
   LinkShare lookup(link, [] {});
-  EXPECT_TRUE(lookup.admit_request(LinkShare::kReservedBytes, 1ms));
+  EXPECT_TRUE(lookup.admit_request(tuning::kReservedScanBytes, 1ms));
   EXPECT_FALSE(lookup.admit_request(1, 1ms));
 }
 
 TEST(ClientLink, LongScanOfFastNodesExceedsTheLimitOfAShortScan) {
   ClientLink link;
   LinkShare share(link, [] {});
-  EXPECT_TRUE(share.admit_request(ClientLink::kInitialLimitBytes - 1, 1ms));
+  EXPECT_TRUE(share.admit_request(tuning::kInitialLinkLimitBytes - 1, 1ms));
   EXPECT_FALSE(share.admit_request(1, 1ms));
   share.record_response(uint64_t{1} << 30, 1ms, TimePoint());
   EXPECT_TRUE(share.admit_request(1, 1ms));
@@ -131,10 +154,10 @@ TEST(ClientLink, DestroyedScanReleasesItsPendingBytes) {
   ClientLink link;
   bool was_woken = false;
   LinkShare first(link, [&] { was_woken = true; });
-  EXPECT_TRUE(first.admit_request(LinkShare::kReservedBytes, 1s));
+  EXPECT_TRUE(first.admit_request(tuning::kReservedScanBytes, 1s));
   {
     LinkShare second(link, [] {});
-    EXPECT_TRUE(second.admit_request(ClientLink::kMaxLimitBytes, 1s));
+    EXPECT_TRUE(second.admit_request(tuning::kMaxLinkLimitBytes, 1s));
     EXPECT_FALSE(first.admit_request(1, 1s));
     EXPECT_FALSE(was_woken);
   }
