@@ -11,6 +11,7 @@ from pathlib import Path
 from concurrent_ingest import add_ingest_option
 from loaded_store import make_parser
 from scenarios.command_line import GENE_COMMANDS, run_cold_lookup, run_sparse_gene
+from scenarios.hot_calls import run_hot_calls
 from scenarios.hot_region import run_hot_region
 from scenarios.ingest_input import add_ingest_input_options
 from scenarios.ingest_parts import add_ingest_parts_options, run_ingest_parts
@@ -26,6 +27,7 @@ SCENARIOS = {
     "cold-lookup": run_cold_lookup,
     "sparse-gene": run_sparse_gene,
     "hot-region": run_hot_region,
+    "hot-calls": run_hot_calls,
     "tail-latency": run_tail_latency,
     "ingest": run_ingest_parts,
     "ingest-speed": run_ingest_speed,
@@ -43,8 +45,8 @@ def add_scenario_options(parser: argparse.ArgumentParser) -> None:
     add_option("--repeats", type=int, default=3, help="sparse-gene, ingest-speed: runs of each")
     commands = list(GENE_COMMANDS)
     add_option("--commands", nargs="+", choices=commands, default=commands, help="sparse-gene")
-    add_option("--hot-scans", type=int, default=80, help="hot-region: concurrent scans")
-    add_option("--other-rate", type=float, default=8, help="hot-region: other users' queries/s")
+    add_option("--hot-scans", type=int, default=80, help="hot-*: concurrent scans")
+    add_option("--other-rate", type=float, default=8, help="hot-*: other users' queries/s")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -74,6 +76,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--host-index={arguments.host_index} must be below --hosts={arguments.hosts}")
     if arguments.hosts > 1 and not (arguments.config and arguments.leader):
         parser.error(f"--hosts={arguments.hosts} needs --config and --leader")
+    if "slow-disk" in arguments.faults and not (arguments.config or arguments.disk_rate):
+        parser.error("--faults slow-disk needs a --disk-rate")
     if arguments.config and arguments.node_options:
         parser.error("--node-options does not apply to the cluster of --config")
     if (arguments.fault_time or (arguments.config and arguments.faults)) and not (

@@ -1,4 +1,4 @@
-"""Kills, pauses or partitions 3 machines of a local cluster."""
+"""Kills, pauses, partitions or slows 3 machines of a local cluster."""
 
 import os
 import re
@@ -9,7 +9,8 @@ from fault.network import PacketFilter
 
 from harness import Cluster
 
-FAULTS = ("kill", "pause", "partition")
+FAULTS = ("kill", "pause", "partition", "slow-disk")
+SLOW_DISK_FACTOR = 10
 # The packet filter knows the victims' connections by this group, and all others by mark 0.
 VICTIM_GROUP_ID = 61000
 
@@ -40,7 +41,18 @@ def restart_in_group(cluster: Cluster, machines: Iterable[str], group_id: int) -
         os.setgid(original_group_id)
 
 
+def restart_with_disk_rate(cluster: Cluster, machines: list[str], bytes_per_second: int) -> None:
+    for machine in machines:
+        for path in (cluster.directory / "config" / machine).glob("node-*.toml"):
+            setting = f"disk_bytes_per_second = {bytes_per_second}"
+            path.write_text(re.sub(r"(?m)^disk_bytes_per_second = .*$", setting, path.read_text()))
+    cluster.kill_machines(machines)
+    cluster.start_cluster()
+
+
 class LocalFault:
+    """An emulated disk's rate is fixed when its node starts, so it is slow in the warm-up too."""
+
     def __init__(self, cluster: Cluster, fault: str, packet_filter: PacketFilter | None) -> None:
         self.cluster = cluster
         self.fault = fault
@@ -48,8 +60,13 @@ class LocalFault:
         self.victims = choose_victims(cluster)
         if fault == "partition":
             restart_in_group(cluster, self.victims, VICTIM_GROUP_ID)
+        self.disk_rate = int(str(cluster.node_options["disk_bytes_per_second"]))
+        if fault == "slow-disk":
+            restart_with_disk_rate(cluster, self.victims, self.disk_rate // SLOW_DISK_FACTOR)
 
     def inject_fault(self) -> None:
+        if self.fault == "slow-disk":
+            return
         if self.fault != "partition":
             signal_number = signal.SIGKILL if self.fault == "kill" else signal.SIGSTOP
             self.cluster.signal_machines(self.victims, signal_number)
@@ -64,5 +81,4 @@ class LocalFault:
     def restore_machines(self) -> None:
         if self.packet_filter:
             self.packet_filter.remove_rules()
-        self.cluster.kill_machines(self.victims)
-        self.cluster.start_cluster()
+        restart_with_disk_rate(self.cluster, self.victims, self.disk_rate)

@@ -17,6 +17,7 @@ SCENARIOS = (
     "cold-lookup",
     "sparse-gene",
     "hot-region",
+    "hot-calls",
     "tail-latency",
     "ingest",
     "ingest-speed",
@@ -54,6 +55,7 @@ def test_every_scenario_on_a_local_cluster(tmp_path):
     assert figures["cold-lookup"]["query_count"] == 3
     assert figures["sparse-gene/view"]["carrier_count"] > 0
     assert figures["hot-region/burst"]["disk_to_region_bytes"] >= 1
+    assert figures["hot-calls/calls"]["query_count"] >= 2
     for first, second in (
         ("hot-region/others-alone", "hot-region/others"),
         ("tail-latency/healthy", "tail-latency/kill"),
