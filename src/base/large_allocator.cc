@@ -68,7 +68,10 @@ Block cut_block(Block& uncut, size_t size_bytes) {
 
 class BlockPool {
  public:
-  BlockPool() { madvise(uncut_pages_.memory.get(), kInitialSmallPageBytes, MADV_NOHUGEPAGE); has_pool = true; }
+  BlockPool() {
+    madvise(uncut_pages_.memory.get(), kInitialSmallPageBytes, MADV_NOHUGEPAGE);
+    has_pool = true;
+  }
 
   /// Returns a block of `size_bytes` to 1.5 times that.
   Block acquire_block(size_t size_bytes) {
@@ -169,7 +172,9 @@ std::shared_ptr<uint8_t> allocate_large_memory(size_t size_bytes) {
 
 std::shared_ptr<void> start_buffer_cache() {
   ++cache_count;
-  return {nullptr, [](void*) { if (--cache_count == 0 && has_pool) get_pool().release_surplus(); }};
+  return {nullptr, [](void*) {
+            if (--cache_count == 0 && has_pool) get_pool().release_surplus();
+          }};
 }
 
 void retain_freed_memory() {

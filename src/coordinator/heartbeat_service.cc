@@ -34,7 +34,10 @@ HeartbeatService::HeartbeatService(const CoordinatorContext& context,
       supervisor_(supervisor),
       access_(access),
       calls_(context.session.get_rpc_client()),
-      relay_task_(kRelayInterval, [this] { relay_heartbeats(); probe_overdue_nodes(); }) {
+      relay_task_(kRelayInterval, [this] {
+        relay_heartbeats();
+        probe_overdue_nodes();
+      }) {
   context.server.add_async_method<proto::HeartbeatRequest>(
       Access::kServerOnly, [this](proto::HeartbeatRequest request, const auto& call) {
         const auto response = answer_heartbeat(std::move(request));

@@ -35,9 +35,10 @@ void ClientLink::wake_first_waiter() const {
 }
 
 uint64_t LinkShare::get_scan_limit(Duration longest_wait) const {
-  return std::max({std::min(tuning::kInitialScanLimitBytes + received_bytes_, tuning::kRampedScanLimitBytes),
-                   received_bytes_ / tuning::kReceivedBytesDivisor,
-                   static_cast<uint64_t>(convert_to_seconds(longest_wait) * tuning::kMinScanBytesPerSecond)});
+  return std::max(
+      {std::min(tuning::kInitialScanLimitBytes + received_bytes_, tuning::kRampedScanLimitBytes),
+       received_bytes_ / tuning::kReceivedBytesDivisor,
+       static_cast<uint64_t>(convert_to_seconds(longest_wait) * tuning::kMinScanBytesPerSecond)});
 }
 
 uint64_t LinkShare::get_rank() const {
@@ -52,7 +53,8 @@ bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
   const bool was_waiting = std::erase(link_.waiters_, this) > 0;
   if (pending_bytes_ < get_scan_limit(longest_wait)) {
     const LinkShare* const first = link_.find_first_waiter();
-    const bool is_first = first == nullptr || get_rank() <= first->get_rank() + tuning::kRankToleranceBytes;
+    const bool is_first =
+        first == nullptr || get_rank() <= first->get_rank() + tuning::kRankToleranceBytes;
     if (pending_bytes_ < tuning::kReservedScanBytes || (is_first && link_.has_room(size_bytes))) {
       pending_bytes_ += size_bytes;
       unsent_bytes_ -= std::min(unsent_bytes_, size_bytes);

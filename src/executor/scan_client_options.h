@@ -16,7 +16,7 @@ struct ScanClientOptions {
   size_t site_cache_bytes = size_t{512} << 20;
   /// How long a read that has no source keeps refreshing locations before the scan fails.
   Duration retry_timeout = 30s;
-  /// Whether a read that is slow on a responsive node gets a second read from another source.
+  /// Whether a read that is slow on a responsive node is replaced or raced by another source.
   bool hedges_slow_reads = true;
 };
 

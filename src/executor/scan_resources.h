@@ -50,8 +50,8 @@ struct ScanResources {
   /// Each counts as 1 byte.
   LruCache<SitePageKey, bool> site_searches{options.site_cache_bytes >> 18};
   /// A client without a site cache runs one scan.
-  const std::shared_ptr<void> buffer_cache =
-      options.site_cache_bytes > 0 ? start_buffer_cache() : nullptr;
+  const std::shared_ptr<void> buffer_cache = options.site_cache_bytes > 0 ? start_buffer_cache()
+                                                                          : nullptr;
   NodeHealthTable node_health;
   HedgePolicy hedge_policy;
   ReadSizer read_sizer;

@@ -55,9 +55,9 @@ inline constexpr Duration kProbeInterval = 500ms;
 /// A saturated disk may queue a request for long; a dead peer is detected by its inactivity.
 inline constexpr Duration kRequestTimeout = 120s;
 /// Pending reads are checked this often per p90 latency, within the two bounds.
-inline constexpr int kChecksPerLatency = 16;
+inline constexpr int kChecksPerLatency = 4;
 inline constexpr Duration kMinCheckInterval = 10ms;
-inline constexpr Duration kMaxCheckInterval = 100ms;
+inline constexpr Duration kMaxCheckInterval = 60ms;
 
 // The client's link (journal/client-link.md).
 

@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kMaxInputBytesPerConnection = uint64_t{256} << 20;
 /// Shorter work runs on the thread that has its input, since a hand-off would cost about as much.
 constexpr Duration kMaxInlineTime = 300us;
+/// Longer work never does, because an I/O thread would delay its other connections.
+constexpr Duration kMaxCongestedInlineTime = 10ms;
 /// CPU time: to send a byte of pages, to open a byte of an index, and to plan one selected site.
 constexpr Duration kSendByteTime = 2ns;
 constexpr Duration kIndexByteTime = 4ns;
@@ -130,14 +132,17 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
   /// Whether a decline would save this node CPU time, and the client waiting time.
   bool prefers_pages(Duration cpu_time) const {
-    return cpu_time > std::max(kMaxInlineTime, input_bytes_ * kSendByteTime) &&
+    return cpu_time >
+               std::clamp(input_bytes_ * kSendByteTime, kMaxInlineTime, kMaxCongestedInlineTime) &&
            is_congested(cpu_time);
   }
 
   void schedule_step(Duration cpu_time, Step step) {
     if (prefers_pages(cpu_time)) return;
     // Work that costs less than its pages does not wait behind a full queue, as they would not.
-    if (cpu_time <= kMaxInlineTime || is_congested(cpu_time)) return run_step(step);
+    if (cpu_time <= kMaxInlineTime ||
+        (cpu_time <= kMaxCongestedInlineTime && is_congested(cpu_time)))
+      return run_step(step);
     service_.compute_queue_.submit_work(
         batch_->flow.user_name, cpu_time,
         std::bind_front(&TaskRun::run_step, shared_from_this(), step));
