@@ -96,8 +96,11 @@ std::vector<RankedSource> rank_tile_sources(const proto::Slot& slot, const TileR
   }
   // A tie goes to the position-major chunk, whose order is that of the output.
   std::ranges::sort(sources, {}, [](const RankedSource& ranked) {
-    return std::pair(ranked.cost_bytes + (ranked.runs_on_node ? 0 : ranked.repeated_decode_bytes),
-                     ranked.source != Source::kSecondary);
+    // A node decodes a unit that exceeds the client's memory only once, but returns all of it.
+    const double excess_bytes = ranked.runs_on_node
+                                    ? std::min(ranked.repeated_decode_bytes, 2 * ranked.cost_bytes)
+                                    : ranked.repeated_decode_bytes;
+    return std::pair(ranked.cost_bytes + excess_bytes, ranked.source != Source::kSecondary);
   });
   if (forced_layout != Layout::kPositionMajor) {
     sources.push_back({.source = Source::kRecovery,

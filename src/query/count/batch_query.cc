@@ -7,18 +7,18 @@
 namespace fidelis {
 namespace {
 
-std::vector<SiteSegment> list_segments(std::span<const CountedSite> sites) {
-  std::vector<SiteSegment> segments;
+std::vector<GroupSites> list_group_sites(std::span<const CountedSite> sites) {
+  std::vector<GroupSites> site_groups;
   for (uint32_t index = 0; index < sites.size(); ++index) {
     const CountedSite& site = sites[index];
     const auto site_group_index = static_cast<uint32_t>(site.key >> 32);
-    if (segments.empty() || segments.back().site_group_index != site_group_index ||
-        segments.back().site_indexes.size() == kMaxCountedSiteCount) {
-      segments.push_back({.site_group_index = site_group_index, .first_output_index = index});
+    if (site_groups.empty() || site_groups.back().site_group_index != site_group_index ||
+        site_groups.back().site_indexes.size() == kMaxCountedSiteCount) {
+      site_groups.push_back({.site_group_index = site_group_index, .first_output_index = index});
     }
-    segments.back().site_indexes.push_back(static_cast<uint32_t>(site.key));
+    site_groups.back().site_indexes.push_back(static_cast<uint32_t>(site.key));
   }
-  return segments;
+  return site_groups;
 }
 
 }  // namespace
@@ -32,9 +32,9 @@ void CountTask::add_tallies(std::span<const SiteTally> tallies, BatchCounts& cou
 CountTasks divide_query(const BatchQuery& query) {
   CountTasks tasks;
   std::vector<uint64_t> last_keys;
-  for (SiteSegment& segment : list_segments(query.sites)) {
-    last_keys.push_back(make_site_key(segment.site_group_index, segment.site_indexes.back()));
-    tasks.tile_tasks.emplace_back().segments.push_back(std::move(segment));
+  for (GroupSites& group_sites : list_group_sites(query.sites)) {
+    last_keys.push_back(make_site_key(group_sites.site_group_index, group_sites.site_indexes.back()));
+    tasks.tile_tasks.emplace_back().site_groups.push_back(std::move(group_sites));
   }
   const auto find_task_index = [&](const Evidence& evidence) {
     return std::ranges::lower_bound(last_keys, evidence.site_key) - last_keys.begin();
@@ -55,7 +55,7 @@ CountTasks divide_query(const BatchQuery& query) {
   std::vector<CountedSite> sites;
   sites.reserve(spanning_sites.size());
   for (const auto& [key, site] : spanning_sites) sites.push_back(site);
-  tasks.spanning_task.segments = list_segments(sites);
+  tasks.spanning_task.site_groups = list_group_sites(sites);
   return tasks;
 }
 

@@ -41,7 +41,7 @@ struct BatchCounts {
 };
 
 /// Ascending sites of one site group.
-struct SiteSegment {
+struct GroupSites {
   uint32_t site_group_index = 0;
   std::vector<uint32_t> site_indexes;
   /// The sites are consecutive in a GenotypeCounts, from this index.
@@ -50,8 +50,8 @@ struct SiteSegment {
 
 /// A part of a BatchQuery.
 struct CountTask {
-  std::vector<SiteSegment> segments;
-  /// The derivations whose evidence is in the segments, and the query's index of each.
+  std::vector<GroupSites> site_groups;
+  /// The derivations whose evidence is among those sites, and the query's index of each.
   std::vector<Derivation> derivations;
   std::vector<uint32_t> derivation_indexes;
 
@@ -60,9 +60,9 @@ struct CountTask {
 };
 
 struct CountTasks {
-  /// Each has one segment, so that the node of a tile can run it. Together they have all sites.
+  /// Each has sites of one site group, so that the node of a tile can run it. Together they have all sites.
   std::vector<CountTask> tile_tasks;
-  /// The derivations whose evidence is in several of those segments, with only that evidence.
+  /// The derivations whose evidence is in several of those tasks, with only that evidence.
   CountTask spanning_task;
 };
 

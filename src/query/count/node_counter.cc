@@ -115,10 +115,10 @@ CountStats NodeCounter::finish_counting() {
           .has_corrupt_reads = reads.corrupt_read_count > 0};
 }
 
-proto::TileTask NodeCounter::make_task(size_t batch_index, const SiteSegment& segment) const {
+proto::TileTask NodeCounter::make_task(size_t batch_index, const GroupSites& group_sites) const {
   const std::vector<FieldId>& field_ids = batches_[batch_index].field_ids;
   proto::TileTask task;
-  set_task_sites(segment.site_indexes, task);
+  set_task_sites(group_sites.site_indexes, task);
   task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
   return task;
 }
@@ -126,9 +126,9 @@ proto::TileTask NodeCounter::make_task(size_t batch_index, const SiteSegment& se
 void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
                                  std::vector<TileCall>& calls) {
   const BatchTiles& tiles = batches_[batch_index];
-  const SiteSegment& segment = task.segments[0];
-  const auto site_count = static_cast<uint32_t>(segment.site_indexes.size());
-  proto::TileTask common_task = make_task(batch_index, segment);
+  const GroupSites& group_sites = task.site_groups[0];
+  const auto site_count = static_cast<uint32_t>(group_sites.site_indexes.size());
+  proto::TileTask common_task = make_task(batch_index, group_sites);
   proto::CountsOperator& request = *common_task.mutable_counts();
   *request.mutable_call_fields() = encode_call_fields(tiles.fields);
   const auto reference_calls = encode_derivations(task.derivations, request);
@@ -144,8 +144,8 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
     calls.push_back(
         {batch_index,
          &task,
-         {segment.first_output_index, site_count, samples.first_output_sample, sample_count},
-         executor_.submit_task(batch_index, segment.site_group_index, samples,
+         {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
+         executor_.submit_task(batch_index, group_sites.site_group_index, samples,
                                std::move(tile_task))});
     for (size_t index = 0; index < groups.samples.size(); ++index) {
       CountedRectangle rectangle = calls.back().rectangle;
@@ -159,23 +159,23 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
 Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
                                         BatchCounts& counts) {
   uint64_t site_count = 0;
-  for (const SiteSegment& segment : task.segments) site_count += segment.site_indexes.size();
+  for (const GroupSites& group_sites : task.site_groups) site_count += group_sites.site_indexes.size();
   if (site_count == 0) return {};
   const BatchTiles& tiles = batches_[batch_index];
   const std::vector<TileSamples> parts = split_for_evidence(*tiles.samples, site_count);
   std::vector<TaskFuture> results;
   for (const TileSamples& samples : parts) {
-    for (const SiteSegment& segment : task.segments) {
-      proto::TileTask tile_task = make_task(batch_index, segment);
+    for (const GroupSites& group_sites : task.site_groups) {
+      proto::TileTask tile_task = make_task(batch_index, group_sites);
       tile_task.mutable_cells()->set_frame_site_count(kMaxFrameSiteCount);
-      results.push_back(executor_.submit_task(batch_index, segment.site_group_index, samples,
+      results.push_back(executor_.submit_task(batch_index, group_sites.site_group_index, samples,
                                               std::move(tile_task)));
     }
   }
   auto next_result = results.begin();
   for (const TileSamples& samples : parts) {
     DerivationCounter counter(task.derivations, tiles.fields);
-    for (const auto& [site_group_index, site_indexes, first_output_index] : task.segments) {
+    for (const auto& [site_group_index, site_indexes, first_output_index] : task.site_groups) {
       const std::optional<Buffer> bytes = FIDELIS_TRY((next_result++)->get());
       if (!bytes) continue;
       boundary_bytes_ += bytes->size();

@@ -34,7 +34,7 @@ class NodeCounter {
   };
   struct TileCall;
 
-  proto::TileTask make_task(size_t batch_index, const SiteSegment& segment) const;
+  proto::TileTask make_task(size_t batch_index, const GroupSites& group_sites) const;
   void add_tile_calls(size_t batch_index, const CountTask& task, std::vector<TileCall>& calls);
   /// Fetches the evidence of `task`, which no single tile has, and counts its derivations here.
   Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);

@@ -62,6 +62,13 @@ TEST(SourceChoice, HalfOfTheSamplesAvoidUnitsThatWouldBeDecodedRepeatedly) {
   EXPECT_EQ(choose_source(40'000, 1, 128, 170).source, kSecondary);
 }
 
+TEST(SourceChoice, ALowMemoryLimitDoesNotMakeNodesDecodeWholeSampleMajorChunks) {
+  proto::Slot slot;
+  slot.mutable_primary()->set_size_bytes(750 << 10);
+  const TileReadShape shape{1500, 256, 450, 1, 256, true, 5, 1, 20};
+  EXPECT_EQ(rank_tile_sources(slot, shape, {}).front().source, kSecondary);
+}
+
 TEST(SourceChoice, AmplificationIsRelativeToTheFirstSource) {
   const std::vector<RankedSource> ranking = {{kSecondary, 100}, {kPrimary, 1750}};
   EXPECT_EQ(estimate_amplification(ranking, kSecondary), 1);
