@@ -64,6 +64,8 @@ struct ScanRequest {
   /// one is missing. `field_names` must be only GT.
   bool returns_alternate_counts = false;
   SiteColumnMask site_columns = kAllSiteColumns;
+  /// With kSiteInfo, the keys that are read; absent for all of them.
+  std::optional<std::vector<std::string>> info_key_names = {};
   /// False leaves ScanBatch::sample_names empty, which saves fetching them.
   bool loads_sample_names = true;
 

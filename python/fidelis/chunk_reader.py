@@ -58,7 +58,7 @@ class ArrayGroup:
     """Arrays that one query returns together."""
 
     fields: list[str]
-    includes_info: bool
+    info_keys: list[str]
     # Each array without its rows.
     empty_arrays: dict[str, NDArray[Any]]
 
@@ -74,7 +74,7 @@ class ChunkReader:
     sample_digest: str
 
     def read_chunk(self, group: ArrayGroup, chunk: RowChunk) -> dict[str, NDArray[Any]]:
-        options: QueryOptions = {**self.options, "info": group.includes_info}
+        options: QueryOptions = {**self.options, "info": group.info_keys or False}
         try:
             named_arrays, has_undeclared_cells = _native.read_row_chunk(
                 self.cluster.get_connection(),

@@ -68,19 +68,20 @@ def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGr
     # A query without GT refuses these, and they may decide which rows and INFO values it has.
     masks_calls = options.get("min_gq") is not None or options.get("min_dp") is not None
     key_names, computed_names = index.key_names, index.computed_array_names
-    groups: dict[tuple[frozenset[str], bool], ArrayGroup] = {}
+    groups: dict[str, ArrayGroup] = {}
     for name, _, empty_array in index.empty_arrays:
         values_name = name if name in key_names else name.removesuffix("_mask")
         key = "GT" if name == "call_genotype_phased" else key_names.get(values_name)
-        is_format = name.startswith("call_")
-        fields = {key} if key is not None and is_format else set()
+        keys = [] if key is None else [key]
+        fields, info_keys = (keys, []) if name.startswith("call_") else ([], keys)
+        if values_name in computed_names:
+            info_keys = sorted(key_names[computed_name] for computed_name in computed_names)
         if masks_calls or values_name in computed_names:
-            fields.add("GT")
-        includes_info = key is not None and not is_format and options.get("info", True)
-        group = ArrayGroup(sorted(fields), includes_info, {})
-        groups.setdefault((frozenset(fields), includes_info), group).empty_arrays[name] = (
-            empty_array
-        )
+            fields = sorted({*fields, "GT"})
+        if options.get("info") is False:
+            info_keys = []
+        group = groups.setdefault(repr((fields, info_keys)), ArrayGroup(fields, info_keys, {}))
+        group.empty_arrays[name] = empty_array
     return list(groups.values())
 
 

@@ -2,6 +2,7 @@
 
 #include "blocking_call.h"
 #include "connection.h"
+#include "rpc/io_threads.h"
 
 namespace fidelis::python {
 namespace {
@@ -23,6 +24,7 @@ NB_MODULE(_native, module) {
   using namespace fidelis::python;
   // Objects that a program holds until it exits are not leaks.
   nanobind::set_leak_warnings(false);
+  fidelis::enable_io_thread_recovery();
   const nanobind::class_<Connection> connection_class(module, "Connection");
   module.def("open_connection", open_connection);
   bind_queries(module);

@@ -152,9 +152,10 @@ class TaskExecutor::State {
 
   void fail_tasks(const Error& error) {
     const std::lock_guard lock(mutex_);
-    error_ = error;
+    const auto copy_error = [&] { return catch_allocation_failure([&] { return error; }); };
+    error_ = copy_error();
     started_tasks_.splice(started_tasks_.end(), queued_tasks_);
-    for (PendingTask& task : started_tasks_) task.promise.set_value(error);
+    for (PendingTask& task : started_tasks_) task.promise.set_value(copy_error());
   }
 
   ScanResources& resources_;

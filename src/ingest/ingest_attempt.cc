@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/allocation_failure.h"
 #include "base/log.h"
 #include "base/random.h"
 
@@ -35,7 +36,13 @@ Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(
                                    : response.get_error().is_retryable();
   if (response && may_hold_reservation_) {
     attempt_id_ = response->attempt_id();
-    renewal_task_.emplace(kRenewalInterval, [this] { renew_reservation(); });
+    renewal_task_.emplace(kRenewalInterval, [this] {
+      // The next renewal replaces one that had no memory.
+      std::ignore = catch_allocation_failure([this] {
+        renew_reservation();
+        return Status();
+      });
+    });
   }
   return response;
 }

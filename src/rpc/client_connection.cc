@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 
+#include "base/allocation_failure.h"
 #include "rpc/descriptor_limit.h"
 #include "rpc/handshake_queue.h"
 #include "rpc/host_port.h"
+#include "rpc/io_threads.h"
 
 namespace fidelis {
 namespace {
@@ -41,7 +43,7 @@ ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<Tl
       inactivity_timer_(context) {}
 
 void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                                  Duration inactivity_timeout, Callback callback) {
+                                  Duration inactivity_timeout, Callback& callback) {
   if (is_stopped_) {
     callback(Error{ErrorCode::kCancelled, "the client is closing"});
     return;
@@ -49,9 +51,10 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
   if (pending_calls_.empty()) restart_inactivity();
   PendingCall& call =
       pending_calls_
-          .emplace(call_id, PendingCall{std::move(callback), asio::steady_timer(context_, deadline),
-                                        inactivity_timeout})
+          .emplace(call_id,
+                   PendingCall{nullptr, asio::steady_timer(context_, deadline), inactivity_timeout})
           .first->second;
+  call.callback.swap(callback);
   call.timer.async_wait([self = shared_from_this(), call_id](error_code error) {
     if (error) return;
     self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
@@ -210,14 +213,24 @@ void ClientConnection::finish_call(uint64_t call_id, Result<Reply<Buffer>> reply
   const auto call = pending_calls_.extract(call_id);
   if (call.empty()) return;
   if (pending_calls_.empty()) inactivity_start_ = TimePoint::max();
-  call.mapped().callback(std::move(reply));
+  try {
+    call.mapped().callback(std::move(reply));
+  } catch (const std::bad_alloc&) {
+    if (!is_io_thread_recovery_enabled()) throw;
+    call.mapped().callback(make_allocation_error());
+  }
 }
 
 void ClientConnection::watch_inactivity() {
   inactivity_timer_.expires_after(kInactivityCheckInterval);
+  try {
+    inactivity_timer_.async_wait(
+        [self = shared_from_this()](error_code) { self->check_inactivity(); });
+  } catch (const std::bad_alloc&) {
+    stall_start_ = TimePoint::max();
+    throw;
+  }
   stall_start_ = inactivity_timer_.expiry() + kMaxCheckDelay;
-  inactivity_timer_.async_wait(
-      [self = shared_from_this()](error_code) { self->check_inactivity(); });
 }
 
 void ClientConnection::check_inactivity() {

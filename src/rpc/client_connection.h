@@ -20,10 +20,13 @@ class ClientConnection : public Channel::Listener,
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
                    std::string address, Duration inactivity_timeout);
 
+  /// Empties `callback` once the call is pending, which a failed allocation may prevent.
   void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                  Duration inactivity_timeout, Callback callback);
+                  Duration inactivity_timeout, Callback& callback);
   /// Fails a pending call with `error` and tells the server.
   void cancel_call(uint64_t call_id, const Error& error);
+  /// Closes the channel and fails the pending calls.
+  void fail_connection(const Error& error);
   /// Fails the pending calls and all later ones.
   void stop_connection();
   Duration get_inactivity_duration() const;
@@ -48,7 +51,6 @@ class ClientConnection : public Channel::Listener,
   /// Thread-safe.
   bool close_if_idle();
   void restart_inactivity();
-  void fail_connection(const Error& error);
   void finish_call(uint64_t call_id, Result<Reply<Buffer>> reply);
   void watch_inactivity();
   void check_inactivity();

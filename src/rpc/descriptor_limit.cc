@@ -47,9 +47,11 @@ void close_idle_connections() {
 
 std::shared_ptr<void> register_connection(std::function<bool()> close_if_idle) {
   ConnectionList& list = get_connection_list();
-  const std::lock_guard lock(list.mutex);
+  std::unique_lock lock(list.mutex);
   const auto position =
       list.close_functions.insert(list.close_functions.end(), std::move(close_if_idle));
+  // If the pointer fails to allocate, it calls the deleter.
+  lock.unlock();
   return {&*position, [&list, position](void*) {
             const std::lock_guard removal_lock(list.mutex);
             list.close_functions.erase(position);

@@ -2,6 +2,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -9,11 +10,21 @@
 
 namespace fidelis {
 
+/// Makes the I/O threads of all RpcClients survive a failed allocation: it fails that thread's
+/// calls with kOutOfMemory, and a callback that threw runs again with that error. It is off by
+/// default, because a server is safer restarted; a library turns it on for the program that hosts
+/// it. See journal/allocation-failures.md.
+void enable_io_thread_recovery();
+bool is_io_thread_recovery_enabled();
+
 /// Event loops with one thread each, so that the state of a connection needs no lock.
 class IoThreads {
  public:
-  explicit IoThreads(unsigned max_thread_count)
-      : max_thread_count_(std::max(1U, max_thread_count)) {}
+  /// Called on a loop's thread after one of its handlers has failed to allocate memory.
+  using RecoverFunction = std::function<void(const boost::asio::io_context&)>;
+
+  /// Opens the descriptors of the first loop, which the process's sockets may use up later.
+  explicit IoThreads(unsigned max_thread_count, RecoverFunction recover = {});
   ~IoThreads() { join_threads(); }
 
   /// Returns the loops in turn, starting each on first use. Thread-safe.
@@ -28,7 +39,12 @@ class IoThreads {
     std::thread thread;
   };
 
+  void run_loop(const std::shared_ptr<boost::asio::io_context>& context) const;
+
   const unsigned max_thread_count_;
+  const RecoverFunction recover_;
+  /// For the next loop; null when it has yet to be created.
+  std::shared_ptr<boost::asio::io_context> spare_context_;
   std::mutex mutex_;
   std::vector<Loop> loops_;
   size_t next_index_ = 0;

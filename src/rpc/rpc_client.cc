@@ -4,6 +4,7 @@
 #include <boost/asio/post.hpp>
 #include <unordered_map>
 
+#include "base/allocation_failure.h"
 #include "rpc/client_connection.h"
 #include "rpc/io_threads.h"
 
@@ -26,7 +27,18 @@ struct RpcClient::State {
   State(const RpcClientOptions& options, std::shared_ptr<TlsContext> tls_context)
       : inactivity_timeout(options.inactivity_timeout),
         tls(std::move(tls_context)),
-        io_threads(options.io_thread_count) {}
+        io_threads(options.io_thread_count, std::bind_front(&State::fail_connections, this)) {}
+
+  /// A handler that ended early may have left any connection of its loop inconsistent.
+  void fail_connections(const boost::asio::io_context& context) {
+    std::vector<std::shared_ptr<ClientConnection>> connections;
+    std::unique_lock lock(mutex);
+    for (const auto& [address, peer] : peers) {
+      if (peer.context.get() == &context) connections.push_back(peer.connection);
+    }
+    lock.unlock();
+    for (const auto& connection : connections) connection->fail_connection(make_allocation_error());
+  }
 
   /// The reference stays valid: peers are never removed.
   const Peer& get_peer(const std::string& address) {
@@ -70,23 +82,35 @@ CancelFunction RpcClient::start_raw_call(const std::string& address,
   const Duration timeout = std::clamp(options.timeout, Duration::zero(), kMaxCallTimeout);
   const RequestHeader header{std::chrono::ceil<std::chrono::milliseconds>(timeout).count(),
                              options.request_id};
+  // Made first, so that a call which throws has not started.
+  CancelFunction cancel = [context = peer.context, weak_connection = std::weak_ptr(peer.connection),
+                           call_id] {
+    // Destructors cancel. Without memory for that, the call runs to its end.
+    std::ignore = catch_allocation_failure([&] {
+      boost::asio::post(*context, [weak_connection, call_id] {
+        if (const auto connection = weak_connection.lock()) {
+          connection->cancel_call(call_id, {ErrorCode::kCancelled, "the call was cancelled"});
+        }
+      });
+      return Status();
+    });
+  };
   boost::asio::post(
       *peer.context,
       [connection = peer.connection, call_id, callback = std::move(callback),
        deadline = Clock::now() + timeout, inactivity_timeout = options.inactivity_timeout,
        frame = encode_request_frame(call_id, header, request,
                                     std::move(options.attachment))]() mutable {
-        if (!frame) return callback(frame.get_error());
-        connection->start_call(call_id, frame.take_value(), deadline, inactivity_timeout,
-                               std::move(callback));
+        try {
+          if (!frame) return callback(frame.get_error());
+          connection->start_call(call_id, frame.take_value(), deadline, inactivity_timeout,
+                                 callback);
+        } catch (const std::bad_alloc&) {
+          if (callback && is_io_thread_recovery_enabled()) callback(make_allocation_error());
+          throw;
+        }
       });
-  return [context = peer.context, weak_connection = std::weak_ptr(peer.connection), call_id] {
-    boost::asio::post(*context, [weak_connection, call_id] {
-      if (const auto connection = weak_connection.lock()) {
-        connection->cancel_call(call_id, {ErrorCode::kCancelled, "the call was cancelled"});
-      }
-    });
-  };
+  return cancel;
 }
 
 bool RpcClient::has_called(const std::string& address) const {

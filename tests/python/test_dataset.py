@@ -75,6 +75,7 @@ def assert_equal_arrays(dataset, expected):
         GENERATED | {"split_alleles": True, "max_af": 0.05, "unlisted": "missing", "info": False},
         GENERATED | {"fields": "DP", "non_reference": True, "exclude_samples": ["S0000001"]},
         {"batches": "generated0", "fields": [], "samples": ["S0000001"]},
+        GENERATED | {"fields": "GT", "info": ["AN"]},
         {"batches": "irregular0"},
         IRREGULAR | {"merge_alleles": True},
         CARRIERS | {"split_alleles": True, "regions": GAPPED_REGIONS},
@@ -121,7 +122,7 @@ def test_selection_reads_only_its_chunks_and_fields(client, monkeypatch):
         (["call_DP"], (["DP"], False)),
         (["call_genotype", "call_genotype_mask"], (["GT"], False)),
         (["variant_allele", "variant_position"], ([], False)),
-        (["variant_AC"], ([], True)),
+        (["variant_AC"], ([], ["AC"])),
     ]:
         reads.clear()
         dataset[names].isel(variants=slice(60, 70)).compute()

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from harness import Cohort, run_program
+from harness import Cohort, get_program_path, run_program
 
 # Its arrays take 0.9 GB, and its carriers' names 0.25 GB.
 COHORT = Cohort(samples_per_batch=10_000, site_count=20_000, profile="gt")
@@ -26,6 +26,31 @@ except MemoryError as error:
     print(type(error).__name__, error)
 resource.setrlimit(resource.RLIMIT_AS, limits)
 assert client.read("chr17:43000001-43001000")["call_genotype"].sum() == expected
+"""
+
+# Each allocation that the I/O threads make for a new client's query fails in turn.
+IO_THREAD_SCRIPT = """
+import ctypes, itertools
+import fidelis
+
+fail_allocation = ctypes.CDLL(None).fail_allocation
+fail_allocation.argtypes, fail_allocation.restype = [ctypes.c_long], ctypes.c_long
+
+def sum_genotypes(client):
+    return client.read("chr17:43000001-43000500", "S0000007", "GT")["call_genotype"].sum()
+
+expected = sum_genotypes(fidelis.connect())
+for count in itertools.count(1):
+    with fidelis.connect(thread_count=1) as client:
+        fail_allocation(count)
+        try:
+            assert sum_genotypes(client) == expected
+        except MemoryError:
+            pass
+        if fail_allocation(0) > 0:
+            break
+        assert sum_genotypes(client) == expected
+print(count)
 """
 
 
@@ -57,3 +82,9 @@ def test_result_beyond_the_available_memory_is_refused(store, expression, free_m
 @pytest.mark.parametrize("free_mebibytes", [50, 200, 350])
 def test_failed_allocation_in_a_worker_raises_memory_error(store, free_mebibytes):
     assert "MemoryError" in run_limited(store, "list(client.scan())", free_mebibytes)
+
+
+def test_failed_allocation_on_an_io_thread_leaves_the_client_usable(store):
+    shim_path = get_program_path("libfidelis_allocation_shim.so")
+    environment = store.environment | {"LD_PRELOAD": str(shim_path)}
+    assert int(run_program(sys.executable, "-c", IO_THREAD_SCRIPT, env=environment).stdout) > 20

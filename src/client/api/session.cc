@@ -1,5 +1,6 @@
 #include "base/large_allocator.h"
 #include "client/api/api_states.h"
+#include "rpc/io_threads.h"
 
 namespace fidelis::api {
 
@@ -18,6 +19,7 @@ Result<SessionConfig> SessionConfig::load_file(const std::filesystem::path& path
 
 Result<std::shared_ptr<Session>> Session::create_session(const SessionConfig& config,
                                                          unsigned io_thread_count) {
+  enable_io_thread_recovery();
   auto session = FIDELIS_TRY(
       fidelis::Session::create_session(config.state_->config, std::max(io_thread_count, 1U)));
   return std::shared_ptr<Session>(new Session(std::make_unique<State>(std::move(session))));

@@ -1,0 +1,42 @@
+# Failed allocations on library threads
+
+## Problem
+
+The pool's tasks and the control threads turned `std::bad_alloc` into `kOutOfMemory`, but an I/O thread caught it
+only while it read or wrote frames. Anywhere else it called `std::terminate`, which the CLI handles and a Python
+interpreter does not.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A terminate handler in the module | Rejected: it can only choose how the interpreter dies |
+| A `catch` in each handler of a connection | Rejected: about 10 places, and each leaves another half-finished state |
+| One `catch` around the loop, which fails all connections of that thread | Chosen. A connection holds nothing that a new one cannot rebuild, and the executor already fails over |
+
+A call must still get its callback. `start_call` therefore takes the callback only once the call is pending, and a
+callback that throws runs again with `kOutOfMemory`. That second run is why servers do not enable the recovery: their
+callbacks count replies for quorums, and a restart is the safer answer there. Cancelling a call no longer throws,
+since destructors do it.
+
+## How it was checked
+
+A preloaded `operator new` failed allocation N of the non-main threads, for a new client each time. `test_memory.py`
+does this for every N on the I/O threads. A wider sweep over all threads tried about 3,000 values of N for `read`,
+`scan`, `count` and `calls`. No answer was wrong. It found:
+
+| Finding | Count | State |
+|---|---|---|
+| `register_connection` deadlocked, because a `shared_ptr` that fails to allocate runs its deleter under the lock | 2 | Fixed |
+| `TaskExecutor` aborted while it copied its final error | 1 | Fixed |
+| SIGSEGV in protobuf 3.21, which sets a `oneof`'s case before it allocates the member | 4 | Open: generated code is not exception-safe |
+| A worker of the control pool failed to start another, and a queued control task waited for it | 1 | Open: the query hangs until it is interrupted |
+
+The open ones need an allocation of tens of bytes or a thread start to fail, after the checks that make large
+allocations fail first.
+
+## Descriptors
+
+`test_clients_share_the_descriptors_of_their_process[128]` failed in 3 of 4 runs on a loaded machine with "epoll: Too
+many open files". A loop opened its reactor at its first call, when other clients could hold every descriptor. The
+first loop now opens it with the client, and a later loop that cannot is left out.
