@@ -97,6 +97,13 @@ class ColumnJoiner {
   /// Of all rows.
   size_t get_size_bytes() const { return size_bytes_; }
 
+  size_t measure_row(size_t row_index) const {
+    size_t size_bytes = 0;
+    for (const PaddedColumn& source : sources_)
+      size_bytes += source.offsets[row_index + 1] - source.offsets[row_index];
+    return size_bytes;
+  }
+
   /// Returns the end of the row. May overwrite kCopySizeBytes more.
   [[gnu::always_inline]] uint8_t* write_row(size_t row_index, uint8_t* output) const {
     if (row_index % kPrefetchRowCount == 0) prefetch_rows(row_index);

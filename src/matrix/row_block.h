@@ -32,6 +32,8 @@ struct BatchRows {
   /// The samples of ScanBatch::sample_indexes and the columns of ScanBatch::field_ids. Rows need
   /// not be adjacent. Buffer::kPaddingBytes after each are readable.
   CellBlock cells;
+  /// Whether the columns of each site of `cells` follow each other in memory.
+  bool has_adjacent_fields = false;
   /// Per row, its site or kNoSite. Rows at one position need not be in site order when an earlier
   /// batch lists them in another order.
   std::vector<uint32_t> site_indexes;

@@ -102,7 +102,9 @@ void narrow_shapes(BatchRows& rows) {
       has_new_shape = true;
     }
   }
-  if (has_new_shape) update_formats(rows);
+  if (!has_new_shape) return;
+  rows.has_adjacent_fields = false;
+  update_formats(rows);
 }
 
 }  // namespace fidelis

@@ -138,25 +138,31 @@ class ArrayWriter {
     }
   }
 
-  /// Adjacent rows of one shape are written together.
+  /// Short rows of one shape are written together.
   void write_stored_field(const FieldMapping& field) {
     if (field.column_index == kNoColumn) return;
     const int32_t index = schema_.format_indexes[field.key_index];
     const CellBlock& cells = *measured_.columns.cells;
     const FieldColumn& column = cells.columns[field.column_index];
-    const size_t max_run_length = 1 + (KeyWriter::kStepCellCount / (1 + cells.sample_count));
+    const FieldShape* const shapes = column.shapes.data();
+    uint8_t* const* const rows = column.rows.data();
+    constexpr size_t kRunBytes = 4096;
+    std::array<uint8_t, kRunBytes + kCopySizeBytes> run;
     size_t end = key_writers_[index].append_number_rows({column, cells.sample_count});
     for (size_t first = end; first < row_count_; first = end) {
-      const FieldShape shape = column.shapes[first];
-      const size_t row_size_bytes = shape.get_cell_size() * cells.sample_count;
-      const size_t max_end = std::min(row_count_, first + max_run_length);
-      for (end = first + 1; end < max_end && column.shapes[end] == shape &&
-                            column.rows[end] == column.rows[end - 1] + row_size_bytes;) {
-        ++end;
+      FieldCells values{shapes[first], rows[first]};
+      const size_t row_size_bytes = values.shape.get_cell_size() * cells.sample_count;
+      end = first + 1;
+      if (values.shape.type == ValueType::kAbsent) continue;
+      if (row_size_bytes <= kRunBytes / 8) {
+        const size_t max_end = std::min(row_count_, first + (kRunBytes / (row_size_bytes + 1)));
+        uint8_t* run_end = run.data();
+        for (end = first; end < max_end && shapes[end] == values.shape; ++end)
+          run_end = copy_padded(rows[end], row_size_bytes, run_end);
+        values.data = run.data();
       }
-      if (shape.type == ValueType::kAbsent) continue;
       key_writers_[index].advance_to_row(first_row_index_ + first);
-      append_cells(index, first, {shape, column.rows[first]}, (end - first) * cells.sample_count);
+      append_cells(index, first, values, (end - first) * cells.sample_count);
     }
   }
 

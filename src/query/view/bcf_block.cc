@@ -1,100 +1,107 @@
 #include "query/view/bcf_block.h"
 
+#include "codec/simd/dispatch.h"
 #include "formats/vcf/bcf_encoder.h"
+#include "query/view/bcf_fields.h"
 #include "query/view/column_batch.h"
 #include "query/view/record_builder.h"
 
 namespace fidelis {
 namespace {
 
-static_assert(kCopySizeBytes >= kMaxKeyPrefixBytes && kCopySizeBytes <= Buffer::kPaddingBytes);
+/// The fixed words of a record from POS to the counts of alleles and INFO pairs.
+using SiteWords = std::array<uint32_t, 4>;
+constexpr size_t kSiteWordsOffset = 12;
 
-struct FieldTemplate {
-  std::array<uint8_t, kCopySizeBytes> prefix{};
-  size_t prefix_size_bytes = 0;
-  size_t row_size_bytes = 0;
-  /// By row.
-  const uint8_t* const* rows = nullptr;
-};
-
-/// What the records with one RecordFormat have in common.
+/// What the records with one stored FORMAT have in common.
 struct FormatTemplate {
-  std::vector<FieldTemplate> fields;
-  size_t size_bytes = 0;
-  /// Less than `size_bytes` when some rows are large enough to stay where they are.
-  size_t copied_size_bytes = 0;
+  BcfFieldWriter fields;
+  std::array<uint8_t, kBcfFixedSizeBytes> fixed_words{};
 };
 
-FormatTemplate make_format_template(std::span<const StoredField> fields, size_t sample_count) {
-  FormatTemplate result;
-  for (const auto& [field, rows] : fields) {
-    FieldTemplate& entry = result.fields.emplace_back();
-    entry.prefix_size_bytes =
-        write_bcf_field_prefix(entry.prefix.data(), field) - entry.prefix.data();
-    entry.row_size_bytes = field.shape.get_cell_size() * sample_count;
-    entry.rows = rows;
-    result.size_bytes += entry.prefix_size_bytes + entry.row_size_bytes;
-    result.copied_size_bytes += entry.prefix_size_bytes;
-    if (entry.row_size_bytes < OutputBuffer::kMinReferenceBytes)
-      result.copied_size_bytes += entry.row_size_bytes;
-  }
-  return result;
+void write_site_words(const ColumnBatch& batch, size_t first_row, std::span<SiteWords> words) {
+  const SiteBlock& sites = *batch.sites;
+  codec::run_vectorized([words, positions = &sites.positions[first_row],
+                         lengths = &sites.reference_lengths[first_row],
+                         qualities = &sites.quality_bits[first_row],
+                         allele_counts = &sites.allele_counts[first_row],
+                         pair_counts = &batch.info_pair_counts[first_row]] {
+#pragma clang loop vectorize(assume_safety)
+    for (size_t row = 0; row < words.size(); ++row) {
+      words[row][0] = static_cast<uint32_t>(positions[row]);
+      words[row][1] = lengths[row];
+      words[row][2] = qualities[row];
+      words[row][3] = (uint32_t{allele_counts[row]} << 16) | pair_counts[row];
+    }
+  });
 }
 
-/// May overwrite kCopySizeBytes more.
-uint8_t* write_fields(const FormatTemplate& format, size_t row_index, uint8_t* output) {
-  for (const FieldTemplate& field : format.fields) {
-    std::memcpy(output, field.prefix.data(), kCopySizeBytes);
-    output =
-        copy_padded(field.rows[row_index], field.row_size_bytes, output + field.prefix_size_bytes);
+/// Checks each row only if a record with the sites of all rows would exceed a limit.
+Status check_bcf_limits(const OutputHeader& header, const ColumnBatch& batch,
+                        const ColumnJoiner& joiner, std::span<const FormatTemplate> formats) {
+  const auto get_sizes = [&](size_t site_size_bytes, const FormatTemplate& format) {
+    return BcfRecordSizes{kBcfFixedSizeBytes + site_size_bytes, format.fields.get_size_bytes(),
+                          format.fields.get_field_count(), header.sample_names.size()};
+  };
+  const OutputSite last_site = batch.get_site_numbers(batch.get_row_count() - 1);
+  if (std::ranges::all_of(formats, [&](const FormatTemplate& format) {
+        return fits_bcf_limits(last_site, get_sizes(joiner.get_size_bytes(), format));
+      })) {
+    return {};
   }
-  return output;
-}
-
-void append_field_references(const FormatTemplate& format, size_t row_index, OutputBuffer& output) {
-  for (const FieldTemplate& field : format.fields) {
-    output.append_bytes(ByteSpan(field.prefix).first(field.prefix_size_bytes));
-    output.append_reference({field.rows[row_index], field.row_size_bytes});
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    const OutputSite site = batch.get_site_numbers(row);
+    const BcfRecordSizes sizes = get_sizes(joiner.measure_row(row), formats[batch.sites->format_indexes[row]]);
+    if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);
   }
+  return {};
 }
 
 /// Serves one batch whose samples keep their order.
-Status append_columns(const ViewPlan& plan, const ColumnBatch& batch, OutputBuffer& output) {
+Status append_columns(const OutputHeader& header, const ColumnBatch& batch, OutputBuffer& output) {
+  const size_t row_count = batch.get_row_count();
+  if (row_count == 0) return {};
   const SiteBlock& sites = *batch.sites;
   ColumnJoiner joiner;
   for (const ByteColumn* column : {&sites.ids, &sites.alleles, &sites.filters})
     joiner.add_column(*column);
   for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs);
   std::vector<FormatTemplate> formats;
-  size_t max_copied_size = 0;
-  for (const std::vector<StoredField>& fields : batch.formats) {
-    formats.push_back(make_format_template(fields, plan.sample_count));
-    max_copied_size = std::max(max_copied_size, formats.back().copied_size_bytes);
+  formats.reserve(batch.formats.size());
+  for (size_t index = 0; index < batch.formats.size(); ++index) {
+    auto& [fields, fixed_words] = formats.emplace_back(BcfFieldWriter(batch, index));
+    write_bcf_fixed_words(fixed_words.data(), {.contig_index = batch.contig_index},
+                          {kBcfFixedSizeBytes, fields.get_size_bytes(), fields.get_field_count(),
+                           header.sample_names.size()});
   }
-  const size_t row_count = batch.get_row_count();
-  const size_t sample_count = plan.header.sample_names.size();
-  const size_t max_size_bytes = joiner.get_size_bytes() +
-                                (row_count * (kBcfFixedSizeBytes + max_copied_size)) +
-                                kCopySizeBytes;
-  // This covers what append_field_references() copies, so the storage does not move again.
-  uint8_t* end = output.reserve_bytes(max_size_bytes);
-  for (size_t row = 0; row < row_count; ++row) {
-    const FormatTemplate& format = formats[sites.format_indexes[row]];
-    const OutputSite site = batch.get_site_numbers(row);
-    uint8_t* const start = end;
-    end = joiner.write_row(row, start + kBcfFixedSizeBytes);
-    const BcfRecordSizes sizes{static_cast<size_t>(end - start), format.size_bytes,
-                               format.fields.size(), sample_count};
-    if (!fits_bcf_limits(site, sizes)) [[unlikely]]
-      return make_bcf_limit_error(plan.header, batch.get_site_numbers(row), sizes);
-    write_bcf_fixed_words(start, site, sizes);
-    if (format.copied_size_bytes == format.size_bytes) [[likely]] {
-      end = write_fields(format, row, end);
-      continue;
+  FIDELIS_TRY(check_bcf_limits(header, batch, joiner, formats));
+  const uint32_t* const format_indexes = sites.format_indexes.data();
+  size_t size_bytes = joiner.get_size_bytes() + (row_count * kBcfFixedSizeBytes);
+  for (size_t row = 0; row < row_count; ++row)
+    size_bytes += formats[format_indexes[row]].fields.get_copied_size();
+  // This covers what append_row() reserves, so the storage does not move again.
+  uint8_t* end = output.reserve_bytes(size_bytes + BcfFieldWriter::kMaxShortRowBytes);
+  uint8_t* const* const cells = batch.cells->columns.empty() ? nullptr : batch.cells->columns[0].rows.data();
+  std::array<SiteWords, 256> site_words;
+  for (size_t first_row = 0; first_row < row_count; first_row += site_words.size()) {
+    const size_t count = std::min(site_words.size(), row_count - first_row);
+    write_site_words(batch, first_row, std::span(site_words).first(count));
+    for (size_t index = 0; index < count; ++index) {
+      const size_t row = first_row + index;
+      const FormatTemplate& format = formats[format_indexes[row]];
+      uint8_t* const start = end;
+      end = joiner.write_row(row, start + kBcfFixedSizeBytes);
+      std::memcpy(start, format.fixed_words.data(), kBcfFixedSizeBytes);
+      std::memcpy(start + kSiteWordsOffset, &site_words[index], sizeof(SiteWords));
+      store_unaligned<uint32_t>(start, end - start - (2 * sizeof(uint32_t)));
+      if (format.fields.has_short_rows()) {
+        end = format.fields.write_short_row(cells[row], end);
+        continue;
+      }
+      output.commit_bytes(end);
+      format.fields.append_row(row, output);
+      end = output.reserve_bytes(0);
     }
-    output.commit_bytes(end);
-    append_field_references(format, row, output);
-    end = output.reserve_bytes(0);
   }
   output.commit_bytes(end);
   return {};
@@ -104,7 +111,7 @@ Status append_columns(const ViewPlan& plan, const ColumnBatch& batch, OutputBuff
 
 Status append_bcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffer& output) {
   if (plan.keeps_stored_cells() && !plan.header.has_absolute_phases()) {
-    FIDELIS_TRY(append_columns(plan, FIDELIS_TRY(make_column_batch(plan, block)), output));
+    FIDELIS_TRY(append_columns(plan.header, FIDELIS_TRY(make_column_batch(plan, block)), output));
   } else {
     FIDELIS_TRY(visit_block_records(plan, block, [&](const OutputRecord& record) {
       return append_bcf_record(plan.header, record, output);

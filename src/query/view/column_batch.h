@@ -37,6 +37,8 @@ struct ColumnBatch {
   const CellBlock* cells = nullptr;
   /// By row, after Scan::pack_genotypes().
   std::vector<PackedRow> packed_rows;
+  /// As in BatchRows.
+  bool has_adjacent_fields = false;
   /// By SiteBlock::formats.
   std::vector<std::vector<StoredField>> formats;
 

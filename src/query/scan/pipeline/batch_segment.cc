@@ -9,28 +9,41 @@
 namespace fidelis {
 namespace {
 
-/// Sets the shapes of `column` and lays its rows out from `next_row` on. Returns their end. It
-/// takes one pass, where CellBlock::allocate_rows() would add two, which a one-sample scan notices.
+/// Sets the shapes of `column` and lays its rows out from `start` on. Returns the end of the rows,
+/// or of the sites with has_adjacent_fields(). It takes one pass, where CellBlock::allocate_rows()
+/// would add two, which a one-sample scan notices.
 uint8_t* lay_out_column(FieldColumn& column, size_t column_index, std::span<const SiteSlice> slices,
-                        size_t sample_count, uint8_t* next_row) {
+                        size_t sample_count, uint8_t* start) {
+  struct RowLayout {
+    FieldShape shape;
+    size_t offset = 0;
+    size_t step = 0;
+  };
   FieldShape* shape = column.shapes.data();
   uint8_t** row = column.rows.data();
-  std::vector<size_t> row_sizes;
+  std::vector<RowLayout> layouts;
   for (const auto& [page, range] : slices) {
     const size_t format_count = page->sites->formats.size();
-    const auto shapes =
-        std::span(page->format_shapes).subspan(column_index * format_count, format_count);
-    row_sizes.clear();
-    for (const FieldShape& format_shape : shapes)
-      row_sizes.push_back(format_shape.get_cell_size() * sample_count);
+    layouts.assign(format_count, {});
+    for (size_t index = 0; index * format_count < page->format_shapes.size(); ++index) {
+      if (index != column_index && !has_adjacent_fields(sample_count)) continue;
+      for (size_t format = 0; format < format_count; ++format) {
+        const FieldShape field_shape = page->format_shapes[(index * format_count) + format];
+        RowLayout& layout = layouts[format];
+        if (index == column_index) layout = {field_shape, layout.step, layout.step};
+        layout.step += field_shape.get_cell_size() * sample_count;
+      }
+    }
+    const RowLayout* const first_layout = layouts.data();
     for (const uint32_t format :
          std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
+      const RowLayout& layout = first_layout[format];
       // Unlike an assignment, this copies the padding too, in one move.
-      std::memcpy(shape++, &shapes[format], sizeof(FieldShape));
-      *row++ = std::exchange(next_row, next_row + row_sizes[format]);
+      std::memcpy(shape++, &layout.shape, sizeof(FieldShape));
+      *row++ = std::exchange(start, start + layout.step) + layout.offset;
     }
   }
-  return next_row;
+  return start;
 }
 
 CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_ids) {
@@ -139,6 +152,7 @@ void BatchSegment::lay_out_cells() {
     FieldColumn& column = cells_.columns.emplace_back(
         FieldColumn{field_id, std::vector<FieldShape>(cells_.site_count),
                     std::vector<uint8_t*>(cells_.site_count)});
+    if (has_adjacent_fields(cells_.sample_count)) next_row = cells_.storage.data();
     next_row =
         lay_out_column(column, cells_.columns.size() - 1, sites_, cells_.sample_count, next_row);
   }

@@ -10,6 +10,10 @@
 
 namespace fidelis {
 
+/// Whether a segment of so many samples keeps the fields of a site together, so that a writer takes
+/// them in a few loads. Otherwise it keeps the sites of a field together.
+constexpr bool has_adjacent_fields(size_t sample_count) { return sample_count <= 4; }
+
 struct SegmentTile {
   TileInput input;
   /// When set, the cells are copied from it.

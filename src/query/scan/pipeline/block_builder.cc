@@ -41,6 +41,7 @@ void append_range(std::vector<T>& output, const std::vector<T>& input, SiteRange
 
 void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice> slices,
                bool has_context) {
+  rows.has_adjacent_fields = has_adjacent_fields(batch.sample_indexes.size());
   CellBlock& cells = rows.cells;
   const uint32_t site_count = rows.sites->get_site_count();
   if (!has_context && !slices.empty() && slices.front().segment == slices.back().segment &&
