@@ -4,6 +4,8 @@
 #include <array>
 #include <map>
 
+#include "codec/short_copy.h"
+
 namespace fidelis {
 namespace {
 
@@ -38,11 +40,26 @@ bool add_key_columns(InfoColumn& output, const InfoColumn& source) {
   return true;
 }
 
+void append_joined_keys(ByteColumn& output, std::span<const InfoKeyColumn> keys, size_t first_index,
+                        size_t count) {
+  size_t size_bytes = output.bytes.size();
+  for (const InfoKeyColumn& key : keys)
+    size_bytes += key.pairs.offsets[first_index + count] - key.pairs.offsets[first_index];
+  output.bytes.resize(size_bytes);
+  output.offsets.reserve(output.offsets.size() + count);
+  uint8_t* end = output.bytes.data() + output.offsets.back();
+  for (size_t index = first_index; index < first_index + count; ++index) {
+    for (const InfoKeyColumn& key : keys) end = copy_bytes(key.pairs.get_value(index), end);
+    output.offsets.push_back(end - output.bytes.data());
+  }
+}
+
 }  // namespace
 
-void InfoColumn::append_values(const InfoColumn& source, size_t first_index, size_t count) {
+void InfoColumn::append_values(const InfoColumn& source, size_t first_index, size_t count,
+                               bool keeps_keys) {
   if (source.pair_counts.empty()) return;
-  if (add_key_columns(*this, source)) {
+  if (keeps_keys && add_key_columns(*this, source)) {
     auto source_key = source.keys.begin();
     for (auto& [key_index, column] : keys) {
       if (source_key != source.keys.end() && source_key->key_index == key_index) {
@@ -54,12 +71,7 @@ void InfoColumn::append_values(const InfoColumn& source, size_t first_index, siz
   } else {
     interleave_info(*this);
     pairs.append_values(source.pairs, first_index, count);
-    for (size_t index = first_index; source.is_by_key() && index < first_index + count; ++index) {
-      source.visit_site(index, [&](ByteSpan bytes) {
-        pairs.bytes.insert(pairs.bytes.end(), bytes.begin(), bytes.end());
-      });
-      pairs.finish_value();
-    }
+    if (source.is_by_key()) append_joined_keys(pairs, source.keys, first_index, count);
   }
   const auto added = std::span(source.pair_counts).subspan(first_index, count);
   pair_counts.insert(pair_counts.end(), added.begin(), added.end());

@@ -33,8 +33,10 @@ struct InfoColumn {
     if (!is_by_key()) visit_bytes(pairs.get_value(site_index));
     for (const InfoKeyColumn& key : keys) visit_bytes(key.pairs.get_value(site_index));
   }
-  /// As the methods of ByteColumn. The forms of the two columns may differ.
-  void append_values(const InfoColumn& source, size_t first_index, size_t count);
+  /// As the methods of ByteColumn. The forms of the two columns may differ. Without `keeps_keys`
+  /// the result is by site.
+  void append_values(const InfoColumn& source, size_t first_index, size_t count,
+                     bool keeps_keys = true);
   InfoColumn gather_values(std::span<const uint32_t> indexes) const;
   size_t get_memory_size() const;
 

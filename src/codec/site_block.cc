@@ -12,8 +12,7 @@ void append_range(std::vector<T>& output, const std::vector<T>& source, size_t f
   output.insert(output.end(), source.begin() + first, source.begin() + first + count);
 }
 
-template <typename Column>
-void append_range(Column& output, const Column& source, size_t first, size_t count) {
+void append_range(ByteColumn& output, const ByteColumn& source, size_t first, size_t count) {
   output.append_values(source, first, count);
 }
 
@@ -59,10 +58,16 @@ uint32_t SiteBlock::add_format(const RecordFormat& format) {
   return index;
 }
 
-void SiteBlock::append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count) {
+void SiteBlock::append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count,
+                             bool keeps_info_keys) {
   contig_index = source.contig_index;
-  visit_columns(
-      [&](auto column) { append_range(this->*column, source.*column, first_site, site_count); });
+  visit_columns([&]<typename Column>(Column SiteBlock::* column) {
+    if constexpr (std::is_same_v<Column, InfoColumn>) {
+      (this->*column).append_values(source.*column, first_site, site_count, keeps_info_keys);
+    } else {
+      append_range(this->*column, source.*column, first_site, site_count);
+    }
+  });
 
   constexpr uint32_t kUnmapped = UINT32_MAX;
   std::vector<uint32_t> mapped_indexes(source.formats.size(), kUnmapped);

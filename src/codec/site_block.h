@@ -69,7 +69,9 @@ struct SiteBlock {
   /// Returns the index of `format` in `formats`, and adds it if it is new.
   uint32_t add_format(const RecordFormat& format);
   /// Appends sites [first_site, first_site + site_count) of `source`, which has the same columns.
-  void append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count);
+  /// Without `keeps_info_keys`, INFO becomes by site.
+  void append_sites(const SiteBlock& source, uint32_t first_site, uint32_t site_count,
+                    bool keeps_info_keys = true);
   /// Returns the sites at `site_indexes`.
   SiteBlock gather_sites(std::span<const uint32_t> site_indexes) const;
 

@@ -141,6 +141,10 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
 void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   FetchContext fetch(resources_, loop_, request_, limits_.parity_size_bytes, stats_);
   fetch.fetcher.update_nodes(snapshot_.nodes);
+  constexpr size_t kMaxDeferringSampleCount = 8;
+  if (plans_.size() == 1 && !includes_context_)
+    limits_.batches[0].may_defer_site_columns =
+        limits_.row_model.sample_count <= kMaxDeferringSampleCount;
   std::deque<BatchStream> streams;
   std::vector<RowQueue*> queues;
   for (size_t i = 0; i < plans_.size(); ++i) {

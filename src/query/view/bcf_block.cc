@@ -51,7 +51,8 @@ Status check_bcf_limits(const OutputHeader& header, const ColumnBatch& batch,
   }
   for (size_t row = 0; row < batch.get_row_count(); ++row) {
     const OutputSite site = batch.get_site_numbers(row);
-    const BcfRecordSizes sizes = get_sizes(joiner.measure_row(row), formats[batch.sites->format_indexes[row]]);
+    const BcfRecordSizes sizes =
+        get_sizes(joiner.measure_row(row), formats[batch.sites->format_indexes[row]]);
     if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);
   }
   return {};
@@ -81,7 +82,8 @@ Status append_columns(const OutputHeader& header, const ColumnBatch& batch, Outp
     size_bytes += formats[format_indexes[row]].fields.get_copied_size();
   // This covers what append_row() reserves, so the storage does not move again.
   uint8_t* end = output.reserve_bytes(size_bytes + BcfFieldWriter::kMaxShortRowBytes);
-  uint8_t* const* const cells = batch.cells->columns.empty() ? nullptr : batch.cells->columns[0].rows.data();
+  uint8_t* const* const cells =
+      batch.cells->columns.empty() ? nullptr : batch.cells->columns[0].rows.data();
   std::array<SiteWords, 256> site_words;
   for (size_t first_row = 0; first_row < row_count; first_row += site_words.size()) {
     const size_t count = std::min(site_words.size(), row_count - first_row);

@@ -12,7 +12,8 @@ BcfFieldWriter::BcfFieldWriter(const ColumnBatch& batch, size_t format_index) {
   fields_.reserve(batch.formats[format_index].size());
   for (const auto& [field, rows] : batch.formats[format_index]) {
     Field& entry = fields_.emplace_back();
-    entry.prefix_size_bytes = write_bcf_field_prefix(entry.prefix.data(), field) - entry.prefix.data();
+    entry.prefix_size_bytes =
+        write_bcf_field_prefix(entry.prefix.data(), field) - entry.prefix.data();
     entry.row_size_bytes = field.shape.get_cell_size() * batch.cells->sample_count;
     entry.rows = rows;
     size_bytes_ += entry.prefix_size_bytes + entry.row_size_bytes;
@@ -20,8 +21,8 @@ BcfFieldWriter::BcfFieldWriter(const ColumnBatch& batch, size_t format_index) {
     if (entry.row_size_bytes < OutputBuffer::kMinReferenceBytes)
       copied_size_bytes_ += entry.row_size_bytes;
   }
-  has_short_rows_ = batch.has_adjacent_fields && !fields_.empty() && size_bytes_ <= kMaxShortRowBytes &&
-                    plan_parts(batch, format_index);
+  has_short_rows_ = batch.has_adjacent_fields && !fields_.empty() &&
+                    size_bytes_ <= kMaxShortRowBytes && plan_parts(batch, format_index);
 }
 
 bool BcfFieldWriter::plan_parts(const ColumnBatch& batch, size_t format_index) {
@@ -34,7 +35,8 @@ bool BcfFieldWriter::plan_parts(const ColumnBatch& batch, size_t format_index) {
     size_t input_offset = 0;
     for (auto column = batch.cells->columns.begin(); column->rows.data() != field.rows; ++column) {
       const auto stored = std::ranges::find(format, column->field_id, &RecordField::field_id);
-      if (stored != format.end()) input_offset += stored->shape.get_cell_size() * batch.cells->sample_count;
+      if (stored != format.end())
+        input_offset += stored->shape.get_cell_size() * batch.cells->sample_count;
     }
     if (input_offset > UINT16_MAX) return false;
     std::copy_n(field.prefix.begin(), field.prefix_size_bytes, &prefix_bytes_[output_offset]);

@@ -32,7 +32,8 @@ class BcfFieldWriter {
     constexpr size_t kMinPartCount = 3;
     for (size_t index = 0; index < kMinPartCount; ++index) write_part(index, cells, output);
     if (size_bytes_ > kMinPartCount * kPartBytes) {
-      for (size_t index = kMinPartCount; index < kPartCount; ++index) write_part(index, cells, output);
+      for (size_t index = kMinPartCount; index < kPartCount; ++index)
+        write_part(index, cells, output);
     }
     return output + size_bytes_;
   }
@@ -54,7 +55,8 @@ class BcfFieldWriter {
   /// Returns false when the output is not a few shuffles of a row's adjacent cells.
   bool plan_parts(const ColumnBatch& batch, size_t format_index);
 
-  [[gnu::always_inline]] void write_part(size_t index, const uint8_t* cells, uint8_t* output) const {
+  [[gnu::always_inline]] void write_part(size_t index, const uint8_t* cells,
+                                         uint8_t* output) const {
     namespace hn = hwy::HWY_NAMESPACE;
     const hn::FixedTag<uint8_t, kPartBytes> tag;
     const auto values = hn::TableLookupBytesOr0(hn::LoadU(tag, cells + part_offsets_[index]),

@@ -179,7 +179,8 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
   ColumnBatch batch{.contig_index = plan.contig_indexes[block.contig_index],
                     .sites = rows.sites,
                     .cells = &rows.cells,
-                    .packed_rows = rows.packed_rows, .has_adjacent_fields = rows.has_adjacent_fields};
+                    .packed_rows = rows.packed_rows,
+                    .has_adjacent_fields = rows.has_adjacent_fields};
   AlleleCountTable counts;
   if (plan.counts_alleles || plan.options.is_non_reference_only) {
     counts = rows.packed_rows.empty()

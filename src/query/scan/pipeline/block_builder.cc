@@ -99,14 +99,15 @@ void add_site_runs(std::vector<SiteRun>& runs, const SiteSlice& slice) {
   }
 }
 
-void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
+Status add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   static const auto kNoSites = std::make_shared<const SiteBlock>();
   std::vector<SiteSlice> site_slices;
   for (const RowSlice& slice : slices) {
     site_slices.push_back(slice.sites);
     add_site_runs(rows.site_runs, slice.sites);
   }
-  rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
+  rows.sites = slices.empty() ? kNoSites : FIDELIS_TRY(concatenate_sites(site_slices));
+  return {};
 }
 
 /// The coordinator removes the content digest from the manifest of such a batch.
@@ -127,7 +128,8 @@ Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
   block.batches.resize(slices.batches.size());
   for (const size_t index : slices.truncated_batch_indexes)
     block.batches[index].is_withdrawn = true;
-  for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
+  for (size_t i = 0; i < block.batches.size(); ++i)
+    FIDELIS_TRY(add_sites(block.batches[i], slices.batches[i]));
   merge_rows(block, schemas);
   // Last, so that the cells are still in the cache when the block is processed.
   FIDELIS_TRY(decode_segments(slices, thread_pool, max_thread_count));

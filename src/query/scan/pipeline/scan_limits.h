@@ -29,6 +29,9 @@ struct BatchLimits {
   uint64_t max_stage_size_bytes = 0;
   /// Sizes this batch's part of a row.
   RowSizeModel row_model;
+  /// Whether cutting the blocks needs only kSiteCore, and a block has about a page of sites. Its
+  /// worker may then decode the other columns, which so never leave that core's cache.
+  bool may_defer_site_columns = false;
 
   /// `min_read_bytes` is ReadSizer::get_min_tile_read_bytes().
   uint64_t get_prefetch_size(uint64_t min_read_bytes) const;

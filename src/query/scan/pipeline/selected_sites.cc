@@ -89,15 +89,24 @@ uint64_t sum_slice_sizes(std::span<const SiteSlice> slices, const RowSizeModel& 
   return size_bytes;
 }
 
-std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> slices) {
-  const SiteSlice& first = slices.front();
-  if (slices.size() == 1 && first.range.count == first.page->sites->get_site_count()) {
-    return first.page->sites;
+Result<std::shared_ptr<const SiteBlock>> concatenate_sites(std::span<const SiteSlice> slices) {
+  if (const auto& [page, range] = slices.front(); slices.size() == 1) {
+    if (page->decode_columns)
+      return std::make_shared<const SiteBlock>(FIDELIS_TRY(page->decode_columns(range)));
+    if (range.count == page->site_count) return page->sites;
   }
-  auto sites = std::make_shared<SiteBlock>();
-  for (const auto& [page, range] : slices)
-    sites->append_sites(*page->sites, range.first, range.count);
-  return sites;
+  // For fewer sites, two vectors per INFO key cost more than they save.
+  constexpr uint64_t kMinKeyColumnSiteCount = 128;
+  const bool keeps_keys = sum_slice_sizes(slices, {.site_size_bytes = 1}) >= kMinKeyColumnSiteCount;
+  SiteBlock sites;
+  for (const auto& [page, range] : slices) {
+    if (page->decode_columns) {
+      sites.append_sites(FIDELIS_TRY(page->decode_columns(range)), 0, range.count, keeps_keys);
+    } else {
+      sites.append_sites(*page->sites, range.first, range.count, keeps_keys);
+    }
+  }
+  return std::make_shared<const SiteBlock>(std::move(sites));
 }
 
 }  // namespace fidelis

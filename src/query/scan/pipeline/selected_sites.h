@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
 
+#include "base/result.h"
 #include "query/scan/pipeline/site_selection.h"
 
 namespace fidelis {
@@ -23,6 +25,8 @@ inline constexpr RowPosition kEndPosition{std::numeric_limits<uint32_t>::max(), 
 /// The selected sites of one site page, with what sizing and decoding their cells needs. Immutable.
 struct SelectedSites {
   std::shared_ptr<const SiteBlock> sites;
+  /// If set, `sites` has only kSiteCore, and this returns all the columns of some of them.
+  std::function<Result<SiteBlock>(SiteRange)> decode_columns;
   /// Index into ScanSnapshot::contigs.
   uint32_t contig_index = 0;
   uint32_t site_group_index = 0;
@@ -80,6 +84,7 @@ struct SiteSlice {
 uint64_t sum_slice_sizes(std::span<const SiteSlice> slices, const RowSizeModel& model);
 
 /// Returns the sites of the non-empty `slices` in one block; without a copy for one whole page.
-std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> slices);
+/// Errors: those of SelectedSites::decode_columns.
+Result<std::shared_ptr<const SiteBlock>> concatenate_sites(std::span<const SiteSlice> slices);
 
 }  // namespace fidelis

@@ -7,6 +7,12 @@ namespace {
 /// a busy pool.
 constexpr uint32_t kMaxInlineSiteCount = 1024;
 
+/// A task takes pages until it decodes about this many sites, since each costs two thread switches.
+constexpr uint32_t kTaskSiteCount = 4096;
+/// In those sites: the fixed cost of a page, and how many sites of only kSiteCore count as one.
+constexpr uint32_t kPageCostSiteCount = 256;
+constexpr uint32_t kCoreSitesPerSite = 16;
+
 struct DecodedPage {
   std::shared_ptr<const SiteBlock> whole_page;
   std::shared_ptr<const SelectedSites> selected;
@@ -14,51 +20,125 @@ struct DecodedPage {
 
 }  // namespace
 
+/// The decoding of one entry. It may outlive the scan.
+struct SitePageQueue::PageDecode {
+  /// An entry stays in the queue until it is decoded, and the queue outlives the scan's events.
+  Entry* entry;
+  SitePageTask task;
+  std::vector<SiteRange> ranges;
+  std::shared_ptr<const std::string> description;
+  std::vector<FieldId> field_ids;
+  bool has_alternate_counts;
+  uint32_t contig_index;
+  uint32_t site_group_index;
+  bool defers_columns;
+
+  uint32_t estimate_cost() const {
+    if (defers_columns) return kPageCostSiteCount + (task.page.site_count / kCoreSitesPerSite);
+    const bool is_selected = task.data && task.data->task_result;
+    return kPageCostSiteCount + (is_selected ? count_range_sites(ranges) : task.page.site_count);
+  }
+
+  Result<DecodedPage> decode_page() const {
+    SitePageTask first_task = task;
+    if (defers_columns)
+      first_task.request = std::make_shared<SiteRequest>(task.request->make_span_request());
+    const auto page = FIDELIS_TRY(first_task.decode_page(ranges));
+    SelectedSites selected =
+        select_sites(page, task.page.first_site_index, ranges, field_ids, has_alternate_counts);
+    selected.contig_index = contig_index;
+    selected.site_group_index = site_group_index;
+    if (defers_columns) {
+      selected.decode_columns = [task = task,
+                                 description = description](SiteRange range) -> Result<SiteBlock> {
+        const auto rows = range.count == task.page.site_count ? std::vector<uint32_t>()
+                                                              : list_range_sites({&range, 1});
+        auto sites = task.request->decode_page(*task.data->index.site, task.page_index,
+                                               task.data->fragments, rows);
+        if (!sites) return sites.get_error().add_context(*description);
+        return sites;
+      };
+    }
+    return DecodedPage{page, std::make_shared<const SelectedSites>(std::move(selected))};
+  }
+
+  void store_page(BatchContext& context, Result<DecodedPage> decoded) const {
+    if (!decoded) return context.fetch.fail_scan(decoded.get_error().add_context(*description));
+    if (context.caches_site_pages)
+      task.cache_page(context.fetch.resources, std::move(decoded->whole_page));
+    entry->sites.page = std::move(decoded->selected);
+  }
+};
+
 void SitePageQueue::push_page(SitePageLoad load, std::shared_ptr<const std::string> description) {
   const SiteRange range{0, load.count_selected_sites()};
   entries_.push_back({std::move(load), std::move(description), {nullptr, range}});
 }
 
 void SitePageQueue::start_decodes(uint32_t min_site_count) {
+  std::vector<PageDecode> decodes;
+  uint32_t cost = 0;
   while (started_count_ < entries_.size() && (started_count_ < context_.limits.decoded_page_count ||
-                                              started_site_count_ < min_site_count)) {
+                                              started_site_count_ < min_site_count || cost > 0)) {
     Entry& entry = entries_[started_count_];
-    if (!entry.load.has_arrived()) return entry.load.read->mark_urgent();
+    if (!entry.load.has_arrived()) {
+      if (cost == 0) entry.load.read->mark_urgent();
+      break;
+    }
     ++started_count_;
-    started_site_count_ += entry.sites.range.count;
-    start_decode(entry);
+    const uint32_t site_count = entry.sites.range.count;
+    started_site_count_ += site_count;
+    PageDecode decode = take_input(entry);
+    if (decode.task.sites &&
+        (site_count <= kMaxInlineSiteCount || site_count == decode.task.page.site_count)) {
+      decode.store_page(context_, decode.decode_page());
+      continue;
+    }
+    cost += decode.estimate_cost();
+    decodes.push_back(std::move(decode));
+    if (cost < kTaskSiteCount) continue;
+    start_task(std::exchange(decodes, {}));
+    cost = 0;
   }
+  if (!decodes.empty()) start_task(std::move(decodes));
 }
 
-void SitePageQueue::start_decode(Entry& entry) {
-  const SitePageTask task(entry.load);
-  context_.fetch.stats.useful_bytes += task.count_useful_bytes(entry.load);
-  auto decode = [task, first_site_index = entry.load.page.first_site_index,
-                 ranges = std::move(entry.load.ranges), field_ids = context_.plan.batch->field_ids,
-                 has_alternate_counts = context_.plan.batch->has_alternate_counts,
-                 contig_index = entry.load.span->contig_index,
-                 site_group_index = entry.load.span->site_group_index]() -> Result<DecodedPage> {
-    const auto page = FIDELIS_TRY(task.decode_page(ranges));
-    SelectedSites selected =
-        select_sites(page, first_site_index, ranges, field_ids, has_alternate_counts);
-    selected.contig_index = contig_index;
-    selected.site_group_index = site_group_index;
-    return DecodedPage{page, std::make_shared<const SelectedSites>(std::move(selected))};
-  };
-  // An entry stays in the queue until it is decoded, and the queue outlives the scan's events.
-  auto store = [&fetch = context_.fetch, &entry, task,
-                is_cached = context_.caches_site_pages](Result<DecodedPage> decoded) {
-    if (!decoded) return fetch.fail_scan(decoded.get_error().add_context(*entry.description));
-    if (is_cached) task.cache_page(fetch.resources, std::move(decoded->whole_page));
-    entry.sites.page = std::move(decoded->selected);
-  };
-  entry.load.sites.reset();
-  entry.load.read.reset();
-  const uint32_t site_count = entry.sites.range.count;
-  if (task.sites && (site_count <= kMaxInlineSiteCount || site_count == task.page.site_count))
-    return store(decode());
-  context_.fetch.loop->offload_task(*context_.fetch.resources.options.thread_pool,
-                                    std::move(decode), std::move(store));
+SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
+  SitePageLoad& load = entry.load;
+  SitePageTask task(load);
+  context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
+  const bool defers_columns = context_.limits.may_defer_site_columns &&
+                              !context_.caches_site_pages && task.data && !task.task_page_index &&
+                              !task.request->extends_spans &&
+                              entry.sites.range.count == task.page.site_count;
+  load.sites.reset();
+  load.read.reset();
+  const ScanBatch& batch = *context_.plan.batch;
+  return {&entry,
+          std::move(task),
+          std::move(load.ranges),
+          entry.description,
+          batch.field_ids,
+          batch.has_alternate_counts,
+          load.span->contig_index,
+          load.span->site_group_index,
+          defers_columns};
+}
+
+void SitePageQueue::start_task(std::vector<PageDecode> decodes) {
+  const auto inputs = std::make_shared<const std::vector<PageDecode>>(std::move(decodes));
+  context_.fetch.loop->offload_task(
+      *context_.fetch.resources.options.thread_pool,
+      [inputs] {
+        std::vector<Result<DecodedPage>> pages;
+        pages.reserve(inputs->size());
+        for (const PageDecode& decode : *inputs) pages.push_back(decode.decode_page());
+        return pages;
+      },
+      [inputs, &context = context_](std::vector<Result<DecodedPage>> pages) {
+        for (size_t index = 0; index < pages.size(); ++index)
+          (*inputs)[index].store_page(context, std::move(pages[index]));
+      });
 }
 
 std::optional<RowPosition> SitePageQueue::get_next_position() const {

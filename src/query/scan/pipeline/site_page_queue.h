@@ -38,7 +38,10 @@ class SitePageQueue {
     SiteSlice sites;
   };
 
-  void start_decode(Entry& entry);
+  struct PageDecode;
+
+  PageDecode take_input(Entry& entry);
+  void start_task(std::vector<PageDecode> decodes);
 
   BatchContext& context_;
   std::deque<Entry> entries_;
