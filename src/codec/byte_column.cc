@@ -37,27 +37,4 @@ PaddedColumn::PaddedColumn(const ByteColumn& column)
   bytes = copy.data();
 }
 
-void ColumnJoiner::add_column(const ByteColumn& column) {
-  if (column.bytes.empty()) return;
-  sources_.emplace_back(column);
-  row_count_ = column.get_value_count();
-  size_bytes_ += column.bytes.size();
-}
-
-void ColumnJoiner::prefetch_rows(size_t row_index) const {
-  if (row_index + (4 * kPrefetchRowCount) > row_count_) return;
-  for (const auto& [offsets, bytes, copy] : sources_) {
-    __builtin_prefetch(offsets + row_index + (4 * kPrefetchRowCount));
-    const uint32_t offset = offsets[row_index + (2 * kPrefetchRowCount)];
-    __builtin_prefetch(bytes + offset);
-    __builtin_prefetch(bytes + ((offset + offsets[row_index + kPrefetchRowCount]) / 2));
-  }
-}
-
-ByteColumn ColumnJoiner::join_rows(size_t row_count) const {
-  return build_byte_column(row_count, size_bytes_, [this](size_t row_index, uint8_t* output) {
-    return write_row(row_index, output);
-  });
-}
-
 }  // namespace fidelis

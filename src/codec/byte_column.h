@@ -88,44 +88,4 @@ struct PaddedColumn {
   Buffer copy;
 };
 
-/// Concatenates the values that several columns have for one row.
-class ColumnJoiner {
- public:
-  /// `column` must outlive the joiner.
-  void add_column(const ByteColumn& column);
-
-  /// Of all rows.
-  size_t get_size_bytes() const { return size_bytes_; }
-
-  size_t measure_row(size_t row_index) const {
-    size_t size_bytes = 0;
-    for (const PaddedColumn& source : sources_)
-      size_bytes += source.offsets[row_index + 1] - source.offsets[row_index];
-    return size_bytes;
-  }
-
-  /// Returns the end of the row. May overwrite kCopySizeBytes more.
-  [[gnu::always_inline]] uint8_t* write_row(size_t row_index, uint8_t* output) const {
-    if (row_index % kPrefetchRowCount == 0) prefetch_rows(row_index);
-    for (const auto& [offsets, bytes, copy] : sources_) {
-      const uint32_t offset = offsets[row_index];
-      output = copy_padded(bytes + offset, offsets[row_index + 1] - offset, output);
-    }
-    return output;
-  }
-
-  /// Returns all `row_count` rows.
-  ByteColumn join_rows(size_t row_count) const;
-
- private:
-  /// The hardware does not follow two streams for each of 20 columns.
-  static constexpr size_t kPrefetchRowCount = 16;
-
-  void prefetch_rows(size_t row_index) const;
-
-  std::vector<PaddedColumn> sources_;
-  size_t row_count_ = 0;
-  size_t size_bytes_ = 0;
-};
-
 }  // namespace fidelis

@@ -4,6 +4,7 @@
 #include <array>
 #include <map>
 
+#include "codec/column_joiner.h"
 #include "codec/short_copy.h"
 
 namespace fidelis {

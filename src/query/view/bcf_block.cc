@@ -1,5 +1,6 @@
 #include "query/view/bcf_block.h"
 
+#include "codec/column_joiner.h"
 #include "codec/simd/dispatch.h"
 #include "formats/vcf/bcf_encoder.h"
 #include "query/view/bcf_fields.h"
@@ -81,18 +82,20 @@ Status append_columns(const OutputHeader& header, const ColumnBatch& batch, Outp
   for (size_t row = 0; row < row_count; ++row)
     size_bytes += formats[format_indexes[row]].fields.get_copied_size();
   // This covers what append_row() reserves, so the storage does not move again.
-  uint8_t* end = output.reserve_bytes(size_bytes + BcfFieldWriter::kMaxShortRowBytes);
+  uint8_t* end = output.reserve_bytes(
+      size_bytes + std::max(JoinedRows::kMaxOverwriteBytes, BcfFieldWriter::kMaxShortRowBytes));
   uint8_t* const* const cells =
       batch.cells->columns.empty() ? nullptr : batch.cells->columns[0].rows.data();
-  std::array<SiteWords, 256> site_words;
+  std::array<SiteWords, ColumnJoiner::kTileRowCount> site_words;
   for (size_t first_row = 0; first_row < row_count; first_row += site_words.size()) {
     const size_t count = std::min(site_words.size(), row_count - first_row);
     write_site_words(batch, first_row, std::span(site_words).first(count));
+    const JoinedRows joined = joiner.join_tile(first_row, count);
     for (size_t index = 0; index < count; ++index) {
       const size_t row = first_row + index;
       const FormatTemplate& format = formats[format_indexes[row]];
       uint8_t* const start = end;
-      end = joiner.write_row(row, start + kBcfFixedSizeBytes);
+      end = joined.write_row(index, start + kBcfFixedSizeBytes);
       std::memcpy(start, format.fixed_words.data(), kBcfFixedSizeBytes);
       std::memcpy(start + kSiteWordsOffset, &site_words[index], sizeof(SiteWords));
       store_unaligned<uint32_t>(start, end - start - (2 * sizeof(uint32_t)));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "codec/column_joiner.h"
 #include "matrix/allele_counts.h"
 #include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
