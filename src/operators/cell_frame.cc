@@ -53,6 +53,12 @@ void visit_plane_bytes(size_t plane, std::span<const PlaneRow> rows, size_t samp
   }
 }
 
+/// Nearly all have one byte.
+uint64_t read_short_varint(ByteReader& reader) {
+  const ByteSpan bytes = reader.get_remaining();
+  return !bytes.empty() && bytes[0] < 0x80 ? reader.read_fixed<uint8_t>() : reader.read_varint();
+}
+
 Result<Buffer> decompress_parts(ByteSpan frame) {
   std::vector<std::pair<ByteSpan, size_t>> parts;
   size_t size_bytes = 0;
@@ -108,13 +114,14 @@ Result<CellBlock> decode_cell_frame(ByteSpan frame, uint32_t site_count, uint32_
   const Buffer content = FIDELIS_TRY(decompress_parts(frame));
   ByteReader reader(content.get_span());
   CellBlock cells{site_count, sample_count, std::vector<uint16_t>(site_count)};
-  for (uint16_t& count : cells.allele_counts) count = static_cast<uint16_t>(reader.read_varint());
+  for (uint16_t& count : cells.allele_counts)
+    count = static_cast<uint16_t>(read_short_varint(reader));
   // Floating-point, so that no shapes overflow it. It is exact up to kMaxContentBytes.
   double cell_bytes = 0;
   for (const FieldId field_id : field_ids) {
     cells.columns.push_back({field_id, std::vector<FieldShape>(site_count)});
     for (FieldShape& shape : cells.columns.back().shapes) {
-      const uint64_t code = reader.read_varint();
+      const uint64_t code = read_short_varint(reader);
       shape = {static_cast<ValueType>(code & 7), static_cast<uint32_t>(code >> 3)};
       cell_bytes += static_cast<double>(shape.get_cell_size());
     }

@@ -51,43 +51,66 @@ Result<CellsResult> CellsResult::open_result(std::span<const uint32_t> site_inde
 }
 
 template <typename Visitor>
-Status CellsResult::visit_sites(const TileSelection& selection, const Visitor& visit_site) const {
-  size_t index = 0;
+Status CellsResult::visit_frames(const TileSelection& selection, const Visitor& visit_frame) const {
+  size_t first_index = 0;
+  std::vector<uint32_t> rows;
   for (auto remaining = selection.site_indexes; !remaining.empty();) {
     const auto sites = take_unit_sites(remaining, frame_site_count_);
     const auto frame = std::ranges::partition_point(frames_, [&](const Frame& candidate) {
       return candidate.site_indexes.back() < sites.front();
     });
-    FIDELIS_CHECK(frame != frames_.end() && std::ranges::includes(frame->site_indexes, sites));
+    FIDELIS_CHECK(frame != frames_.end());
     const CellBlock cells =
         FIDELIS_TRY(decode_cell_frame(frame->bytes, frame->site_indexes.size(),
                                       selection.sample_indexes.size(), selection.field_ids));
-    size_t row = 0;
-    for (const uint32_t site_index : sites) {
-      while (frame->site_indexes[row] != site_index) ++row;
-      FIDELIS_TRY(visit_site(index++, cells, row));
+    rows.resize(sites.size());
+    auto site = frame->site_indexes.begin();
+    for (size_t index = 0; index < sites.size(); ++index) {
+      while (site != frame->site_indexes.end() && *site != sites[index]) ++site;
+      FIDELIS_CHECK(site != frame->site_indexes.end());
+      rows[index] = site++ - frame->site_indexes.begin();
     }
+    FIDELIS_TRY(visit_frame(first_index, cells, std::span<const uint32_t>(rows)));
+    first_index += rows.size();
   }
   return {};
 }
 
+template <typename Visitor>
+Status CellsResult::visit_sites(const TileSelection& selection, const Visitor& visit_site) const {
+  return visit_frames(selection,
+                      [&](size_t index, const CellBlock& frame, std::span<const uint32_t> rows) {
+                        for (const uint32_t row : rows) visit_site(index++, frame, row);
+                        return Status();
+                      });
+}
+
 Status CellsResult::decode_cells(const TileSelection& selection, const CellBlock& output,
                                  uint32_t first_output_sample) const {
-  return visit_sites(selection, [&](size_t index, const CellBlock& frame, size_t row) -> Status {
-    for (size_t column = 0; column < frame.columns.size(); ++column) {
-      const FieldColumn& source = frame.columns[column];
-      const FieldColumn& target = output.columns[column];
-      if (source.shapes[row] != target.shapes[index]) {
-        return make_error(ErrorCode::kCorruption,
-                          "stored shapes differ from the output's: field_id={} site_index={}",
-                          source.field_id, selection.site_indexes[index]);
-      }
-      const size_t cell_size = source.shapes[row].get_cell_size();
-      copy_bytes({source.rows[row], frame.sample_count * cell_size},
-                 target.rows[index] + (first_output_sample * cell_size));
-    }
-    return {};
-  });
+  return visit_frames(
+      selection,
+      [&](size_t first_index, const CellBlock& frame, std::span<const uint32_t> rows) -> Status {
+        const size_t sample_count = frame.sample_count;
+        // By column, so that consecutive copies have similar sizes.
+        for (size_t column = 0; column < frame.columns.size(); ++column) {
+          const FieldShape* const shapes = frame.columns[column].shapes.data();
+          uint8_t* const* const sources = frame.columns[column].rows.data();
+          const FieldShape* target_shape = &output.columns[column].shapes[first_index];
+          uint8_t* const* target = &output.columns[column].rows[first_index];
+          for (const uint32_t& row : rows) {
+            if (shapes[row] != *target_shape++) {
+              return make_error(ErrorCode::kCorruption,
+                                "stored shapes differ from the output's: field_id={} site_index={}",
+                                frame.columns[column].field_id,
+                                selection.site_indexes[first_index + (&row - rows.data())]);
+            }
+            const size_t cell_size = shapes[row].get_cell_size();
+            copy_bytes({sources[row], sample_count * cell_size},
+                       *target++ + (first_output_sample * cell_size));
+          }
+        }
+        return {};
+      });
 }
 
 Result<CellBlock> CellsResult::decode_block(const TileSelection& selection) const {
@@ -99,7 +122,6 @@ Result<CellBlock> CellsResult::decode_block(const TileSelection& selection) cons
     for (size_t column = 0; column < frame.columns.size(); ++column) {
       block.columns[column].shapes.push_back(frame.columns[column].shapes[row]);
     }
-    return Status();
   }));
   block.allocate_rows();
   FIDELIS_TRY(decode_cells(selection, block, 0));
@@ -115,7 +137,6 @@ Status CellsResult::decode_alternate_counts(const TileSelection& selection, int8
       output[(index * row_stride) + sample] = codec::count_cell_alternates(
           {shape, {genotypes.rows[row] + (sample * shape.get_cell_size()), shape.get_cell_size()}});
     }
-    return Status();
   });
 }
 

@@ -40,6 +40,10 @@ class CellsResult {
     ByteSpan bytes;
   };
 
+  /// Calls `visit_frame` with the index in `selection` of a frame's first selected site, the frame,
+  /// and its selected rows.
+  template <typename Visitor>
+  Status visit_frames(const TileSelection& selection, const Visitor& visit_frame) const;
   /// Calls `visit_site` with each site's index in `selection`, its frame and its row in that.
   template <typename Visitor>
   Status visit_sites(const TileSelection& selection, const Visitor& visit_site) const;
