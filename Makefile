@@ -26,8 +26,8 @@ demo: build
 
 python: build build/venv/test.stamp
 	rm -rf build/wheel
-	$(PYTHON) -m pip wheel --quiet --no-deps --no-build-isolation \
-	  --config-settings build-dir=build/python --wheel-dir build/wheel .
+	PATH="$(CURDIR)/build/venv/bin:$$PATH" \
+	  python/build-wheel build/wheel --config-settings build-dir=build/python
 	$(PYTHON) -m pip install --quiet --force-reinstall --no-deps build/wheel/*.whl
 
 test: python

@@ -15,4 +15,9 @@ target_link_libraries(fidelis_python PRIVATE fidelis_client)
 set_target_properties(fidelis_python PROPERTIES OUTPUT_NAME _native)
 install(TARGETS fidelis_python LIBRARY DESTINATION fidelis COMPONENT python)
 install(SCRIPT ${PROJECT_SOURCE_DIR}/deploy/install_licenses.cmake COMPONENT python)
-install(CODE "install_licenses(fidelis/licenses \${compiled_headers})" COMPONENT python)
+# build-wheel adds the libraries themselves.
+install(CODE "list_runtime_libraries(libraries MODULES $<TARGET_FILE:fidelis_python>)
+              install_licenses(fidelis/licenses \${libraries} \${compiled_headers})"
+        COMPONENT python)
+file(GLOB_RECURSE nanobind_license ${nanobind_ROOT}/../../nanobind-*.dist-info/LICENSE)
+install(FILES ${nanobind_license} DESTINATION fidelis/licenses/nanobind COMPONENT python)
