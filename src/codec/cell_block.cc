@@ -11,7 +11,11 @@ size_t CellBlock::sum_cell_sizes() const {
 }
 
 void CellBlock::allocate_rows() {
-  storage = Buffer::allocate(sum_cell_sizes() * sample_count);
+  // The heap would fault such a block in by small pages.
+  constexpr size_t kMinRecycledBytes = 2 << 20;
+  const size_t size_bytes = sum_cell_sizes() * sample_count;
+  storage = size_bytes < kMinRecycledBytes ? Buffer::allocate(size_bytes)
+                                           : Buffer::allocate_recycled(size_bytes);
   assign_rows(storage.data());
 }
 

@@ -3,11 +3,33 @@
 #include <fmt/compile.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "formats/vcf/genotype_phase.h"
 #include "query/count/count_format.h"
 
 namespace fidelis {
+namespace {
+
+/// Returns the name of each call, in `text`. With 500,000 samples a name takes two cache misses,
+/// which only loops as short as these overlap.
+std::vector<std::string_view> copy_carrier_names(std::span<const CallRun> runs, Bytes& text) {
+  std::vector<std::string_view> names;
+  size_t size_bytes = 0;
+  for (const auto& [calls, first_index, end_index] : runs) {
+    for (uint32_t index = first_index; index < end_index; ++index)
+      size_bytes += names.emplace_back(calls->batch->sample_names[calls->sample_indexes[index]]).size();
+  }
+  text.resize(size_bytes);
+  uint8_t* end = text.data();
+  for (std::string_view& name : names) {
+    uint8_t* const start = std::exchange(end, copy_bytes(view_as_bytes(name), end));
+    name = view_as_text(ByteSpan(start, end));
+  }
+  return names;
+}
+
+}  // namespace
 
 uint8_t* write_call_cell(const ValueTextWriter& writer, const CallColumn& column,
                          const TypedValue& cell, uint8_t* output) {
@@ -33,6 +55,9 @@ OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const C
   output.reserve_bytes(2 * kCallBlockBytes);
   const ValueTextWriter writer;
   fmt::memory_buffer prefix;
+  Bytes name_text;
+  const std::vector<std::string_view> names = copy_carrier_names(runs, name_text);
+  auto next_name = names.begin();
   for (const auto& [calls, first_index, end_index] : runs) {
     const NormalizedAllele& allele = calls->row->allele;
     prefix.clear();
@@ -41,7 +66,7 @@ OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const C
     size_t max_size_bytes = prefix.size() + kMaxNumberTextBytes + 1;
     for (const FieldCells& cells : calls->columns) max_size_bytes += get_max_text_size(cells.shape);
     for (uint32_t index = first_index; index < end_index; ++index) {
-      const std::string_view name = calls->batch->sample_names[calls->sample_indexes[index]];
+      const std::string_view name = *next_name++;
       uint8_t* end = output.reserve_bytes(max_size_bytes + name.size());
       end = copy_bytes(view_as_bytes(std::string_view(prefix.data(), prefix.size())), end);
       end = copy_bytes(view_as_bytes(name), end);
