@@ -28,10 +28,9 @@ class ArrayBuilder {
 
   void append_buffers(bool has_offsets, bool has_values, ArraySet& buffers) const {
     append_buffer(validity_, buffers);
-    if (has_offsets) append_buffer(offsets_.list_segments()[0], buffers);
+    if (has_offsets) append_buffer(offsets_.list_spans()[0], buffers);
     if (has_values) {
-      append_buffer(values_.get_copied_size() > 0 ? values_.list_segments()[0] : ByteSpan(),
-                    buffers);
+      append_buffer(values_.get_copied_size() > 0 ? values_.list_spans()[0] : ByteSpan(), buffers);
     }
   }
 

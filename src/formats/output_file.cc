@@ -39,8 +39,8 @@ Result<OutputFile> OutputFile::open_path(const std::filesystem::path& path) {
 
 Status OutputFile::write_buffer(const OutputBuffer& buffer) const {
   std::vector<iovec> vectors;
-  for (const ByteSpan segment : buffer.list_segments()) {
-    vectors.push_back({const_cast<uint8_t*>(segment.data()), segment.size()});
+  for (const ByteSpan span : buffer.list_spans()) {
+    vectors.push_back({const_cast<uint8_t*>(span.data()), span.size()});
   }
   for (std::span<iovec> remaining = vectors; !remaining.empty();) {
     const ssize_t size_bytes =

@@ -18,21 +18,20 @@ constexpr uint8_t kDenseDosagesType = 0x60;
 constexpr uint8_t kDosagePhasesType = 0x80;
 
 /// `field` is an element of `record.fields`.
-TypedValue get_segment_cells(const OutputRecord& record, const OutputField& field,
-                             size_t segment_index) {
+TypedValue get_run_cells(const OutputRecord& record, const OutputField& field, size_t run_index) {
   return {field.shape,
-          {record.get_segment(&field - record.fields.data(), segment_index).data,
-           record.segment_sample_counts[segment_index] * field.shape.get_cell_size()}};
+          {record.get_run(&field - record.fields.data(), run_index).data,
+           record.run_sample_counts[run_index] * field.shape.get_cell_size()}};
 }
 
 /// Returns the cells of all samples, which are copied to `storage` if they are not adjacent.
 TypedValue gather_cells(const OutputRecord& record, int32_t key_index, Bytes& storage) {
   const auto field = std::ranges::find(record.fields, key_index, &OutputField::key_index);
   if (field == record.fields.end()) return {};
-  if (record.segment_sample_counts.size() == 1) return get_segment_cells(record, *field, 0);
+  if (record.run_sample_counts.size() == 1) return get_run_cells(record, *field, 0);
   storage.clear();
-  for (size_t index = 0; index < record.segment_sample_counts.size(); ++index)
-    append_bytes(storage, get_segment_cells(record, *field, index).data);
+  for (size_t index = 0; index < record.run_sample_counts.size(); ++index)
+    append_bytes(storage, get_run_cells(record, *field, index).data);
   return {field->shape, storage};
 }
 
@@ -140,14 +139,14 @@ Status RecordEncoder::load_calls(const OutputRecord& record) {
   }
   dosages_.clear();
   const auto field = std::ranges::find(record.fields, genotype_key_index_, &OutputField::key_index);
-  for (size_t index = 0; index < record.segment_sample_counts.size(); ++index) {
-    const uint32_t sample_count = record.segment_sample_counts[index];
+  for (size_t index = 0; index < record.run_sample_counts.size(); ++index) {
+    const uint32_t sample_count = record.run_sample_counts[index];
     if (!record.packed_rows.empty() && record.packed_rows[index] != nullptr) {
       calls_.append_calls(*record.packed_rows[index], sample_count, allele_count);
       continue;
     }
     const TypedValue cells =
-        field == record.fields.end() ? TypedValue() : get_segment_cells(record, *field, index);
+        field == record.fields.end() ? TypedValue() : get_run_cells(record, *field, index);
     calls_.append_calls(packer_.pack_row(cells, sample_count, allele_count), sample_count,
                         allele_count);
   }

@@ -7,13 +7,13 @@ namespace {
 
 /// Appends the GT cells of all samples, with the phase of each first allele.
 void append_genotypes(const OutputHeader& header, const OutputRecord& record, FieldShape shape,
-                      const CellSegment* segment, OutputBuffer& output) {
+                      const CellRun* run, OutputBuffer& output) {
   const size_t cell_size = shape.get_cell_size();
   const size_t size_bytes = header.sample_names.size() * cell_size;
   const MutableByteSpan calls(output.reserve_bytes(size_bytes), size_bytes);
   uint8_t* end = calls.data();
-  for (const uint32_t sample_count : record.segment_sample_counts) {
-    end = copy_bytes({(segment++)->data, sample_count * cell_size}, end);
+  for (const uint32_t sample_count : record.run_sample_counts) {
+    end = copy_bytes({(run++)->data, sample_count * cell_size}, end);
   }
   if (header.has_phase_prefixes.empty()) clear_first_phase_bits(shape, calls);
   for (size_t sample = 0; sample < header.has_phase_prefixes.size(); ++sample) {
@@ -27,30 +27,30 @@ void append_genotypes(const OutputHeader& header, const OutputRecord& record, Fi
 /// Serves rows of many samples, whose cells may stay where they are, and rows whose GT changes.
 void append_large_fields(const OutputHeader& header, const OutputRecord& record,
                          OutputBuffer& output) {
-  const CellSegment* segment = record.segments.data();
+  const CellRun* run = record.runs.data();
   for (const OutputField& field : record.fields) {
     output.commit_bytes(write_bcf_field_prefix(output.reserve_bytes(kMaxKeyPrefixBytes), field));
     if (field.key_index == header.genotype_key_index && TypedValue{field.shape}.is_integer() &&
         header.has_absolute_phases()) {
-      append_genotypes(header, record, field.shape, segment, output);
-      segment += record.segment_sample_counts.size();
+      append_genotypes(header, record, field.shape, run, output);
+      run += record.run_sample_counts.size();
       continue;
     }
-    for (const uint32_t sample_count : record.segment_sample_counts) {
-      const ByteSpan cells(segment->data, sample_count * field.shape.get_cell_size());
-      segment->is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
-      ++segment;
+    for (const uint32_t sample_count : record.run_sample_counts) {
+      const ByteSpan cells(run->data, sample_count * field.shape.get_cell_size());
+      run->is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
+      ++run;
     }
   }
 }
 
 uint8_t* write_small_fields(const OutputRecord& record, uint8_t* output) {
-  const CellSegment* segment = record.segments.data();
-  const std::span<const uint32_t> sample_counts = record.segment_sample_counts;
+  const CellRun* run = record.runs.data();
+  const std::span<const uint32_t> sample_counts = record.run_sample_counts;
   for (const OutputField field : record.fields) {
     output = write_bcf_field_prefix(output, field);
     for (const uint32_t sample_count : sample_counts) {
-      output = copy_bytes({(segment++)->data, sample_count * field.shape.get_cell_size()}, output);
+      output = copy_bytes({(run++)->data, sample_count * field.shape.get_cell_size()}, output);
     }
   }
   return output;

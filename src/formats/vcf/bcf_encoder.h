@@ -56,7 +56,7 @@ inline uint8_t* write_bcf_field_prefix(uint8_t* output, const OutputField& field
   return write_type_descriptor(write_typed_index(output, field.key_index), field.shape);
 }
 
-/// Appends `record` as uncompressed BCF. `output` may refer to the segments that are not temporary.
+/// Appends `record` as uncompressed BCF. `output` may refer to the runs that are not temporary.
 /// Errors: kUnsupported when a position, count or size exceeds its BCF field.
 Status append_bcf_record(const OutputHeader& header, const OutputRecord& record,
                          OutputBuffer& output);

@@ -8,19 +8,19 @@
 namespace fidelis {
 namespace {
 
-class SegmentCursor {
+class SpanCursor {
  public:
-  explicit SegmentCursor(std::span<const ByteSpan> segments) : segments_(segments) {}
+  explicit SpanCursor(std::span<const ByteSpan> spans) : spans_(spans) {}
 
-  bool is_at_end() const { return segments_.empty(); }
+  bool is_at_end() const { return spans_.empty(); }
 
   /// Returns the next bytes, and zeros after the end.
   std::array<uint8_t, kBcfFixedSizeBytes> peek_bytes() const {
     std::array<uint8_t, kBcfFixedSizeBytes> bytes{};
-    for (size_t index = 0, count = 0; index < segments_.size() && count < bytes.size(); ++index) {
-      const ByteSpan segment = segments_[index].subspan(index == 0 ? offset_ : 0);
-      const size_t size_bytes = std::min(segment.size(), bytes.size() - count);
-      std::copy_n(segment.data(), size_bytes, bytes.data() + count);
+    for (size_t index = 0, count = 0; index < spans_.size() && count < bytes.size(); ++index) {
+      const ByteSpan span = spans_[index].subspan(index == 0 ? offset_ : 0);
+      const size_t size_bytes = std::min(span.size(), bytes.size() - count);
+      std::copy_n(span.data(), size_bytes, bytes.data() + count);
       count += size_bytes;
     }
     return bytes;
@@ -28,23 +28,23 @@ class SegmentCursor {
 
   void skip_bytes(size_t size_bytes) {
     offset_ += size_bytes;
-    while (!segments_.empty() && offset_ >= segments_[0].size()) {
-      offset_ -= segments_[0].size();
-      segments_ = segments_.subspan(1);
+    while (!spans_.empty() && offset_ >= spans_[0].size()) {
+      offset_ -= spans_[0].size();
+      spans_ = spans_.subspan(1);
     }
   }
 
  private:
-  std::span<const ByteSpan> segments_;
+  std::span<const ByteSpan> spans_;
   size_t offset_ = 0;
 };
 
 }  // namespace
 
-std::vector<cell_deflate::Section> list_bcf_sections(std::span<const ByteSpan> segments,
+std::vector<cell_deflate::Section> list_bcf_sections(std::span<const ByteSpan> spans,
                                                      size_t min_sample_count) {
   std::vector<cell_deflate::Section> sections;
-  for (SegmentCursor cursor(segments); !cursor.is_at_end();) {
+  for (SpanCursor cursor(spans); !cursor.is_at_end();) {
     const auto words = cursor.peek_bytes();
     const auto counts = load_unaligned<uint32_t>(&words[kBcfFixedSizeBytes - sizeof(uint32_t)]);
     const size_t sample_count = counts & 0xffffff;

@@ -7,9 +7,9 @@
 
 namespace fidelis {
 
-/// Divides whole, valid BCF records, which are the concatenation of `segments`, into their site
+/// Divides whole, valid BCF records, which are the concatenation of `spans`, into their site
 /// columns and FORMAT fields. Returns nothing for records of fewer than `min_sample_count` samples.
-std::vector<cell_deflate::Section> list_bcf_sections(std::span<const ByteSpan> segments,
+std::vector<cell_deflate::Section> list_bcf_sections(std::span<const ByteSpan> spans,
                                                      size_t min_sample_count);
 
 }  // namespace fidelis

@@ -100,15 +100,15 @@ void append_deflated_block(ByteSpan input, ByteSpan deflated, OutputBuffer& outp
 
 /// Calls `visit_input` with the input of each block, which has the padding that CellDeflater needs.
 template <typename Visitor>
-void visit_block_inputs(std::span<const ByteSpan> segments, const Visitor& visit_input) {
+void visit_block_inputs(std::span<const ByteSpan> spans, const Visitor& visit_input) {
   thread_local Bytes pending(kMaxInputBytes + cell_deflate::kInputPaddingBytes);
   size_t pending_size = 0;
-  for (ByteSpan segment : segments) {
-    while (!segment.empty()) {
-      const size_t size_bytes = std::min(segment.size(), kMaxInputBytes - pending_size);
-      std::memcpy(pending.data() + pending_size, segment.data(), size_bytes);
+  for (ByteSpan span : spans) {
+    while (!span.empty()) {
+      const size_t size_bytes = std::min(span.size(), kMaxInputBytes - pending_size);
+      std::memcpy(pending.data() + pending_size, span.data(), size_bytes);
       pending_size += size_bytes;
-      segment = segment.subspan(size_bytes);
+      span = span.subspan(size_bytes);
       if (pending_size == kMaxInputBytes)
         visit_input(ByteSpan(pending.data(), std::exchange(pending_size, 0)));
     }
@@ -147,15 +147,15 @@ bool has_small_records(std::span<const Section> sections) {
 
 OutputBuffer compress_bgzf(const OutputBuffer& input, int level) {
   OutputBuffer output;
-  visit_block_inputs(input.list_segments(), [&](ByteSpan bytes) {
+  visit_block_inputs(input.list_spans(), [&](ByteSpan bytes) {
     level == 1 ? append_igzip_block(bytes, output) : append_libdeflate_block(bytes, level, output);
   });
   return output;
 }
 
 OutputBuffer compress_bcf_records(const OutputBuffer& records) {
-  const std::vector<ByteSpan> segments = records.list_segments();
-  std::vector<Section> sections = list_bcf_sections(segments, kMinCellDeflateSampleCount);
+  const std::vector<ByteSpan> spans = records.list_spans();
+  std::vector<Section> sections = list_bcf_sections(spans, kMinCellDeflateSampleCount);
   const bool compares_encoders = has_small_records(sections);
   if (compares_encoders && sum_section_sizes(sections) < kMinComparedInputBytes)
     return compress_bgzf(records, kDefaultCompressionLevel);
@@ -164,7 +164,7 @@ OutputBuffer compress_bcf_records(const OutputBuffer& records) {
   std::span<Section> remaining = sections;
   bool deflates_cells = true;
   size_t block_index = 0;
-  visit_block_inputs(segments, [&](ByteSpan input) {
+  visit_block_inputs(spans, [&](ByteSpan input) {
     const std::vector<Section> block_sections = take_sections(remaining, input.size());
     const bool is_compared = compares_encoders && block_index++ % kComparisonInterval == 0;
     ByteSpan deflated;

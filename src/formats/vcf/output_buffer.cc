@@ -4,20 +4,20 @@
 
 namespace fidelis {
 
-std::vector<ByteSpan> OutputBuffer::list_segments() const {
-  std::vector<ByteSpan> segments;
-  segments.reserve(2 * references_.size() + 1);
+std::vector<ByteSpan> OutputBuffer::list_spans() const {
+  std::vector<ByteSpan> spans;
+  spans.reserve(2 * references_.size() + 1);
   size_t offset = 0;
-  const auto add_copied_segment = [&](size_t end) {
-    if (end > offset) segments.emplace_back(storage_.data() + offset, end - offset);
+  const auto add_copied_span = [&](size_t end) {
+    if (end > offset) spans.emplace_back(storage_.data() + offset, end - offset);
     offset = end;
   };
   for (const Reference& reference : references_) {
-    add_copied_segment(reference.copied_offset);
-    segments.push_back(reference.bytes);
+    add_copied_span(reference.copied_offset);
+    spans.push_back(reference.bytes);
   }
-  add_copied_segment(copied_size_);
-  return segments;
+  add_copied_span(copied_size_);
+  return spans;
 }
 
 void OutputBuffer::grow_storage(size_t extra_bytes) {

@@ -44,7 +44,7 @@ class OutputBuffer {
   bool has_references() const { return !references_.empty(); }
   size_t get_copied_size() const { return copied_size_; }
   /// Returns the sequence as non-empty pieces, valid until the next change.
-  std::vector<ByteSpan> list_segments() const;
+  std::vector<ByteSpan> list_spans() const;
 
  private:
   struct Reference {

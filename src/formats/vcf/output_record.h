@@ -36,7 +36,7 @@ struct OutputField {
 };
 
 /// The cells of one field for consecutive samples, laid out as in BCF.
-struct CellSegment {
+struct CellRun {
   const uint8_t* data = nullptr;
   /// Whether `data` is overwritten by the next record, and so must be copied.
   bool is_temporary = false;
@@ -46,15 +46,15 @@ struct CellSegment {
 struct OutputRecord {
   OutputSite site;
   std::vector<OutputField> fields;
-  /// The samples are cut into the same segments in every field.
-  std::vector<uint32_t> segment_sample_counts;
-  /// Field by field, with one element per segment.
-  std::vector<CellSegment> segments;
-  /// Empty, or one element per segment. One that is not null replaces the segment's GT cells.
+  /// The samples are cut into the same runs in every field.
+  std::vector<uint32_t> run_sample_counts;
+  /// Field by field, with one element per run.
+  std::vector<CellRun> runs;
+  /// Empty, or one element per run. One that is not null replaces the run's GT cells.
   std::vector<const PackedRow*> packed_rows;
 
-  const CellSegment& get_segment(size_t field_index, size_t segment_index) const {
-    return segments[(field_index * segment_sample_counts.size()) + segment_index];
+  const CellRun& get_run(size_t field_index, size_t run_index) const {
+    return runs[(field_index * run_sample_counts.size()) + run_index];
   }
 };
 

@@ -120,12 +120,12 @@ void VcfFormatter::append_samples(const OutputRecord& record) {
   const bool has_prefixes = !header_.has_phase_prefixes.empty();
   const size_t step_sample_count = has_prefixes ? 1 : kStepSampleCount;
   size_t sample_index = 0;
-  for (size_t segment = 0; segment < record.segment_sample_counts.size(); ++segment) {
-    const size_t sample_count = record.segment_sample_counts[segment];
+  for (size_t run = 0; run < record.run_sample_counts.size(); ++run) {
+    const size_t sample_count = record.run_sample_counts[run];
     for (size_t first = 0; first < sample_count; first += step_sample_count) {
       for (size_t index = 0; index < cursors_.size(); ++index) {
-        cursors_[index].cells = record.get_segment(index, segment).data +
-                                (first * cursors_[index].shape.get_cell_size());
+        cursors_[index].cells =
+            record.get_run(index, run).data + (first * cursors_[index].shape.get_cell_size());
       }
       const size_t count = std::min(step_sample_count, sample_count - first);
       uint8_t* const text =

@@ -169,12 +169,12 @@ class ArrayWriter {
   Status write_record_fields() {
     size_t row = 0;
     return visit_block_records(schema_.plan, measured_.block, [&](const OutputRecord& record) {
-      const CellSegment* segment = record.segments.data();
+      const CellRun* run = record.runs.data();
       for (const OutputField& field : record.fields) {
         const int32_t index = schema_.format_indexes[field.key_index];
         FIDELIS_CHECK(key_writers_[index].advance_to_row(first_row_index_ + row));
-        for (const uint32_t sample_count : record.segment_sample_counts) {
-          append_cells(index, row, {field.shape, (segment++)->data}, sample_count);
+        for (const uint32_t sample_count : record.run_sample_counts) {
+          append_cells(index, row, {field.shape, (run++)->data}, sample_count);
         }
       }
       ++row;

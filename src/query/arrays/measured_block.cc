@@ -72,12 +72,11 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
     append_site(record.site, *sites);
     columns.info_pair_counts.push_back(record.site.info_pair_count);
     info.append_value(record.site.info);
-    const CellSegment* segment = record.segments.data();
+    const CellRun* run = record.runs.data();
     for (const OutputField& field : record.fields) {
       const int32_t index = schema.format_indexes[field.key_index];
-      for (const uint32_t sample_count : record.segment_sample_counts) {
-        measure_cells(schema, index, {field.shape, (segment++)->data}, sample_count,
-                      measured.extents);
+      for (const uint32_t sample_count : record.run_sample_counts) {
+        measure_cells(schema, index, {field.shape, (run++)->data}, sample_count, measured.extents);
       }
     }
     return Status();

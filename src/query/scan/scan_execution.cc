@@ -82,7 +82,7 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
       snapshot_(std::move(snapshot)),
       start_time_(start_time),
       results_(request_.is_ordered),
-      segment_sizes_(snapshot_.batches.size()) {}
+      slab_sizes_(snapshot_.batches.size()) {}
 
 void ScanExecution::pack_genotypes() {
   for (BatchPlan& plan : plans_) {
@@ -195,8 +195,8 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
       if (slice.is_context) continue;
       size_bytes += slice.sites.get_size_bytes(limits_.batches[i].row_model);
       merged_bytes += slice.sites.get_size_bytes(limits_.row_model);
-      if (slice.first_segment_site == 0) {
-        segment_sizes_[i] = slice.segment->get_size_bytes(limits_.batches[i].row_model);
+      if (slice.first_slab_site == 0) {
+        slab_sizes_[i] = slice.slab->get_size_bytes(limits_.batches[i].row_model);
       }
     }
     max_merged_bytes = std::max(max_merged_bytes, merged_bytes);
@@ -204,7 +204,7 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   // A formatter also writes the missing cells of the batches that lack a row.
   row_expansion_ = estimate_row_expansion(slices);
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion_));
-  window_.add_block(size_bytes, std::reduce(segment_sizes_.begin(), segment_sizes_.end()));
+  window_.add_block(size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()));
   const uint64_t sequence_number = results_.begin_block();
   auto task = [this, &process, size_bytes, sequence_number, slices = std::move(slices)]() mutable {
     auto result = catch_allocation_failure(

@@ -12,13 +12,13 @@ namespace fidelis {
 Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField> derived_fields,
                                OutputRecord& record) {
   arena_.release_bytes();
-  if (record.segment_sample_counts.size() != plan_.batches.size()) {
-    record.segment_sample_counts.clear();
+  if (record.run_sample_counts.size() != plan_.batches.size()) {
+    record.run_sample_counts.clear();
     for (const BatchMapping& batch : plan_.batches)
-      record.segment_sample_counts.push_back(batch.sample_count);
+      record.run_sample_counts.push_back(batch.sample_count);
   }
   record.fields.clear();
-  record.segments.clear();
+  record.runs.clear();
   source_fields_.clear();
   for (const SiteSource& source : row.sources) FIDELIS_TRY(collect_source_fields(row, source));
   for (const BatchField& field : derived_fields) {
@@ -35,7 +35,7 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
     field.is_temporary = true;
   }
   FIDELIS_TRY(choose_shapes(record));
-  convert_segments(record);
+  convert_runs(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
   return {};
 }
@@ -132,31 +132,31 @@ Status CellMerger::choose_shapes(OutputRecord& record) const {
   return {};
 }
 
-void CellMerger::convert_segments(OutputRecord& record) {
+void CellMerger::convert_runs(OutputRecord& record) {
   const size_t batch_count = plan_.batches.size();
-  record.segments.resize(record.fields.size() * batch_count);
+  record.runs.resize(record.fields.size() * batch_count);
   for (const BatchField& source : source_fields_) {
     if (source.cells.shape.get_cell_size() == 0) continue;
     const auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
-    CellSegment& segment =
-        record.segments[((field - record.fields.begin()) * batch_count) + source.batch_index];
-    segment = {source.cells.data, source.is_temporary};
+    CellRun& run =
+        record.runs[((field - record.fields.begin()) * batch_count) + source.batch_index];
+    run = {source.cells.data, source.is_temporary};
     if (source.cells.shape == field->shape) continue;
     const uint32_t sample_count = plan_.batches[source.batch_index].sample_count;
     uint8_t* const cells = arena_.allocate_bytes(sample_count * field->shape.get_cell_size());
     widen_cells(source.cells, field->shape, sample_count, cells);
-    segment = {cells, true};
+    run = {cells, true};
   }
-  CellSegment* segment = record.segments.data();
+  CellRun* run = record.runs.data();
   for (const OutputField& field : record.fields) {
     for (const BatchMapping& batch : plan_.batches) {
-      if (segment->data == nullptr) *segment = get_missing_cells(field, batch.sample_count);
-      ++segment;
+      if (run->data == nullptr) *run = get_missing_cells(field, batch.sample_count);
+      ++run;
     }
   }
 }
 
-CellSegment CellMerger::get_missing_cells(const OutputField& field, uint32_t sample_count) {
+CellRun CellMerger::get_missing_cells(const OutputField& field, uint32_t sample_count) {
   const bool is_genotype = field.key_index == plan_.header.genotype_key_index;
   MissingRow& latest =
       missing_rows_[(field.key_index + (7 * field.shape.value_count)) % missing_rows_.size()];
@@ -172,24 +172,24 @@ CellSegment CellMerger::get_missing_cells(const OutputField& field, uint32_t sam
 
 void reorder_samples(std::span<const uint32_t> sample_order, ScratchArena& arena,
                      OutputRecord& record) {
-  const size_t segment_count = record.segment_sample_counts.size();
+  const size_t run_count = record.run_sample_counts.size();
   for (size_t index = 0; index < record.fields.size(); ++index) {
     const size_t cell_size = record.fields[index].shape.get_cell_size();
-    const uint8_t* input = record.get_segment(index, 0).data;
+    const uint8_t* input = record.get_run(index, 0).data;
     uint8_t* const output = arena.allocate_bytes(sample_order.size() * cell_size);
-    if (segment_count > 1) {
+    if (run_count > 1) {
       uint8_t* end = arena.allocate_bytes(sample_order.size() * cell_size);
       input = end;
-      for (size_t segment = 0; segment < segment_count; ++segment) {
-        end = std::copy_n(record.get_segment(index, segment).data,
-                          record.segment_sample_counts[segment] * cell_size, end);
+      for (size_t run = 0; run < run_count; ++run) {
+        end = std::copy_n(record.get_run(index, run).data,
+                          record.run_sample_counts[run] * cell_size, end);
       }
     }
     if (cell_size > 0) gather_cells(input, cell_size, sample_order, output);
-    record.segments[index] = {output, true};
+    record.runs[index] = {output, true};
   }
-  record.segments.resize(record.fields.size());
-  record.segment_sample_counts.assign(1, sample_order.size());
+  record.runs.resize(record.fields.size());
+  record.run_sample_counts.assign(1, sample_order.size());
 }
 
 }  // namespace fidelis

@@ -19,7 +19,7 @@ class CellMerger {
   /// Both arguments must outlive the merger.
   CellMerger(const ViewPlan& plan, const RowBlock& block) : plan_(plan), block_(block) {}
 
-  /// Sets the fields and segments of `record`, which are valid until the next call.
+  /// Sets the fields and runs of `record`, which are valid until the next call.
   /// Errors: kFailedPrecondition when batches store a field with incompatible types, or when a
   /// vector cannot be remapped to the row's alleles.
   Status merge_cells(const MatrixRow& row, std::span<const BatchField> derived_fields,
@@ -35,8 +35,8 @@ class CellMerger {
   Result<FieldCells> remap_field(const MatrixRow& row, const SiteSource& source,
                                  const FieldCells& cells, AlleleDependence dependence);
   Status choose_shapes(OutputRecord& record) const;
-  void convert_segments(OutputRecord& record);
-  CellSegment get_missing_cells(const OutputField& field, uint32_t sample_count);
+  void convert_runs(OutputRecord& record);
+  CellRun get_missing_cells(const OutputField& field, uint32_t sample_count);
 
   const ViewPlan& plan_;
   const RowBlock& block_;
@@ -46,7 +46,7 @@ class CellMerger {
   std::array<MissingRow, 64> missing_rows_;
 };
 
-/// Replaces the segments of `record` by one per field in `arena`, in ViewPlan::sample_order.
+/// Replaces the runs of `record` by one per field in `arena`, in ViewPlan::sample_order.
 void reorder_samples(std::span<const uint32_t> sample_order, ScratchArena& arena,
                      OutputRecord& record);
 

@@ -14,7 +14,7 @@ struct BatchField {
   uint32_t batch_index;
   int32_t key_index;
   FieldCells cells;
-  /// As in CellSegment.
+  /// As in CellRun.
   bool is_temporary;
 };
 

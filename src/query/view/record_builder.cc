@@ -23,7 +23,7 @@ Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
   for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs);
   const ByteColumn info = joiner.join_rows(batch.get_row_count());
   ScratchArena arena;
-  OutputRecord record{.segment_sample_counts = {plan.sample_count}};
+  OutputRecord record{.run_sample_counts = {plan.sample_count}};
   uint32_t format_index = std::numeric_limits<uint32_t>::max();
   for (size_t row = 0; row < batch.get_row_count(); ++row) {
     arena.release_bytes();
@@ -31,10 +31,10 @@ Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
     if (std::exchange(format_index, sites.format_indexes[row]) != sites.format_indexes[row]) {
       record.fields.clear();
       for (const StoredField& stored : fields) record.fields.push_back(stored.field);
-      record.segments.resize(fields.size());
+      record.runs.resize(fields.size());
     }
-    CellSegment* segment = record.segments.data();
-    for (const StoredField& stored : fields) *segment++ = {stored.rows[row], false};
+    CellRun* run = record.runs.data();
+    for (const StoredField& stored : fields) *run++ = {stored.rows[row], false};
     if (!plan.sample_order.empty()) reorder_samples(plan.sample_order, arena, record);
     if (!batch.packed_rows.empty()) record.packed_rows.assign(1, &batch.packed_rows[row]);
     record.site = batch.get_site_numbers(row);

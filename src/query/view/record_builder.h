@@ -10,7 +10,7 @@
 namespace fidelis {
 
 /// Calls `visit_record` for each output row of `block`, in order. A record is valid during the
-/// call; its segments that are not temporary point into the block's cell storage or into
+/// call; its runs that are not temporary point into the block's cell storage or into
 /// `plan`. Thread-safe.
 /// Errors: the first of `visit_record`; those of CellMerger::merge_cells(), with the position.
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,

@@ -174,7 +174,7 @@ TEST(ScanLimits, StagesOf125FullBatchesStayWithinTheMemoryLimit) {
   const ScanLimits limits = choose_scan_limits(plans, kLimitBytes, 1000, 32);
   uint64_t total_bytes = limits.max_output_size_bytes;
   for (const BatchLimits& batch_limits : limits.batches) {
-    total_bytes += batch_limits.get_prefetch_size(1 << 20) + batch_limits.max_segment_size_bytes +
+    total_bytes += batch_limits.get_prefetch_size(1 << 20) + batch_limits.max_slab_size_bytes +
                    batch_limits.max_stage_size_bytes;
   }
   EXPECT_LE(total_bytes, kLimitBytes / 2);

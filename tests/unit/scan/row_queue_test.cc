@@ -23,7 +23,7 @@ void push_sites(RowQueue& queue, const std::vector<TestSite>& sites, uint32_t co
   queue.push_rows({{std::make_shared<SelectedSites>(std::move(page)), range}});
 }
 
-void push_segment(RowQueue& queue, const Positions& positions, uint32_t contig_index = 0) {
+void push_slab(RowQueue& queue, const Positions& positions, uint32_t contig_index = 0) {
   std::vector<TestSite> sites;
   for (const int64_t position : positions) sites.push_back({position});
   push_sites(queue, sites, contig_index);
@@ -71,12 +71,12 @@ TEST(RowExpansion, CountsTheRowsThatOnlyOtherBatchesList) {
   }
 }
 
-TEST(RowQueue, PositionThatContinuesInTheNextSegmentIsNotSplit) {
+TEST(RowQueue, PositionThatContinuesInTheNextSlabIsNotSplit) {
   RowQueue queue(kModel);
-  push_segment(queue, {1, 2, 2});
+  push_slab(queue, {1, 2, 2});
   EXPECT_THAT(cut_positions({&queue}, 1000), ElementsAre(Positions{1}));
   EXPECT_THAT(cut_positions({&queue}, 1000), ElementsAre());
-  push_segment(queue, {2, 3});
+  push_slab(queue, {2, 3});
   queue.raise_frontier(kEndPosition);
   EXPECT_THAT(cut_positions({&queue}, 1000), ElementsAre(Positions{2, 2, 2, 3}));
   EXPECT_TRUE(queue.is_finished());
@@ -84,7 +84,7 @@ TEST(RowQueue, PositionThatContinuesInTheNextSegmentIsNotSplit) {
 
 TEST(RowQueue, BlocksFollowTheTargetSizeButHoldAWholePosition) {
   RowQueue queue(kModel);
-  push_segment(queue, {1, 2, 3, 3, 3, 3, 3, 4, 5, 6, 7, 8});
+  push_slab(queue, {1, 2, 3, 3, 3, 3, 3, 4, 5, 6, 7, 8});
   queue.raise_frontier(kEndPosition);
   EXPECT_THAT(cut_positions({&queue}, 200), ElementsAre(Positions{1, 2}));
   EXPECT_THAT(cut_positions({&queue}, 200), ElementsAre(Positions{3, 3, 3, 3, 3}));
@@ -94,11 +94,11 @@ TEST(RowQueue, BlocksFollowTheTargetSizeButHoldAWholePosition) {
 TEST(RowQueue, RowsWaitForABatchThatMayPrecedeThem) {
   RowQueue first(kModel);
   RowQueue second(kModel);
-  push_segment(first, {10, 20, 30});
+  push_slab(first, {10, 20, 30});
   first.raise_frontier(kEndPosition);
   second.raise_frontier({0, 10});
   EXPECT_THAT(cut_positions({&first, &second}, 1000), ElementsAre());
-  push_segment(second, {10});
+  push_slab(second, {10});
   second.raise_frontier({0, 25});
   EXPECT_THAT(cut_positions({&first, &second}, 1000),
               ElementsAre(Positions{10, 20}, Positions{10}));
@@ -127,9 +127,9 @@ TEST(RowQueue, ContextHasTheRowsInsideADeletionAndTheRecordsThatReachTheBlock) {
 TEST(RowQueue, BlockHasOneContig) {
   RowQueue first(kModel);
   RowQueue second(kModel);
-  push_segment(first, {50}, 0);
-  push_segment(first, {5}, 1);
-  push_segment(second, {1}, 1);
+  push_slab(first, {50}, 0);
+  push_slab(first, {5}, 1);
+  push_slab(second, {1}, 1);
   first.raise_frontier(kEndPosition);
   second.raise_frontier(kEndPosition);
   EXPECT_THAT(cut_positions({&first, &second}, 1000), ElementsAre(Positions{50}, Positions{}));

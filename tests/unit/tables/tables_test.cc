@@ -32,7 +32,7 @@ std::string compress_text(std::string_view text) {
   OutputBuffer input;
   input.append_text(text);
   const OutputBuffer output = compress_bgzf(input, 1);
-  return std::string(view_as_text(output.list_segments()[0]));
+  return std::string(view_as_text(output.list_spans()[0]));
 }
 
 class SelectionFile : public testing::Test {

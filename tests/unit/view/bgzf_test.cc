@@ -34,14 +34,14 @@ Bytes inflate_with_zlib(ByteSpan input, int window_bits) {
   return output;
 }
 
-Bytes join_segments(const OutputBuffer& buffer) {
+Bytes join_spans(const OutputBuffer& buffer) {
   Bytes bytes;
-  for (const ByteSpan segment : buffer.list_segments()) append_bytes(bytes, segment);
+  for (const ByteSpan span : buffer.list_spans()) append_bytes(bytes, span);
   return bytes;
 }
 
 Bytes inflate_bgzf(const OutputBuffer& buffer) {
-  const Bytes compressed = join_segments(buffer);
+  const Bytes compressed = join_spans(buffer);
   Bytes bytes;
   for (ByteSpan blocks = compressed; !blocks.empty();) {
     const size_t block_size = load_unaligned<uint16_t>(&blocks[16]) + 1;
@@ -77,16 +77,16 @@ Bytes draw_cells(std::mt19937& random, size_t size_bytes, size_t cell_size) {
 void append_test_record(uint32_t sample_count, const std::vector<Bytes>& fields, Bytes& output) {
   OutputHeader header;
   header.sample_names.resize(sample_count);
-  OutputRecord record{.segment_sample_counts = {sample_count}};
+  OutputRecord record{.run_sample_counts = {sample_count}};
   for (const Bytes& cells : fields) {
     const auto value_count = static_cast<uint32_t>(cells.size() / sample_count);
     record.fields.push_back(
         {static_cast<int32_t>(value_count * 20), {ValueType::kInt8, value_count}});
-    record.segments.push_back({cells.data()});
+    record.runs.push_back({cells.data()});
   }
   OutputBuffer buffer;
   ASSERT_TRUE(append_bcf_record(header, record, buffer));
-  append_bytes(output, join_segments(buffer));
+  append_bytes(output, join_spans(buffer));
 }
 
 TEST(CellDeflater, ZlibRestoresRandomSections) {
@@ -128,7 +128,7 @@ TEST(CellDeflater, SkewedCountsGetCompleteCodesWithinTheLimit) {
   }
 }
 
-TEST(BcfCompression, ZlibRestoresRecordsFromAnySegments) {
+TEST(BcfCompression, ZlibRestoresRecordsFromAnySpans) {
   for (unsigned seed = 0; seed < 40; ++seed) {
     std::mt19937 random(seed);
     const uint32_t sample_count = 390 + draw_size(random, 15);

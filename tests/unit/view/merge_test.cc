@@ -22,7 +22,7 @@ TEST(HeaderMerger, WidensNumberAndRemapsIndexes) {
               ElementsAre(0, 2, 3));
   OutputBuffer text;
   append_vcf_header(merger.build_header({"1", "unused", "2"}), text);
-  EXPECT_EQ(view_as_text(text.list_segments()[0]),
+  EXPECT_EQ(view_as_text(text.list_spans()[0]),
             "##fileformat=VCFv4.3\n##contig=<ID=1>\n##contig=<ID=2>\n"
             "##INFO=<ID=A,Description=\"x,Number=\\\",IDX=7\",Number=.>\n##FILTER=<ID=B>\n"
             "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n");

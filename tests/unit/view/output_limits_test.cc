@@ -13,8 +13,8 @@ TEST(OutputLimits, BcfRecordOf2GiBIsRefused) {
     OutputBuffer output;
     return append_bcf_record(header,
                              {.fields = {{1, {ValueType::kChar, cell_size}}},
-                              .segment_sample_counts = {2},
-                              .segments = {{&unread_cell}}},
+                              .run_sample_counts = {2},
+                              .runs = {{&unread_cell}}},
                              output);
   };
   EXPECT_TRUE(append_record((1U << 30) - 100).is_ok());

@@ -24,7 +24,7 @@ void BatchStream::advance_stream() {
   while (has_advanced && context_.fetch.get_status()) {
     has_advanced = open_groups();
     has_advanced |= request_windows();
-    has_advanced |= produce_segments();
+    has_advanced |= produce_slabs();
   }
 }
 
@@ -71,7 +71,7 @@ void BatchStream::request_window(GroupReader& group, uint64_t max_size_bytes) {
   if (size_bytes >= kMinSeparateWindowBytes) context_.fetch.fetcher.close_requests();
 }
 
-bool BatchStream::produce_segments() {
+bool BatchStream::produce_slabs() {
   bool has_advanced = false;
   while (true) {
     const bool is_first_open = open_count_ > 0;
@@ -84,8 +84,7 @@ bool BatchStream::produce_segments() {
       rows_.raise_frontier(find_frontier());
       const bool needs_rows = rows_.get_size_bytes() < target_queue_bytes_ ||
                               !rows_.has_complete_position() || rows_.lacks_demanded_rows();
-      if (!is_first_open || !needs_rows ||
-          !groups_.front().produce_segment(rows_, buffered_bytes_)) {
+      if (!is_first_open || !needs_rows || !groups_.front().produce_slab(rows_, buffered_bytes_)) {
         return has_advanced;
       }
     }

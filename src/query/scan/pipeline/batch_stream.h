@@ -7,7 +7,7 @@
 namespace fidelis {
 
 /// Fills the RowQueue of one batch. It keeps each stage (opening groups, requesting windows,
-/// decoding site pages, forming segments) as far ahead as its limit allows, across groups, so that
+/// decoding site pages, forming slabs) as far ahead as its limit allows, across groups, so that
 /// the disks stay busy while the output is in order. Use it on the scan's control thread.
 class BatchStream {
  public:
@@ -28,7 +28,7 @@ class BatchStream {
   bool open_groups();
   bool request_windows();
   void request_window(GroupReader& group, uint64_t max_size_bytes);
-  bool produce_segments();
+  bool produce_slabs();
   RowPosition find_frontier() const;
 
   BatchContext context_;

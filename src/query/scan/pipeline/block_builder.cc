@@ -2,34 +2,33 @@
 
 #include "matrix/row_merge.h"
 #include "matrix/shape_narrowing.h"
-#include "query/scan/pipeline/batch_segment.h"
+#include "query/scan/pipeline/batch_slab.h"
 
 namespace fidelis {
 namespace {
 
-Status decode_segments(const BlockSlices& slices, ThreadPool& thread_pool,
-                       size_t max_thread_count) {
-  std::vector<BatchSegment*> segments;
+Status decode_slabs(const BlockSlices& slices, ThreadPool& thread_pool, size_t max_thread_count) {
+  std::vector<BatchSlab*> slabs;
   size_t job_count = 0;
   for (const std::vector<RowSlice>& batch : slices.batches) {
     for (const RowSlice& slice : batch) {
-      if (!segments.empty() && segments.back() == slice.segment.get()) continue;
-      segments.push_back(slice.segment.get());
-      job_count += slice.segment->get_job_count();
+      if (!slabs.empty() && slabs.back() == slice.slab.get()) continue;
+      slabs.push_back(slice.slab.get());
+      job_count += slice.slab->get_job_count();
     }
   }
   // Waking a thread costs a good part of a job.
   const size_t thread_count = std::max<size_t>(1, std::min(max_thread_count, job_count / 2));
   return thread_pool.run_parallel(thread_count, [&](size_t) -> Status {
-    for (BatchSegment* segment : segments) segment->help_decode_stages();
-    for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_stages());
-    // Workers start at different segments, so that few of them wait for one to be allocated.
+    for (BatchSlab* slab : slabs) slab->help_decode_stages();
+    for (BatchSlab* slab : slabs) FIDELIS_TRY(slab->wait_for_stages());
+    // Workers start at different slabs, so that few of them wait for one to be allocated.
     const size_t first_index =
-        std::hash<std::thread::id>()(std::this_thread::get_id()) % segments.size();
-    for (size_t index = 0; index < segments.size(); ++index) {
-      segments[(first_index + index) % segments.size()]->help_decode();
+        std::hash<std::thread::id>()(std::this_thread::get_id()) % slabs.size();
+    for (size_t index = 0; index < slabs.size(); ++index) {
+      slabs[(first_index + index) % slabs.size()]->help_decode();
     }
-    for (BatchSegment* segment : segments) FIDELIS_TRY(segment->wait_for_cells());
+    for (BatchSlab* slab : slabs) FIDELIS_TRY(slab->wait_for_cells());
     return {};
   });
 }
@@ -44,10 +43,10 @@ void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice
   rows.has_adjacent_fields = has_adjacent_fields(batch.sample_indexes.size());
   CellBlock& cells = rows.cells;
   const uint32_t site_count = rows.sites->get_site_count();
-  if (!has_context && !slices.empty() && slices.front().segment == slices.back().segment &&
-      slices.front().segment->get_site_count() == site_count) {
-    // No other block has rows of this segment.
-    cells = std::move(slices.front().segment->get_cells());
+  if (!has_context && !slices.empty() && slices.front().slab == slices.back().slab &&
+      slices.front().slab->get_site_count() == site_count) {
+    // No other block has rows of this slab.
+    cells = std::move(slices.front().slab->get_cells());
     rows.cell_storage.push_back(std::move(cells.storage));
     return;
   }
@@ -60,8 +59,8 @@ void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice
     column.rows.reserve(site_count);
   }
   for (const RowSlice& slice : slices) {
-    const CellBlock& source = slice.segment->get_cells();
-    const SiteRange range{slice.first_segment_site, slice.sites.range.count};
+    const CellBlock& source = slice.slab->get_cells();
+    const SiteRange range{slice.first_slab_site, slice.sites.range.count};
     for (size_t i = 0; i < cells.columns.size(); ++i) {
       append_range(cells.columns[i].shapes, source.columns[i].shapes, range);
       append_range(cells.columns[i].rows, source.columns[i].rows, range);
@@ -74,11 +73,10 @@ void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice
 
 void add_packed_rows(BatchRows& rows, std::span<const RowSlice> slices) {
   rows.cells.site_count = rows.sites->get_site_count();
-  rows.cells.sample_count = slices.front().segment->get_cells().sample_count;
+  rows.cells.sample_count = slices.front().slab->get_cells().sample_count;
   for (const RowSlice& slice : slices) {
-    const std::shared_ptr<PackedRows>& source = slice.segment->get_packed_rows();
-    const auto added =
-        source->get_rows().subspan(slice.first_segment_site, slice.sites.range.count);
+    const std::shared_ptr<PackedRows>& source = slice.slab->get_packed_rows();
+    const auto added = source->get_rows().subspan(slice.first_slab_site, slice.sites.range.count);
     rows.packed_rows.insert(rows.packed_rows.end(), added.begin(), added.end());
     rows.packed_storage.push_back(source);
   }
@@ -132,9 +130,9 @@ Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
     FIDELIS_TRY(add_sites(block.batches[i], slices.batches[i]));
   merge_rows(block, schemas);
   // Last, so that the cells are still in the cache when the block is processed.
-  FIDELIS_TRY(decode_segments(slices, thread_pool, max_thread_count));
+  FIDELIS_TRY(decode_slabs(slices, thread_pool, max_thread_count));
   for (size_t i = 0; i < block.batches.size(); ++i) {
-    if (!slices.batches[i].empty() && slices.batches[i].front().segment->get_packed_rows()) {
+    if (!slices.batches[i].empty() && slices.batches[i].front().slab->get_packed_rows()) {
       add_packed_rows(block.batches[i], slices.batches[i]);
       continue;
     }

@@ -8,7 +8,7 @@
 
 namespace fidelis {
 
-/// Decodes the segments of `slices`, together with any other worker that needs them, and merges
+/// Decodes the slabs of `slices`, together with any other worker that needs them, and merges
 /// the rows. It uses up to `max_thread_count` threads of `thread_pool`, the calling one included,
 /// so that a scan of few blocks, such as one variant of 500,000 samples, still uses every core.
 /// Errors: kCorruption, which names the batch and the region.

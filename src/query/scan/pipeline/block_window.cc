@@ -12,22 +12,22 @@ bool BlockWindow::can_add_block() {
   return true;
 }
 
-void BlockWindow::add_block(uint64_t size_bytes, uint64_t segment_bytes) {
-  segment_bytes_ = segment_bytes;
+void BlockWindow::add_block(uint64_t size_bytes, uint64_t slab_bytes) {
+  slab_bytes_ = slab_bytes;
   limit_bytes_ =
-      std::min(limits_.min_output_size_bytes + segment_bytes, limits_.max_output_size_bytes);
+      std::min(limits_.min_output_size_bytes + slab_bytes, limits_.max_output_size_bytes);
   size_bytes_ += size_bytes;
   ++running_count_;
 }
 
 uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
-  // Workers that share a segment wait for each other, so few should.
+  // Workers that share a slab wait for each other, so few should.
   constexpr uint64_t kSharingBlockCount = 4;
-  const uint64_t segment_bytes = std::min(segment_bytes_, limits_.max_output_size_bytes / 4);
+  const uint64_t slab_bytes = std::min(slab_bytes_, limits_.max_output_size_bytes / 4);
   // Up to this size, the window still holds a block for every thread.
   const uint64_t share_bytes = limits_.min_output_size_bytes / (thread_count + 2);
-  return std::max({limits_.target_block_size_bytes, segment_bytes / thread_count,
-                   std::min(segment_bytes / kSharingBlockCount, share_bytes)});
+  return std::max({limits_.target_block_size_bytes, slab_bytes / thread_count,
+                   std::min(slab_bytes / kSharingBlockCount, share_bytes)});
 }
 
 bool BlockWindow::finish_processing() {

@@ -16,10 +16,10 @@ class BlockWindow {
 
   /// These three are for the control thread. After false, a later call below returns true.
   bool can_add_block();
-  /// `segment_bytes` is the size of the segments that the block ends in. Leaving room for them
+  /// `slab_bytes` is the size of the slabs that the block ends in. Leaving room for them
   /// lets the decoding of the next ones overlap the consumer.
-  void add_block(uint64_t size_bytes, uint64_t segment_bytes);
-  /// Returns how large the next block should be. Segments too large for a core's cache are cut into
+  void add_block(uint64_t size_bytes, uint64_t slab_bytes);
+  /// Returns how large the next block should be. Slabs too large for a core's cache are cut into
   /// no more blocks than there are threads, because each block wakes the consumer.
   uint64_t get_target_block_size(size_t thread_count) const;
 
@@ -34,7 +34,7 @@ class BlockWindow {
   bool take_wake_up();
 
   const ScanLimits& limits_;
-  uint64_t segment_bytes_ = 0;
+  uint64_t slab_bytes_ = 0;
   std::atomic<size_t> running_count_ = 0;
   std::atomic<uint64_t> size_bytes_ = 0;
   std::atomic<uint64_t> limit_bytes_ = 0;

@@ -54,10 +54,9 @@ void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot
     shape.selected_site_count = site_count;
     shape.site_run_count = run_count;
     shape.max_decoded_site_count = std::max(
-        1.0,
-        std::max(context_.limits.max_segment_size_bytes, context_.limits.max_stage_size_bytes) /
-            (kDecodedFieldBytes * plan.batch->field_ids.size() *
-             plan.batch->sample_indexes.size()));
+        1.0, std::max(context_.limits.max_slab_size_bytes, context_.limits.max_stage_size_bytes) /
+                 (kDecodedFieldBytes * plan.batch->field_ids.size() *
+                  plan.batch->sample_indexes.size()));
     return shape;
   };
   const auto add_stream = [&](std::span<const FieldId> field_ids) {
@@ -198,29 +197,29 @@ bool GroupReader::check_arrival(Window& window) {
   return true;
 }
 
-uint32_t GroupReader::choose_segment_end(const Window& window) const {
+uint32_t GroupReader::choose_slab_end(const Window& window) const {
   const BatchLimits& limits = context_.limits;
   const uint32_t unit_end =
       std::min(window.end_rank, selection_.find_unit_end(produced_rank_, unit_site_count_));
   if (produced_rank_ + pages_.count_ready_sites() < unit_end) return produced_rank_;
   const uint32_t target_end =
-      produced_rank_ + pages_.count_ready_sites(limits.target_segment_size_bytes);
+      produced_rank_ + pages_.count_ready_sites(limits.target_slab_size_bytes);
   if (target_end >= window.end_rank) return window.end_rank;
   if (target_end >= unit_end) return selection_.find_unit_start(target_end, unit_site_count_);
   // A unit over the maximum is cut into equal parts, each of which decodes it again.
   const uint32_t unit_count = unit_end - produced_rank_;
   const bool is_sample_major =
       !tiles_.empty() && std::ranges::all_of(tiles_, &TileStream::is_sample_major);
-  // Nothing is staged when all the units are long, so the segment may take that memory instead.
+  // Nothing is staged when all the units are long, so the slab may take that memory instead.
   const uint64_t max_size_bytes =
-      std::max(limits.max_segment_size_bytes, is_sample_major ? limits.max_stage_size_bytes : 0);
+      std::max(limits.max_slab_size_bytes, is_sample_major ? limits.max_stage_size_bytes : 0);
   const uint32_t max_count = std::max(1U, pages_.count_ready_sites(max_size_bytes));
   const uint32_t part_count = (unit_count + max_count - 1) / max_count;
   return produced_rank_ + unit_count / part_count;
 }
 
-std::vector<SegmentTile> GroupReader::make_segment_tiles(const Window& window, RankRange ranks,
-                                                         std::span<const SiteSlice> sites) {
+std::vector<SlabTile> GroupReader::make_slab_tiles(const Window& window, RankRange ranks,
+                                                   std::span<const SiteSlice> sites) {
   RowSizeModel stage_model{.site_size_bytes = 1};
   for (const TileStream& tile : tiles_) {
     if (tile.get_unit_site_count() > unit_site_count_)
@@ -231,31 +230,31 @@ std::vector<SegmentTile> GroupReader::make_segment_tiles(const Window& window, R
       get_site_count(),
       1.0 * context_.limits.max_stage_size_bytes / stage_size_bytes * (ranks.end - ranks.first)));
 
-  std::vector<SegmentTile> tiles;
+  std::vector<SlabTile> tiles;
   tiles.reserve(tiles_.size());
   for (size_t i = 0; i < tiles_.size(); ++i) {
     const bool has_longer_unit = tiles_[i].get_unit_site_count() > unit_site_count_;
-    tiles.push_back(tiles_[i].make_segment_tile(*window.tile_reads[i], ranks,
-                                                has_longer_unit ? max_stage_site_count : 0));
+    tiles.push_back(tiles_[i].make_slab_tile(*window.tile_reads[i], ranks,
+                                             has_longer_unit ? max_stage_site_count : 0));
   }
   return tiles;
 }
 
-bool GroupReader::produce_segment(RowQueue& rows, uint64_t& buffered_bytes) {
+bool GroupReader::produce_slab(RowQueue& rows, uint64_t& buffered_bytes) {
   if (windows_.empty() || !check_arrival(windows_.front())) return false;
   const Window& window = windows_.front();
-  const RankRange ranks{produced_rank_, choose_segment_end(window)};
+  const RankRange ranks{produced_rank_, choose_slab_end(window)};
   if (ranks.end == ranks.first) return false;
   produced_rank_ = ranks.end;
 
   std::vector<SiteSlice> sites = pages_.take_sites(ranks.end - ranks.first);
-  const auto segment = std::make_shared<BatchSegment>(
-      context_.plan, sites, make_segment_tiles(window, ranks, sites), description_);
-  uint32_t first_segment_site = 0;
+  const auto slab = std::make_shared<BatchSlab>(
+      context_.plan, sites, make_slab_tiles(window, ranks, sites), description_);
+  uint32_t first_slab_site = 0;
   for (SiteSlice& slice : sites) {
     const uint32_t site_count = slice.range.count;
-    rows.push_rows({std::move(slice), segment, first_segment_site});
-    first_segment_site += site_count;
+    rows.push_rows({std::move(slice), slab, first_slab_site});
+    first_slab_site += site_count;
   }
   if (ranks.end == window.end_rank) {
     buffered_bytes -= window.size_bytes;

@@ -13,7 +13,7 @@
 namespace fidelis {
 
 /// Reads one GroupPlan of a batch. It first locates the sites and reads the indexes, then requests
-/// windows of compressed bytes, and turns each window that has arrived into segments.
+/// windows of compressed bytes, and turns each window that has arrived into slabs.
 class GroupReader {
  public:
   /// Starts reading the site index and the tile indexes, in one round trip. With a CarrierSearch,
@@ -36,9 +36,9 @@ class GroupReader {
   /// estimated size in bytes. `output_fraction` is as in ReadOrder.
   uint64_t request_window(uint64_t max_size_bytes, double output_fraction);
 
-  /// Appends the next segment's rows to `rows`; returns false when its input has not arrived.
+  /// Appends the next slab's rows to `rows`; returns false when its input has not arrived.
   /// Subtracts the size of a window that this finishes from `buffered_bytes`.
-  bool produce_segment(RowQueue& rows, uint64_t& buffered_bytes);
+  bool produce_slab(RowQueue& rows, uint64_t& buffered_bytes);
 
  private:
   struct Window {
@@ -61,9 +61,9 @@ class GroupReader {
   uint32_t choose_window_end(uint64_t max_size_bytes) const;
   void request_pages(uint32_t end_rank, double output_fraction);
   bool check_arrival(Window& window);
-  uint32_t choose_segment_end(const Window& window) const;
-  std::vector<SegmentTile> make_segment_tiles(const Window& window, RankRange ranks,
-                                              std::span<const SiteSlice> sites);
+  uint32_t choose_slab_end(const Window& window) const;
+  std::vector<SlabTile> make_slab_tiles(const Window& window, RankRange ranks,
+                                        std::span<const SiteSlice> sites);
 
   BatchContext& context_;
   const GroupPlan& group_;

@@ -7,7 +7,7 @@
 
 namespace fidelis {
 
-/// The packed GT of a segment. Its parts, which are runs of samples, may be written concurrently.
+/// The packed GT of a slab. Its parts, which are runs of samples, may be written concurrently.
 class PackedRows {
  public:
   /// GT is the only selected field of `sites`.

@@ -17,8 +17,8 @@ uint32_t count_sites_before(const SiteSlice& slice, RowPosition end) {
 /// Returns `site_count` sites of `slice`, from its site `offset` on, as context.
 RowSlice make_context_slice(const RowSlice& slice, uint32_t offset, uint32_t site_count) {
   return {{slice.sites.page, {slice.sites.range.first + offset, site_count}},
-          slice.segment,
-          slice.first_segment_site + offset,
+          slice.slab,
+          slice.first_slab_site + offset,
           true};
 }
 
@@ -66,24 +66,23 @@ RowPosition RowQueue::find_size_limit(uint64_t size_bytes) const {
   return frontier_;
 }
 
-std::optional<RowPosition> RowQueue::find_segment_end(uint64_t max_size_bytes) const {
-  // The first rows may be left over from the previous segment, whose last position continued.
+std::optional<RowPosition> RowQueue::find_slab_end(uint64_t max_size_bytes) const {
+  // The first rows may be left over from the previous slab, whose last position continued.
   const RowPosition first_position = get_first_position();
   uint64_t size_bytes = 0;
   for (const RowSlice& slice : slices_) {
     const RowPosition position = slice.sites.get_position(0);
-    if (slice.first_segment_site == 0 && position > first_position) return position;
+    if (slice.first_slab_site == 0 && position > first_position) return position;
     size_bytes += slice.sites.get_size_bytes(model_);
     if (size_bytes > max_size_bytes) return std::nullopt;
   }
   return frontier_;
 }
 
-RowPosition RowQueue::propose_block_end(uint64_t target_size_bytes,
-                                        bool prefers_segment_end) const {
+RowPosition RowQueue::propose_block_end(uint64_t target_size_bytes, bool prefers_slab_end) const {
   if (!has_complete_position()) return frontier_;
-  if (prefers_segment_end) {
-    if (const auto segment_end = find_segment_end(2 * target_size_bytes)) return *segment_end;
+  if (prefers_slab_end) {
+    if (const auto slab_end = find_slab_end(2 * target_size_bytes)) return *slab_end;
   }
   RowPosition min_end = get_first_position();
   ++min_end.position;
@@ -96,9 +95,9 @@ std::vector<RowSlice> RowQueue::take_rows(RowPosition end) {
     RowSlice& slice = slices_.front();
     const uint32_t site_count = count_sites_before(slice.sites, end);
     if (site_count == 0) break;
-    rows.push_back({slice.sites.take_sites(site_count), slice.segment, slice.first_segment_site});
+    rows.push_back({slice.sites.take_sites(site_count), slice.slab, slice.first_slab_site});
     size_bytes_ -= rows.back().sites.get_size_bytes(model_);
-    slice.first_segment_site += site_count;
+    slice.first_slab_site += site_count;
     if (slice.sites.range.count == 0) slices_.pop_front();
   }
   return rows;

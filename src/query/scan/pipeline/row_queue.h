@@ -11,13 +11,13 @@
 
 namespace fidelis {
 
-class BatchSegment;
+class BatchSlab;
 
 /// Consecutive selected sites of one batch, and where their cells will be.
 struct RowSlice {
   SiteSlice sites;
-  std::shared_ptr<BatchSegment> segment;
-  uint32_t first_segment_site = 0;
+  std::shared_ptr<BatchSlab> slab;
+  uint32_t first_slab_site = 0;
   /// Whether the sites belong to another block.
   bool is_context = false;
 };
@@ -47,9 +47,9 @@ class RowQueue {
   bool is_finished() const { return slices_.empty() && frontier_ == kEndPosition; }
 
   /// Returns the position, at most the frontier, before which the rows take about
-  /// `target_size_bytes`. `prefers_segment_end` makes a block of a whole segment where that is
+  /// `target_size_bytes`. `prefers_slab_end` makes a block of a whole slab where that is
   /// near the target, so that one worker decodes and processes it.
-  RowPosition propose_block_end(uint64_t target_size_bytes, bool prefers_segment_end) const;
+  RowPosition propose_block_end(uint64_t target_size_bytes, bool prefers_slab_end) const;
 
   /// Removes and returns the rows before `end`.
   std::vector<RowSlice> take_rows(RowPosition end);
@@ -73,7 +73,7 @@ class RowQueue {
   /// Returns the position of the first row past `size_bytes`, or the frontier.
   RowPosition find_size_limit(uint64_t size_bytes) const;
   /// Returns nothing when the rows before that end take more than `max_size_bytes`.
-  std::optional<RowPosition> find_segment_end(uint64_t max_size_bytes) const;
+  std::optional<RowPosition> find_slab_end(uint64_t max_size_bytes) const;
 
   RowSizeModel model_;
   std::deque<RowSlice> slices_;

@@ -73,7 +73,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
     long_unit_weight += weigh_long_units(plan);
     ++batch_count;
   }
-  // Four stages take half of the limit. The rest covers a segment's successor, which is allocated
+  // Four stages take half of the limit. The rest covers a slab's successor, which is allocated
   // before it is freed, and the memory that the allocators retain.
   const uint64_t stage_bytes = memory_limit_bytes / 8;
   const uint64_t prefetch_bytes =
@@ -99,8 +99,8 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .open_group_count =
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
         .decoded_page_count = 2 + take_share(2 * thread_count),
-        .target_segment_size_bytes = take_share(limits.target_block_size_bytes),
-        .max_segment_size_bytes = take_share(stage_bytes),
+        .target_slab_size_bytes = take_share(limits.target_block_size_bytes),
+        .max_slab_size_bytes = take_share(stage_bytes),
         .max_stage_size_bytes =
             plan.spans.empty() ? 0
                                : static_cast<uint64_t>(1.0 * stage_bytes * weigh_long_units(plan) /

@@ -20,11 +20,11 @@ struct BatchLimits {
   uint64_t decoder_prefetch_size_bytes = 0;
   /// Site groups whose indexes are read ahead of the windows.
   size_t open_group_count = 0;
-  /// Site pages that are decoded ahead of the segments.
+  /// Site pages that are decoded ahead of the slabs.
   size_t decoded_page_count = 0;
-  /// A segment joins units up to the target, and splits a unit only past the maximum.
-  uint64_t target_segment_size_bytes = 0;
-  uint64_t max_segment_size_bytes = 0;
+  /// A slab joins units up to the target, and splits a unit only past the maximum.
+  uint64_t target_slab_size_bytes = 0;
+  uint64_t max_slab_size_bytes = 0;
   /// Of all the staged tiles together.
   uint64_t max_stage_size_bytes = 0;
   /// Sizes this batch's part of a row.

@@ -34,9 +34,9 @@ struct TileInput {
                         const PackedDestination& destination) const;
 };
 
-/// Decoded cells of a tile whose unit is longer than the scan's segments, which is the case when
+/// Decoded cells of a tile whose unit is longer than the scan's slabs, which is the case when
 /// the sample-major chunk stands in during a region scan. The unit is decoded once, and each
-/// segment copies its sites. Thread-safe.
+/// slab copies its sites. Thread-safe.
 class StagedTile {
  public:
   StagedTile(TileInput input, std::vector<uint32_t> site_indexes);

@@ -115,17 +115,17 @@ uint64_t TileStream::count_useful_bytes() const {
                                      site_count, get_unit_site_count());
 }
 
-SegmentTile TileStream::make_segment_tile(const TileRead& read, RankRange ranks,
-                                          uint32_t max_stage_site_count) {
-  SegmentTile tile{{read.slot_read->get_data(), &samples_, field_ids_,
-                    context_.plan.batch->has_alternate_counts, read.cells}};
+SlabTile TileStream::make_slab_tile(const TileRead& read, RankRange ranks,
+                                    uint32_t max_stage_site_count) {
+  SlabTile tile{{read.slot_read->get_data(), &samples_, field_ids_,
+                 context_.plan.batch->has_alternate_counts, read.cells}};
   if (ranks.end > stage_end_rank_) {
     stage_.reset();
-    // A stage holds whole segments of this length, so that none has to be decoded again.
-    const uint32_t segment_site_count = ranks.end - ranks.first;
+    // A stage holds whole slabs of this length, so that none has to be decoded again.
+    const uint32_t slab_site_count = ranks.end - ranks.first;
     const uint32_t end_rank = std::min<uint64_t>(
         {selection_.find_unit_end(ranks.end - 1, get_unit_site_count()), read.ranks.end,
-         uint64_t{ranks.first} + max_stage_site_count / segment_site_count * segment_site_count});
+         uint64_t{ranks.first} + max_stage_site_count / slab_site_count * slab_site_count});
     if (end_rank <= ranks.end) return tile;
     stage_ = std::make_shared<StagedTile>(tile.input, selection_.list_sites(ranks.first, end_rank));
     stage_end_rank_ = end_rank;

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "query/scan/pipeline/batch_context.h"
-#include "query/scan/pipeline/batch_segment.h"
+#include "query/scan/pipeline/batch_slab.h"
 
 namespace fidelis {
 
@@ -57,10 +57,9 @@ class TileStream {
   /// Returns whether `read` has arrived; if not, the scan is waiting for it.
   bool check_arrival(TileRead& read);
 
-  /// Returns the tile's part of a segment of `ranks`, which `read` covers. A unit that continues
+  /// Returns the tile's part of a slab of `ranks`, which `read` covers. A unit that continues
   /// past them is staged, up to `max_stage_site_count` sites.
-  SegmentTile make_segment_tile(const TileRead& read, RankRange ranks,
-                                uint32_t max_stage_site_count);
+  SlabTile make_slab_tile(const TileRead& read, RankRange ranks, uint32_t max_stage_site_count);
 
   size_t get_sample_count() const { return samples_.sample_indexes.size(); }
 

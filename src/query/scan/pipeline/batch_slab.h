@@ -10,26 +10,26 @@
 
 namespace fidelis {
 
-/// Whether a segment of so many samples keeps the fields of a site together, so that a writer takes
+/// Whether a slab of so many samples keeps the fields of a site together, so that a writer takes
 /// them in a few loads. Otherwise it keeps the sites of a field together.
 constexpr bool has_adjacent_fields(size_t sample_count) { return sample_count <= 4; }
 
-struct SegmentTile {
+struct SlabTile {
   TileInput input;
   /// When set, the cells are copied from it.
   std::shared_ptr<StagedTile> stage;
 };
 
 /// The cells of all selected samples of one batch, for selected sites that fill whole codec units.
-/// Row blocks are cut by position and by size, so they point into segments; the workers of all the
-/// blocks that need a segment decode it together, once. Thread-safe.
+/// Row blocks are cut by position and by size, so they point into slabs; the workers of all the
+/// blocks that need a slab decode it together, once. Thread-safe.
 ///
 /// Call help_decode_stages(), wait_for_stages(), help_decode() and wait_for_cells(), in this order.
-/// A worker that needs several segments takes each step on all of them before the next.
-class BatchSegment {
+/// A worker that needs several slabs takes each step on all of them before the next.
+class BatchSlab {
  public:
-  BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites, std::vector<SegmentTile> tiles,
-               std::shared_ptr<const std::string> description);
+  BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites, std::vector<SlabTile> tiles,
+            std::shared_ptr<const std::string> description);
 
   void help_decode_stages();
   Status wait_for_stages();
@@ -49,7 +49,7 @@ class BatchSegment {
 
  private:
   struct Job {
-    const SegmentTile* tile;
+    const SlabTile* tile;
     /// Relative to the tile's selected samples.
     size_t first_sample;
     size_t sample_count;
@@ -64,7 +64,7 @@ class BatchSegment {
 
   const BatchPlan& plan_;
   const std::vector<SiteSlice> sites_;
-  const std::vector<SegmentTile> tiles_;
+  const std::vector<SlabTile> tiles_;
   const std::shared_ptr<const std::string> description_;
   std::vector<StagedTile*> stages_;
   std::vector<Job> job_list_;

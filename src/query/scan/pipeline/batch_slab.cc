@@ -1,4 +1,4 @@
-#include "query/scan/pipeline/batch_segment.h"
+#include "query/scan/pipeline/batch_slab.h"
 
 #include <algorithm>
 #include <cstring>
@@ -56,16 +56,15 @@ CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_
 
 }  // namespace
 
-BatchSegment::BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
-                           std::vector<SegmentTile> tiles,
-                           std::shared_ptr<const std::string> description)
+BatchSlab::BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites,
+                     std::vector<SlabTile> tiles, std::shared_ptr<const std::string> description)
     : plan_(plan),
       sites_(std::move(sites)),
       tiles_(std::move(tiles)),
       description_(std::move(description)) {
   for (const SiteSlice& slice : sites_) cells_.site_count += slice.range.count;
   cells_.sample_count = static_cast<uint32_t>(plan.batch->sample_indexes.size());
-  for (const SegmentTile& tile : tiles_) {
+  for (const SlabTile& tile : tiles_) {
     const size_t sample_count = tile.input.samples->sample_indexes.size();
     const size_t step =
         tile.stage ? sample_count : choose_samples_per_job(tile.input, cells_.site_count);
@@ -79,16 +78,16 @@ BatchSegment::BatchSegment(const BatchPlan& plan, std::vector<SiteSlice> sites,
   jobs_.set_job_count(job_list_.size());
 }
 
-void BatchSegment::help_decode_stages() {
+void BatchSlab::help_decode_stages() {
   for (StagedTile* stage : stages_) stage->help_decode();
 }
 
-Status BatchSegment::wait_for_stages() {
+Status BatchSlab::wait_for_stages() {
   for (StagedTile* stage : stages_) FIDELIS_TRY(describe_error(stage->wait_for_cells()));
   return {};
 }
 
-void BatchSegment::help_decode() {
+void BatchSlab::help_decode() {
   const auto finish_step = [](SharedJobs& jobs, const auto& run_job) {
     return jobs.finish_jobs([&](size_t job_index) {
       run_job(job_index);
@@ -102,11 +101,11 @@ void BatchSegment::help_decode() {
 
 /// Threads that fault on one huge page together each clear a page, and all but one discard it.
 /// MADV_POPULATE_WRITE would hold the lock of the address space meanwhile.
-void BatchSegment::populate_page(size_t page_index) {
+void BatchSlab::populate_page(size_t page_index) {
   cells_.storage.data()[std::min(page_index * kHugePageBytes, cells_.storage.size() - 1)] = 0;
 }
 
-Status BatchSegment::wait_for_cells() {
+Status BatchSlab::wait_for_cells() {
   FIDELIS_TRY(allocation_job_.wait_for_jobs());
   FIDELIS_TRY(describe_error(jobs_.wait_for_jobs()));
   if (!packed_rows_) return {};
@@ -116,12 +115,12 @@ Status BatchSegment::wait_for_cells() {
   });
 }
 
-Status BatchSegment::describe_error(const Status& status) const {
+Status BatchSlab::describe_error(const Status& status) const {
   if (status) return {};
   return status.get_error().add_context(*description_);
 }
 
-void BatchSegment::allocate_cells() {
+void BatchSlab::allocate_cells() {
   site_indexes_.reserve(cells_.site_count);
   cells_.allele_counts.reserve(cells_.site_count);
   for (const auto& [page, range] : sites_) {
@@ -138,14 +137,14 @@ void BatchSegment::allocate_cells() {
   }
 }
 
-void BatchSegment::allocate_packed_rows() {
+void BatchSlab::allocate_packed_rows() {
   std::vector<size_t> sample_counts;
   for (const Job& job : job_list_) sample_counts.push_back(job.sample_count);
   packed_rows_ = std::make_shared<PackedRows>(sites_, sample_counts);
   cells_.storage = packed_rows_->get_storage();
 }
 
-void BatchSegment::lay_out_cells() {
+void BatchSlab::lay_out_cells() {
   cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
   uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {
@@ -157,7 +156,7 @@ void BatchSegment::lay_out_cells() {
         lay_out_column(column, cells_.columns.size() - 1, sites_, cells_.sample_count, next_row);
   }
   FIDELIS_CHECK(next_row == cells_.storage.end());
-  for (const SegmentTile& tile : tiles_) {
+  for (const SlabTile& tile : tiles_) {
     const std::span<const FieldId> field_ids = tile.input.field_ids;
     if (field_ids.size() < cells_.columns.size() && !partial_cells_.contains(field_ids.front())) {
       partial_cells_.emplace(field_ids.front(), select_columns(cells_, field_ids));
@@ -165,7 +164,7 @@ void BatchSegment::lay_out_cells() {
   }
 }
 
-Status BatchSegment::run_job(size_t job_index) const {
+Status BatchSlab::run_job(size_t job_index) const {
   const Job& job = job_list_[job_index];
   const TileInput& input = job.tile->input;
   const auto sample_indexes =
