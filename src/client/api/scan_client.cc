@@ -28,6 +28,7 @@ fidelis::ScanRequest convert_request(const ScanRequest& request) {
                               .field_names = request.field_names,
                               .returns_alternate_counts = request.returns_alternate_counts,
                               .site_columns = fidelis::kSiteCore,
+                              .info_key_names = request.info_key_names,
                               .loads_sample_names = request.loads_sample_names,
                               .is_ordered = request.is_ordered};
   result.info_key_names = request.info_key_names;
@@ -57,6 +58,8 @@ ScanClient::ScanClient(const std::shared_ptr<Session>& session, const ScanClient
 
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) {
   auto scan = FIDELIS_TRY(state_->open_scan(convert_request(request)));
+  if (request.info_key_names)
+    FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), *request.info_key_names));
   return std::unique_ptr<Scan>(new Scan(std::make_unique<Scan::State>(state_, std::move(scan))));
 }
 

@@ -162,6 +162,22 @@ Status check_field_names(const ScanRequest& request, std::span<const proto::KeyD
   return {};
 }
 
+Status check_info_key_names(const ScanSnapshot& snapshot, std::span<const std::string> names) {
+  if (names.empty() || snapshot.batches.empty()) return {};
+  std::vector<std::string> known_names;
+  for (const ScanBatch& batch : snapshot.batches) {
+    for (const proto::KeyDefinition& key : batch.manifest->info_keys())
+      known_names.push_back(key.name());
+  }
+  for (const std::string& name : names) {
+    if (std::ranges::count(known_names, name) > 0) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unknown INFO key \"{}\" in the selected batches{}", name,
+                      suggest_near_match(name, known_names));
+  }
+  return {};
+}
+
 ScanClient::ScanClient(std::shared_ptr<Session> session, ScanClientOptions options) {
   if (!options.thread_pool) options.thread_pool = std::make_shared<ThreadPool>(get_cpu_count());
   resources_ = std::make_unique<ScanResources>(std::move(session), std::move(options));

@@ -41,6 +41,9 @@ class ScanClient {
 /// Errors: kInvalidArgument, with a suggestion, for a requested field that is not among `keys`.
 Status check_field_names(const ScanRequest& request, std::span<const proto::KeyDefinition> keys);
 
+/// Errors: kInvalidArgument for a key that no selected batch defines, or that a withdrawal hides.
+Status check_info_key_names(const ScanSnapshot& snapshot, std::span<const std::string> names);
+
 /// Errors: kFailedPrecondition when the request's forced layout lacks one of `field_ids`.
 Status check_field_layout(const ScanRequest& request, const proto::Manifest& manifest,
                           std::span<const FieldId> field_ids);

@@ -70,7 +70,7 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
   if (!options.reads_records) use = MatrixUse::kHeader;
   auto [scan, matrix] = FIDELIS_TRY(
       open_matrix_scan(client, std::move(request), options.matrix, options.row_form, use));
-  FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), options));
+  FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
   return View{std::move(scan), std::move(plan)};
 }

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "base/text.h"
 #include "model/info_keys.h"
+#include "query/scan/scan_client.h"
 #include "query/selection/shard_selection.h"
 #include "query/view/header_merger.h"
 
@@ -185,22 +185,14 @@ Status ViewPlan::check_contig_index(uint32_t snapshot_index) const {
                     snapshot_index);
 }
 
-Status check_info_key_names(const ScanSnapshot& snapshot, const ViewOptions& options) {
-  if (!options.info_key_names || snapshot.batches.empty()) return {};
-  std::vector<std::string> known_names(kRequiredInfoKeyNames.begin(), kRequiredInfoKeyNames.end());
-  // Only some selections compute them, and the same options should suit every selection.
-  known_names.insert(known_names.end(), kComputedKeyNames.begin(), kComputedKeyNames.end());
-  for (const ScanBatch& batch : snapshot.batches) {
-    for (const proto::KeyDefinition& key : batch.manifest->info_keys())
-      known_names.push_back(key.name());
-  }
-  for (const std::string& name : *options.info_key_names) {
-    if (std::ranges::count(known_names, name) > 0) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "unknown INFO key \"{}\" in the selected batches{}", name,
-                      suggest_near_match(name, known_names));
-  }
-  return {};
+Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& options) {
+  std::vector<std::string> names = options.info_key_names.value_or(std::vector<std::string>());
+  // Only some selections have these, and the same options should suit every selection.
+  std::erase_if(names, [](const std::string& name) {
+    return std::ranges::count(kRequiredInfoKeyNames, name) +
+               std::ranges::count(kComputedKeyNames, name) > 0;
+  });
+  return check_info_key_names(snapshot, names);
 }
 
 ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const MatrixPlan> matrix,

@@ -113,9 +113,8 @@ struct ViewPlan {
   }
 };
 
-/// Errors: kInvalidArgument for an INFO key of `options` that no batch defines, or that a
-/// withdrawal hides.
-Status check_info_key_names(const ScanSnapshot& snapshot, const ViewOptions& options);
+/// As check_info_key_names(), but the keys that a view may compute or always keeps are known.
+Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& options);
 
 /// `snapshot` is that of a request that `options` configured. `sample_names` is the output order,
 /// or empty for the order of batch and input.
