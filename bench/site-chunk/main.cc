@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "base/random.h"
+#include "codec/typed_value.h"
 #include "ingest/site_group_builder.h"
 
 namespace fidelis {
@@ -73,11 +74,19 @@ class FormatBenchmark {
     for (size_t index = 0; index < kSiteColumnCount; ++index) {
       FIDELIS_TRY(print_decoding(kColumnNames[index], {(2U << index) - 1}));
     }
+    const SiteProjection projection{kAllSiteColumns & ~kSiteStructuralInfo};
+    const InfoKeyFilter first_key{{find_first_key()}, true};
+    FIDELIS_TRY(print_decoding("only the first key", {projection.columns, first_key}));
     if (std::string_view("select").find(options_.row_filter) == std::string_view::npos) return {};
-    return print_selection({kAllSiteColumns & ~kSiteStructuralInfo});
+    return print_selection(projection);
   }
 
  private:
+  int32_t find_first_key() const {
+    ByteReader reader(pages_.empty() ? ByteSpan() : pages_[0].info.pairs.bytes);
+    return read_typed_integer(reader).value_or(0);
+  }
+
   /// Returns the least CPU time of several passes, in nanoseconds.
   template <typename Function>
   Result<double> measure_pages(const Function& process_page, int max_pass_count = INT_MAX) const {

@@ -61,7 +61,8 @@ void interleave_pairs(const DictionaryColumn& key_lists,
 
 /// Returns false when the sites have no form by key.
 bool expand_keys(const DictionaryColumn& key_lists,
-                 const std::vector<DictionaryColumn>& pairs_by_key, InfoColumn& column) {
+                 const std::vector<DictionaryColumn>& pairs_by_key, const InfoKeyFilter& filter,
+                 InfoColumn& column) {
   const size_t site_count = column.pair_counts.size();
   const size_t list_count = key_lists.get_entry_count();
   if (!fits_key_columns(pairs_by_key.size(), key_lists.size_bytes / sizeof(KeyNumber), site_count))
@@ -79,12 +80,16 @@ bool expand_keys(const DictionaryColumn& key_lists,
   if (!order) return false;
   const uint32_t* const list_indexes = key_lists.entry_indexes.data();
   std::vector<InfoKeyColumn> keys;
+  std::vector<uint16_t> list_pair_counts(list_count);
   for (const int32_t key : *order) {
     const DictionaryColumn& values = pairs_by_key[key];
     if (values.entry_indexes.size() == 0) continue;
     ByteReader first_pair(ValueCursor(values).take_value());
     const std::optional<int32_t> key_index = read_typed_integer(first_pair);
     if (!key_index) return false;
+    if (!filter.keeps_key(*key_index)) continue;
+    for (size_t index = 0; index < list_count; ++index)
+      list_pair_counts[index] += has_key[(key * list_count) + index];
     const auto write_pair = [list_indexes, is_listed = &has_key[key * list_count],
                              cursor = ValueCursor(values)](size_t site, uint8_t* output) mutable {
       return is_listed[list_indexes[site]] != 0 ? cursor.copy_value(output) : output;
@@ -93,8 +98,9 @@ bool expand_keys(const DictionaryColumn& key_lists,
   }
   column.keys = std::move(keys);
   for (size_t site = 0; site < site_count; ++site)
-    column.pair_counts[site] = static_cast<uint16_t>(lists[list_indexes[site]].size());
-  return column.is_by_key();
+    column.pair_counts[site] = list_pair_counts[list_indexes[site]];
+  if (!column.is_by_key()) column.pairs.offsets.resize(site_count + 1);
+  return true;
 }
 
 }  // namespace
@@ -129,7 +135,8 @@ Status append_info_column(Bytes& output, const InfoColumn& column) {
   return {};
 }
 
-Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count) {
+Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count,
+                                    const InfoKeyFilter& filter) {
   const DictionaryColumn key_lists =
       FIDELIS_TRY(read_values(reader, site_count, kMaxPageColumnSizeBytes));
   std::vector<DictionaryColumn> pairs_by_key;
@@ -139,17 +146,18 @@ Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count) {
     if (pair_count * kMinPairSizeBytes > available_bytes) {
       return make_site_corruption_error("INFO pair count");
     }
-    pairs_by_key.push_back(FIDELIS_TRY(read_values(reader, pair_count, available_bytes)));
+    pairs_by_key.push_back(FIDELIS_TRY(read_values(reader, pair_count, available_bytes, &filter)));
     size_bytes += pairs_by_key.back().size_bytes;
   }
   InfoColumn column;
   column.pair_counts.resize(site_count);
-  if (!pairs_by_key.empty() && expand_keys(key_lists, pairs_by_key, column)) return column;
+  if (!pairs_by_key.empty() && expand_keys(key_lists, pairs_by_key, filter, column)) return column;
   column.pairs.offsets.resize(site_count + 1);
   if (pairs_by_key.empty()) return column;
   column.pairs.bytes.resize(size_bytes + kCopySizeBytes);
   interleave_pairs(key_lists, pairs_by_key, column);
   column.pairs.bytes.resize(size_bytes);
+  filter.filter_info(column);
   return column;
 }
 

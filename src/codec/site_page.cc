@@ -50,16 +50,9 @@ SitePage describe_page(const SiteBlock& sites) {
   return page;
 }
 
-/// The encoders read INFO by site.
 Status encode_columns(const SiteBlock& sites, SiteColumnMask columns, EncodedSitePage& encoded) {
-  if (!sites.info.is_by_key() && !sites.structural_info.is_by_key()) {
-    const codec::ScratchScope scratch_scope;
-    return get_format(encoded.format_version).encode_page(sites, columns, encoded);
-  }
-  SiteBlock interleaved = sites;
-  interleave_info(interleaved.info);
-  interleave_info(interleaved.structural_info);
-  return encode_columns(interleaved, columns, encoded);
+  const codec::ScratchScope scratch_scope;
+  return get_format(encoded.format_version).encode_page(sites, columns, encoded);
 }
 
 void append_wire_columns(Bytes& output, const EncodedColumns& columns) {

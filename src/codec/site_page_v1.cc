@@ -77,7 +77,8 @@ Status append_column(Bytes& output, SiteColumn column, const SiteBlock& sites) {
   return {};
 }
 
-Status decode_column(const SitePage& page, SiteColumn column, ByteSpan bytes, SiteBlock& sites) {
+Status decode_column(const SitePage& page, SiteColumn column, ByteSpan bytes,
+                     const InfoKeyFilter& filter, SiteBlock& sites) {
   ByteReader reader(bytes);
   switch (column) {
     case kSiteCore:
@@ -100,7 +101,7 @@ Status decode_column(const SitePage& page, SiteColumn column, ByteSpan bytes, Si
       sites.structural_info = FIDELIS_TRY(read_info_column(reader, page.site_count));
       break;
     case kSiteInfo:
-      sites.info = FIDELIS_TRY(read_info_column(reader, page.site_count));
+      sites.info = FIDELIS_TRY(read_info_column(reader, page.site_count, filter));
       break;
   }
   return check_column_end(reader);
@@ -122,10 +123,10 @@ Result<SiteBlock> decode_rows_v1(const StoredPage& stored, const SiteProjection&
   for (size_t index = 0; index < kSiteColumnCount; ++index) {
     const SiteColumn column = get_site_column(index);
     if (projection.has_column(column))
-      FIDELIS_TRY(decode_column(stored.page, column, stored.columns[index], sites));
+      FIDELIS_TRY(
+          decode_column(stored.page, column, stored.columns[index], projection.info_keys, sites));
   }
   if (!rows.empty()) sites = sites.gather_sites(rows);
-  if (projection.has_column(kSiteInfo)) projection.info_keys.filter_info(sites.info);
   return sites;
 }
 

@@ -5,7 +5,6 @@
 /// The pages of site chunk format 1, which are used through codec/site_page.h.
 namespace fidelis {
 
-/// The INFO of `sites` is by site.
 Status encode_page_v1(const SiteBlock& sites, SiteColumnMask columns, EncodedSitePage& encoded);
 
 Result<SiteBlock> decode_rows_v1(const StoredPage& stored, const SiteProjection& projection,

@@ -7,11 +7,6 @@
 namespace fidelis {
 namespace {
 
-void append_valueless_pair(Bytes& output, int32_t key_index) {
-  append_typed_integer(output, key_index);
-  append_type_descriptor(output, {});
-}
-
 void filter_key_columns(const InfoKeyFilter& filter, InfoColumn& info) {
   std::vector<uint32_t> presence(info.pair_counts.size());
   for (auto& [key_index, pairs] : info.keys) {
@@ -39,7 +34,7 @@ void filter_site_pairs(const InfoKeyFilter& filter, InfoColumn& info) {
       if (filter.reads_values(pair->key_index)) {
         append_bytes(kept.bytes, pair->bytes);
       } else {
-        append_valueless_pair(kept.bytes, pair->key_index);
+        append_bytes(kept.bytes, make_valueless_pair(pair->key_index));
       }
     }
     info.pair_counts[site] = pair_count;
@@ -63,9 +58,15 @@ void InfoKeyFilter::filter_info(InfoColumn& info) const {
   info.is_by_key() ? filter_key_columns(*this, info) : filter_site_pairs(*this, info);
 }
 
-ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence) {
+Bytes make_valueless_pair(int32_t key_index) {
   Bytes pair;
-  append_valueless_pair(pair, key_index);
+  append_typed_integer(pair, key_index);
+  append_type_descriptor(pair, {});
+  return pair;
+}
+
+ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence) {
+  const Bytes pair = make_valueless_pair(key_index);
   const auto pair_size_bytes = static_cast<uint32_t>(pair.size());
   ByteColumn column{std::vector<uint32_t>(presence.size() + 1)};
   uint32_t size_bytes = 0;

@@ -43,6 +43,7 @@ struct InfoKeyFilter {
   auto operator<=>(const InfoKeyFilter&) const = default;
 };
 
+Bytes make_valueless_pair(int32_t key_index);
 /// Returns the column of a valueless key. `presence` has a 1 for each site with the key, or a 0.
 ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence);
 

@@ -55,6 +55,7 @@ constexpr size_t kMinCompressedStreamBytes = 24;
 void append_stream(Bytes& output, ByteSpan bytes,
                    size_t min_compressed_bytes = kMinCompressedStreamBytes);
 Result<ScratchArray<uint8_t>> read_stream(ByteReader& reader, size_t max_size_bytes);
+inline void skip_stream(ByteReader& reader) { reader.read_bytes(reader.read_varint() / 2); }
 Result<ScratchArray<uint8_t>> read_exact_stream(ByteReader& reader, size_t size_bytes);
 
 /// Unsigned integers of 16, 32 or 64 bits: as one stream per byte position, or as the most frequent

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "codec/site_page.h"
+#include "codec/typed_value.h"
 
 namespace fidelis {
 namespace {
@@ -62,9 +63,8 @@ Status read_transposed_suffixes(ByteReader& reader, size_t prefix_size, size_t c
 }
 
 /// Reads entries 1 to `count` of `column`.
-Status read_entries(ByteReader& reader, size_t count, size_t max_size_bytes,
-                    DictionaryColumn& column) {
-  const ScratchArray<uint8_t> prefix = FIDELIS_TRY(read_stream(reader, max_size_bytes));
+Status read_entries(ByteReader& reader, size_t count, const ScratchArray<uint8_t>& prefix,
+                    size_t max_size_bytes, DictionaryColumn& column) {
   const auto suffix_sizes = FIDELIS_TRY(read_integers<uint32_t>(reader, count));
   const auto suffix_bytes = std::accumulate(suffix_sizes.begin(), suffix_sizes.end(), size_t{0});
   if (suffix_bytes + (count * prefix.size()) > max_size_bytes)
@@ -90,6 +90,21 @@ Status read_entries(ByteReader& reader, size_t count, size_t max_size_bytes,
   }
   if (!is_transposed) return {};
   return read_transposed_suffixes(reader, prefix.size(), count, column.entry_bytes);
+}
+
+/// Skips `count` entries, and gives every value of `column` the valueless pair of `key_index`.
+Status skip_entries(ByteReader& reader, size_t count, int32_t key_index, DictionaryColumn& column) {
+  const auto suffix_sizes = FIDELIS_TRY(read_integers<uint32_t>(reader, count));
+  const size_t stream_count = has_transposed_suffixes(suffix_sizes) ? suffix_sizes[0] : 1;
+  for (size_t index = 0; index < stream_count; ++index) skip_stream(reader);
+  const Bytes pair = make_valueless_pair(key_index);
+  column.entry_bytes = ScratchArray<uint8_t>(pair.size());
+  std::ranges::copy(pair, column.entry_bytes.begin());
+  column.entry_offsets = ScratchArray<uint32_t>(3);
+  *std::fill_n(column.entry_offsets.data(), 2, 0) = pair.size();
+  std::ranges::fill(column.entry_indexes, 1);
+  column.size_bytes = pair.size() * column.entry_indexes.size();
+  return {};
 }
 
 /// Returns the number of zero codes.
@@ -173,14 +188,23 @@ void append_values(Bytes& output, std::span<const ByteSpan> values) {
   append_entries(output, entries);
 }
 
-Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t max_size_bytes) {
+Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t max_size_bytes,
+                                     const InfoKeyFilter* filter) {
   const uint64_t repeated_count = reader.read_varint();
   if (repeated_count > count) return make_site_corruption_error("dictionary size");
   DictionaryColumn column;
   column.entry_indexes = FIDELIS_TRY(read_integers<uint32_t>(reader, count));
   const uint32_t single_count = FIDELIS_TRY(check_codes(column.entry_indexes, repeated_count));
-  FIDELIS_TRY(read_entries(reader, repeated_count + single_count, max_size_bytes, column));
-  column.size_bytes = resolve_codes(column, repeated_count);
+  const size_t entry_count = repeated_count + single_count;
+  const ScratchArray<uint8_t> prefix = FIDELIS_TRY(read_stream(reader, max_size_bytes));
+  ByteReader key_reader(prefix);
+  const std::optional<int32_t> key_index = read_typed_integer(key_reader);
+  if (filter != nullptr && key_index && !filter->reads_values(*key_index)) {
+    FIDELIS_TRY(skip_entries(reader, entry_count, *key_index, column));
+  } else {
+    FIDELIS_TRY(read_entries(reader, entry_count, prefix, max_size_bytes, column));
+    column.size_bytes = resolve_codes(column, repeated_count);
+  }
   if (column.size_bytes > max_size_bytes) return make_site_corruption_error("column size");
   return column;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/site_block.h"
+#include "codec/site_projection.h"
 #include "codec/site_streams.h"
 
 /// The encodings of the byte strings of a site page. Each read_ function reverses the append_
@@ -55,7 +56,10 @@ class ValueCursor {
 
 /// Byte strings: a code per value, then the repeated values once each, then the others in order.
 void append_values(Bytes& output, std::span<const ByteSpan> values);
-Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t max_size_bytes);
+/// With `filter`, the values are the pairs of one INFO key. Those that it does not read are not
+/// decompressed, and become valueless.
+Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t max_size_bytes,
+                                     const InfoKeyFilter* filter = nullptr);
 
 void append_byte_column(Bytes& output, const ByteColumn& column);
 Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count);
@@ -63,6 +67,7 @@ Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count);
 /// INFO, split into one list of values per key. It is read by key where its sites allow that.
 /// Errors: kInvalidArgument for a malformed pair.
 Status append_info_column(Bytes& output, const InfoColumn& column);
-Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count);
+Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count,
+                                    const InfoKeyFilter& filter = {});
 
 }  // namespace fidelis

@@ -55,8 +55,9 @@ Status print_depths(const std::string& contig) {
   auto session = FIDELIS_TRY(Session::create_session(FIDELIS_TRY(SessionConfig::load_file("")),
                                                      choose_io_thread_count(get_cpu_count())));
   ScanClient client(session);
-  auto scan = FIDELIS_TRY(client.open_scan(
-      {.regions = RegionSet(contig, {}), .field_names = std::vector<std::string>{"DP"}}));
+  auto scan = FIDELIS_TRY(client.open_scan({.regions = RegionSet(contig, {}),
+                                            .field_names = std::vector<std::string>{"DP"},
+                                            .info_key_names = std::vector<std::string>{"AN"}}));
   const std::vector<ScanBatch>& batches = scan->get_snapshot().batches;
   std::vector<std::vector<std::string>> key_names(batches.size());
   std::ranges::transform(batches, key_names.begin(), &ScanBatch::list_key_names);

@@ -35,10 +35,30 @@ std::optional<KeyList> find_supersequence(std::span<const KeyList> key_lists,
   return order;
 }
 
+std::vector<KeyPairs> list_key_pairs(const InfoColumn& info) {
+  std::vector<KeyPairs> columns;
+  for (const auto& [key_index, pairs] : info.keys) {
+    KeyPairs column{key_index};
+    column.site_indexes.reserve(info.pair_counts.size());
+    column.pairs.reserve(info.pair_counts.size());
+    for (uint32_t site = 0; site < info.pair_counts.size(); ++site) {
+      if (!pairs.has_value(site)) continue;
+      column.site_indexes.push_back(site);
+      column.pairs.push_back(pairs.get_value(site));
+    }
+    if (!column.pairs.empty()) columns.push_back(std::move(column));
+  }
+  return columns;
+}
+
 }  // namespace
 
 std::optional<std::vector<KeyPairs>> split_info(const InfoColumn& info) {
   const size_t site_count = info.pair_counts.size();
+  if (info.is_by_key()) {
+    if (info.keys.size() > kMaxKeyOffsetCount / site_count) return std::nullopt;
+    return list_key_pairs(info);
+  }
   size_t pair_count = 0;
   for (const uint16_t count : info.pair_counts) pair_count += count;
   const ScratchArray<int32_t> keys(pair_count);
@@ -65,7 +85,11 @@ std::optional<std::vector<KeyPairs>> split_info(const InfoColumn& info) {
   }
 
   std::vector<KeyPairs> columns;
-  for (const int32_t key : *order) columns.push_back({key});
+  for (const int32_t key : *order) {
+    KeyPairs& column = columns.emplace_back(KeyPairs{key});
+    column.site_indexes.reserve(pair_count / order->size());
+    column.pairs.reserve(pair_count / order->size());
+  }
   for (uint32_t site = 0, index = 0; site < site_count; ++site) {
     const uint8_t* pair = info.pairs.get_value(site).data();
     auto column = columns.begin();

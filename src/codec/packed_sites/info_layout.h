@@ -18,7 +18,7 @@ struct KeyPairs {
   std::vector<ByteSpan> pairs;
 };
 
-/// Splits `info`, which is by site, so that each site's pairs are in the order of the result. A key
+/// Splits `info` so that each site's pairs are in the order of the result. A key
 /// has several elements if sites repeat it or disagree on its order. Returns nothing when that
 /// takes many elements, when the keys are too sparse, or when a pair is malformed.
 std::optional<std::vector<KeyPairs>> split_info(const InfoColumn& info);

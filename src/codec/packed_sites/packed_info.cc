@@ -53,11 +53,12 @@ struct PackedKey {
     if (pairs && pair_count > 0) pairs = pairs->select_values(rows);
   }
 
-  void append_key(EncodedColumns& output) const {
+  /// `bytes` is working memory, whose capacity serves the next key too.
+  void append_key(EncodedColumns& output, Bytes& bytes) const {
     Bytes& layout = output[kInfoColumnIndex];
     append_varint(layout, key_index);
     append_varint(layout, pair_count);
-    Bytes bytes;
+    bytes.clear();
     if (presence.size() != 0) {
       append_packed_integers(bytes, presence);
       append_sized_bytes(layout, bytes);
@@ -144,10 +145,9 @@ Result<InfoForm> read_form(const StoredPage& stored) {
 Result<InfoColumn> decode_key_lists(const StoredPage& stored, const InfoKeyFilter& filter,
                                     PageRows rows) {
   ByteReader reader(stored.columns[kInfoColumnIndex].subspan(1));
-  InfoColumn info = FIDELIS_TRY(read_info_column(reader, stored.page.site_count));
+  InfoColumn info = FIDELIS_TRY(read_info_column(reader, stored.page.site_count, filter));
   FIDELIS_TRY(check_column_end(reader));
-  if (!rows.empty()) info = info.gather_values(rows);
-  filter.filter_info(info);
+  if (!rows.empty()) return info.gather_values(rows);
   return info;
 }
 
@@ -166,6 +166,7 @@ Status encode_info(const InfoColumn& info, EncodedSitePage& encoded) {
   Bytes& layout = encoded.columns[kInfoColumnIndex];
   layout = {static_cast<uint8_t>(keys ? InfoForm::kByKey : InfoForm::kByKeyList)};
   if (!keys) return append_info_column(layout, info);
+  Bytes bytes;
   for (const auto& [key_index, site_indexes, pairs] : *keys) {
     PackedKey key{.key_index = key_index,
                   .pair_count = static_cast<uint32_t>(pairs.size()),
@@ -175,7 +176,7 @@ Status encode_info(const InfoColumn& info, EncodedSitePage& encoded) {
       std::ranges::fill(key.presence, 0);
       for (const uint32_t site_index : site_indexes) key.presence[site_index] = 1;
     }
-    key.append_key(encoded.columns);
+    key.append_key(encoded.columns, bytes);
     encoded.info_key_indexes.push_back(key_index);
   }
   return {};
@@ -211,12 +212,12 @@ Status select_info_rows(const StoredPage& stored, const InfoKeyFilter& filter, P
   const InfoForm form = FIDELIS_TRY(read_form(stored));
   output[kInfoColumnIndex] = {static_cast<uint8_t>(form)};
   if (form == InfoForm::kByKeyList) {
-    InfoColumn info = FIDELIS_TRY(decode_key_lists(stored, filter, rows));
-    interleave_info(info);
-    return append_info_column(output[kInfoColumnIndex], info);
+    return append_info_column(output[kInfoColumnIndex],
+                              FIDELIS_TRY(decode_key_lists(stored, filter, rows)));
   }
+  Bytes bytes;
   return visit_keys(stored, filter, rows, [&](const PackedKey& key) {
-    key.append_key(output);
+    key.append_key(output, bytes);
     return Status();
   });
 }

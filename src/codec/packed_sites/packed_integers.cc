@@ -27,21 +27,24 @@ constexpr uint32_t kOutlierFormShift = 6;
 constexpr uint32_t kMaxWidthBits = 32;
 constexpr uint32_t kMaxLevelCount = 4;
 
-/// The widths are chosen from a sample of at most this many values.
-constexpr size_t kMaxSampleCount = 256;
+/// The widths are chosen from a sample.
+constexpr size_t kMinSampleCount = 40;
+constexpr size_t kMaxSampleStep = 15;
+constexpr size_t kMinSplitBits = 256;
 constexpr size_t kMedianSampleCount = 15;
 /// What an encoding that decodes slower has to save, in bits per value.
 constexpr float kLevelPenaltyBits = 0.2F;
 constexpr float kCenteredPenaltyBits = 0.1F;
 constexpr float kDeltaPenaltyBits = 2;
-constexpr float kLevelHeaderBits = 24;
+constexpr float kLevelHeaderBits = 40;
 
 uint32_t fold_sign(uint32_t value) { return (value << 1) ^ (0 - (value >> 31)); }
 uint32_t unfold_sign(uint32_t value) { return (value >> 1) ^ (0 - (value & 1)); }
 
 /// Estimates the bits per outlier of a list of gaps.
 float estimate_gap_bits(float outlier_fraction) {
-  return static_cast<float>(std::bit_width(static_cast<uint32_t>(1 / outlier_fraction))) + 2;
+  // 2 more than the bit width of the mean gap, from the exponent of its reciprocal.
+  return static_cast<float>(129 - (std::bit_cast<int32_t>(outlier_fraction) >> 23));
 }
 
 struct LevelChoice {
@@ -53,8 +56,8 @@ struct LevelChoice {
 template <typename Function>
 LevelChoice choose_level(size_t count, uint32_t max_width_bits, const Function& get_residual) {
   // Odd, so that it does not follow the period of a vector's elements.
-  const size_t step = std::max<size_t>(count / kMaxSampleCount, count >= 128 ? 4 : 0) | 1;
-  std::array<uint16_t, kMaxWidthBits + 1> histogram{};
+  const size_t step = std::min(count / kMinSampleCount, kMaxSampleStep) | 1;
+  std::array<uint32_t, kMaxWidthBits + 1> histogram{};
   uint32_t sample_count = 0;
   for (size_t index = 0; index < count; index += step, ++sample_count) {
     ++histogram[std::bit_width(get_residual(index))];
@@ -125,7 +128,9 @@ void append_level_with_outliers(Bytes& output, std::span<const uint32_t> values,
 
 void append_level(Bytes& output, std::span<const uint32_t> values, uint32_t level_index) {
   const uint32_t max_width_bits = std::bit_width(find_maximum(values));
-  if (max_width_bits > 0 && level_index + 1 < kMaxLevelCount) {
+  // A further level would save a few bytes at most.
+  const bool is_short = values.size() * max_width_bits < kMinSplitBits;
+  if (!is_short && level_index + 1 < kMaxLevelCount) {
     const LevelChoice choice =
         choose_level(values.size(), max_width_bits, [&](size_t index) { return values[index]; });
     if (choice.width_bits < max_width_bits) {
@@ -155,7 +160,7 @@ std::pair<Transform, uint32_t> choose_transform(std::span<const uint32_t> values
                                                 uint32_t maximum) {
   std::pair best(Transform::kOffset, minimum);
   const uint32_t range_bits = std::bit_width(maximum - minimum);
-  if (values.size() < kMedianSampleCount) return best;
+  if (values.size() * range_bits < kMinSplitBits) return best;
   float best_bits = choose_level(values.size(), range_bits, [&](size_t index) {
                       return values[index] - minimum;
                     }).bits_per_value;
@@ -266,6 +271,7 @@ void append_packed_integers(Bytes& output, std::span<const uint32_t> values) {
                                                     : choose_transform(values, minimum, maximum);
   append_varint(output,
                 (uint64_t{fold_sign(base)} << kTransformBits) | static_cast<uint32_t>(transform));
+  if (minimum == maximum) return output.push_back(0);
   const Integers residuals(values.size());
   codec::run_vectorized([=, residuals = residuals.data()] {
     residuals[0] = 0;

@@ -15,6 +15,8 @@ constexpr auto kScales = std::to_array<double>(
 constexpr uint32_t kRawExponent = kScales.size();
 /// Beyond this, the bits of a float are about as short as its digits.
 constexpr double kMaxShortMantissa = 1 << 22;
+/// Beyond this, a value with a fixed number of significant digits takes its own exponent.
+constexpr double kMaxUsualMantissa = 1 << 22;
 constexpr size_t kSampleCount = 64;
 
 uint32_t scale_mantissa(uint32_t mantissa, double scale) {
@@ -60,10 +62,10 @@ Numbers::Numbers(Integers bits, bool has_floats) : mantissas_(std::move(bits)) {
   for (size_t index = 0; index < mantissas_.size(); ++index) {
     uint32_t& value = mantissas_[index];
     uint32_t exponent = usual_exponent;
-    std::optional<uint32_t> mantissa = find_mantissa(value, exponent, INT32_MAX);
+    std::optional<uint32_t> mantissa = find_mantissa(value, exponent, kMaxUsualMantissa);
     if (!mantissa) {
       exponent = find_least_exponent(value);
-      if (exponent != kRawExponent) mantissa = find_mantissa(value, exponent, INT32_MAX);
+      if (exponent != kRawExponent) mantissa = find_mantissa(value, exponent, kMaxShortMantissa);
     }
     exponents_[index] = exponent;
     value = mantissa.value_or(value);

@@ -166,9 +166,11 @@ struct StructuralColumn {
   using Lengths = StringColumn<&SiteBlock::sv_lengths, ValueSyntax::kOpaque>;
 
   static StructuralColumn pack_sites(const SiteBlock& sites) {
+    InfoColumn info = sites.structural_info;
+    interleave_info(info);
     return {Lengths::pack_sites(sites),
-            copy_elements<uint32_t>(sites.structural_info.pair_counts),
-            {sites.structural_info.pairs, ValueSyntax::kInfoPair}};
+            copy_elements<uint32_t>(info.pair_counts),
+            {info.pairs, ValueSyntax::kInfoPair}};
   }
   static Result<StructuralColumn> read_column(ByteReader& reader, const SitePage& page) {
     Lengths lengths = FIDELIS_TRY(Lengths::read_column(reader, page));
@@ -263,6 +265,7 @@ Result<EncodedColumns> select_rows(const StoredPage& stored, const SiteProjectio
   EncodedColumns output;
   for (size_t index = 0; index < kCodecs.size(); ++index) {
     if (!projection.has_column(get_site_column(index))) continue;
+    output[index].reserve(stored.columns[index].size());
     FIDELIS_TRY(
         kCodecs[index].select_rows(stored.columns[index], stored.page, rows, output[index]));
   }

@@ -5,7 +5,6 @@
 /// The pages of site chunk format 2, which are used through codec/site_page.h.
 namespace fidelis::packed_sites {
 
-/// The INFO of `sites` is by site.
 Status encode_page(const SiteBlock& sites, SiteColumnMask columns, EncodedSitePage& encoded);
 
 Result<SiteBlock> decode_rows(const StoredPage& stored, const SiteProjection& projection,

@@ -8,8 +8,9 @@
 namespace fidelis::packed_sites {
 namespace {
 
-/// Up to this bound of its size, a column is written without being measured first.
-constexpr size_t kMaxUnmeasuredBytes = size_t{1} << 20;
+/// Up to this bound of its size, a column is written without being measured first. A larger
+/// array would make the thread release its scratch memory after the page.
+constexpr size_t kMaxUnmeasuredBytes = 128 << 10;
 
 static_assert(kCopySizeBytes <= TemplatedValues::kSlackBytes);
 

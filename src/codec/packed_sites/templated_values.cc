@@ -46,6 +46,19 @@ ParsedValue parse_value(ByteSpan bytes, ValueSyntax syntax, bool splits_digits) 
   return {bytes.first(bytes.size() - digit_count), ElementType::kDigits, digit_count};
 }
 
+bool has_same_numeric_prefix(const ParsedValue& parsed, ByteSpan previous, ByteSpan bytes) {
+  if (parsed.type == ElementType::kText || parsed.type == ElementType::kDigits ||
+      bytes.size() != previous.size()) {
+    return false;
+  }
+  // Not memcmp(), whose call takes longer than these few bytes.
+  uint8_t differences = 0;
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (size_t index = 0; index < parsed.prefix.size(); ++index)
+    differences |= parsed.prefix[index] ^ bytes[index];
+  return differences == 0;
+}
+
 /// Returns the address after the numbers.
 uint32_t* parse_numbers(const ValueTemplate& value_template, ByteSpan elements, uint32_t* numbers) {
   if (value_template.type == ElementType::kDigits) {
@@ -149,8 +162,14 @@ TemplatedValues::TemplatedValues(std::span<const ByteSpan> values, ValueSyntax s
     DistinctValues distinct_templates(count_);
     std::vector<ParsedValue> first_values;
     bool has_digits = false;
+    ParsedValue value;
     for (size_t index = 0; index < count_; ++index) {
-      const ParsedValue value = parse_value(values[index], syntax, splits_digits);
+      // The prefix of numbers has their type and count, so the previous value's often applies.
+      if (index > 0 && has_same_numeric_prefix(value, values[index - 1], values[index])) {
+        template_indexes_[index] = distinct_templates.repeat_value();
+        continue;
+      }
+      value = parse_value(values[index], syntax, splits_digits);
       template_indexes_[index] = distinct_templates.add_value(
           value.prefix, (uint64_t{value.element_count} << 8) | static_cast<uint8_t>(value.type));
       if (distinct_templates.get_count() == first_values.size()) continue;
@@ -162,8 +181,8 @@ TemplatedValues::TemplatedValues(std::span<const ByteSpan> values, ValueSyntax s
     std::vector<uint32_t> ranks(first_values.size());
     for (const uint32_t number : distinct_templates.rank_values(1)) {
       ranks[number] = templates_.size();
-      const ParsedValue& value = first_values[number];
-      add_template(value.prefix, value.type, value.element_count);
+      const ParsedValue& first = first_values[number];
+      add_template(first.prefix, first.type, first.element_count);
     }
     for (uint32_t& index : template_indexes_) index = ranks[index];
     break;

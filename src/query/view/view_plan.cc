@@ -190,7 +190,8 @@ Status check_view_info_keys(const ScanSnapshot& snapshot, const ViewOptions& opt
   // Only some selections have these, and the same options should suit every selection.
   std::erase_if(names, [](const std::string& name) {
     return std::ranges::count(kRequiredInfoKeyNames, name) +
-               std::ranges::count(kComputedKeyNames, name) > 0;
+               std::ranges::count(kComputedKeyNames, name) >
+           0;
   });
   return check_info_key_names(snapshot, names);
 }

@@ -224,8 +224,9 @@ TEST_P(SiteFormat, InvalidColumnsUnderAValidChecksumGiveAnErrorOrConsistentSites
         const auto decoded = stored.decode_rows({});
         Bytes wire;
         if (bit % 5 == 0 && stored.append_rows(wire, {}, rows) && decoded) {
-          ASSERT_EQ(decode_site_rows(wire, stored.page, rows.size(), {})->ids,
-                    decoded->ids.gather_values(rows));
+          const auto selected = decode_site_rows(wire, stored.page, rows.size(), {});
+          ASSERT_TRUE(selected ? selected->ids == decoded->ids.gather_values(rows)
+                               : selected.has_code(ErrorCode::kCorruption));
         }
         column[bit / 8] ^= 1U << (bit % 8);
         if (!decoded) continue;
