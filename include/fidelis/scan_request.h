@@ -75,9 +75,6 @@ struct ScanRequest {
   bool is_ordered = true;
   /// Bounds the scan's buffers. Absent for a share of the process's memory.
   std::optional<size_t> memory_limit_bytes = {};
-  /// The keys of kSiteInfo that are read; absent for all of them. Each must be defined by a
-  /// selected batch.
-  std::optional<std::vector<std::string>> info_key_names = {};
 };
 
 }  // namespace fidelis::api

@@ -31,7 +31,6 @@ fidelis::ScanRequest convert_request(const ScanRequest& request) {
                               .info_key_names = request.info_key_names,
                               .loads_sample_names = request.loads_sample_names,
                               .is_ordered = request.is_ordered};
-  result.info_key_names = request.info_key_names;
   if (request.regions) result.regions = convert_regions(*request.regions);
   for (const auto [column, internal_column] : kSiteColumns) {
     if ((request.site_columns & column) != 0) result.site_columns |= internal_column;

@@ -257,6 +257,23 @@ void unpack_bits(ByteSpan packed, uint32_t width_bits, uint32_t addend,
   FIDELIS_DISPATCH(unpack_values)(packed, width_bits, addend, values);
 }
 
+void gather_bits(ByteSpan packed, uint32_t width_bits, uint32_t addend,
+                 std::span<const uint32_t> indexes, uint32_t* values) {
+  if (width_bits == 0) return unpack_bits(packed, 0, addend, {values, indexes.size()});
+  std::array<uint8_t, sizeof(uint64_t)> padded{};
+  if (packed.size() < padded.size()) {
+    std::ranges::copy(packed, padded.begin());
+    packed = padded;
+  }
+  const uint64_t mask = (uint64_t{1} << width_bits) - 1;
+  const size_t last_offset = packed.size() - sizeof(uint64_t);
+  for (const size_t index : indexes) {
+    const size_t bit = index * width_bits;
+    const size_t offset = std::min(bit / 8, last_offset);
+    *values++ = ((load_unaligned<uint64_t>(&packed[offset]) >> (bit - (8 * offset))) & mask) + addend;
+  }
+}
+
 void add_high_bits(ByteSpan bitmap, const uint32_t* high_bits, uint32_t shift, uint32_t* values) {
   FIDELIS_DISPATCH(add_high_groups)(bitmap, high_bits, shift, values);
 }

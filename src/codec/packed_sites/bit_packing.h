@@ -18,6 +18,10 @@ void append_packed_bits(Bytes& output, std::span<const uint32_t> values, uint32_
 /// Sets each of `values` to its bits plus `addend`. `packed` has get_packed_size() bytes.
 void unpack_bits(ByteSpan packed, uint32_t width_bits, uint32_t addend, std::span<uint32_t> values);
 
+/// As unpack_bits(), for the values at the ascending `indexes`.
+void gather_bits(ByteSpan packed, uint32_t width_bits, uint32_t addend,
+                 std::span<const uint32_t> indexes, uint32_t* values);
+
 /// For the k-th set bit i of `bitmap`, adds high_bits[k] << shift to values[i].
 void add_high_bits(ByteSpan bitmap, const uint32_t* high_bits, uint32_t shift, uint32_t* values);
 

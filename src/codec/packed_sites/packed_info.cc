@@ -43,16 +43,6 @@ struct PackedKey {
     return pair_indexes;
   }
 
-  void select_rows(PageRows rows) {
-    Integers pair_indexes;
-    if (presence.size() != 0) {
-      pair_indexes = select_presence(rows);
-      rows = pair_indexes;
-    }
-    pair_count = rows.size();
-    if (pairs && pair_count > 0) pairs = pairs->select_values(rows);
-  }
-
   /// `bytes` is working memory, whose capacity serves the next key too.
   void append_key(EncodedColumns& output, Bytes& bytes) const {
     Bytes& layout = output[kInfoColumnIndex];
@@ -123,13 +113,18 @@ Status visit_keys(const StoredPage& stored, const InfoKeyFilter& filter, PageRow
     if (pair_count < site_count) {
       key.presence = FIDELIS_TRY(read_presence(presence, site_count, pair_count));
     }
+    Integers selected_pairs;
+    IndexSpan pair_indexes = rows;
+    if (!rows.empty()) {
+      if (pair_count < site_count) pair_indexes = selected_pairs = key.select_presence(rows);
+      if (pair_indexes.empty()) continue;
+      key.pair_count = pair_indexes.size();
+    }
     if (filter.reads_values(key.key_index)) {
-      key.pairs =
-          FIDELIS_TRY(PackedValues::read_values(pair_reader, pair_count, kMaxPageColumnSizeBytes));
+      key.pairs = FIDELIS_TRY(PackedValues::read_values(pair_reader, pair_count, pair_indexes));
       FIDELIS_TRY(check_column_end(pair_reader));
     }
-    if (!rows.empty()) key.select_rows(rows);
-    if (key.pair_count > 0) FIDELIS_TRY(visit_key(key));
+    FIDELIS_TRY(visit_key(key));
   }
   return {};
 }

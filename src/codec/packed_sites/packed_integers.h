@@ -14,7 +14,9 @@ using IndexSpan = std::span<const uint32_t>;
 
 /// Bit-packs the differences from a base. The high bits of outliers follow in further levels.
 void append_packed_integers(Bytes& output, std::span<const uint32_t> values);
-Result<Integers> read_packed_integers(ByteReader& reader, size_t count);
+/// Returns the values at the ascending `indexes`, or all if there is none. A few of many values are
+/// read without unpacking the others.
+Result<Integers> read_packed_integers(ByteReader& reader, size_t count, IndexSpan indexes = {});
 
 /// Returns values[index] for each of `indexes`.
 template <typename T>

@@ -72,15 +72,15 @@ Numbers::Numbers(Integers bits, bool has_floats) : mantissas_(std::move(bits)) {
   }
 }
 
-Result<Numbers> Numbers::read_numbers(ByteReader& reader, size_t count) {
+Result<Numbers> Numbers::read_numbers(ByteReader& reader, size_t count, IndexSpan indexes) {
   Numbers numbers;
   if (count == 0) return numbers;
   const auto has_exponents = reader.read_fixed<uint8_t>();
-  if (has_exponents == 1) numbers.exponents_ = FIDELIS_TRY(read_packed_integers(reader, count));
+  if (has_exponents == 1) numbers.exponents_ = FIDELIS_TRY(read_packed_integers(reader, count, indexes));
   if (has_exponents > 1 || find_maximum(numbers.exponents_) > kRawExponent) {
     return make_site_corruption_error("exponent");
   }
-  numbers.mantissas_ = FIDELIS_TRY(read_packed_integers(reader, count));
+  numbers.mantissas_ = FIDELIS_TRY(read_packed_integers(reader, count, indexes));
   return numbers;
 }
 

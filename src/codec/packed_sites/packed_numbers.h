@@ -11,7 +11,8 @@ class Numbers {
   Numbers() = default;
   /// Takes the bits of the numbers.
   Numbers(Integers bits, bool has_floats);
-  static Result<Numbers> read_numbers(ByteReader& reader, size_t count);
+  /// `indexes` is as in read_packed_integers().
+  static Result<Numbers> read_numbers(ByteReader& reader, size_t count, IndexSpan indexes = {});
 
   void append_numbers(Bytes& output) const;
   Numbers select_numbers(IndexSpan indexes) const;

@@ -6,8 +6,8 @@
 #include "codec/packed_sites/packed_values.h"
 #include "codec/site_format_table.h"
 
-// Each column class has the same five operations: it is packed from a SiteBlock or read from bytes,
-// may drop rows, and is then appended to bytes or unpacked into a SiteBlock.
+// Each column class has the same four operations: it is packed from a SiteBlock or some of its rows
+// are read from bytes, and it is then appended to bytes or unpacked into a SiteBlock.
 namespace fidelis::packed_sites {
 namespace {
 
@@ -21,8 +21,8 @@ ScratchArray<T> copy_elements(const std::vector<Source>& source) {
   return copy;
 }
 
-Result<Integers> read_short_integers(ByteReader& reader, size_t count) {
-  Integers values = FIDELIS_TRY(read_packed_integers(reader, count));
+Result<Integers> read_short_integers(ByteReader& reader, size_t count, PageRows rows) {
+  Integers values = FIDELIS_TRY(read_packed_integers(reader, count, rows));
   if (find_maximum(values) > UINT16_MAX) return make_site_corruption_error("count");
   return values;
 }
@@ -42,15 +42,18 @@ struct CoreColumn {
             copy_elements<uint32_t>(sites.format_indexes)};
   }
 
-  static Result<CoreColumn> read_column(ByteReader& reader, const SitePage& page) {
+  static Result<CoreColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
     CoreColumn column{FIDELIS_TRY(read_positions(reader, page))};
-    column.reference_lengths = FIDELIS_TRY(read_packed_integers(reader, page.site_count));
-    column.allele_counts = FIDELIS_TRY(read_short_integers(reader, page.site_count));
+    column.reference_lengths = FIDELIS_TRY(read_packed_integers(reader, page.site_count, rows));
+    column.allele_counts = FIDELIS_TRY(read_short_integers(reader, page.site_count, rows));
     column.formats = FIDELIS_TRY(read_formats(reader));
-    column.format_indexes = FIDELIS_TRY(read_packed_integers(reader, page.site_count));
+    column.format_indexes = FIDELIS_TRY(read_packed_integers(reader, page.site_count, rows));
     if (find_maximum(column.format_indexes) >= column.formats.size()) {
       return make_site_corruption_error("format index");
     }
+    if (rows.empty()) return column;
+    column.positions = gather_elements(column.positions, rows);
+    column.drop_unused_formats();
     return column;
   }
 
@@ -80,11 +83,7 @@ struct CoreColumn {
     return positions;
   }
 
-  void select_rows(PageRows rows) {
-    positions = gather_elements(positions, rows);
-    reference_lengths = gather_elements(reference_lengths, rows);
-    allele_counts = gather_elements(allele_counts, rows);
-    format_indexes = gather_elements(format_indexes, rows);
+  void drop_unused_formats() {
     std::vector<RecordFormat> used_formats;
     std::vector<uint32_t> new_indexes(formats.size(), UINT32_MAX);
     for (uint32_t& index : format_indexes) {
@@ -130,11 +129,10 @@ struct CoreColumn {
 template <ByteColumn SiteBlock::* kMember, ValueSyntax kSyntax>
 struct StringColumn {
   static StringColumn pack_sites(const SiteBlock& sites) { return {{sites.*kMember, kSyntax}}; }
-  static Result<StringColumn> read_column(ByteReader& reader, const SitePage& page) {
+  static Result<StringColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
     return StringColumn{
-        FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, kMaxPageColumnSizeBytes))};
+        FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, rows))};
   }
-  void select_rows(PageRows rows) { values = values.select_values(rows); }
   void append_column(Bytes& output) const { values.append_values(output); }
   Status unpack_column(SiteBlock& sites) {
     sites.*kMember = FIDELIS_TRY(std::move(values).unpack_column(kMaxPageColumnSizeBytes));
@@ -148,10 +146,9 @@ struct QualityColumn {
   static QualityColumn pack_sites(const SiteBlock& sites) {
     return {{copy_elements<uint32_t>(sites.quality_bits), true}};
   }
-  static Result<QualityColumn> read_column(ByteReader& reader, const SitePage& page) {
-    return QualityColumn{FIDELIS_TRY(Numbers::read_numbers(reader, page.site_count))};
+  static Result<QualityColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
+    return QualityColumn{FIDELIS_TRY(Numbers::read_numbers(reader, page.site_count, rows))};
   }
-  void select_rows(PageRows rows) { numbers = numbers.select_numbers(rows); }
   void append_column(Bytes& output) const { numbers.append_numbers(output); }
   Status unpack_column(SiteBlock& sites) {
     const Integers bits = std::move(numbers).unpack_bits();
@@ -172,17 +169,12 @@ struct StructuralColumn {
             copy_elements<uint32_t>(info.pair_counts),
             {info.pairs, ValueSyntax::kInfoPair}};
   }
-  static Result<StructuralColumn> read_column(ByteReader& reader, const SitePage& page) {
-    Lengths lengths = FIDELIS_TRY(Lengths::read_column(reader, page));
-    Integers pair_counts = FIDELIS_TRY(read_short_integers(reader, page.site_count));
+  static Result<StructuralColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
+    Lengths lengths = FIDELIS_TRY(Lengths::read_column(reader, page, rows));
+    Integers pair_counts = FIDELIS_TRY(read_short_integers(reader, page.site_count, rows));
     PackedValues pairs =
-        FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, kMaxPageColumnSizeBytes));
+        FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, rows));
     return StructuralColumn{std::move(lengths), std::move(pair_counts), std::move(pairs)};
-  }
-  void select_rows(PageRows rows) {
-    lengths.select_rows(rows);
-    pair_counts = gather_elements(pair_counts, rows);
-    pairs = pairs.select_values(rows);
   }
   void append_column(Bytes& output) const {
     lengths.append_column(output);
@@ -211,9 +203,8 @@ struct ColumnCodec {
 template <typename Column>
 Result<Column> read_rows(ByteSpan bytes, const SitePage& page, PageRows rows) {
   ByteReader reader(bytes);
-  Column column = FIDELIS_TRY(Column::read_column(reader, page));
+  Column column = FIDELIS_TRY(Column::read_column(reader, page, rows));
   FIDELIS_TRY(check_column_end(reader));
-  if (!rows.empty()) column.select_rows(rows);
   return column;
 }
 

@@ -4,6 +4,7 @@
 
 #include "codec/packed_sites/bit_packing.h"
 #include "codec/packed_sites/distinct_values.h"
+#include "codec/site_page.h"
 
 namespace fidelis::packed_sites {
 namespace {
@@ -104,28 +105,27 @@ void PackedValues::append_values(Bytes& output) const {
 }
 
 Result<PackedValues> PackedValues::read_values(ByteReader& reader, size_t count,
-                                               size_t max_size_bytes) {
+                                               IndexSpan indexes) {
   PackedValues values;
   const uint64_t repeated_count = reader.read_varint();
   if (repeated_count > count) return make_site_corruption_error("dictionary size");
   values.repeated_count_ = repeated_count;
-  size_t entry_count = count;
-  if (repeated_count > 0) {
-    const Integers& codes = values.entry_indexes_ =
-        FIDELIS_TRY(read_packed_integers(reader, count));
-    if (find_maximum(codes) > repeated_count) return make_site_corruption_error("dictionary code");
-    entry_count = repeated_count + resolve_codes(codes.get_span(), repeated_count);
+  if (repeated_count == 0) {
+    values.entries_ =
+        FIDELIS_TRY(TemplatedValues::read_values(reader, count, kMaxPageColumnSizeBytes, indexes));
+    return values;
   }
-  values.entries_ = FIDELIS_TRY(TemplatedValues::read_values(reader, entry_count, max_size_bytes));
+  // All codes, because the entry of a zero code depends on those before it.
+  const Integers& codes = values.entry_indexes_ = FIDELIS_TRY(read_packed_integers(reader, count));
+  if (find_maximum(codes) > repeated_count) return make_site_corruption_error("dictionary code");
+  const size_t entry_count = repeated_count + resolve_codes(codes.get_span(), repeated_count);
+  values.entries_ =
+      FIDELIS_TRY(TemplatedValues::read_values(reader, entry_count, kMaxPageColumnSizeBytes));
+  if (!indexes.empty()) return values.select_values(indexes);
   return values;
 }
 
 PackedValues PackedValues::select_values(IndexSpan indexes) const {
-  if (repeated_count_ == 0) {
-    PackedValues selected;
-    selected.entries_ = entries_.select_values(indexes);
-    return selected;
-  }
   Integers entry_indexes = gather_elements(entry_indexes_, indexes);
   const Integers use_counts(entries_.get_count());
   std::ranges::fill(use_counts, 0);

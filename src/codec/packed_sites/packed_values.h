@@ -10,11 +10,10 @@ class PackedValues {
  public:
   PackedValues(std::span<const ByteSpan> values, ValueSyntax syntax);
   PackedValues(const ByteColumn& column, ValueSyntax syntax);
-  static Result<PackedValues> read_values(ByteReader& reader, size_t count, size_t max_size_bytes);
+  /// `indexes` is as in read_packed_integers().
+  static Result<PackedValues> read_values(ByteReader& reader, size_t count, IndexSpan indexes);
 
   void append_values(Bytes& output) const;
-  /// `indexes` is not empty.
-  PackedValues select_values(IndexSpan indexes) const;
   /// Errors: kCorruption when the values have more than `max_size_bytes`.
   Result<ByteColumn> unpack_column(size_t max_size_bytes) &&;
 
@@ -24,6 +23,9 @@ class PackedValues {
   /// Value i is entry `entry_indexes[i]` of `source`. `repeated_entries` are those that get a code.
   static PackedValues build_dictionary(const TemplatedValues& source, Integers entry_indexes,
                                        IndexSpan repeated_entries);
+
+  /// Requires repeated values.
+  PackedValues select_values(IndexSpan indexes) const;
 
   uint32_t repeated_count_ = 0;
   /// Per value; empty without repeated values. The entries from `repeated_count_` on are used once

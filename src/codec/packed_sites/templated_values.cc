@@ -282,7 +282,7 @@ Status TemplatedValues::read_templates(ByteReader& reader, size_t max_size_bytes
 }
 
 Result<TemplatedValues> TemplatedValues::read_values(ByteReader& reader, size_t count,
-                                                     size_t max_size_bytes) {
+                                                     size_t max_size_bytes, IndexSpan indexes) {
   TemplatedValues values;
   values.count_ = count;
   FIDELIS_TRY(values.read_templates(reader, max_size_bytes));
@@ -294,10 +294,17 @@ Result<TemplatedValues> TemplatedValues::read_values(ByteReader& reader, size_t 
   }
   const ElementCounts counts = values.count_elements();
   if (values.size_bytes_ > max_size_bytes) return make_site_corruption_error("column size");
+  if (!indexes.empty() && values.has_one_number_each()) {
+    values.numbers_ = FIDELIS_TRY(Numbers::read_numbers(reader, count, indexes));
+    values.size_bytes_ = values.size_bytes_ / count * indexes.size();
+    values.count_ = indexes.size();
+    return values;
+  }
   values.numbers_ = FIDELIS_TRY(Numbers::read_numbers(reader, counts.number_count));
   if (counts.text_size_bytes > 0) {
     values.text_ = FIDELIS_TRY(read_exact_stream(reader, counts.text_size_bytes));
   }
+  if (!indexes.empty()) return values.select_values(indexes);
   return values;
 }
 
@@ -323,7 +330,7 @@ TemplatedValues TemplatedValues::select_values(IndexSpan indexes) const {
     selected.template_indexes_ = gather_elements(template_indexes_, indexes);
   selected.copy_used_templates(*this);
   const ElementCounts counts = selected.count_elements();
-  if (templates_.size() == 1 && templates_[0].get_number_count() == 1) {
+  if (has_one_number_each()) {
     selected.numbers_ = numbers_.select_numbers(indexes);
     return selected;
   }

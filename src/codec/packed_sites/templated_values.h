@@ -46,9 +46,9 @@ class TemplatedValues {
 
   TemplatedValues() = default;
   TemplatedValues(std::span<const ByteSpan> values, ValueSyntax syntax);
-  /// `count` is positive.
+  /// `count` is positive, and `indexes` is as in read_packed_integers().
   static Result<TemplatedValues> read_values(ByteReader& reader, size_t count,
-                                             size_t max_size_bytes);
+                                             size_t max_size_bytes, IndexSpan indexes = {});
 
   void append_values(Bytes& output) const;
   /// `indexes` is not empty, and may have any order.
@@ -73,6 +73,9 @@ class TemplatedValues {
   ByteSpan get_prefix(const ValueTemplate& value_template) const {
     return ByteSpan(prefixes_).subspan(value_template.prefix_offset,
                                        value_template.prefix_size_bytes);
+  }
+  bool has_one_number_each() const {
+    return templates_.size() == 1 && templates_[0].get_number_count() == 1;
   }
   Status read_templates(ByteReader& reader, size_t max_size_bytes);
   /// Also sets `size_bytes_`.
