@@ -270,7 +270,8 @@ void gather_bits(ByteSpan packed, uint32_t width_bits, uint32_t addend,
   for (const size_t index : indexes) {
     const size_t bit = index * width_bits;
     const size_t offset = std::min(bit / 8, last_offset);
-    *values++ = ((load_unaligned<uint64_t>(&packed[offset]) >> (bit - (8 * offset))) & mask) + addend;
+    *values++ =
+        ((load_unaligned<uint64_t>(&packed[offset]) >> (bit - (8 * offset))) & mask) + addend;
   }
 }
 

@@ -76,7 +76,8 @@ Result<Numbers> Numbers::read_numbers(ByteReader& reader, size_t count, IndexSpa
   Numbers numbers;
   if (count == 0) return numbers;
   const auto has_exponents = reader.read_fixed<uint8_t>();
-  if (has_exponents == 1) numbers.exponents_ = FIDELIS_TRY(read_packed_integers(reader, count, indexes));
+  if (has_exponents == 1)
+    numbers.exponents_ = FIDELIS_TRY(read_packed_integers(reader, count, indexes));
   if (has_exponents > 1 || find_maximum(numbers.exponents_) > kRawExponent) {
     return make_site_corruption_error("exponent");
   }

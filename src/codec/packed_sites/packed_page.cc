@@ -13,6 +13,7 @@ namespace {
 
 /// With gaps below 2^47, the sum over a page cannot wrap around.
 constexpr uint32_t kMaxHighGapBits = (1U << 15) - 1;
+constexpr size_t kInitialColumnBytes = 512;
 
 template <typename T, typename Source>
 ScratchArray<T> copy_elements(const std::vector<Source>& source) {
@@ -130,8 +131,7 @@ template <ByteColumn SiteBlock::* kMember, ValueSyntax kSyntax>
 struct StringColumn {
   static StringColumn pack_sites(const SiteBlock& sites) { return {{sites.*kMember, kSyntax}}; }
   static Result<StringColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
-    return StringColumn{
-        FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, rows))};
+    return StringColumn{FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, rows))};
   }
   void append_column(Bytes& output) const { values.append_values(output); }
   Status unpack_column(SiteBlock& sites) {
@@ -146,7 +146,8 @@ struct QualityColumn {
   static QualityColumn pack_sites(const SiteBlock& sites) {
     return {{copy_elements<uint32_t>(sites.quality_bits), true}};
   }
-  static Result<QualityColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
+  static Result<QualityColumn> read_column(ByteReader& reader, const SitePage& page,
+                                           PageRows rows) {
     return QualityColumn{FIDELIS_TRY(Numbers::read_numbers(reader, page.site_count, rows))};
   }
   void append_column(Bytes& output) const { numbers.append_numbers(output); }
@@ -169,11 +170,11 @@ struct StructuralColumn {
             copy_elements<uint32_t>(info.pair_counts),
             {info.pairs, ValueSyntax::kInfoPair}};
   }
-  static Result<StructuralColumn> read_column(ByteReader& reader, const SitePage& page, PageRows rows) {
+  static Result<StructuralColumn> read_column(ByteReader& reader, const SitePage& page,
+                                              PageRows rows) {
     Lengths lengths = FIDELIS_TRY(Lengths::read_column(reader, page, rows));
     Integers pair_counts = FIDELIS_TRY(read_short_integers(reader, page.site_count, rows));
-    PackedValues pairs =
-        FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, rows));
+    PackedValues pairs = FIDELIS_TRY(PackedValues::read_values(reader, page.site_count, rows));
     return StructuralColumn{std::move(lengths), std::move(pair_counts), std::move(pairs)};
   }
   void append_column(Bytes& output) const {
@@ -256,7 +257,7 @@ Result<EncodedColumns> select_rows(const StoredPage& stored, const SiteProjectio
   EncodedColumns output;
   for (size_t index = 0; index < kCodecs.size(); ++index) {
     if (!projection.has_column(get_site_column(index))) continue;
-    output[index].reserve(stored.columns[index].size());
+    output[index].reserve(kInitialColumnBytes);
     FIDELIS_TRY(
         kCodecs[index].select_rows(stored.columns[index], stored.page, rows, output[index]));
   }

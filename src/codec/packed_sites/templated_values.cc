@@ -213,7 +213,8 @@ void TemplatedValues::add_template(ByteSpan prefix, ElementType type, uint32_t e
 }
 
 TemplatedValues::ElementCounts TemplatedValues::count_elements() {
-  std::vector<uint32_t> value_counts(templates_.size());
+  const Integers value_counts(templates_.size());
+  std::ranges::fill(value_counts, 0);
   if (templates_.size() == 1) {
     value_counts[0] = count_;
   } else {
@@ -264,7 +265,7 @@ Status TemplatedValues::read_templates(ByteReader& reader, size_t max_size_bytes
   const ScratchArray<uint8_t> table =
       FIDELIS_TRY(read_stream(reader, max_size_bytes + (count_ * kMaxTemplateOverheadBytes)));
   prefixes_.reserve(table.size());
-  templates_.reserve(std::min(count_, table.size() / 2));
+  templates_.reserve(std::min(count_, (table.size() + 3) / 4));
   for (ByteReader entries(table); !entries.get_remaining().empty();) {
     const ByteSpan prefix = entries.read_bytes(entries.read_varint());
     const uint64_t elements = entries.read_varint();
@@ -309,8 +310,8 @@ Result<TemplatedValues> TemplatedValues::read_values(ByteReader& reader, size_t 
 }
 
 void TemplatedValues::copy_used_templates(const TemplatedValues& source) {
-  std::vector<uint32_t> new_indexes(source.templates_.size());
-  if (source.templates_.size() == 1) new_indexes[0] = 1;
+  const Integers new_indexes(source.templates_.size());
+  std::ranges::fill(new_indexes, source.templates_.size() == 1 ? 1 : 0);
   for (const uint32_t index : template_indexes_) new_indexes[index] = 1;
   prefixes_.reserve(source.prefixes_.size());
   templates_.reserve(new_indexes.size());
@@ -336,11 +337,9 @@ TemplatedValues TemplatedValues::select_values(IndexSpan indexes) const {
   }
 
   // The low half of each element counts numbers, and the high half characters.
-  std::vector<uint64_t> steps;
-  steps.reserve(templates_.size());
-  for (const ValueTemplate& value_template : templates_) {
-    steps.push_back(value_template.get_number_count() |
-                    (uint64_t{value_template.get_text_size()} << 32));
+  const ScratchArray<uint64_t> steps(templates_.size());
+  for (uint64_t* step = steps.data(); const ValueTemplate& value_template : templates_) {
+    *step++ = value_template.get_number_count() | (uint64_t{value_template.get_text_size()} << 32);
   }
   const ScratchArray<uint64_t> starts(count_ + 1);
   uint64_t* next_start = starts.data();

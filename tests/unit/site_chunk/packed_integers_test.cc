@@ -31,7 +31,8 @@ double encode_integers(size_t count, const std::function<uint32_t(uint64_t index
   }
   for (const uint32_t step : {3, 11, 100}) {
     std::vector<uint32_t> indexes;
-    for (uint32_t index = (count - 1) % step; index < count; index += step) indexes.push_back(index);
+    for (uint32_t index = (count - 1) % step; index < count; index += step)
+      indexes.push_back(index);
     ByteReader reader(bytes);
     EXPECT_TRUE(std::ranges::equal(read_packed_integers(reader, count, indexes).take_value(),
                                    gather_values(values, indexes)));
