@@ -57,33 +57,25 @@ CellBlock select_columns(const CellBlock& cells, std::span<const FieldId> field_
 }  // namespace
 
 BatchSlab::BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites,
-                     std::vector<SlabTile> tiles, std::shared_ptr<const std::string> description)
+                     std::shared_ptr<const SlabInput> input,
+                     std::shared_ptr<const std::string> description)
     : plan_(plan),
       sites_(std::move(sites)),
-      tiles_(std::move(tiles)),
+      input_(std::move(input)),
       description_(std::move(description)) {
-  for (const SiteSlice& slice : sites_) cells_.site_count += slice.range.count;
+  cells_.site_count = input_->site_count;
   cells_.sample_count = static_cast<uint32_t>(plan.batch->sample_indexes.size());
-  for (const SlabTile& tile : tiles_) {
-    const size_t sample_count = tile.input.samples->sample_indexes.size();
-    const size_t step =
-        tile.stage ? sample_count : choose_samples_per_job(tile.input, cells_.site_count);
-    for (size_t first = 0; first < sample_count; first += step) {
-      job_list_.push_back({&tile, first, std::min(step, sample_count - first)});
-    }
-    if (tile.stage) stages_.push_back(tile.stage.get());
-  }
   allocation_job_.set_job_count(1);
   join_job_.set_job_count(1);
-  jobs_.set_job_count(job_list_.size());
+  jobs_.set_job_count(input_->jobs.size());
 }
 
 void BatchSlab::help_decode_stages() {
-  for (StagedTile* stage : stages_) stage->help_decode();
+  for (StagedTile* stage : input_->stages) stage->help_decode();
 }
 
 Status BatchSlab::wait_for_stages() {
-  for (StagedTile* stage : stages_) FIDELIS_TRY(describe_error(stage->wait_for_cells()));
+  for (StagedTile* stage : input_->stages) FIDELIS_TRY(describe_error(stage->wait_for_cells()));
   return {};
 }
 
@@ -132,14 +124,14 @@ void BatchSlab::allocate_cells() {
   }
   plan_.packs_genotypes ? allocate_packed_rows() : lay_out_cells();
   // Every job writes to every page. The last page job covers an unaligned end.
-  if (job_list_.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
+  if (input_->jobs.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
     page_jobs_.set_job_count(((cells_.storage.size() - 2) / kHugePageBytes) + 2);
   }
 }
 
 void BatchSlab::allocate_packed_rows() {
   std::vector<size_t> sample_counts;
-  for (const Job& job : job_list_) sample_counts.push_back(job.sample_count);
+  for (const SlabInput::Job& job : input_->jobs) sample_counts.push_back(job.sample_count);
   packed_rows_ = std::make_shared<PackedRows>(sites_, sample_counts);
   cells_.storage = packed_rows_->get_storage();
 }
@@ -156,7 +148,7 @@ void BatchSlab::lay_out_cells() {
         lay_out_column(column, cells_.columns.size() - 1, sites_, cells_.sample_count, next_row);
   }
   FIDELIS_CHECK(next_row == cells_.storage.end());
-  for (const SlabTile& tile : tiles_) {
+  for (const SlabTile& tile : input_->tiles) {
     const std::span<const FieldId> field_ids = tile.input.field_ids;
     if (field_ids.size() < cells_.columns.size() && !partial_cells_.contains(field_ids.front())) {
       partial_cells_.emplace(field_ids.front(), select_columns(cells_, field_ids));
@@ -165,20 +157,20 @@ void BatchSlab::lay_out_cells() {
 }
 
 Status BatchSlab::run_job(size_t job_index) const {
-  const Job& job = job_list_[job_index];
-  const TileInput& input = job.tile->input;
+  const SlabInput::Job& job = input_->jobs[job_index];
+  const auto& [input, stage] = input_->tiles[job.tile_index];
   const auto sample_indexes =
       std::span(input.samples->sample_indexes).subspan(job.first_sample, job.sample_count);
   if (packed_rows_) {
     const PackedDestination destination = packed_rows_->get_destination(job_index);
-    if (!job.tile->stage) return input.pack_genotypes(site_indexes_, sample_indexes, destination);
-    job.tile->stage->pack_genotypes(site_indexes_, destination);
+    if (!stage) return input.pack_genotypes(site_indexes_, sample_indexes, destination);
+    stage->pack_genotypes(site_indexes_, destination);
     return {};
   }
   const CellBlock& output = input.field_ids.size() == cells_.columns.size()
                                 ? cells_
                                 : partial_cells_.at(input.field_ids.front());
-  if (job.tile->stage) return job.tile->stage->copy_cells(site_indexes_.front(), output);
+  if (stage) return stage->copy_cells(site_indexes_.front(), output);
   return input.decode_cells(site_indexes_, sample_indexes, output,
                             input.samples->first_output_sample + job.first_sample);
 }

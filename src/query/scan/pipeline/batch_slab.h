@@ -6,19 +6,13 @@
 
 #include "query/scan/pipeline/packed_rows.h"
 #include "query/scan/pipeline/selected_sites.h"
-#include "query/scan/pipeline/staged_tile.h"
+#include "query/scan/pipeline/slab_input.h"
 
 namespace fidelis {
 
 /// Whether a slab of so many samples keeps the fields of a site together, so that a writer takes
 /// them in a few loads. Otherwise it keeps the sites of a field together.
 constexpr bool has_adjacent_fields(size_t sample_count) { return sample_count <= 4; }
-
-struct SlabTile {
-  TileInput input;
-  /// When set, the cells are copied from it.
-  std::shared_ptr<StagedTile> stage;
-};
 
 /// The cells of all selected samples of one batch, for selected sites that fill whole codec units.
 /// Row blocks are cut by position and by size, so they point into slabs; the workers of all the
@@ -28,8 +22,8 @@ struct SlabTile {
 /// A worker that needs several slabs takes each step on all of them before the next.
 class BatchSlab {
  public:
-  BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites, std::vector<SlabTile> tiles,
-            std::shared_ptr<const std::string> description);
+  BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites,
+            std::shared_ptr<const SlabInput> input, std::shared_ptr<const std::string> description);
 
   void help_decode_stages();
   Status wait_for_stages();
@@ -41,20 +35,13 @@ class BatchSlab {
   CellBlock& get_cells() { return cells_; }
   /// Null unless BatchPlan::packs_genotypes is set; the cells then have no columns.
   const std::shared_ptr<PackedRows>& get_packed_rows() const { return packed_rows_; }
-  size_t get_job_count() const { return job_list_.size(); }
+  size_t get_job_count() const { return input_->jobs.size(); }
   uint32_t get_site_count() const { return cells_.site_count; }
   uint64_t get_size_bytes(const RowSizeModel& model) const {
     return sum_slice_sizes(sites_, model);
   }
 
  private:
-  struct Job {
-    const SlabTile* tile;
-    /// Relative to the tile's selected samples.
-    size_t first_sample;
-    size_t sample_count;
-  };
-
   void allocate_cells();
   void allocate_packed_rows();
   void lay_out_cells();
@@ -64,10 +51,8 @@ class BatchSlab {
 
   const BatchPlan& plan_;
   const std::vector<SiteSlice> sites_;
-  const std::vector<SlabTile> tiles_;
+  const std::shared_ptr<const SlabInput> input_;
   const std::shared_ptr<const std::string> description_;
-  std::vector<StagedTile*> stages_;
-  std::vector<Job> job_list_;
   SharedJobs jobs_;
 
   /// One job, which allocates the cells.

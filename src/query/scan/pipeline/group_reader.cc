@@ -218,17 +218,20 @@ uint32_t GroupReader::choose_slab_end(const Window& window) const {
   return produced_rank_ + unit_count / part_count;
 }
 
-std::vector<SlabTile> GroupReader::make_slab_tiles(const Window& window, RankRange ranks,
-                                                   std::span<const SiteSlice> sites) {
+std::shared_ptr<const SlabInput> GroupReader::make_slab_input(Window& window, RankRange ranks,
+                                                              std::span<const SiteSlice> sites) {
+  const uint32_t site_count = ranks.end - ranks.first;
+  if (window.shared_input && window.shared_input->site_count == site_count)
+    return window.shared_input;
   RowSizeModel stage_model{.site_size_bytes = 1};
   for (const TileStream& tile : tiles_) {
     if (tile.get_unit_site_count() > unit_site_count_)
       stage_model.sample_count += tile.get_sample_count();
   }
   const uint64_t stage_size_bytes = sum_slice_sizes(sites, stage_model);
-  const auto max_stage_site_count = static_cast<uint32_t>(std::min<double>(
-      get_site_count(),
-      1.0 * context_.limits.max_stage_size_bytes / stage_size_bytes * (ranks.end - ranks.first)));
+  const auto max_stage_site_count = static_cast<uint32_t>(
+      std::min<double>(get_site_count(),
+                       1.0 * context_.limits.max_stage_size_bytes / stage_size_bytes * site_count));
 
   std::vector<SlabTile> tiles;
   tiles.reserve(tiles_.size());
@@ -237,19 +240,21 @@ std::vector<SlabTile> GroupReader::make_slab_tiles(const Window& window, RankRan
     tiles.push_back(tiles_[i].make_slab_tile(*window.tile_reads[i], ranks,
                                              has_longer_unit ? max_stage_site_count : 0));
   }
-  return tiles;
+  auto input = std::make_shared<const SlabInput>(std::move(tiles), site_count);
+  if (stage_model.sample_count == 0 && input->stages.empty()) window.shared_input = input;
+  return input;
 }
 
 bool GroupReader::produce_slab(RowQueue& rows, uint64_t& buffered_bytes) {
   if (windows_.empty() || !check_arrival(windows_.front())) return false;
-  const Window& window = windows_.front();
+  Window& window = windows_.front();
   const RankRange ranks{produced_rank_, choose_slab_end(window)};
   if (ranks.end == ranks.first) return false;
   produced_rank_ = ranks.end;
 
   std::vector<SiteSlice> sites = pages_.take_sites(ranks.end - ranks.first);
   const auto slab = std::make_shared<BatchSlab>(
-      context_.plan, sites, make_slab_tiles(window, ranks, sites), description_);
+      context_.plan, sites, make_slab_input(window, ranks, sites), description_);
   uint32_t first_slab_site = 0;
   for (SiteSlice& slice : sites) {
     const uint32_t site_count = slice.range.count;

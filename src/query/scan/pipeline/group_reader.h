@@ -49,6 +49,8 @@ class GroupReader {
     /// The leading reads that have arrived.
     size_t arrived_count = 0;
     bool is_blocking_output = false;
+    /// Of the latest slab, unless a tile is staged.
+    std::shared_ptr<const SlabInput> shared_input;
   };
 
   bool advance_selection(bool is_blocking_output);
@@ -62,8 +64,8 @@ class GroupReader {
   void request_pages(uint32_t end_rank, double output_fraction);
   bool check_arrival(Window& window);
   uint32_t choose_slab_end(const Window& window) const;
-  std::vector<SlabTile> make_slab_tiles(const Window& window, RankRange ranks,
-                                        std::span<const SiteSlice> sites);
+  std::shared_ptr<const SlabInput> make_slab_input(Window& window, RankRange ranks,
+                                                   std::span<const SiteSlice> sites);
 
   BatchContext& context_;
   const GroupPlan& group_;
