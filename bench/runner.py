@@ -18,6 +18,7 @@ from scenarios.ingest_parts import add_ingest_parts_options, run_ingest_parts
 from scenarios.ingest_speed import add_ingest_speed_options, run_ingest_speed
 from scenarios.local_faults import FAULTS
 from scenarios.query_mix import run_capacity, run_network_bytes
+from scenarios.shards import add_shards_options, run_shards
 from scenarios.tail_latency import run_tail_latency
 from scenarios.testbed import open_testbed
 
@@ -29,6 +30,7 @@ SCENARIOS = {
     "hot-region": run_hot_region,
     "hot-calls": run_hot_calls,
     "tail-latency": run_tail_latency,
+    "shards": run_shards,
     "ingest": run_ingest_parts,
     "ingest-speed": run_ingest_speed,
 }
@@ -42,7 +44,7 @@ def add_scenario_options(parser: argparse.ArgumentParser) -> None:
     add_option("--skip-healthy", action="store_true", help="tail-latency: run only the faults")
     add_option("--queries", type=int, default=2400, help="network-bytes: queries of all users")
     add_option("--lookups", type=int, default=20, help="cold-lookup: variants")
-    add_option("--repeats", type=int, default=3, help="sparse-gene, ingest-speed: runs of each")
+    add_option("--repeats", type=int, default=3, help="sparse-gene, ingest-speed, shards: runs")
     commands = list(GENE_COMMANDS)
     add_option("--commands", nargs="+", choices=commands, default=commands, help="sparse-gene")
     add_option("--hot-scans", type=int, default=80, help="hot-*: concurrent scans")
@@ -59,6 +61,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_ingest_option(parser)
     add_scenario_options(parser)
+    add_shards_options(parser)
     add_ingest_input_options(parser)
     add_ingest_parts_options(parser)
     add_ingest_speed_options(parser)

@@ -19,6 +19,7 @@ SCENARIOS = (
     "hot-region",
     "hot-calls",
     "tail-latency",
+    "shards",
     "ingest",
     "ingest-speed",
 )
@@ -26,7 +27,7 @@ QUERY_COUNT = 60
 TINY_OPTIONS = (
     *("--batches=2", "--samples=60", "--sites=1200", "--genes=4", "--users=4", "--hot-scans=2"),
     *("--seconds=1", "--warmup-seconds=0", "--rate=20", "--other-rate=20"),
-    *(f"--queries={QUERY_COUNT}", "--lookups=3", "--repeats=2"),
+    *(f"--queries={QUERY_COUNT}", "--lookups=3", "--repeats=2", "--shards=3"),
     *("--ingest-samples=50", "--part-genes=2", "--gene-sites=100", "--ingest-cores=2"),
 )
 
@@ -64,6 +65,7 @@ def test_every_scenario_on_a_local_cluster(tmp_path):
         assert counts[0] == counts[1] > 0
     assert figures["tail-latency/kill"]["classes"]["all"]["mean_degraded_read_count"] > 0
     assert figures["tail-latency/kill"]["ingest_count"] > 0
+    assert figures["shards"]["output_bytes"] > 0
     assert figures["ingest/2"]["cells_per_second"] > 0
     assert figures["ingest/storage"]["stored_to_one_layout"] > 2
     assert figures["ingest-speed/1"]["speed_to_bcftools"] > 0
@@ -80,8 +82,9 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         options = [config_option, "--hosts=3", f"--leader=127.0.0.1:{reservation.getsockname()[1]}"]
+        options += ["network-bytes", "shards"]
         hosts = [
-            executor.submit(run_scenarios, path, "network-bytes", *options, f"--host-index={index}")
+            executor.submit(run_scenarios, path, *options, f"--host-index={index}")
             for index in range(3)
         ]
         for host in hosts:
