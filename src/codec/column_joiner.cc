@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "codec/simd/dispatch.h"
+#include "codec/simd/plane.h"
 
 namespace fidelis {
 namespace {
@@ -54,13 +54,12 @@ uint32_t ColumnJoiner::measure_tile(size_t first_row, size_t row_count) {
       const uint32_t first_offset = offsets[0];
       uint32_t min_size = UINT32_MAX;
       uint32_t max_size = 0;
-#pragma clang loop vectorize(assume_safety)
-      for (size_t row = 0; row < row_count; ++row) {
+      codec::visit_lanes<codec::kIntegerLoop>(row_count, [&](size_t row) {
         const uint32_t size = offsets[row + 1] - offsets[row];
         min_size = size < min_size ? size : min_size;
         max_size = size > max_size ? size : max_size;
         ends[row] += offsets[row + 1] - first_offset;
-      }
+      });
       source.min_size_bytes = min_size;
       source.max_size_bytes = max_size;
     }

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "codec/simd/plane.h"
+
 namespace fidelis {
 namespace {
 
@@ -29,38 +31,78 @@ uint8_t* write_unsigned(uint8_t* output, uint64_t value) {
   return output + 3;
 }
 
-/// Writes `value`, which is from 0.0001 to 999999, without an exponent; with `is_zero`, a value of
-/// 1 as "0". It avoids branches, because signs and magnitudes vary at random within a key.
-uint8_t* write_fixed_point(uint8_t* output, double value, bool is_zero) {
-  static constexpr std::array<double, 11> kDecades = {1e-4, 1e-3, 1e-2, 1e-1, 1,  1e1,
-                                                      1e2,  1e3,  1e4,  1e5,  1e6};
-  static constexpr std::array<double, 10> kScales = {1e9, 1e8, 1e7, 1e6, 1e5,
-                                                     1e4, 1e3, 1e2, 1e1, 1};
+/// The values from 0.0001 to 999999 have no exponent. Those of decade i start at kDecades[i], and
+/// have 6 digits when multiplied by kScales[i].
+constexpr std::array<double, 11> kDecades = {1e-4, 1e-3, 1e-2, 1e-1, 1,  1e1,
+                                             1e2,  1e3,  1e4,  1e5,  1e6};
+constexpr std::array<double, 10> kScales = {1e9, 1e8, 1e7, 1e6, 1e5, 1e4, 1e3, 1e2, 1e1, 1};
+constexpr uint32_t kSignificandLimit = 1000000;
+
+/// The functions below have no branch, because signs and magnitudes vary at random within a key.
+
+bool is_zero(uint32_t float_bits) { return (float_bits & INT32_MAX) == 0; }
+
+/// Returns 1 for 0, whose text then differs in one bit.
+double get_magnitude(uint32_t float_bits) {
+  return std::bit_cast<float>(
+      (float_bits & INT32_MAX) |
+      (std::bit_cast<uint32_t>(1.0F) & (0 - static_cast<uint32_t>(is_zero(float_bits)))));
+}
+
+bool has_fixed_point(double magnitude) { return (magnitude >= 1e-4) & (magnitude <= 999999); }
+
+/// The product is exact. Ties round up, as in htslib and unlike in printf.
+uint32_t round_significand(double magnitude, double scale) {
+  return static_cast<uint32_t>(static_cast<int32_t>((2 * magnitude * scale) + 1)) / 2;
+}
+
+struct FixedPointText {
+  uint64_t first_word;
+  uint64_t second_word;
+  uint32_t size;
+};
+
+/// `digits` are 6 characters, of which all after `digit_count` are zeros.
+[[gnu::always_inline]] inline FixedPointText insert_point(uint64_t digits, uint32_t digit_count,
+                                                          uint32_t decade) {
+  const bool is_fraction = decade < 4;
+  // For a fraction, the size of "0." and the zeros after it; else the digits before the point.
+  const uint32_t head_size = is_fraction ? 5 - decade : decade - 3;
+  const uint64_t shift = uint64_t{8} * head_size;
+  const uint64_t head_mask = (uint64_t{1} << shift) - 1;
+  const uint64_t fraction = (0x3030302e30 & head_mask) | (digits << shift);
+  const uint64_t mixed =
+      (digits & head_mask) | (uint64_t{'.'} << shift) | ((digits & ~head_mask) << 8);
+  const uint32_t mixed_size = digit_count > head_size ? digit_count + 1 : head_size;
+  return {is_fraction ? fraction : mixed, digits >> (64 - shift),
+          is_fraction ? head_size + digit_count : mixed_size};
+}
+
+uint8_t* write_fixed_point(uint8_t* output, double magnitude, bool is_zero) {
   // 1233 / 4096 is log10(2), so the binary exponent gives the decade or the one before it.
-  const int exponent = static_cast<int>(std::bit_cast<uint64_t>(value) >> 52) - 1023;
-  size_t decade = std::max(0, ((exponent * 1233) >> 12) + 4);
-  decade += value >= kDecades[decade + 1];
-  // The product is exact. Ties round up, as in htslib and unlike in printf.
-  auto significand =
-      static_cast<uint32_t>(static_cast<int32_t>((2 * value * kScales[decade]) + 1)) / 2;
-  if (significand == 1000000) [[unlikely]] {
-    significand = 100000;
+  const int exponent = static_cast<int>(std::bit_cast<uint64_t>(magnitude) >> 52) - 1023;
+  uint32_t decade = std::max(0, ((exponent * 1233) >> 12) + 4);
+  decade += magnitude >= kDecades[decade + 1];
+  uint32_t significand = round_significand(magnitude, kScales[decade]);
+  if (significand == kSignificandLimit) [[unlikely]] {
+    significand /= 10;
     ++decade;
   }
   const uint64_t digits = (kThreeDigitTexts[significand / 1000] & 0xffffff) |
                           uint64_t{kThreeDigitTexts[significand % 1000] & 0xffffff} << 24;
-  const int digit_count = 8 - std::countl_zero(digits ^ kZeroDigits) / 8;
-  // The digits before the point, and the zeros after it.
-  const int integer_digit_count = std::max(static_cast<int>(decade) - 3, 0);
-  const int zero_count = std::max(3 - static_cast<int>(decade), 0);
-  const int point_index = std::max(integer_digit_count, 1);
-  const int fraction_digit_count = digit_count - integer_digit_count;
-  const uint64_t integer_mask = 0 - static_cast<uint64_t>(integer_digit_count > 0);
-  store_unaligned(output, kZeroDigits | ((digits ^ static_cast<uint64_t>(is_zero)) & integer_mask));
-  output[point_index] = '.';
-  store_unaligned(output + point_index + 1 + zero_count, digits >> 8 * integer_digit_count);
-  return output + point_index +
-         ((1 + zero_count + fraction_digit_count) & -static_cast<int>(fraction_digit_count > 0));
+  const FixedPointText text =
+      insert_point(digits ^ static_cast<uint64_t>(is_zero),
+                   8 - (std::countl_zero(digits ^ kZeroDigits) / 8), decade);
+  store_unaligned(output, text.first_word);
+  store_unaligned(output + sizeof(uint64_t), text.second_word);
+  return output + text.size;
+}
+
+/// Returns the three digits of `value` as bytes from 0 to 9.
+[[gnu::always_inline]] inline uint32_t split_digits(uint32_t value) {
+  const uint32_t hundreds = (value * 41) >> 12;
+  const uint32_t tens = (value * 205) >> 11;
+  return hundreds | ((tens - (10 * hundreds)) << 8) | ((value - (10 * tens)) << 16);
 }
 
 }  // namespace
@@ -77,16 +119,41 @@ uint8_t* internal::write_large_integer(uint8_t* output, int64_t value) {
 uint8_t* write_float(uint8_t* output, float value) {
   *output = '-';
   output += std::signbit(value) ? 1 : 0;
-  const uint32_t bits = std::bit_cast<uint32_t>(value) & INT32_MAX;
-  const bool is_zero = bits == 0;
-  const double magnitude = std::bit_cast<float>(
-      bits | (std::bit_cast<uint32_t>(1.0F) & (0 - static_cast<uint32_t>(is_zero))));
-  if (magnitude >= 1e-4 && magnitude <= 999999) [[likely]]
-    return write_fixed_point(output, magnitude, is_zero);
+  const auto bits = std::bit_cast<uint32_t>(value);
+  const double magnitude = get_magnitude(bits);
+  if (has_fixed_point(magnitude)) [[likely]]
+    return write_fixed_point(output, magnitude, is_zero(bits));
   char* const text = reinterpret_cast<char*>(output);
   const auto result =
       std::to_chars(text, text + kMaxNumberTextBytes - 1, magnitude, std::chars_format::general, 6);
   return output + (result.ptr - text);
+}
+
+void FloatTexts::format_magnitudes(const std::array<uint32_t, kCount>& float_bits) {
+  codec::run_vectorized([this, float_bits = float_bits.data()] {
+    codec::visit_lanes<codec::kIntegerLoop>(kCount, [=, this](size_t index) {
+      const bool is_regular = has_fixed_point(get_magnitude(float_bits[index]));
+      const double magnitude = is_regular ? get_magnitude(float_bits[index]) : 1;
+      uint32_t decade = 0;
+      double scale = kScales[0];
+#pragma clang loop unroll(full)
+      for (size_t next = 1; next < kScales.size(); ++next) {
+        decade += magnitude >= kDecades[next];
+        scale = magnitude >= kDecades[next] ? kScales[next] : scale;
+      }
+      const uint32_t significand = round_significand(magnitude, scale);
+      const uint32_t high = split_digits(significand / 1000);
+      const uint32_t low = split_digits(significand % 1000);
+      const uint32_t last = low != 0 ? low : high;
+      const uint32_t digit_count = (low != 0 ? 4 : 1) + (last > 0xff) + (last > 0xffff);
+      const uint64_t digits =
+          kZeroDigits | (high ^ is_zero(float_bits[index])) | (uint64_t{low} << 24);
+      const FixedPointText text = insert_point(digits, digit_count, decade);
+      first_words[index] = text.first_word;
+      second_words[index] = text.second_word;
+      sizes[index] = is_regular && significand < kSignificandLimit ? text.size : 0;
+    });
+  });
 }
 
 }  // namespace fidelis

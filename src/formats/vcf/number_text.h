@@ -33,4 +33,21 @@ inline uint8_t* write_integer(uint8_t* output, int64_t value) {
 /// Writes six significant digits without trailing zeros.
 uint8_t* write_float(uint8_t* output, float value);
 
+/// The text of write_float() after the sign, for many floats at once, in vector registers.
+struct FloatTexts {
+  static constexpr size_t kCount = 128;
+
+  /// Gives the size 0 to a value that needs write_float(), such as one with an exponent.
+  void format_magnitudes(const std::array<uint32_t, kCount>& float_bits);
+  uint8_t* write_text(size_t index, uint8_t* output) const {
+    store_unaligned(output, first_words[index]);
+    store_unaligned(output + sizeof(uint64_t), second_words[index]);
+    return output + sizes[index];
+  }
+
+  std::array<uint64_t, kCount> first_words;
+  std::array<uint64_t, kCount> second_words;
+  std::array<uint32_t, kCount> sizes;
+};
+
 }  // namespace fidelis

@@ -13,22 +13,20 @@ uint8_t* write_missing_column(uint8_t* text) { return copy_bytes(view_as_bytes("
 }  // namespace
 
 VcfFormatter::VcfFormatter(const OutputHeader& header, OutputBuffer& output)
-    : header_(header), output_(output) {
-  for (const std::string& name : header.key_names)
-    max_key_size_ = std::max(max_key_size_, name.size());
-}
+    : header_(header), output_(output) {}
 
-Status VcfFormatter::append_record(const OutputRecord& record) {
+Status VcfFormatter::append_record(const OutputRecord& record, bool has_info_text) {
   const OutputSite& site = record.site;
   const std::string& contig_name = header_.contig_names[site.contig_index];
-  uint8_t* text = output_.reserve_bytes(contig_name.size() + get_max_site_text_size(site));
+  uint8_t* text =
+      output_.reserve_bytes(contig_name.size() + get_max_site_text_size(site, has_info_text));
   text = copy_bytes(view_as_bytes(contig_name), text);
   *text = '\t';
   text = write_id_and_alleles(write_integer(text + 1, site.position + 1), site);
   text = value_writer_.write_vector(text, '\t', {ValueType::kFloat, 1},
                                     reinterpret_cast<const uint8_t*>(&site.quality_bits));
   text = write_filters(text, site);
-  if (text != nullptr) text = write_info(text, site);
+  if (text != nullptr) text = write_info(text, site.info, has_info_text);
   if (text == nullptr) {
     return make_error(ErrorCode::kCorruption, "invalid site columns at {}:{}", contig_name,
                       site.position + 1);
@@ -39,15 +37,12 @@ Status VcfFormatter::append_record(const OutputRecord& record) {
   return {};
 }
 
-size_t VcfFormatter::get_max_site_text_size(const OutputSite& site) const {
-  // A stored byte becomes at most 5 characters, or is part of a key. A pair has at least 3 bytes.
+size_t VcfFormatter::get_max_site_text_size(const OutputSite& site, bool has_info_text) const {
   constexpr size_t kMaxByteTextSize = 5;
   constexpr size_t kFixedTextSize = 6 * kMaxNumberTextBytes;
-  const size_t size_bytes =
-      site.id.size() + site.alleles.size() + site.filters.size() + site.info.size();
-  const size_t key_count = site.filters.size() + (site.info.size() / 3);
-  return kFixedTextSize + (kMaxByteTextSize * size_bytes) + (key_count * (max_key_size_ + 1)) +
-         (2 * size_t{site.allele_count});
+  return kFixedTextSize + (kMaxByteTextSize * (site.id.size() + site.alleles.size())) +
+         (2 * size_t{site.allele_count}) + info_writer_.get_max_keys_size(site.filters.size()) +
+         (has_info_text ? site.info.size() : info_writer_.get_max_info_size(site.info.size()));
 }
 
 uint8_t* VcfFormatter::write_id_and_alleles(uint8_t* text, const OutputSite& site) const {
@@ -65,26 +60,16 @@ uint8_t* VcfFormatter::write_filters(uint8_t* text, const OutputSite& site) cons
   if (filters.shape.value_count == 0) return write_missing_column(text);
   if (!filters.is_integer()) return nullptr;
   for (uint32_t index = 0; text != nullptr && index < filters.shape.value_count; ++index) {
-    text = write_key(text, index == 0 ? '\t' : ';', filters.get_integer(index));
+    text = info_writer_.write_key(text, index == 0 ? '\t' : ';', filters.get_integer(index));
   }
   return text;
 }
 
-uint8_t* VcfFormatter::write_info(uint8_t* text, const OutputSite& site) const {
-  if (site.info_pair_count == 0) text = write_missing_column(text);
-  char separator = '\t';
-  const bool is_valid = visit_info_pairs(site.info, [&](const InfoPair& pair) {
-    if (text != nullptr) text = write_key(text, std::exchange(separator, ';'), pair.key_index);
-    if (text != nullptr && pair.value.shape.value_count > 0)
-      text = write_value(text, '=', pair.value);
-  });
-  return is_valid ? text : nullptr;
-}
-
-inline uint8_t* VcfFormatter::write_key(uint8_t* text, char separator, int32_t key_index) const {
-  if (static_cast<size_t>(key_index) >= header_.key_names.size()) return nullptr;
-  *text = separator;
-  return copy_bytes(view_as_bytes(header_.key_names[key_index]), text + 1);
+uint8_t* VcfFormatter::write_info(uint8_t* text, ByteSpan info, bool is_text) const {
+  if (info.empty()) return write_missing_column(text);
+  uint8_t* const end = is_text ? copy_bytes(info, text) : info_writer_.write_pairs(text, info);
+  *text = '\t';
+  return end;
 }
 
 inline uint8_t* VcfFormatter::write_value(uint8_t* text, char separator,
@@ -94,16 +79,19 @@ inline uint8_t* VcfFormatter::write_value(uint8_t* text, char separator,
 
 void VcfFormatter::update_format(std::span<const OutputField> fields) {
   if (std::ranges::equal(fields, fields_)) return;
+  const bool has_same_keys =
+      std::ranges::equal(fields, fields_, {}, &OutputField::key_index, &OutputField::key_index);
   fields_.assign(fields.begin(), fields.end());
-  format_text_.clear();
+  if (!has_same_keys) format_text_.clear();
   cursors_.clear();
   max_sample_text_size_ = 0;
   for (const OutputField& field : fields) {
+    cursors_.push_back({field.shape, field.key_index == header_.genotype_key_index});
+    max_sample_text_size_ += get_max_text_size(field.shape);
+    if (has_same_keys) continue;
     format_text_ += format_text_.empty() ? '\t' : ':';
     if (static_cast<size_t>(field.key_index) < header_.key_names.size())
       format_text_ += header_.key_names[field.key_index];
-    cursors_.push_back({field.shape, field.key_index == header_.genotype_key_index});
-    max_sample_text_size_ += get_max_text_size(field.shape);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "formats/vcf/info_text.h"
 #include "formats/vcf/output_header.h"
 #include "formats/vcf/output_record.h"
 #include "formats/vcf/sample_text.h"
@@ -14,16 +15,16 @@ class VcfFormatter {
   VcfFormatter(const OutputHeader& header, OutputBuffer& output);
 
   /// Errors: kCorruption for invalid typed values or an index that the header lacks.
-  Status append_record(const OutputRecord& record);
+  /// With `has_info_text`, the record's INFO is the text of an InfoTextWriter.
+  Status append_record(const OutputRecord& record, bool has_info_text = false);
 
  private:
   /// Bounds the text of the first eight columns but CHROM, and what writing it may overwrite.
-  size_t get_max_site_text_size(const OutputSite& site) const;
+  size_t get_max_site_text_size(const OutputSite& site, bool has_info_text) const;
   /// These return the end of their text, or nullptr for invalid bytes.
   uint8_t* write_id_and_alleles(uint8_t* text, const OutputSite& site) const;
   uint8_t* write_filters(uint8_t* text, const OutputSite& site) const;
-  uint8_t* write_info(uint8_t* text, const OutputSite& site) const;
-  uint8_t* write_key(uint8_t* text, char separator, int32_t key_index) const;
+  uint8_t* write_info(uint8_t* text, ByteSpan info, bool is_text) const;
   uint8_t* write_value(uint8_t* text, char separator, const TypedValue& value) const;
 
   void update_format(std::span<const OutputField> fields);
@@ -35,7 +36,7 @@ class VcfFormatter {
   OutputBuffer& output_;
   const ValueTextWriter value_writer_;
   SampleTextWriter sample_writer_;
-  size_t max_key_size_ = 0;
+  const InfoTextWriter info_writer_{header_};
 
   /// The FORMAT of the latest record, which the next one usually shares.
   std::vector<OutputField> fields_;

@@ -100,7 +100,7 @@ void measure_sites(const ArraySchema& schema, MeasuredBlock& measured) {
   if (extents.row_count == 0) return;
   extents.allele_count =
       std::max<uint32_t>(1, std::ranges::max(measured.columns.sites->allele_counts));
-  for (const auto [key_index, pairs] : measured.columns.info) {
+  for (const auto [key_index, pairs, is_computed] : measured.columns.info) {
     if (const int32_t index = find_index(schema.info_indexes, key_index); index != kNoKey) {
       measure_rows(schema, index, {key_index, *pairs}, extents);
     }

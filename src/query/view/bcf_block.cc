@@ -1,7 +1,7 @@
 #include "query/view/bcf_block.h"
 
 #include "codec/column_joiner.h"
-#include "codec/simd/dispatch.h"
+#include "codec/simd/plane.h"
 #include "formats/vcf/bcf_encoder.h"
 #include "query/view/bcf_fields.h"
 #include "query/view/column_batch.h"
@@ -27,13 +27,12 @@ void write_site_words(const ColumnBatch& batch, size_t first_row, std::span<Site
                          qualities = &sites.quality_bits[first_row],
                          allele_counts = &sites.allele_counts[first_row],
                          pair_counts = &batch.info_pair_counts[first_row]] {
-#pragma clang loop vectorize(assume_safety)
-    for (size_t row = 0; row < words.size(); ++row) {
+    codec::visit_lanes<codec::kIntegerLoop>(words.size(), [=](size_t row) {
       words[row][0] = static_cast<uint32_t>(positions[row]);
       words[row][1] = lengths[row];
       words[row][2] = qualities[row];
       words[row][3] = (uint32_t{allele_counts[row]} << 16) | pair_counts[row];
-    }
+    });
   });
 }
 
@@ -44,14 +43,15 @@ Status check_bcf_limits(const OutputHeader& header, const ColumnBatch& batch,
     return BcfRecordSizes{kBcfFixedSizeBytes + site_size_bytes, format.fields.get_size_bytes(),
                           format.fields.get_field_count(), header.sample_names.size()};
   };
-  const OutputSite last_site = batch.get_site_numbers(batch.get_row_count() - 1);
+  OutputSite site;
+  batch.set_site_numbers(batch.get_row_count() - 1, site);
   if (std::ranges::all_of(formats, [&](const FormatTemplate& format) {
-        return fits_bcf_limits(last_site, get_sizes(joiner.get_size_bytes(), format));
+        return fits_bcf_limits(site, get_sizes(joiner.get_size_bytes(), format));
       })) {
     return {};
   }
   for (size_t row = 0; row < batch.get_row_count(); ++row) {
-    const OutputSite site = batch.get_site_numbers(row);
+    batch.set_site_numbers(row, site);
     const BcfRecordSizes sizes =
         get_sizes(joiner.measure_row(row), formats[batch.sites->format_indexes[row]]);
     if (!fits_bcf_limits(site, sizes)) return make_bcf_limit_error(header, site, sizes);

@@ -129,7 +129,8 @@ void add_info(const ViewPlan& plan, const AlleleCountTable& counts, InfoParts pa
   const bool is_unchanged = plan.site_mode == SiteMode::kUnchanged;
   batch.info_pair_counts = stored.pair_counts;
   const auto add_computed_part = [&](int32_t key_index, ByteColumn pairs) {
-    batch.info.push_back({key_index, &batch.computed_pairs.emplace_back(std::move(pairs))});
+    batch.info.push_back(
+        {key_index, &batch.computed_pairs.emplace_back(std::move(pairs)), stored.is_by_key()});
   };
   if (!stored.is_by_key()) {
     if (is_unchanged) return batch.info.push_back({kNoKey, &stored.pairs});

@@ -14,6 +14,8 @@ struct InfoPart {
   /// kNoKey when a row may have several pairs, of any keys.
   int32_t key_index = kNoKey;
   const ByteColumn* pairs = nullptr;
+  /// Whether the pairs follow from the allele counts.
+  bool is_computed = false;
 };
 
 /// A returned field of a stored FORMAT.
@@ -47,14 +49,14 @@ struct ColumnBatch {
   std::unique_ptr<CellBlock> gathered_cells;
 
   size_t get_row_count() const { return info_pair_counts.size(); }
-  /// Leaves the spans empty.
-  OutputSite get_site_numbers(size_t row_index) const {
-    return {.contig_index = contig_index,
-            .position = sites->positions[row_index],
-            .reference_length = sites->reference_lengths[row_index],
-            .quality_bits = sites->quality_bits[row_index],
-            .allele_count = sites->allele_counts[row_index],
-            .info_pair_count = info_pair_counts[row_index]};
+  /// Sets all of `site` but the spans.
+  void set_site_numbers(size_t row_index, OutputSite& site) const {
+    site.contig_index = contig_index;
+    site.position = sites->positions[row_index];
+    site.reference_length = sites->reference_lengths[row_index];
+    site.quality_bits = sites->quality_bits[row_index];
+    site.allele_count = sites->allele_counts[row_index];
+    site.info_pair_count = info_pair_counts[row_index];
   }
 };
 

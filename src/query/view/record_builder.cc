@@ -3,49 +3,15 @@
 #include <algorithm>
 #include <numeric>
 
-#include "codec/column_joiner.h"
 #include "matrix/allele_counts.h"
 #include "matrix/frequency_filter.h"
 #include "matrix/matrix_rows.h"
 #include "query/view/cell_merger.h"
-#include "query/view/column_batch.h"
 #include "query/view/info_merger.h"
 #include "query/view/site_merger.h"
 
 namespace fidelis {
 namespace {
-
-Status visit_stored_records(const ViewPlan& plan, const RowBlock& block,
-                            const std::function<Status(const OutputRecord&)>& visit_record) {
-  const ColumnBatch batch = FIDELIS_TRY(make_column_batch(plan, block));
-  const SiteBlock& sites = *batch.sites;
-  ColumnJoiner joiner;
-  for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs);
-  const ByteColumn info = joiner.join_rows(batch.get_row_count());
-  ScratchArena arena;
-  OutputRecord record{.run_sample_counts = {plan.sample_count}};
-  uint32_t format_index = std::numeric_limits<uint32_t>::max();
-  for (size_t row = 0; row < batch.get_row_count(); ++row) {
-    arena.release_bytes();
-    const std::vector<StoredField>& fields = batch.formats[sites.format_indexes[row]];
-    if (std::exchange(format_index, sites.format_indexes[row]) != sites.format_indexes[row]) {
-      record.fields.clear();
-      for (const StoredField& stored : fields) record.fields.push_back(stored.field);
-      record.runs.resize(fields.size());
-    }
-    CellRun* run = record.runs.data();
-    for (const StoredField& stored : fields) *run++ = {stored.rows[row], false};
-    if (!plan.sample_order.empty()) reorder_samples(plan.sample_order, arena, record);
-    if (!batch.packed_rows.empty()) record.packed_rows.assign(1, &batch.packed_rows[row]);
-    record.site = batch.get_site_numbers(row);
-    record.site.id = sites.ids.get_value(row);
-    record.site.alleles = sites.alleles.get_value(row);
-    record.site.filters = sites.filters.get_value(row);
-    record.site.info = info.get_value(row);
-    FIDELIS_TRY(visit_record(record));
-  }
-  return {};
-}
 
 /// Builds the records of SiteMode::kMerged.
 class RecordBuilder {
@@ -129,9 +95,51 @@ class RecordBuilder {
 
 }  // namespace
 
+Status visit_column_records(const ViewPlan& plan, const ColumnBatch& batch, ColumnJoiner& info,
+                            const std::function<Status(const OutputRecord&)>& visit_record) {
+  const SiteBlock& sites = *batch.sites;
+  // One per format, which changes every few rows.
+  std::vector<OutputRecord> records(batch.formats.size());
+  ScratchArena arena;
+  JoinedRows info_rows{};
+  for (size_t row = 0; row < batch.get_row_count(); ++row) {
+    const std::vector<StoredField>& fields = batch.formats[sites.format_indexes[row]];
+    OutputRecord& record = records[sites.format_indexes[row]];
+    if (record.run_sample_counts.empty()) {
+      record.run_sample_counts = {plan.sample_count};
+      for (const StoredField& stored : fields) record.fields.push_back(stored.field);
+      record.runs.resize(fields.size());
+    }
+    CellRun* run = record.runs.data();
+    for (const StoredField& stored : fields) *run++ = {stored.rows[row], false};
+    if (!plan.sample_order.empty()) {
+      arena.release_bytes();
+      reorder_samples(plan.sample_order, arena, record);
+    }
+    if (!batch.packed_rows.empty()) record.packed_rows.assign(1, &batch.packed_rows[row]);
+    constexpr size_t kTileRowCount = ColumnJoiner::kTileRowCount;
+    if (row % kTileRowCount == 0)
+      info_rows = info.join_tile(row, std::min(kTileRowCount, batch.get_row_count() - row));
+    // Filled in place: a copy of a struct that was just written member by member stalls.
+    OutputSite& site = record.site;
+    batch.set_site_numbers(row, site);
+    site.id = sites.ids.get_value(row);
+    site.alleles = sites.alleles.get_value(row);
+    site.filters = sites.filters.get_value(row);
+    site.info = info_rows.get_row(row % kTileRowCount);
+    FIDELIS_TRY(visit_record(record));
+  }
+  return {};
+}
+
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
                            const std::function<Status(const OutputRecord&)>& visit_record) {
-  if (plan.site_mode != SiteMode::kMerged) return visit_stored_records(plan, block, visit_record);
+  if (plan.site_mode != SiteMode::kMerged) {
+    const ColumnBatch batch = FIDELIS_TRY(make_column_batch(plan, block));
+    ColumnJoiner info;
+    for (const InfoPart& part : batch.info) info.add_column(*part.pairs);
+    return visit_column_records(plan, batch, info, visit_record);
+  }
   FIDELIS_TRY(plan.check_contig_index(block.contig_index));
   RecordBuilder builder(plan, block, visit_record);
   return visit_matrix_rows(*plan.matrix, block,

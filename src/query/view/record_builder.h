@@ -3,9 +3,10 @@
 #include <functional>
 
 #include "base/result.h"
+#include "codec/column_joiner.h"
 #include "formats/vcf/output_record.h"
 #include "matrix/row_block.h"
-#include "query/view/view_plan.h"
+#include "query/view/column_batch.h"
 
 namespace fidelis {
 
@@ -15,5 +16,9 @@ namespace fidelis {
 /// Errors: the first of `visit_record`; those of CellMerger::merge_cells(), with the position.
 Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
                            const std::function<Status(const OutputRecord&)>& visit_record);
+
+/// The same for the rows of `batch`, with the rows of `info` as their INFO.
+Status visit_column_records(const ViewPlan& plan, const ColumnBatch& batch, ColumnJoiner& info,
+                            const std::function<Status(const OutputRecord&)>& visit_record);
 
 }  // namespace fidelis

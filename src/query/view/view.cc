@@ -4,11 +4,10 @@
 
 #include "formats/output_file.h"
 #include "formats/vcf/bgzf_compressor.h"
-#include "formats/vcf/vcf_formatter.h"
 #include "query/scan/matrix_scan.h"
 #include "query/view/bcf_block.h"
 #include "query/view/pgen_output.h"
-#include "query/view/record_builder.h"
+#include "query/view/vcf_block.h"
 
 namespace fidelis {
 namespace {
@@ -32,13 +31,7 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
                                   std::atomic<size_t>& row_size_estimate) {
   OutputBuffer buffer;
   buffer.reserve_bytes(std::min(kMaxInitialBytes, row_size_estimate * block.row_count * 5 / 4));
-  if (format.is_bcf) {
-    FIDELIS_TRY(append_bcf_block(plan, block, buffer));
-  } else {
-    VcfFormatter formatter(plan.header, buffer);
-    FIDELIS_TRY(visit_block_records(
-        plan, block, [&](const OutputRecord& record) { return formatter.append_record(record); }));
-  }
+  FIDELIS_TRY((format.is_bcf ? append_bcf_block : append_vcf_block)(plan, block, buffer));
   row_size_estimate = buffer.get_copied_size() / block.row_count;
   if (format.is_bcf && format.compression_level && !format.has_explicit_level)
     return compress_bcf_records(buffer);

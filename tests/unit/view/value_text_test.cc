@@ -49,6 +49,36 @@ void expect_float_text(float value) {
       << std::bit_cast<uint32_t>(value);
 }
 
+TEST(ValueText, FloatColumnsEqualSingleFloats) {
+  std::array<uint32_t, FloatTexts::kCount> bits{};
+  FloatTexts texts;
+  size_t formatted_count = 0;
+  for (uint64_t index = 0; index < 2000 * bits.size(); ++index) {
+    const uint32_t near_decade =
+        std::bit_cast<uint32_t>(std::pow(10.0F, (index / 4 % 13) - 5.0F)) + (index / 52 % 9) - 4;
+    const std::array<uint32_t, 4> values = {
+        static_cast<uint32_t>(mix_bits(index)),
+        std::bit_cast<uint32_t>(static_cast<float>(index % 50001) / 1000),
+        std::bit_cast<uint32_t>(static_cast<float>(mix_bits(index) % (1 << 24)) /
+                                (1 << (index % 31))),
+        near_decade};
+    bits[index % bits.size()] = values[index % 4];
+    if ((index + 1) % bits.size() != 0) continue;
+    texts.format_magnitudes(bits);
+    for (size_t lane = 0; lane < bits.size(); ++lane) {
+      if (texts.sizes[lane] == 0) continue;
+      ++formatted_count;
+      std::array<uint8_t, kMaxNumberTextBytes> actual{};
+      std::array<uint8_t, kMaxNumberTextBytes> expected{};
+      ASSERT_EQ(view_as_text({actual.data(), texts.write_text(lane, actual.data())}),
+                view_as_text(
+                    {expected.data(),
+                     write_float(expected.data(), std::fabs(std::bit_cast<float>(bits[lane])))}));
+    }
+  }
+  EXPECT_GT(formatted_count, 1000 * bits.size());
+}
+
 TEST(ValueText, FloatsEqualHtslib) {
   for (uint64_t index = 0; index < 300000 && !HasFailure(); ++index) {
     expect_float_text(std::bit_cast<float>(static_cast<uint32_t>(mix_bits(index))));
