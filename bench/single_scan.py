@@ -1,8 +1,6 @@
-"""T2b: the rate of one scan alone, over the lowest of its disk, network and decode limits.
+"""One scan: its rate alone, over the lowest of the disks, the link and concurrent scans.
 
-Every limit is measured in the same run. The decode limit is the rate of the same scans on one
-thread, times the threads. No machine reaches that if its CPUs share cores, or if the nodes and TLS
-run on them too, so the last column compares with the rate of many scans at once.
+Every limit is measured in the same run.
 """
 
 import argparse
@@ -62,7 +60,6 @@ def measure_class(
     store: LoadedStore, query_class: str, arguments: argparse.Namespace, io_limit: float
 ) -> str:
     threads = arguments.threads
-    decode_limit = threads * get_median_rate(run_scans(store, query_class, 2, 1))
     records = run_scans(store, query_class, arguments.queries, threads)
     concurrent_rate = CONCURRENCY * get_median_rate(
         run_scans(store, query_class, 2 * CONCURRENCY, threads, CONCURRENCY)
@@ -71,9 +68,8 @@ def measure_class(
     rates = [record.useful_bytes / record.seconds / 1e6 for record in records]
     return (
         f"{query_class:18}{statistics.median(record.seconds for record in records) * 1e3:7.1f}"
-        f"{rate / 1e6:7.0f}{min(rates):7.0f}{max(rates):7.0f}{decode_limit / 1e6:8.0f}"
-        f"{rate / min(io_limit, decode_limit):6.2f}{concurrent_rate / 1e6:9.0f}"
-        f"{rate / concurrent_rate:7.2f}"
+        f"{rate / 1e6:7.0f}{min(rates):7.0f}{max(rates):7.0f}"
+        f"{concurrent_rate / 1e6:9.0f}{rate / min(io_limit, concurrent_rate):7.2f}"
     )
 
 
@@ -90,7 +86,7 @@ def main() -> None:
         disk_rate = measure_disk_rate(store, store.cluster.directory)
         network_rate = measure_network_rate(arguments.threads)
         print(f"limits in MB/s: disk {disk_rate / 1e6:.0f}, network {network_rate / 1e6:.0f}")
-        print(f"{'':23}ms   MB/s    min    max  decode   T2b  {CONCURRENCY} scans  ratio")
+        print(f"{'':23}ms   MB/s    min    max  {CONCURRENCY} scans  ratio")
         io_limit = min(disk_rate, network_rate)
         for query_class in arguments.classes:
             print(measure_class(store, query_class, arguments, io_limit), flush=True)

@@ -50,6 +50,7 @@ int main(int argument_count, char** values) {
   application.add_option("--regions", arguments.selection.regions);
   application.add_option("--samples", arguments.selection.sample_names)->delimiter(',');
   application.add_option("--fields", arguments.view.field_names)->delimiter(',');
+  application.add_flag("--info", arguments.view.includes_info);
   application.add_option("--threads", arguments.thread_count);
   CLI11_PARSE(application, argument_count, values);
   const fidelis::Status status = fidelis::run_benchmark(arguments);
