@@ -13,6 +13,7 @@ namespace {
 /// The fixed words of a record from POS to the counts of alleles and INFO pairs.
 using SiteWords = std::array<uint32_t, 4>;
 constexpr size_t kSiteWordsOffset = 12;
+constexpr size_t kPrefetchDistanceBytes = 2048;
 
 /// What the records with one stored FORMAT have in common.
 struct FormatTemplate {
@@ -91,22 +92,30 @@ Status append_columns(const OutputHeader& header, const ColumnBatch& batch, Outp
     const size_t count = std::min(site_words.size(), row_count - first_row);
     write_site_words(batch, first_row, std::span(site_words).first(count));
     const JoinedRows joined = joiner.join_tile(first_row, count);
-    for (size_t index = 0; index < count; ++index) {
-      const size_t row = first_row + index;
-      const FormatTemplate& format = formats[format_indexes[row]];
-      uint8_t* const start = end;
-      end = joined.write_row(index, start + kBcfFixedSizeBytes);
-      std::memcpy(start, format.fixed_words.data(), kBcfFixedSizeBytes);
-      std::memcpy(start + kSiteWordsOffset, &site_words[index], sizeof(SiteWords));
-      store_unaligned<uint32_t>(start, end - start - (2 * sizeof(uint32_t)));
-      if (format.fields.has_short_rows()) {
-        end = format.fields.write_short_row(cells[row], end);
-        continue;
+    // For the wider copies.
+    end = codec::run_vectorized([&, end, joined, first_row, count, cells, format_indexes,
+                                 formats = formats.data()]() mutable {
+      for (size_t index = 0; index < count; ++index) {
+        const size_t row = first_row + index;
+        const FormatTemplate& format = formats[format_indexes[row]];
+        uint8_t* const start = end;
+        // The buffer was last read by another thread.
+        __builtin_prefetch(start + kPrefetchDistanceBytes, 1);
+        __builtin_prefetch(start + kPrefetchDistanceBytes + 64, 1);
+        end = joined.write_row(index, start + kBcfFixedSizeBytes);
+        std::memcpy(start, format.fixed_words.data(), kBcfFixedSizeBytes);
+        std::memcpy(start + kSiteWordsOffset, &site_words[index], sizeof(SiteWords));
+        store_unaligned<uint32_t>(start, end - start - (2 * sizeof(uint32_t)));
+        if (format.fields.has_short_rows()) {
+          end = format.fields.write_short_row(cells[row], end);
+          continue;
+        }
+        output.commit_bytes(end);
+        format.fields.append_row(row, output);
+        end = output.reserve_bytes(0);
       }
-      output.commit_bytes(end);
-      format.fields.append_row(row, output);
-      end = output.reserve_bytes(0);
-    }
+      return end;
+    });
   }
   output.commit_bytes(end);
   return {};
