@@ -1,5 +1,5 @@
 // Runs placement and repair scheduling on a synthetic catalog, without I/O: ingests batches, kills
-// 3 machines, repairs, then adds machines and rebalances.
+// 3 machines, repairs, lets them return, then adds machines and rebalances.
 
 #include <CLI/CLI.hpp>
 #include <ctime>
@@ -16,6 +16,7 @@ struct Arguments {
   BatchShape shape{.sample_group_count = 78, .site_group_count = 570};
   SchedulerOptions scheduler;
   bool schedules_transposition = false;
+  double placement_bias = 0;
   uint64_t seed = 1;
 };
 
@@ -36,7 +37,15 @@ void print_balance(std::string_view stage, SimulatedCluster& cluster) {
   std::fflush(stdout);
 }
 
+void print_rebalancing(std::string_view stage, SimulatedCluster& cluster) {
+  fmt::print("{}: moved_chunk_count={}\n", stage,
+             std::exchange(cluster.transfer_counts[TransferReason::kRebalance], 0));
+  print_balance(stage, cluster);
+}
+
 void simulate_ingest(const Arguments& arguments, SimulatedCluster& cluster) {
+  // The leader has examined the disks before the ingests, as on a running cluster.
+  cluster.plan_jobs();
   const double placement_seconds = measure_cpu_seconds([&] {
     for (uint32_t count = 0; count < arguments.batch_count; ++count) {
       cluster.ingest_batch(arguments.shape, !arguments.schedules_transposition);
@@ -72,15 +81,20 @@ void simulate_repair(SimulatedCluster& cluster) {
       "transfers_per_round={:.1f} ms_per_transfer={:.2f} peak_sources={} peak_targets={}\n",
       margin, first_job_seconds, transfer_count, 1.0 * transfer_count / round_count,
       1e3 * repair_seconds / transfer_count, peaks.source_count, peaks.target_count);
-  print_balance("repaired", cluster);
+  print_rebalancing("repaired", cluster);
+}
+
+void simulate_return(SimulatedCluster& cluster) {
+  for (uint32_t machine = 0; machine < 3; ++machine) cluster.set_machine_state(machine, true);
+  cluster.run_until_idle();
+  print_rebalancing("3 machines returned", cluster);
 }
 
 void simulate_growth(uint32_t added_machine_count, SimulatedCluster& cluster) {
   cluster.add_machines(added_machine_count);
   const size_t round_count = cluster.run_until_idle();
-  fmt::print("{} machines added: moved_chunk_count={} round_count={}\n", added_machine_count,
-             cluster.transfer_counts[TransferReason::kRebalance], round_count);
-  print_balance("rebalanced", cluster);
+  fmt::print("{} machines added: round_count={}\n", added_machine_count, round_count);
+  print_rebalancing("rebalanced", cluster);
 }
 
 int run_simulation(int argument_count, char** argument_values) {
@@ -93,6 +107,10 @@ int run_simulation(int argument_count, char** argument_values) {
       ->check(CLI::PositiveNumber);
   application.add_option("--site-groups", arguments.shape.site_group_count)
       ->check(CLI::PositiveNumber);
+  application.add_option("--min-tile-percent", arguments.shape.min_tile_percent,
+                         "Each site group's tiles have from this share of the largest size")
+      ->check(CLI::Range(1, 100));
+  application.add_option("--placement-bias", arguments.placement_bias, "Makes ingests fill the disks unevenly");
   application.add_option("--added-machines", arguments.added_machine_count);
   application.add_option("--max-transfers", arguments.scheduler.limits.max_transfer_count);
   application.add_option("--max-transfers-per-node",
@@ -104,8 +122,10 @@ int run_simulation(int argument_count, char** argument_values) {
   CLI11_PARSE(application, argument_count, argument_values);
 
   SimulatedCluster cluster(arguments.machine_count, 1, arguments.scheduler, arguments.seed);
+  cluster.placement_bias = arguments.placement_bias;
   simulate_ingest(arguments, cluster);
   simulate_repair(cluster);
+  simulate_return(cluster);
   if (arguments.added_machine_count != 0) simulate_growth(arguments.added_machine_count, cluster);
   return cluster.scheduler.is_settled() ? 0 : 1;
 }

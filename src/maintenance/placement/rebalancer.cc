@@ -6,7 +6,7 @@
 namespace fidelis {
 namespace {
 
-/// Deviations from the mean, as fractions of it, at which a run starts and ends.
+/// Deviations from the mean, as fractions of it, at which a node becomes an outlier, and ceases to be.
 constexpr double kStartDeviation = 0.08;
 constexpr double kEndDeviation = 0.03;
 /// Placement itself leaves about a chunk of imbalance in each layout and in the parity, which is
@@ -28,16 +28,19 @@ constexpr std::array kPasses = {Pass{3.5}, Pass{2.5}, Pass{1.5},
 void Rebalancer::update_state(const LoadModel& load) {
   if (!cursor_ && !std::exchange(is_run_allowed_, false)) return;
   const double mean_bytes = load.compute_mean_stored_bytes();
-  double max_deviation_bytes = 0;
-  for (const NodeLoad& node : load.get_nodes()) {
-    if (!node.accepts_chunks) continue;
-    max_deviation_bytes = std::max(max_deviation_bytes, std::abs(node.stored_bytes - mean_bytes));
-  }
   const double start_bytes = std::max(
       kStartDeviation * mean_bytes, kStartDeviationChunkCount * load.compute_typical_chunk_bytes());
-  if (max_deviation_bytes <= kEndDeviation * mean_bytes) {
+  for (const NodeLoad& node : load.get_nodes()) {
+    const double deviation_bytes = std::abs(node.stored_bytes - mean_bytes);
+    if (!node.accepts_chunks || deviation_bytes <= kEndDeviation * mean_bytes) {
+      outlier_node_ids_.erase(node.node_id);
+    } else if (deviation_bytes > start_bytes) {
+      outlier_node_ids_.insert(node.node_id);
+    }
+  }
+  if (outlier_node_ids_.empty()) {
     cursor_.reset();
-  } else if (!cursor_ && max_deviation_bytes > start_bytes) {
+  } else if (!cursor_) {
     cursor_ = StripeId{};
     pass_index_ = 0;
   }
@@ -47,6 +50,7 @@ void Rebalancer::finish_pass() {
   const bool is_last_pass = pass_index_ + 1 == kPasses.size();
   const bool is_exhausted = !std::exchange(has_moved_in_pass_, false) && is_last_pass;
   cursor_ = is_exhausted ? std::nullopt : std::optional(StripeId{});
+  if (is_exhausted) outlier_node_ids_.clear();
   if (!is_last_pass) ++pass_index_;
 }
 
@@ -70,12 +74,13 @@ void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
     }
     const std::vector<double> scan_bytes = load.compute_scan_bytes(stripe, position);
     const bool is_scanned = get_slot(stripe, position).kind() != proto::SLOT_KIND_PARITY;
+    const bool is_source_outlier = outlier_node_ids_.contains(load.get_nodes()[source_index].node_id);
     planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
       const uint32_t target_index = load.get_node_index(target.node_id);
       const double scan_gap =
           is_scanned ? (scan_bytes[source_index] - scan_bytes[target_index]) / size_bytes : 1;
       const bool is_eligible =
-          target_index != source_index && scan_gap >= pass.min_scan_gap &&
+          (is_source_outlier || outlier_node_ids_.contains(target.node_id)) && target_index != source_index && scan_gap >= pass.min_scan_gap &&
           target.stored_bytes + size_bytes / 2 < mean_bytes &&
           (!pass.keeps_classes_even || get_class_bytes(target) + size_bytes / 2 < mean_class_bytes);
       return is_eligible ? 0 : kExcludedPenalty;

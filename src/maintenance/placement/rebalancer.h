@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "maintenance/placement/job_planner.h"
 
@@ -11,8 +12,8 @@ namespace fidelis {
 /// thread-safe.
 class Rebalancer {
  public:
-  /// Starts a run when one is allowed and a disk is far from the mean, and ends it when all are
-  /// near.
+  /// Starts a run when one is allowed and a disk is far from the mean, and ends it when those
+  /// disks are near.
   void update_state(const LoadModel& load);
   /// Call after a change of the nodes and after a repair. It holds until the disks are next
   /// examined, so the imbalance that an ingest leaves never moves older chunks.
@@ -26,11 +27,13 @@ class Rebalancer {
   }
   void finish_pass();
 
-  /// Adds moves from nodes above the mean to nodes below it.
+  /// Adds moves from nodes above the mean to nodes below it, of which one is an outlier.
   void plan_moves(const LoadModel& load, JobPlanner& planner);
 
  private:
   std::optional<StripeId> cursor_;
+  /// The nodes that the run is for. The others keep the imbalance that placement has left.
+  std::set<uint32_t> outlier_node_ids_;
   size_t pass_index_ = 0;
   bool has_moved_in_pass_ = false;
   bool is_run_allowed_ = false;
