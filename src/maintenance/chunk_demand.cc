@@ -6,30 +6,37 @@ namespace fidelis {
 
 std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes) {
   constexpr size_t kMaxDemandCount = 64;
-  std::vector<const proto::DegradedChunk*> chunks;
+  std::vector<std::pair<const proto::DegradedChunk*, uint32_t>> reports;
   for (const NodeStatus& node : nodes) {
     if (!node.is_live) continue;
-    for (const auto& chunk : node.heartbeat.degraded_chunks()) chunks.push_back(&chunk);
+    for (const auto& chunk : node.heartbeat.degraded_chunks()) {
+      reports.emplace_back(&chunk, node.record.node_id());
+    }
   }
-  std::ranges::sort(chunks, std::greater(), &proto::DegradedChunk::bytes_read);
-  chunks.resize(std::min(chunks.size(), kMaxDemandCount));
+  std::ranges::sort(reports, std::greater(),
+                    [](const auto& report) { return report.first->bytes_read(); });
+  reports.resize(std::min(reports.size(), kMaxDemandCount));
 
   std::vector<ChunkDemand> demands;
-  demands.reserve(chunks.size());
-  for (const proto::DegradedChunk* chunk : chunks) {
+  demands.reserve(reports.size());
+  for (const auto& [chunk, node_id] : reports) {
     const proto::ChunkId& id = chunk->chunk_id();
     demands.push_back(
-        {{id.attempt_id(), id.stripe_index()}, {id.slot_index(), !id.is_secondary()}});
+        {{id.attempt_id(), id.stripe_index()}, {id.slot_index(), !id.is_secondary()}, node_id});
   }
   return demands;
 }
 
-uint32_t find_demanded_node(const StripeTable& table, ChunkDemand demand) {
+void check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller) {
   const StripeRecord* const record = table.find_record(demand.stripe_id);
-  if (record == nullptr) return 0;
+  if (record == nullptr) return;
   const proto::Stripe stripe = record->parse_stripe();
-  if (demand.position.slot_index >= get_slot_count(stripe)) return 0;
-  return get_chunk(stripe, demand.position).node_id();
+  const auto [slot_index, is_secondary] = demand.position;
+  if (slot_index >= get_slot_count(stripe)) return;
+  const uint32_t counterpart_node_id = get_chunk(stripe, slot_index, !is_secondary).node_id();
+  const bool is_reconstructed = counterpart_node_id != demand.reporter_node_id;
+  poller.request_liveness_check(get_chunk(stripe, demand.position).node_id(), is_reconstructed);
+  if (is_reconstructed) poller.request_liveness_check(counterpart_node_id, /*has_short_timeout=*/true);
 }
 
 }  // namespace fidelis

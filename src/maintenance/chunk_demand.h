@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "catalog/node_registry.h"
+#include "maintenance/inventory_poller.h"
 #include "maintenance/placement/repair_scheduler.h"
 
 namespace fidelis {
@@ -12,7 +13,9 @@ namespace fidelis {
 /// degraded, the most read first. There are at most 64, which bounds the time of a round.
 std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes);
 
-/// Returns the recorded location of the chunk, or 0 when there is none.
-uint32_t find_demanded_node(const StripeTable& table, ChunkDemand demand);
+/// Requests a liveness check of the chunk's node, since scans notice a dead one seconds before its
+/// heartbeat is missed. For a chunk that the reporter has reconstructed, both of the slot's nodes
+/// get one with a short timeout.
+void check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller);
 
 }  // namespace fidelis

@@ -7,6 +7,7 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kInventoryTimeout = 20s;
+constexpr Duration kShortInactivityTimeout = 1s;
 /// Limits the polls that heartbeats and degraded reads cause.
 constexpr Duration kMinPollInterval = 250ms;
 
@@ -32,8 +33,11 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
   completed_refresh_ = std::max(completed_refresh_, completed_refresh);
 }
 
-void InventoryPoller::request_liveness_check(uint32_t node_id) {
-  if (Clock::now() - states_[node_id].poll_time >= kMinPollInterval) request_poll(node_id);
+void InventoryPoller::request_liveness_check(uint32_t node_id, bool has_short_timeout) {
+  NodeState& state = states_[node_id];
+  if (Clock::now() - state.poll_time < kMinPollInterval) return;
+  state.is_poll_requested = true;
+  state.has_short_timeout |= has_short_timeout;
 }
 
 bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state) const {
@@ -53,8 +57,10 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   proto::GetInventoryRequest request;
   request.set_known_incarnation_id(state.incarnation_id);
   request.set_known_inventory_version(state.inventory_version);
+  CallOptions options{.timeout = kInventoryTimeout};
+  if (std::exchange(state.has_short_timeout, false)) options.inactivity_timeout = kShortInactivityTimeout;
   calls_.start_call<proto::GetInventoryResponse>(
-      node.record.address(), request, kInventoryTimeout,
+      node.record.address(), request, options,
       [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_](auto result) {
         events_.post_event([this, node_id, revision, refresh, response = std::move(result)] {
           NodeState& polled = states_[node_id];

@@ -30,8 +30,9 @@ class InventoryPoller {
     if (states_[node_id].poll_revision < revision) request_poll(node_id);
   }
 
-  /// As request_poll(), unless a request has just been sent.
-  void request_liveness_check(uint32_t node_id);
+  /// As request_poll(), unless a request has just been sent. With `has_short_timeout`, the node is
+  /// unreachable after 1 s without a keepalive.
+  void request_liveness_check(uint32_t node_id, bool has_short_timeout);
 
   /// Makes poll_nodes() send every node a new request, except those known to be down. Returns a
   /// number that get_completed_refresh() reaches once all of them have ended.
@@ -49,6 +50,7 @@ class InventoryPoller {
     TimePoint poll_time;
     int64_t poll_revision = 0;
     bool is_poll_requested = false;
+    bool has_short_timeout = false;
     bool is_polling = false;
   };
 

@@ -212,9 +212,8 @@ void Reconciler::start_due_work(bool is_paused) {
       .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),
       .is_paused = is_paused};
   const std::vector<ChunkDemand> demands = list_chunk_demands(nodes_);
-  // Scans notice a dead node seconds before its heartbeat is missed.
   for (const ChunkDemand& demand : demands) {
-    poller_.request_liveness_check(find_demanded_node(scheduler_.get_table(), demand));
+    check_demanded_nodes(scheduler_.get_table(), demand, poller_);
   }
   for (StripeJob& job : scheduler_.plan_jobs(now, policy, demands)) start_job(std::move(job));
   if (policy.starts_erasures) collector_.start_deletions(*snapshot_);

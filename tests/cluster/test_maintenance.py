@@ -125,6 +125,24 @@ def test_chunk_that_scans_are_missing_is_rebuilt_within_the_grace_period(
     wait_until(list_new_secondaries)
 
 
+def test_tile_that_a_node_decodes_is_rebuilt_within_the_grace_period(start_cluster, batch_path):
+    cluster = start_cluster(machine_count=12, coordinator_options=LONG_GRACE_PERIOD)
+    geometry = ("--samples-per-tile=64", "--extent-size=1M")
+    cluster.ingest_batch("batch", *geometry, batch_path, wait=True)
+    lookup = ("-r", ":".join(read_bcftools_records(batch_path)[1].split("\t")[:2]))
+    expected = cluster.view_records(*lookup)
+    secondaries = list_chunk_files(cluster, pattern="*-secondary-*")
+    slot = max(secondaries, key=lambda path: path.stat().st_size).name.split("-secondary-")[0]
+    files = list_chunk_files(cluster, pattern=f"{slot}-*")
+    cluster.kill_machines(path.parents[2].name for path in files)
+
+    def has_both_new_layouts():
+        assert cluster.view_records(*lookup) == expected
+        return len(set(list_chunk_files(cluster, pattern=f"{slot}-*")) - set(files)) == 2
+
+    wait_until(has_both_new_layouts)
+
+
 def test_three_empty_disks_heal_without_a_command(start_store, batch_path):
     cluster = start_store()
     leader_address = cluster.get_status()["leader_address"]

@@ -35,6 +35,8 @@ struct SchedulingPolicy {
 struct ChunkDemand {
   StripeId stripe_id;
   ChunkPosition position;
+  /// Of the node that has served those reads.
+  uint32_t reporter_node_id = 0;
 };
 
 struct JobOutcome {
