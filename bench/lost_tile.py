@@ -20,22 +20,18 @@ def run_view(cluster: Cluster, *options: object) -> tuple[list[str], dict[str, A
     return records, json.loads(stats_path.read_text())
 
 
-def find_tile_machines(cluster: Cluster, region: str, sample_names: list[str]) -> set[str]:
-    """Returns the machines of both chunks of the samples' tile."""
-    machines = set()
-    for layout in ("position", "sample"):
-        options = ("-r", region, "-s", ",".join(sample_names), f"--layout={layout}", "--no-info")
-        nodes = run_view(cluster, *options)[1]["nodes"]
-        machines.add(max(nodes, key=lambda node: node["bytes_read"])["machine"])
-    return machines
+def find_tile_machines(cluster: Cluster) -> set[str]:
+    """Returns the machines of both chunks of the largest tile."""
+    paths = list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))
+    secondaries = (path for path in paths if "-secondary-" in path.name)
+    slot = max(secondaries, key=lambda path: path.stat().st_size).name.split("secondary-")[0]
+    return {path.parents[2].name for path in paths if path.name.startswith(slot)}
 
 
-def measure_lookups(cluster: Cluster, cohort: Cohort, arguments: argparse.Namespace) -> None:
-    rows = cluster.view_records("-G", "--no-info", "-r", "chr17")[1:201]
-    positions = [row.split("\t")[1] for row in rows]
-    region = f"chr17:{positions[0]}-{positions[-1]}"
-    machines = find_tile_machines(cluster, region, cohort.get_sample_names()[:200])
-    lookup = ("-r", f"chr17:{positions[0]}")
+def measure_lookups(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    machines = find_tile_machines(cluster)
+    row = cluster.view_records("-G", "--no-info", "-r", "chr17")[1]
+    lookup = ("-r", ":".join(row.split("\t")[:2]))
     expected, stats = run_view(cluster, *lookup)
     print(f"healthy: {stats['bytes_read']['total'] / 1e3:.0f} kB a lookup")
 
@@ -49,9 +45,12 @@ def measure_lookups(cluster: Cluster, cohort: Cohort, arguments: argparse.Namesp
         if stats["parity_read_count"] == 0:
             break
         received_sizes.append(stats["bytes_read"]["total"])
+    if not received_sizes:
+        raise SystemExit(f"no lookup needed parity after the fault of {sorted(machines)}")
     outcome = "rebuilt after" if seconds < arguments.seconds else "not rebuilt within"
+    median_size = statistics.median(received_sizes)
     print(
-        f"{arguments.fault}: {statistics.median(received_sizes) / 1e3:.0f} kB a lookup from parity, "
+        f"{arguments.fault}: {median_size / 1e3:.0f} kB a lookup from parity, "
         f"in {len(received_sizes)} lookups; {outcome} {seconds:.1f} s"
     )
     cluster.kill_machines(machines)
@@ -62,8 +61,8 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     parser.add_argument("--machines", type=int, default=24, help="machines of the cluster")
-    parser.add_argument("--samples", type=int, default=1024, help="samples of the batch")
-    parser.add_argument("--sites", type=int, default=100_000, help="sites of the batch")
+    parser.add_argument("--samples", type=int, default=4096, help="samples of the batch")
+    parser.add_argument("--sites", type=int, default=30_000, help="sites, all in one site group")
     parser.add_argument("--fault", choices=SIGNALS, default="pause", help="of the two machines")
     parser.add_argument("--seconds", type=float, default=30, help="limit of the lookups")
     parser.add_argument("--programs", type=Path, help="directory of another version's programs")
@@ -76,8 +75,8 @@ def main() -> None:
         ) as cluster,
     ):
         batch_path = cohort.write_batch(Path(name))
-        cluster.ingest_batch("first", "--extent-size=16K", batch_path, wait=True)
-        measure_lookups(cluster, cohort, arguments)
+        cluster.ingest_batch("first", batch_path, wait=True)
+        measure_lookups(cluster, arguments)
 
 
 if __name__ == "__main__":

@@ -164,3 +164,24 @@ Region, then position-major bytes, as busiest ÷ mean:
 | 400, 25, 32, 14 | 1.56, 1.029 | 1.60, 1.029 | 1.88, 1.028 |
 | 400, 25, 78, 6 | 1.37, 1.045 | 1.40, 1.031 | 1.45, 1.029 |
 | 1,000, 42, 16, 18 | 2.13, 1.096 | 2.80, 1.075 | 3.05, 1.064 |
+
+## Rebalancing after a fault
+
+On 400 real servers over 1,200 chunks moved after two faults, although three servers held 190. A returned machine is
+empty once its chunks have been rebuilt, which starts a run. The run then lasted until *every* disk was within 3%, while
+placement leaves up to 8% without starting one. So it also evened out the other 397, mostly with small chunks.
+
+The simulation had missed it, because its tiles were of one size and its disks within 3%. With uneven tiles and a biased
+ingest it shows the effect, though the real store's own sizes were not replayed. Now a move needs a source or a target
+that has been beyond the starting threshold. `--sample-groups 16 --site-groups 28`, about 187 chunks lost:
+
+| `--min-tile-percent`, `--placement-bias` | Disks after the ingest | Moved after repair and return: before | Now | Disks then: before | Now |
+|---|---|---|---|---|---|
+| 100, 0 | 2.2% | 213 | 184 | 2.4% | 2.7% |
+| 30, 0 | 2.5% | 353 | 260 | 1.1% | 3.5% |
+| 30, 3 | 5.7% | 393 | 173 | 2.0% | 5.7% |
+| 10, 4 | 8.5% | 736 | 234 | 4.3% | 7.9% |
+| 10, 6 | 13.3% | 893 | 344 | 2.8% | 7.7% |
+
+The price is that disks keep the imbalance of their ingests. A returned machine's old copies are still deleted and then
+replaced by moves; adopting them instead was not built.

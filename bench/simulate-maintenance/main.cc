@@ -107,10 +107,12 @@ int run_simulation(int argument_count, char** argument_values) {
       ->check(CLI::PositiveNumber);
   application.add_option("--site-groups", arguments.shape.site_group_count)
       ->check(CLI::PositiveNumber);
-  application.add_option("--min-tile-percent", arguments.shape.min_tile_percent,
-                         "Each site group's tiles have from this share of the largest size")
+  application
+      .add_option("--min-tile-percent", arguments.shape.min_tile_percent,
+                  "Each site group's tiles have from this share of the largest size")
       ->check(CLI::Range(1, 100));
-  application.add_option("--placement-bias", arguments.placement_bias, "Makes ingests fill the disks unevenly");
+  application.add_option("--placement-bias", arguments.placement_bias,
+                         "Makes ingests fill the disks unevenly");
   application.add_option("--added-machines", arguments.added_machine_count);
   application.add_option("--max-transfers", arguments.scheduler.limits.max_transfer_count);
   application.add_option("--max-transfers-per-node",

@@ -155,8 +155,8 @@ class SimulatedCluster {
   std::map<uint32_t, Node> nodes;
   TimePoint now;
   bool skips_grace_period = true;
-  /// An ingest adds a cost of up to this to each node. 3 leaves disks within about 6% of the mean, as
-  /// concurrent ingests on real machines do.
+  /// An ingest adds a cost of up to this to each node. 3 leaves disks within about 6% of the mean,
+  /// as concurrent ingests on real machines do.
   double placement_bias = 0;
   std::map<TransferReason, uint64_t> transfer_counts;
 
@@ -182,8 +182,10 @@ class SimulatedCluster {
     for (uint32_t site_group = 1; site_group <= shape.site_group_count; ++site_group) {
       const uint64_t end =
           start == 0 ? first_length : start + (length * 19 / 20) + (random_() % (length / 8));
-      const uint64_t percent = shape.min_tile_percent == 100
-                                   ? 100 : shape.min_tile_percent + (random_() % (101 - shape.min_tile_percent));
+      const uint64_t percent =
+          shape.min_tile_percent == 100
+              ? 100
+              : shape.min_tile_percent + (random_() % (101 - shape.min_tile_percent));
       for (uint32_t sample_group = 0; sample_group < shape.sample_group_count; ++sample_group) {
         proto::Slot& slot = slots.emplace_back();
         slot.set_kind(proto::SLOT_KIND_TILE);
@@ -192,8 +194,8 @@ class SimulatedCluster {
         proto::Interval& interval = *slot.add_intervals();
         interval.set_start(start);
         interval.set_end(end);
-        const uint64_t size_bytes =
-            (kChunkBytes - (random_() % (kChunkBytes / 10))) * (end - start) / length * percent / 100;
+        const uint64_t size_bytes = (kChunkBytes - (random_() % (kChunkBytes / 10))) *
+                                    (end - start) / length * percent / 100;
         for (proto::Chunk* chunk : {slot.mutable_primary(), slot.mutable_secondary()}) {
           chunk->set_size_bytes(size_bytes);
           chunk->set_digest(std::string(16, 'x'));
@@ -208,9 +210,10 @@ class SimulatedCluster {
     LoadModel& load = get_table().get_mutable_load();
     for (const ChunkPosition position : list_chunk_positions(stripe)) {
       if (position.is_secondary && !builds_secondaries) continue;
-      const uint32_t node_id = select_node(load, stripe, position, [this](const NodeLoad& node) {
-        return placement_bias * static_cast<double>(mix_bits(node.node_id) % 100) / 100;
-      })->node_id;
+      const uint32_t node_id =
+          select_node(load, stripe, position, [this](const NodeLoad& node) {
+            return placement_bias * static_cast<double>(mix_bits(node.node_id) % 100) / 100;
+          })->node_id;
       load.move_chunk(stripe, position, node_id);
       get_mutable_chunk(stripe, position).set_generation(1);
       store_chunk(stripe, position, node_id);

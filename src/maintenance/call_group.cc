@@ -24,7 +24,8 @@ bool CallGroup::is_cancelled() const {
 }
 
 void CallGroup::start_raw_call(const std::string& address,
-                               const google::protobuf::MessageLite& request, const CallOptions& options,
+                               const google::protobuf::MessageLite& request,
+                               const CallOptions& options,
                                std::function<void(Result<Reply<Buffer>>)> callback) {
   std::unique_lock lock(mutex_);
   const uint64_t call_id = call_count_++;

@@ -42,7 +42,8 @@ class CallGroup {
 
  private:
   void start_raw_call(const std::string& address, const google::protobuf::MessageLite& request,
-                      const CallOptions& options, std::function<void(Result<Reply<Buffer>>)> callback);
+                      const CallOptions& options,
+                      std::function<void(Result<Reply<Buffer>>)> callback);
 
   RpcClient& rpc_client_;
   mutable std::mutex mutex_;

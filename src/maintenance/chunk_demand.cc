@@ -36,7 +36,8 @@ void check_demanded_nodes(const StripeTable& table, ChunkDemand demand, Inventor
   const uint32_t counterpart_node_id = get_chunk(stripe, slot_index, !is_secondary).node_id();
   const bool is_reconstructed = counterpart_node_id != demand.reporter_node_id;
   poller.request_liveness_check(get_chunk(stripe, demand.position).node_id(), is_reconstructed);
-  if (is_reconstructed) poller.request_liveness_check(counterpart_node_id, /*has_short_timeout=*/true);
+  if (is_reconstructed)
+    poller.request_liveness_check(counterpart_node_id, /*has_short_timeout=*/true);
 }
 
 }  // namespace fidelis

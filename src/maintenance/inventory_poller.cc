@@ -58,7 +58,8 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   request.set_known_incarnation_id(state.incarnation_id);
   request.set_known_inventory_version(state.inventory_version);
   CallOptions options{.timeout = kInventoryTimeout};
-  if (std::exchange(state.has_short_timeout, false)) options.inactivity_timeout = kShortInactivityTimeout;
+  if (std::exchange(state.has_short_timeout, false))
+    options.inactivity_timeout = kShortInactivityTimeout;
   calls_.start_call<proto::GetInventoryResponse>(
       node.record.address(), request, options,
       [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_](auto result) {

@@ -6,7 +6,8 @@
 namespace fidelis {
 namespace {
 
-/// Deviations from the mean, as fractions of it, at which a node becomes an outlier, and ceases to be.
+/// Deviations from the mean, as fractions of it, at which a node becomes an outlier, and ceases to
+/// be.
 constexpr double kStartDeviation = 0.08;
 constexpr double kEndDeviation = 0.03;
 /// Placement itself leaves about a chunk of imbalance in each layout and in the parity, which is
@@ -74,13 +75,15 @@ void Rebalancer::plan_moves(const LoadModel& load, JobPlanner& planner) {
     }
     const std::vector<double> scan_bytes = load.compute_scan_bytes(stripe, position);
     const bool is_scanned = get_slot(stripe, position).kind() != proto::SLOT_KIND_PARITY;
-    const bool is_source_outlier = outlier_node_ids_.contains(load.get_nodes()[source_index].node_id);
+    const bool is_source_outlier =
+        outlier_node_ids_.contains(load.get_nodes()[source_index].node_id);
     planner.add_transfer({position, TransferReason::kRebalance}, [&](const NodeLoad& target) {
       const uint32_t target_index = load.get_node_index(target.node_id);
       const double scan_gap =
           is_scanned ? (scan_bytes[source_index] - scan_bytes[target_index]) / size_bytes : 1;
       const bool is_eligible =
-          (is_source_outlier || outlier_node_ids_.contains(target.node_id)) && target_index != source_index && scan_gap >= pass.min_scan_gap &&
+          (is_source_outlier || outlier_node_ids_.contains(target.node_id)) &&
+          target_index != source_index && scan_gap >= pass.min_scan_gap &&
           target.stored_bytes + size_bytes / 2 < mean_bytes &&
           (!pass.keeps_classes_even || get_class_bytes(target) + size_bytes / 2 < mean_class_bytes);
       return is_eligible ? 0 : kExcludedPenalty;

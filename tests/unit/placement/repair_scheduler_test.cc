@@ -342,14 +342,15 @@ TEST(Rebalancing, ReturnedMachinesAreRefilledAndNoOtherChunkMoves) {
   cluster.plan_jobs();
   cluster.placement_bias = 3;
   for (int count = 0; count < 6; ++count) {
-    cluster.ingest_batch({.sample_group_count = 16, .site_group_count = 28, .min_tile_percent = 30}, true);
+    cluster.ingest_batch({.sample_group_count = 16, .site_group_count = 28, .min_tile_percent = 30},
+                         true);
   }
   for (const bool is_live : {false, true}) {
     for (uint32_t machine = 0; machine < 3; ++machine) cluster.set_machine_state(machine, is_live);
     cluster.run_until_idle();
   }
-  const size_t refilled_count =
-      cluster.nodes[1].chunks.size() + cluster.nodes[2].chunks.size() + cluster.nodes[3].chunks.size();
+  const size_t refilled_count = cluster.nodes[1].chunks.size() + cluster.nodes[2].chunks.size() +
+                                cluster.nodes[3].chunks.size();
   EXPECT_EQ(cluster.transfer_counts[TransferReason::kRebalance], refilled_count);
   EXPECT_LT(measure_balance(cluster).disk_deviation, 0.08);
   expect_complete_placement(cluster);
