@@ -99,11 +99,10 @@ void HeartbeatService::relay_heartbeats() {
   // An empty batch finds out which voters can be reached.
   if (!offers_relay && batch.heartbeats().empty()) return;
   for (const std::string& address : peers) {
-    calls_.start_call<proto::Empty>(address, batch, {.timeout = kRelayTimeout},
-                                    [this, address](auto response) {
-                                      const std::lock_guard callback_lock(mutex_);
-                                      if (response) delivery_times_[address] = Clock::now();
-                                    });
+    calls_.start_call<proto::Empty>(address, batch, kRelayTimeout, [this, address](auto response) {
+      const std::lock_guard callback_lock(mutex_);
+      if (response) delivery_times_[address] = Clock::now();
+    });
   }
 }
 

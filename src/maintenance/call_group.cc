@@ -24,15 +24,14 @@ bool CallGroup::is_cancelled() const {
 }
 
 void CallGroup::start_raw_call(const std::string& address,
-                               const google::protobuf::MessageLite& request,
-                               const CallOptions& options,
+                               const google::protobuf::MessageLite& request, Duration timeout,
                                std::function<void(Result<Reply<Buffer>>)> callback) {
   std::unique_lock lock(mutex_);
   const uint64_t call_id = call_count_++;
   pending_calls_[call_id] = nullptr;
   lock.unlock();
   const CancelFunction cancel_call = rpc_client_.start_raw_call(
-      address, request, options,
+      address, request, {.timeout = timeout},
       [this, call_id, callback = std::move(callback)](Result<Reply<Buffer>> reply) {
         callback(std::move(reply));
         const std::lock_guard callback_lock(mutex_);

@@ -18,8 +18,8 @@ class CallGroup {
   /// As RpcClient::start_call().
   template <typename Response>
   void start_call(const std::string& address, const google::protobuf::MessageLite& request,
-                  const CallOptions& options, std::function<void(Result<Response>)> callback) {
-    start_raw_call(address, request, options, [callback = std::move(callback)](auto raw_reply) {
+                  Duration timeout, std::function<void(Result<Response>)> callback) {
+    start_raw_call(address, request, timeout, [callback = std::move(callback)](auto raw_reply) {
       auto reply = RpcClient::parse_reply<Response>(std::move(raw_reply));
       callback(reply ? Result<Response>(std::move(reply->message)) : reply.get_error());
     });
@@ -31,7 +31,7 @@ class CallGroup {
                                             Duration timeout) {
     auto promise = std::make_shared<std::promise<Result<Response>>>();
     auto future = promise->get_future();
-    start_call<Response>(address, request, {.timeout = timeout},
+    start_call<Response>(address, request, timeout,
                          [promise](auto response) { promise->set_value(std::move(response)); });
     return future;
   }
@@ -42,8 +42,7 @@ class CallGroup {
 
  private:
   void start_raw_call(const std::string& address, const google::protobuf::MessageLite& request,
-                      const CallOptions& options,
-                      std::function<void(Result<Reply<Buffer>>)> callback);
+                      Duration timeout, std::function<void(Result<Reply<Buffer>>)> callback);
 
   RpcClient& rpc_client_;
   mutable std::mutex mutex_;

@@ -27,17 +27,18 @@ std::vector<ChunkDemand> list_chunk_demands(std::span<const NodeStatus> nodes) {
   return demands;
 }
 
-void check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller) {
+bool check_demanded_nodes(const StripeTable& table, ChunkDemand demand, InventoryPoller& poller) {
   const StripeRecord* const record = table.find_record(demand.stripe_id);
-  if (record == nullptr) return;
+  if (record == nullptr) return false;
   const proto::Stripe stripe = record->parse_stripe();
   const auto [slot_index, is_secondary] = demand.position;
-  if (slot_index >= get_slot_count(stripe)) return;
+  if (slot_index >= get_slot_count(stripe)) return false;
   const uint32_t counterpart_node_id = get_chunk(stripe, slot_index, !is_secondary).node_id();
   const bool is_reconstructed = counterpart_node_id != demand.reporter_node_id;
   poller.request_liveness_check(get_chunk(stripe, demand.position).node_id(), is_reconstructed);
-  if (is_reconstructed)
-    poller.request_liveness_check(counterpart_node_id, /*has_short_timeout=*/true);
+  if (!is_reconstructed) return true;
+  poller.request_liveness_check(counterpart_node_id, /*has_short_timeout=*/true);
+  return !poller.is_liveness_in_doubt(counterpart_node_id);
 }
 
 }  // namespace fidelis

@@ -22,6 +22,12 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
       apply_inventory(node.record.node_id(),
                       Error{ErrorCode::kUnavailable, "its certificate has expired"}, revision);
     }
+    if (state.has_short_timeout && state.is_polling &&
+        rpc_client_.get_inactivity_duration(node.record.address()) >= kShortInactivityTimeout) {
+      apply_inventory(node.record.node_id(),
+                      Error{ErrorCode::kUnavailable, "it answers neither scans nor a poll"},
+                      revision);
+    }
     const NodeInventory* inventory = table_.get_inventories().find_node(node.record.node_id());
     if (inventory->unreachable_since && !node.is_live) {
       state.completed_refresh = requested_refresh_;
@@ -35,9 +41,13 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
 
 void InventoryPoller::request_liveness_check(uint32_t node_id, bool has_short_timeout) {
   NodeState& state = states_[node_id];
-  if (Clock::now() - state.poll_time < kMinPollInterval) return;
-  state.is_poll_requested = true;
-  state.has_short_timeout |= has_short_timeout;
+  if (Clock::now() - state.poll_time >= kMinPollInterval) state.is_poll_requested = true;
+  state.has_short_timeout |= has_short_timeout && (state.is_poll_requested || state.is_polling);
+}
+
+bool InventoryPoller::is_liveness_in_doubt(uint32_t node_id) {
+  const NodeInventory* const inventory = table_.get_inventories().find_node(node_id);
+  return states_[node_id].has_short_timeout && inventory != nullptr && inventory->is_reachable();
 }
 
 bool InventoryPoller::is_poll_due(const NodeStatus& node, const NodeState& state) const {
@@ -57,15 +67,13 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   proto::GetInventoryRequest request;
   request.set_known_incarnation_id(state.incarnation_id);
   request.set_known_inventory_version(state.inventory_version);
-  CallOptions options{.timeout = kInventoryTimeout};
-  if (std::exchange(state.has_short_timeout, false))
-    options.inactivity_timeout = kShortInactivityTimeout;
   calls_.start_call<proto::GetInventoryResponse>(
-      node.record.address(), request, options,
+      node.record.address(), request, kInventoryTimeout,
       [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_](auto result) {
         events_.post_event([this, node_id, revision, refresh, response = std::move(result)] {
           NodeState& polled = states_[node_id];
           polled.is_polling = false;
+          polled.has_short_timeout = false;
           polled.completed_refresh = std::max(polled.completed_refresh, refresh);
           apply_inventory(node_id, response, revision);
         });

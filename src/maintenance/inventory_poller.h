@@ -17,7 +17,7 @@ namespace fidelis {
 class InventoryPoller {
  public:
   InventoryPoller(RpcClient& rpc_client, EventQueue& events, StripeTable& table)
-      : events_(events), table_(table), calls_(rpc_client) {}
+      : rpc_client_(rpc_client), events_(events), table_(table), calls_(rpc_client) {}
 
   /// Starts the requests that are due. `revision` is that of the catalog that the table reflects.
   void poll_nodes(std::span<const NodeStatus> nodes, int64_t revision);
@@ -33,6 +33,8 @@ class InventoryPoller {
   /// As request_poll(), unless a request has just been sent. With `has_short_timeout`, the node is
   /// unreachable after 1 s without a keepalive.
   void request_liveness_check(uint32_t node_id, bool has_short_timeout);
+  /// Whether a node counts as reachable, but such a check of it has not ended.
+  bool is_liveness_in_doubt(uint32_t node_id);
 
   /// Makes poll_nodes() send every node a new request, except those known to be down. Returns a
   /// number that get_completed_refresh() reaches once all of them have ended.
@@ -59,6 +61,7 @@ class InventoryPoller {
   void apply_inventory(uint32_t node_id, const Result<proto::GetInventoryResponse>& response,
                        int64_t revision);
 
+  RpcClient& rpc_client_;
   EventQueue& events_;
   StripeTable& table_;
   std::map<uint32_t, NodeState> states_;

@@ -211,9 +211,9 @@ void Reconciler::start_due_work(bool is_paused) {
       .skips_grace_period = is_awaited,
       .starts_erasures = is_awaited || (!is_paused && now >= erasure_start_time_),
       .is_paused = is_paused};
-  const std::vector<ChunkDemand> demands = list_chunk_demands(nodes_);
-  for (const ChunkDemand& demand : demands) {
-    check_demanded_nodes(scheduler_.get_table(), demand, poller_);
+  std::vector<ChunkDemand> demands;
+  for (const ChunkDemand& demand : list_chunk_demands(nodes_)) {
+    if (check_demanded_nodes(scheduler_.get_table(), demand, poller_)) demands.push_back(demand);
   }
   for (StripeJob& job : scheduler_.plan_jobs(now, policy, demands)) start_job(std::move(job));
   if (policy.starts_erasures) collector_.start_deletions(*snapshot_);
