@@ -41,6 +41,13 @@ void FetchContext::run_events(bool waits_for_event) {
   fetcher.check_requests(resources.hedge_policy.get_inactivity_timeout() + (2 * link_delay));
   base_latency_ = std::max(
       {tuning::kMinBaseLatency, p90_latency, link_delay, fetcher.get_common_request_age(now)});
+  const auto read_count = static_cast<int64_t>(timed_reads_.size());
+  if (!fetcher.has_late_request(
+          now - std::chrono::duration_cast<Duration>(tuning::kMinSwitchGain * base_latency_)) &&
+      now < read_check_time_ + (read_count * tuning::kIdleCheckIntervalPerRead)) {
+    return;
+  }
+  read_check_time_ = now;
   check_timed_reads(now);
 }
 
@@ -52,10 +59,17 @@ void FetchContext::check_timed_reads(TimePoint now) {
   }
 }
 
-double FetchContext::estimate_switch_gain(const ReadCost& current, Duration age,
-                                          const ReadCost& next) const {
+double FetchContext::estimate_switch_gain(const ReadCost& current, const ReadCost& next) const {
   if (!resources.options.hedges_slow_reads) return 0;
-  return estimate_gain(std::max(base_latency_ + current.time - age, age), next, base_latency_);
+  // From any source, the read arrives after those that the scan has already queued.
+  const double link_seconds = (fetcher.get_backlog_bytes() + 1) / tuning::kLinkBytesPerSecond;
+  const Duration time = base_latency_ + current.time;
+  return std::min(estimate_gain(time, next, base_latency_),
+                  convert_to_seconds(time) / link_seconds);
+}
+
+double FetchContext::estimate_hedge_gain(Duration age, const ReadCost& next) const {
+  return resources.options.hedges_slow_reads ? estimate_gain(age, next, base_latency_) : 0;
 }
 
 bool FetchContext::admit_hedge(double gain, const ReadCost& cost) {

@@ -36,9 +36,10 @@ class FetchContext {
   /// waits for one.
   void run_events(bool waits_for_event);
 
-  /// Returns how many times sooner a read of `next` would end than one of `current` that was sent
-  /// `age` ago. A read that is older than its estimate is taken to need as long again.
-  double estimate_switch_gain(const ReadCost& current, Duration age, const ReadCost& next) const;
+  /// Returns how many times sooner an unsent read would end from `next` than from `current`.
+  double estimate_switch_gain(const ReadCost& current, const ReadCost& next) const;
+  /// The same for a read that was sent `age` ago, which is taken to need as long again.
+  double estimate_hedge_gain(Duration age, const ReadCost& next) const;
   /// Decides on a hedge, as HedgePolicy does, and counts it.
   bool admit_hedge(double gain, const ReadCost& cost);
 
@@ -67,6 +68,7 @@ class FetchContext {
   std::list<std::weak_ptr<TimedRead>> timed_reads_;
   std::deque<std::function<void()>> task_memory_waiters_;
   TimePoint next_check_time_;
+  TimePoint read_check_time_;
   /// What any request of this client takes now, whatever its node. As of the latest check.
   Duration base_latency_;
   Status status_;

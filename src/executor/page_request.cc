@@ -13,32 +13,44 @@ uint64_t count_reusable_pages(PageRange run, std::span<const PageRange> reusable
   return std::min(found->get_end_page(), run.get_end_page()) - run.first_page;
 }
 
-Result<Fragment> extract_run(const ChunkKey& chunk, const PageRun& run, const Buffer& pages) {
-  const ByteRange range = run.pages.get_payload_range();
-  if (run.whole_payload.empty()) {
-    return Fragment{range.offset,
-                    FIDELIS_TRY(extract_payload_in_place(chunk, run.pages.first_page, pages))};
-  }
-  const uint64_t whole_offset = run.whole_first_page * kPagePayloadBytes;
-  FIDELIS_TRY(extract_payload(
-      chunk, run.pages.first_page, pages.get_span(),
-      run.whole_payload.get_span().subspan(range.offset - whole_offset, range.size)));
-  return Fragment{whole_offset, run.whole_payload};
+Result<Fragment> extract_run(const ChunkKey& chunk, const PageRun& run, const Buffer& wire_form,
+                             uint32_t& edge_checksum) {
+  const TrimmedRun trimmed = run.get_trimmed_run();
+  const ByteRange range = trimmed.get_payload_range();
+  const Fragment fragment =
+      run.whole_payload.empty()
+          ? Fragment{range.offset, wire_form.get_slice(0, range.size)}
+          : Fragment{run.whole_first_page * kPagePayloadBytes, run.whole_payload};
+  FIDELIS_TRY(trimmed.extract_wire_form(chunk, wire_form.get_span(),
+                                        fragment.bytes.data() + (range.offset - fragment.offset),
+                                        edge_checksum));
+  return fragment;
 }
 
-Result<std::vector<Fragment>> extract_part(const RequestPart& part, const Buffer& pages) {
+Result<std::vector<Fragment>> extract_part(const RequestPart& part, const Buffer& wire_form,
+                                           uint32_t expected_checksum) {
   std::vector<Fragment> fragments;
   size_t offset = 0;
+  uint32_t edge_checksum = 0;
   for (const PageRun& run : part.runs) {
-    const size_t size_bytes = run.pages.page_count * kPageBytes;
-    fragments.push_back(
-        FIDELIS_TRY(extract_run(part.chunk, run, pages.get_slice(offset, size_bytes))));
+    const size_t size_bytes = run.get_trimmed_run().get_wire_size();
+    fragments.push_back(FIDELIS_TRY(
+        extract_run(part.chunk, run, wire_form.get_slice(offset, size_bytes), edge_checksum)));
     offset += size_bytes;
   }
-  return fragments;
+  if (edge_checksum == expected_checksum) return fragments;
+  return make_error(ErrorCode::kCorruption,
+                    "checksum mismatch in partial pages: {} expected={:#010x} actual={:#010x}",
+                    format_chunk_key(part.chunk), expected_checksum, edge_checksum);
 }
 
 }  // namespace
+
+uint64_t RequestPart::get_wire_size() const {
+  uint64_t size_bytes = 0;
+  for (const PageRun& run : runs) size_bytes += run.get_trimmed_run().get_wire_size();
+  return size_bytes;
+}
 
 std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges) {
   std::vector<PageRange> runs(ranges.size());
@@ -71,6 +83,35 @@ RequestPlan plan_requests(const ChunkKey& chunk, ChunkKind kind, std::span<const
   return plan;
 }
 
+std::vector<PageRange> trim_parts(std::span<const ByteRange> ranges,
+                                  std::span<const PageRange> runs, EdgeTrim trim,
+                                  std::span<RequestPart> parts) {
+  std::vector<TrimmedRun> trimmed_runs;
+  std::vector<PageRange> whole_runs;
+  for (const PageRange& pages : runs) {
+    const ByteRange payload = pages.get_payload_range();
+    const auto first = std::ranges::upper_bound(ranges, payload.offset, {}, &ByteRange::get_end);
+    const auto end = std::ranges::lower_bound(ranges, payload.get_end(), {}, &ByteRange::offset);
+    const TrimmedRun run{
+        pages, trim.trims_heads ? static_cast<uint32_t>(first->offset - payload.offset) : 0,
+        trim.trims_tails ? static_cast<uint32_t>(payload.get_end() - std::prev(end)->get_end())
+                         : 0};
+    trimmed_runs.push_back(run);
+    if (run.get_whole_pages().page_count > 0) whole_runs.push_back(run.get_whole_pages());
+  }
+  auto whole = trimmed_runs.begin();
+  for (RequestPart& part : parts) {
+    for (PageRun& run : part.runs) {
+      while (whole->pages.get_end_page() <= run.pages.first_page) ++whole;
+      if (run.pages.first_page == whole->pages.first_page)
+        run.head_skip_bytes = whole->head_skip_bytes;
+      if (run.pages.get_end_page() == whole->pages.get_end_page())
+        run.tail_skip_bytes = whole->tail_skip_bytes;
+    }
+  }
+  return whole_runs;
+}
+
 proto::ReadChunksRequest make_read_message(const PageRequest& request) {
   proto::ReadChunksRequest message;
   for (const RequestPart& part : request.parts) {
@@ -78,9 +119,13 @@ proto::ReadChunksRequest make_read_message(const PageRequest& request) {
     *read.mutable_chunk_id() = make_chunk_id(part.chunk);
     read.set_amplification(part.amplification);
     part.access.fill_message(*read.mutable_access());
+    const bool is_trimmed = part.get_wire_size() != part.page_count * kPageBytes;
     for (const PageRun& run : part.runs) {
       read.add_first_pages(run.pages.first_page);
       read.add_page_counts(run.pages.page_count);
+      if (!is_trimmed) continue;
+      read.add_head_skip_bytes(run.head_skip_bytes);
+      read.add_tail_skip_bytes(run.tail_skip_bytes);
     }
   }
   return message;
@@ -101,13 +146,14 @@ Result<PartResults> extract_parts(const PageRequest& request,
           Error{static_cast<ErrorCode>(outcome.error_code()), outcome.error_message()});
       continue;
     }
-    const size_t size_bytes = part.page_count * kPageBytes;
+    const size_t size_bytes = part.get_wire_size();
     if (size_bytes > reply.attachment.size() - offset) {
       return make_error(ErrorCode::kCorruption,
                         "short response: size_bytes={} expected at least {}",
                         reply.attachment.size(), offset + size_bytes);
     }
-    results.push_back(extract_part(part, reply.attachment.get_slice(offset, size_bytes)));
+    results.push_back(extract_part(part, reply.attachment.get_slice(offset, size_bytes),
+                                   outcome.edge_checksum()));
     offset += size_bytes;
   }
   return results;

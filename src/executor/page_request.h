@@ -6,22 +6,35 @@
 #include "executor/chunk_access.h"
 #include "model/page_format.h"
 #include "model/range_sizes.h"
+#include "model/trimmed_run.h"
 #include "proto/node.pb.h"
 #include "rpc/message.h"
 
 /// Turns byte ranges into ReadChunksRequests, and responses into verified payload. No I/O.
 namespace fidelis {
 
+/// The ends of a read's ranges at which no other read will need the rest of the page.
+struct EdgeTrim {
+  bool trims_heads = false;
+  bool trims_tails = false;
+};
+
 struct PageRun {
+  TrimmedRun get_trimmed_run() const { return {pages, head_skip_bytes, tail_skip_bytes}; }
+
   PageRange pages;
   /// For a piece of a run that no single request holds: the payload of the whole run, which starts
   /// at `whole_first_page`. Otherwise empty, and the payload stays in the response's buffer.
   Buffer whole_payload;
   uint64_t whole_first_page = 0;
+  uint32_t head_skip_bytes = 0;
+  uint32_t tail_skip_bytes = 0;
 };
 
 /// The pages of one chunk within one request.
 struct RequestPart {
+  uint64_t get_wire_size() const;
+
   ChunkKey chunk;
   ChunkKind kind = ChunkKind::kSampleMajor;
   std::vector<PageRun> runs;
@@ -58,6 +71,13 @@ std::vector<PageRange> coalesce_pages(std::span<const ByteRange> ranges);
 /// of `reusable_runs`. Both lists come from coalesce_pages().
 RequestPlan plan_requests(const ChunkKey& chunk, ChunkKind kind, std::span<const PageRange> runs,
                           std::span<const PageRange> reusable_runs, uint64_t max_page_count);
+
+/// Leaves out of `parts` the bytes of their first and last pages that lie outside `ranges`, which
+/// they were planned for. Returns the pages that stay whole of `runs`, the result of
+/// coalesce_pages().
+std::vector<PageRange> trim_parts(std::span<const ByteRange> ranges,
+                                  std::span<const PageRange> runs, EdgeTrim trim,
+                                  std::span<RequestPart> parts);
 
 proto::ReadChunksRequest make_read_message(const PageRequest& request);
 

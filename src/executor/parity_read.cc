@@ -50,7 +50,7 @@ bool ParityRead::check_progress(TimePoint now) {
     const RankedSource ranked{.page_bytes = static_cast<double>(size_bytes_),
                               .range_count = static_cast<double>(ranges_.size())};
     const ReadCost cost = estimate_read_cost(ranked, 1, context_.fetcher.get_source_load(0));
-    const double gain = context_.estimate_switch_gain(cost, member.read->get_age(now), cost);
+    const double gain = context_.estimate_hedge_gain(member.read->get_age(now), cost);
     if (gain <= tuning::kMinSwitchGain) continue;
     Member* const spare = find_next_member(false);
     if (spare == nullptr) {

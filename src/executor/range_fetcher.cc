@@ -114,7 +114,7 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
 
   const uint64_t max_page_count = resources_.read_sizer.get_request_page_count();
   std::vector<RequestPart> parts =
-      read->plan_parts(ranges, max_page_count, std::move(order.predecessor));
+      read->plan_parts(ranges, max_page_count, std::move(order.predecessor), order.trim);
   if (read->is_complete()) return finish_later(std::vector<Fragment>());
   if (found == nodes_.end()) return finish_later(make_unknown_node_error(location.node_id));
   Node& node = found->second;
@@ -190,6 +190,7 @@ void RangeFetcher::add_part(Node& node, OpenRequest& request, std::weak_ptr<Node
   request.reads.push_back(std::move(read));
   request.size_bytes += size_bytes;
   node.backlog_bytes += size_bytes;
+  unsent_bytes_ += size_bytes;
 }
 
 void RangeFetcher::close_requests() {
@@ -261,7 +262,6 @@ void RangeFetcher::close_task_request(Node& node) {
 RangeFetcher::Call& RangeFetcher::queue_call(
     Node& node, OpenRequest& request, std::function<CancelFunction(CallIterator)> send_request) {
   OpenRequest closed = std::exchange(request, {});
-  unsent_bytes_ += closed.size_bytes;
   return unsent_calls_
       .emplace(closed.output_fraction,
                Call{&node, std::move(closed.reads), closed.size_bytes, std::move(send_request)})
@@ -312,7 +312,7 @@ void RangeFetcher::deliver_pages(const Call& call, const PageRequest& request,
     const RequestPart& part = request.parts[i];
     auto result = results ? std::move((*results)[i]) : results.get_error();
     if (result) {
-      record_bytes(*call.node, part.kind, part.page_count * kPageBytes);
+      record_bytes(*call.node, part.kind, part.get_wire_size());
     } else {
       result = record_error(*call.node, part.chunk, result.get_error());
     }
@@ -375,7 +375,7 @@ Duration RangeFetcher::get_common_request_age(TimePoint now) const {
 }
 
 void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {
-  std::vector<NodeHealth*> silent_nodes;
+  std::vector<Node*> silent_nodes;
   std::set<std::string_view> failed_machines;
   stalled_bytes_ = 0;
   for (auto& [node_id, node] : nodes_) {
@@ -384,7 +384,7 @@ void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {
                           ? transport_.get_inactivity_duration(node.endpoint.address())
                           : Duration::zero();
     const bool is_silent = node.inactivity >= inactivity_timeout;
-    if (is_silent) silent_nodes.push_back(node.health.get());
+    if (is_silent) silent_nodes.push_back(&node);
     if (is_silent || (node.was_avoided && node.health->is_suspect())) {
       failed_machines.insert(node.endpoint.machine());
     }
@@ -392,7 +392,10 @@ void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {
   // More failed machines than a stripe tolerates point to an overloaded client or network, which
   // parity reads would only load further. The RPC's own inactivity timeout then decides.
   if (failed_machines.size() > kParitySlotCount) return;
-  for (NodeHealth* health : silent_nodes) health->record_failure();
+  for (Node* node : silent_nodes) {
+    if (!node->health->is_suspect()) stalled_bytes_ += node->pending_bytes;
+    node->health->record_failure();
+  }
 }
 
 }  // namespace fidelis

@@ -24,6 +24,7 @@ struct ReadOrder {
   std::shared_ptr<RangeRead> predecessor;
   /// As in proto::ChunkRead.
   uint32_t amplification = 1;
+  EdgeTrim trim;
 };
 
 /// Reads verified byte ranges from nodes, and sends them tile tasks. Between two flushes, a node
@@ -67,6 +68,14 @@ class RangeFetcher {
 
   /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
   void check_requests(Duration inactivity_timeout);
+
+  /// Returns the bytes of the requests that have not finished, sent or not.
+  uint64_t get_backlog_bytes() const { return pending_bytes_ + unsent_bytes_; }
+
+  /// Whether a request from before `start_time` is pending, or one to a suspect node.
+  bool has_late_request(TimePoint start_time) const {
+    return stalled_bytes_ > 0 || (!calls_.empty() && calls_.front().start_time < start_time);
+  }
 
   /// Returns the age of the oldest request, apart from those of as many machines as a stripe
   /// tolerates losing. A longer wait for more machines is due to the client or the whole cluster.
@@ -153,6 +162,7 @@ class RangeFetcher {
   std::vector<Node*> queued_nodes_;
   /// By ReadOrder::output_fraction.
   std::multimap<double, Call> unsent_calls_;
+  /// Of those and of the open requests.
   uint64_t unsent_bytes_ = 0;
   /// Those that have been sent, oldest first.
   std::list<Call> calls_;

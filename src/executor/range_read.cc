@@ -7,7 +7,8 @@ namespace fidelis {
 
 std::vector<RequestPart> RangeRead::plan_parts(std::span<const ByteRange> ranges,
                                                uint64_t max_page_count,
-                                               std::shared_ptr<RangeRead> predecessor) {
+                                               std::shared_ptr<RangeRead> predecessor,
+                                               EdgeTrim trim) {
   runs_ = coalesce_pages(ranges);
   std::span<const PageRange> reusable_runs;
   if (predecessor && predecessor->location_ == location_ && !predecessor->has_failed_) {
@@ -15,6 +16,7 @@ std::vector<RequestPart> RangeRead::plan_parts(std::span<const ByteRange> ranges
   }
   RequestPlan plan =
       plan_requests(location_.chunk, location_.kind, runs_, reusable_runs, max_page_count);
+  if (trim.trims_heads || trim.trims_tails) runs_ = trim_parts(ranges, runs_, trim, plan.parts);
   for (RequestPart& part : plan.parts) part.access = location_.access;
   pending_part_count_ = plan.parts.size();
   reused_runs_ = std::move(plan.reused_runs);

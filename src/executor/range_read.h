@@ -24,7 +24,7 @@ class RangeRead : public NodeRead, public std::enable_shared_from_this<RangeRead
   /// Returns the parts to request. `predecessor` may be null, or a read of another location.
   /// finish_part() must follow for each part, or once if is_complete().
   std::vector<RequestPart> plan_parts(std::span<const ByteRange> ranges, uint64_t max_page_count,
-                                      std::shared_ptr<RangeRead> predecessor);
+                                      std::shared_ptr<RangeRead> predecessor, EdgeTrim trim = {});
   /// Whether it waits neither for a part nor for its predecessor.
   bool is_complete() const { return pending_part_count_ == 0; }
   void finish_part(const Result<std::vector<Fragment>>& fragments);
@@ -40,7 +40,7 @@ class RangeRead : public NodeRead, public std::enable_shared_from_this<RangeRead
   const ChunkLocation location_;
   /// Empty once it has run.
   FragmentsCallback callback_;
-  /// All the pages that it delivers.
+  /// All the whole pages that it delivers.
   std::vector<PageRange> runs_;
   ChunkFragments fragments_;
   /// A predecessor that has not finished counts as a part.

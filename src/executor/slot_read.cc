@@ -67,10 +67,10 @@ const RankedSource* SlotRead::find_next_source(bool accepts_fallback, const Rank
 
 const RankedSource* SlotRead::avoid_slow_node(const RankedSource* cheapest) {
   const ReadCost cost = estimate_cost(*cheapest);
-  if (context_.estimate_switch_gain(cost, {}, {}) <= tuning::kMinSwitchGain) return cheapest;
+  if (context_.estimate_switch_gain(cost, {}) <= tuning::kMinSwitchGain) return cheapest;
   const RankedSource* const next = find_next_source(false, cheapest);
   if (next == nullptr ||
-      context_.estimate_switch_gain(cost, {}, estimate_cost(*next)) <= tuning::kMinSwitchGain) {
+      context_.estimate_switch_gain(cost, estimate_cost(*next)) <= tuning::kMinSwitchGain) {
     return cheapest;
   }
   ++context_.stats.hedged_read_count;
@@ -133,14 +133,12 @@ void SlotRead::hedge_straggler(TimePoint now) {
   const SourceRead& attempt = *attempts_.front();
   // A parity read replaces its own stragglers.
   if (attempt.get_node_read() == nullptr) return;
-  const ReadCost current = estimate_cost(
-      *std::ranges::find(sources_->ranking, attempt.get_source(), &RankedSource::source));
   const Duration age = attempt.get_node_read()->get_age(now);
-  if (context_.estimate_switch_gain(current, age, {}) <= tuning::kMinSwitchGain) return;
+  if (context_.estimate_hedge_gain(age, {}) <= tuning::kMinSwitchGain) return;
   const RankedSource* next = find_next_source(false);
   if (next == nullptr) return;
   const ReadCost cost = estimate_cost(*next);
-  const double gain = context_.estimate_switch_gain(current, age, cost);
+  const double gain = context_.estimate_hedge_gain(age, cost);
   if (gain <= tuning::kMinSwitchGain) return;
   // Before the budget is taken, which would be lost while the record is on its way.
   if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());

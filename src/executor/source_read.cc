@@ -251,7 +251,7 @@ void SourceRead::fetch_planned_ranges() {
     context_.free_task_input_bytes -= reserved_bytes_;
   }
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
-               {plan_.output_fraction, latest_read.lock(), amplification_});
+               {plan_.output_fraction, latest_read.lock(), amplification_, plan_.trim});
   if (range_read_) latest_read = range_read_;
 }
 

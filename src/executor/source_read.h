@@ -63,6 +63,8 @@ struct ReadPlan {
   /// declines, gives the ranges of `plan_ranges`; without that function, the client runs the task.
   std::function<std::shared_ptr<const proto::TileTask>()> make_task;
   uint64_t estimated_result_bytes = 0;
+  /// The first read of a selection trims its heads, and the last its tails.
+  EdgeTrim trim;
   /// If set, it runs as an event once the read has succeeded or failed.
   std::function<void()> end_callback;
 

@@ -58,6 +58,8 @@ inline constexpr Duration kRequestTimeout = 120s;
 inline constexpr int kChecksPerLatency = 4;
 inline constexpr Duration kMinCheckInterval = 10ms;
 inline constexpr Duration kMaxCheckInterval = 60ms;
+/// While no request is late, the checks only serve retries, and take 1% of the control thread.
+inline constexpr Duration kIdleCheckIntervalPerRead = 50us;
 
 // The client's link (journal/client-link.md).
 

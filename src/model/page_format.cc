@@ -83,11 +83,4 @@ Status extract_payload(const ChunkKey& chunk, uint64_t first_page, ByteSpan page
   return {};
 }
 
-Result<Buffer> extract_payload_in_place(const ChunkKey& chunk, uint64_t first_page,
-                                        const Buffer& pages) {
-  Buffer payload = pages.get_slice(0, pages.size() / kPageBytes * kPagePayloadBytes);
-  FIDELIS_TRY(extract_payload(chunk, first_page, pages.get_span(), payload.get_span()));
-  return payload;
-}
-
 }  // namespace fidelis

@@ -53,9 +53,4 @@ Status verify_pages(const ChunkKey& chunk, uint64_t first_page, ByteSpan pages);
 Status extract_payload(const ChunkKey& chunk, uint64_t first_page, ByteSpan pages,
                        MutableByteSpan payload);
 
-/// Verifies `pages`, overwrites them with their payload, and returns that prefix of `pages`. It
-/// starts at payload offset `first_page * kPagePayloadBytes`.
-Result<Buffer> extract_payload_in_place(const ChunkKey& chunk, uint64_t first_page,
-                                        const Buffer& pages);
-
 }  // namespace fidelis

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "model/trimmed_run.h"
 #include "node/connection_quota.h"
 #include "node/reconstruction_service.h"
 
@@ -45,6 +46,45 @@ Result<uint64_t> validate_read_request(const proto::ReadChunksRequest& request) 
   return page_count;
 }
 
+/// Returns nothing for a read of whole pages.
+Result<std::vector<TrimmedRun>> parse_trimmed_runs(const proto::ChunkRead& read) {
+  std::vector<TrimmedRun> runs;
+  if (read.head_skip_bytes().empty() && read.tail_skip_bytes().empty()) return runs;
+  if (read.head_skip_bytes_size() != read.first_pages_size() ||
+      read.tail_skip_bytes_size() != read.first_pages_size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "head_skip_bytes and tail_skip_bytes must have run_count={} elements",
+                      read.first_pages_size());
+  }
+  for (int index = 0; index < read.first_pages_size(); ++index) {
+    const TrimmedRun run{{read.first_pages(index), read.page_counts(index)},
+                         read.head_skip_bytes(index),
+                         read.tail_skip_bytes(index)};
+    if (!run.is_valid()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid trim: head_skip_bytes={} tail_skip_bytes={} page_count={}",
+                        run.head_skip_bytes, run.tail_skip_bytes, run.pages.page_count);
+    }
+    runs.push_back(run);
+  }
+  return runs;
+}
+
+/// No element of `pages` spans two runs.
+PagesResult trim_pages(const ChunkKey& key, std::span<const TrimmedRun> runs,
+                       std::span<const Buffer> pages, uint32_t& edge_checksum) {
+  std::vector<Buffer> output;
+  for (const TrimmedRun& run : runs) {
+    size_t count = 0;
+    for (uint64_t page_count = 0; page_count < run.pages.page_count; ++count) {
+      page_count += pages[count].size() / kPageBytes;
+    }
+    FIDELIS_TRY(run.append_wire_form(key, pages.first(count), output, edge_checksum));
+    pages = pages.subspan(count);
+  }
+  return output;
+}
+
 /// Collects the reads of one request. The last of them to finish releases it, which answers.
 class ReadResponder {
  public:
@@ -58,7 +98,8 @@ class ReadResponder {
         activity_(traffic_class_ == proto::TRAFFIC_CLASS_SCAN
                       ? context.load_meter.begin_request(call_->get_peer().name)
                       : nullptr),
-        results_(request.reads_size(), std::vector<Buffer>()) {}
+        results_(request.reads_size(), std::vector<Buffer>()),
+        edge_checksums_(request.reads_size()) {}
 
   ~ReadResponder() {
     proto::ReadChunksResponse response;
@@ -68,7 +109,9 @@ class ReadResponder {
     Attachment attachment;
     size_t size_bytes = 0;
     for (PagesResult& result : results_) {
+      const uint32_t edge_checksum = edge_checksums_[response.outcomes_size()];
       proto::ReadOutcome& outcome = *response.add_outcomes();
+      outcome.set_edge_checksum(edge_checksum);
       if (!result) {
         outcome.set_error_code(static_cast<uint32_t>(result.get_error().code));
         outcome.set_error_message(result.get_error().message);
@@ -85,7 +128,8 @@ class ReadResponder {
   }
 
   /// Thread-safe for distinct indexes.
-  void set_result(size_t read_index, PagesResult result) {
+  void set_result(size_t read_index, PagesResult result, uint32_t edge_checksum = 0) {
+    edge_checksums_[read_index] = edge_checksum;
     results_[read_index] = std::move(result);
   }
 
@@ -98,6 +142,7 @@ class ReadResponder {
   const std::shared_ptr<void> activity_;
   const TimePoint start_time_ = Clock::now();
   std::vector<PagesResult> results_;
+  std::vector<uint32_t> edge_checksums_;
 };
 
 Status start_reads(const NodeContext& context, ConnectionQuota& quota,
@@ -117,14 +162,22 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
       responder->set_result(read_index, status.get_error());
       continue;
     }
+    auto trimmed_runs = parse_trimmed_runs(read);
+    if (!trimmed_runs) {
+      responder->set_result(read_index, trimmed_runs.get_error());
+      continue;
+    }
     PageReadRequest page_read{.flow = flow};
     page_read.flow.amplification = read.amplification();
     for (int index = 0; index < read.first_pages_size(); ++index) {
       page_read.runs.push_back({read.first_pages(index), read.page_counts(index)});
     }
     page_read.is_cancelled = [call] { return call->is_cancelled(); };
-    page_read.callback = [responder, read_index](PagesResult pages) {
-      responder->set_result(read_index, std::move(pages));
+    page_read.callback = [responder, read_index, key,
+                          runs = trimmed_runs.take_value()](PagesResult pages) {
+      uint32_t edge_checksum = 0;
+      if (pages && !runs.empty()) pages = trim_pages(key, runs, *pages, edge_checksum);
+      responder->set_result(read_index, std::move(pages), edge_checksum);
     };
     start_chunk_read(context, key, read.access().reconstruction(), std::move(page_read));
   }

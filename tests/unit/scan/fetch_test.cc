@@ -27,13 +27,22 @@ bool holds_range(const ChunkFragments& fragments, const Buffer& chunk, ByteRange
 }
 
 Reply<proto::ReadChunksResponse> serve_part(const RequestPart& part, const Buffer& pages) {
-  Bytes attachment;
+  std::vector<Buffer> pieces;
+  uint32_t edge_checksum = 0;
   for (const PageRun& run : part.runs) {
-    append_bytes(attachment, pages.get_span().subspan(run.pages.first_page * kPageBytes,
-                                                      run.pages.page_count * kPageBytes));
+    // A node's cache may hold a run in several buffers.
+    const Buffer all =
+        pages.get_slice(run.pages.first_page * kPageBytes, run.pages.page_count * kPageBytes);
+    std::vector buffers = {all.get_slice(0, kPageBytes)};
+    if (all.size() > kPageBytes)
+      buffers.push_back(all.get_slice(kPageBytes, all.size() - kPageBytes));
+    EXPECT_TRUE(
+        run.get_trimmed_run().append_wire_form(part.chunk, buffers, pieces, edge_checksum).is_ok());
   }
+  Bytes attachment;
+  for (const Buffer& piece : pieces) append_bytes(attachment, piece.get_span());
   Reply<proto::ReadChunksResponse> reply{.attachment = Buffer::copy_from(attachment)};
-  reply.message.add_outcomes();
+  reply.message.add_outcomes()->set_edge_checksum(edge_checksum);
   return reply;
 }
 
@@ -80,13 +89,13 @@ class ConsecutiveReads : public testing::Test {
     std::optional<Result<ChunkFragments>> result;
   };
 
-  Read& start_read(std::vector<ByteRange> ranges, uint32_t node_id = 1) {
+  Read& start_read(std::vector<ByteRange> ranges, uint32_t node_id = 1, EdgeTrim trim = {}) {
     const auto predecessor = reads_.empty() ? nullptr : reads_.back().range_read;
     Read& read = reads_.emplace_back(Read{std::move(ranges)});
     read.range_read = std::make_shared<RangeRead>(
         ChunkLocation{.node_id = node_id}, std::make_shared<NodeHealth>(),
         [&read](Result<ChunkFragments> result) { read.result = std::move(result); });
-    read.parts = read.range_read->plan_parts(read.ranges, kRequestPageCount, predecessor);
+    read.parts = read.range_read->plan_parts(read.ranges, request_page_count_, predecessor, trim);
     return read;
   }
 
@@ -104,6 +113,7 @@ class ConsecutiveReads : public testing::Test {
 
   const Buffer chunk_ = make_random_bytes(200'000);
   const Buffer pages_ = seal_pages({}, 0, chunk_.get_span());
+  uint64_t request_page_count_ = kRequestPageCount;
   std::deque<Read> reads_;
 };
 
@@ -121,6 +131,45 @@ TEST_F(ConsecutiveReads, SharedPagesAreRequestedOnceWhateverTheOrderOfTheRespons
   EXPECT_EQ(fourth.parts.front().runs.front().pages, (PageRange{5, 3}));
   serve_read(fourth);
   for (const Read& read : reads_) EXPECT_TRUE(has_all_ranges(read));
+}
+
+TEST_F(ConsecutiveReads, TrimmedReadsDeliverTheirRangesWhateverTheirPredecessorTrimmed) {
+  std::mt19937 random(1);
+  for (int index = 0; index < 2000; ++index) {
+    const auto draw_size = [&] {
+      return random() % 4 == 0 ? kPagePayloadBytes : 1 + (random() % 9000);
+    };
+    std::vector<ByteRange> ranges = {{draw_size(), draw_size()}};
+    while (random() % 2 == 0 && ranges.size() < 8)
+      ranges.push_back({ranges.back().get_end() + draw_size(), draw_size()});
+    request_page_count_ = 1 + (random() % 8);
+    const Read& read = start_read(ranges, 1, {random() % 2 == 0, random() % 2 == 0});
+    serve_read(read);
+    if (read.parts.empty()) read.range_read->finish_part(std::vector<Fragment>());
+    ASSERT_TRUE(has_all_ranges(read)) << "index=" << index;
+  }
+}
+
+TEST_F(ConsecutiveReads, TrimmedReadSendsOnlyItsBytesAndVerifiesEachOfThem) {
+  const RequestPart part = start_read({{4000, 5000}}, 1, {true, true}).parts.front();
+  ASSERT_EQ(part.get_wire_size(), 5004);
+  for (const size_t offset : {0, 2000, 5003}) {
+    const auto reply = serve_part(part, pages_);
+    reply.attachment.data()[offset] ^= 1;
+    EXPECT_TRUE(extract_parts({{part}}, reply)->front().has_code(ErrorCode::kCorruption));
+  }
+  for (const size_t offset : {4001, 8200}) {
+    const Buffer pages = Buffer::copy_from(pages_.get_span().first(3 * kPageBytes));
+    pages.data()[offset] ^= 1;
+    std::vector<Buffer> output;
+    uint32_t edge_checksum = 0;
+    EXPECT_TRUE(part.runs.front()
+                    .get_trimmed_run()
+                    .append_wire_form({}, {&pages, 1}, output, edge_checksum)
+                    .has_code(ErrorCode::kCorruption));
+  }
+  EXPECT_FALSE((TrimmedRun{{0, 1}, 4000, 92}.is_valid()));
+  EXPECT_FALSE((TrimmedRun{{0, 3}, kPagePayloadBytes, 0}.is_valid()));
 }
 
 TEST_F(ConsecutiveReads, ReadFailsWithItsPredecessorAndTheNextReusesNothing) {

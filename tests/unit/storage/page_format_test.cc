@@ -13,8 +13,9 @@ TEST(PageFormat, PayloadRoundTripsAtEverySizeNearAPageBoundary) {
     const Bytes payload = make_random_bytes(size_bytes, size_bytes);
     const Buffer pages = seal_pages(kChunk, 9, payload);
     ASSERT_EQ(pages.size(), get_page_count(size_bytes) * kPageBytes);
-    const Buffer extracted = extract_payload_in_place(kChunk, 9, pages).take_value();
-    EXPECT_EQ(copy_bytes(extracted.get_slice(0, size_bytes)), payload);
+    const Buffer extracted = pages.get_slice(0, size_bytes);
+    ASSERT_TRUE(extract_payload(kChunk, 9, pages.get_span(), extracted.get_span()).is_ok());
+    EXPECT_EQ(copy_bytes(extracted), payload);
   }
 }
 

@@ -74,6 +74,7 @@ std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks, double outp
   const uint32_t site_count = ranks.end - ranks.first;
   ReadPlan plan{[this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); },
                 output_fraction};
+  plan.trim = {!latest_read_, ranks.end == selection_.get_site_count()};
   if (site_count <= kMaxTaskSiteCount) {
     plan.make_task = [this, ranks] { return make_task(ranks); };
     plan.estimated_result_bytes = std::llround(result_site_bytes_ * site_count);
