@@ -285,8 +285,8 @@ class Comparison:
             spread = f"({min(rates[name]):.1f} to {max(rates[name]):.1f})"
             line = f"  {name:16}{median:8.1f} {spread:19}{median / best_peer_rate:5.2f}"
             line += f"{cost.seconds * self.cell_count / cost.cell_count:7.2f}"
-            if cost.serial_seconds or cost.output_bytes:
-                line += f"{1e9 * cost.serial_seconds / cost.cell_count:7.3f}"
+            serial_nanoseconds = 1e9 * cost.serial_seconds / cost.cell_count
+            line += f"{serial_nanoseconds:7.3f}" if serial_nanoseconds else " " * 7
             print(
                 line + (f"{cost.output_bytes / 1e6:7.1f}" if cost.output_bytes else ""), flush=True
             )

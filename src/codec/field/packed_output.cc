@@ -77,13 +77,13 @@ void store_words(const Grid& grid, const GenotypeBits& genotypes, std::span<cons
   run_vectorized([=, locator = SiteLocator(genotypes), sample_count = grid.sample_count] {
     const size_t word_count = count_genotype_words(sample_count);
     const uint64_t last_samples = get_valid_lanes((word_count - 1) * 64, sample_count);
-    GenotypeWord* __restrict words = first_words;
+    GenotypeWord* words = first_words;
     for (const uint32_t row : rows) {
       prefetch_output(words + 2 * kPrefetchRowCount * row_stride, word_count * sizeof(*words));
       const SiteBits bits = locator.locate_site(row);
-#pragma clang loop vectorize_width(4) interleave(disable) vectorize(assume_safety)
-      for (size_t word = 0; word < word_count; ++word)
+      visit_lanes<4>(word_count, [=](size_t word) {
         words[word] = build_word(bits, word, word + 1 == word_count ? last_samples : UINT64_MAX);
+      });
       words += row_stride;
     }
   });

@@ -161,6 +161,8 @@ OutputBuffer compress_bcf_records(const OutputBuffer& records) {
     return compress_bgzf(records, kDefaultCompressionLevel);
   thread_local cell_deflate::CellDeflater deflater;
   OutputBuffer output;
+  // Saves the copies of a growing buffer.
+  output.reserve_bytes((sum_section_sizes(sections) / 2) + kMaxBlockBytes);
   std::span<Section> remaining = sections;
   bool deflates_cells = true;
   size_t block_index = 0;
