@@ -7,10 +7,9 @@
 namespace fidelis {
 namespace {
 
-/// Up to these limits, the result has the sites themselves, which saves a round trip. Format 1
-/// costs the node several times as much per site.
+/// These also limit the results that have the sites. Format 1 costs the node several times as much
+/// per site.
 constexpr size_t kMaxReturnedPageCount = 32;
-constexpr uint64_t kMaxReturnedSiteCount = 8192;
 constexpr uint64_t kMaxReturnedSiteCountV1 = 2048;
 
 Result<std::vector<PositionRange>> parse_regions(const proto::SiteSpanRegions& span) {

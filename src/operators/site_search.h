@@ -10,6 +10,9 @@
 /// only those on a region's edge are read.
 namespace fidelis {
 
+/// Up to this many, the result of a search has the sites themselves, which saves a round trip.
+constexpr uint64_t kMaxReturnedSiteCount = 8192;
+
 struct OverlappingPage {
   uint32_t page_index = 0;
   /// Those that overlap the page; empty if all its sites are selected.

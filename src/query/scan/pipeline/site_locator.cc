@@ -68,8 +68,7 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
   sources_ = std::make_shared<const SlotSources>(SlotSources{
       context.get_slot_state(*group.site_slot),
       rank_site_sources(group.site_slot->slot(), prefers_replica), std::move(description)});
-  if (has_short_regions() && group.region_count <= kMaxSearchedRegionCount &&
-      !record_repetition()) {
+  if (suits_node_search() && !record_repetition()) {
     start_node_search();
   } else {
     read_ = context.start_index_read(sources_);
@@ -77,11 +76,16 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
 }
 
 bool SiteLocator::has_short_regions() const {
+  return group_.estimated_site_count < group_.region_count * kMaxShortRegionSiteCount;
+}
+
+bool SiteLocator::suits_node_search() const {
   const auto is_whole = [](const SelectedSpan& span) {
     return span.regions[0].start <= span.span->first_position() &&
            span.span->last_position() < span.regions[0].end;
   };
-  return group_.estimated_site_count < group_.region_count * kMaxShortRegionSiteCount &&
+  return (has_short_regions() || group_.estimated_site_count <= kMaxReturnedSiteCount) &&
+         group_.region_count <= kMaxSearchedRegionCount &&
          !std::ranges::all_of(group_.spans, is_whole);
 }
 
@@ -115,7 +119,7 @@ void SiteLocator::start_node_search() {
     }
   }
   const uint64_t site_count =
-      std::min<uint64_t>(group_.estimated_site_count, kMaxKeptPageCount * kMaxShortRegionSiteCount);
+      std::min<uint64_t>(group_.estimated_site_count, kMaxReturnedSiteCount);
   read_ = SlotRead::start_read(context_.fetch, make_task_sources(*sources_),
                                {.make_task = [task] { return task; },
                                 .estimated_result_bytes = site_count * kEstimatedSiteBytes});

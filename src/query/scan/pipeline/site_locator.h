@@ -7,7 +7,7 @@
 
 namespace fidelis {
 
-/// Finds the sites of a GroupPlan that overlap the regions. For short regions it asks the chunk's
+/// Finds the sites of a GroupPlan that overlap the regions. For few sites, or short regions, it asks the chunk's
 /// node, in one round trip. Otherwise it reads the index, and then the pages on a region's edge;
 /// the client caches both. Destroying it cancels it.
 class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
@@ -34,6 +34,7 @@ class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
   };
 
   bool has_short_regions() const;
+  bool suits_node_search() const;
   /// Notes the request, and returns whether the client has recently made a similar one.
   bool record_repetition() const;
   void start_node_search();
