@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "codec/site_streams.h"
 #include "codec/typed_value.h"
 
 namespace fidelis {
@@ -13,7 +14,7 @@ void filter_key_columns(const InfoKeyFilter& filter, InfoColumn& info) {
     if (filter.reads_values(key_index)) continue;
     for (size_t site = 0; site < presence.size(); ++site) presence[site] = pairs.has_value(site);
     if (filter.keeps_key(key_index)) {
-      pairs = make_valueless_pairs(key_index, presence);
+      pairs = make_valueless_pairs(key_index, presence.size(), presence);
       continue;
     }
     for (size_t site = 0; site < presence.size(); ++site) info.pair_counts[site] -= presence[site];
@@ -65,19 +66,22 @@ Bytes make_valueless_pair(int32_t key_index) {
   return pair;
 }
 
-ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence) {
+ByteColumn make_valueless_pairs(int32_t key_index, size_t site_count,
+                                std::span<const uint32_t> presence) {
   const Bytes pair = make_valueless_pair(key_index);
-  const auto pair_size_bytes = static_cast<uint32_t>(pair.size());
-  ByteColumn column{std::vector<uint32_t>(presence.size() + 1)};
-  uint32_t size_bytes = 0;
-  for (uint32_t* offset = column.offsets.data(); const uint32_t is_present : presence)
-    *++offset = size_bytes += is_present * pair_size_bytes;
-  column.bytes.resize(size_bytes + kCopySizeBytes);
-  uint8_t* const bytes = column.bytes.data();
-  std::ranges::copy(pair, bytes);
-  for (size_t filled = pair_size_bytes; filled < size_bytes; filled *= 2)
-    std::memcpy(bytes + filled, bytes, std::min(filled, size_bytes - filled));
-  column.bytes.resize(size_bytes);
+  ByteColumn column{std::vector<uint32_t>(site_count + 1)};
+  codec::run_vectorized([presence, offsets = std::span(column.offsets).subspan(1),
+                         size_bytes = static_cast<uint32_t>(pair.size())] {
+    uint32_t end = 0;
+    if (presence.empty()) {
+      for (uint32_t& offset : offsets) offset = end += size_bytes;
+    }
+    for (size_t site = 0; site < presence.size(); ++site)
+      offsets[site] = end += presence[site] * size_bytes;
+  });
+  column.bytes.reserve(column.offsets.back() + kCopySizeBytes);
+  column.bytes.resize(column.offsets.back());
+  repeat_bytes(pair, column.bytes);
   return column;
 }
 

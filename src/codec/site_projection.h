@@ -44,8 +44,10 @@ struct InfoKeyFilter {
 };
 
 Bytes make_valueless_pair(int32_t key_index);
-/// Returns the column of a valueless key. `presence` has a 1 for each site with the key, or a 0.
-ByteColumn make_valueless_pairs(int32_t key_index, std::span<const uint32_t> presence);
+/// Returns the column of a valueless key. `presence` has 1 or 0 per site, and is empty if all have
+/// it.
+ByteColumn make_valueless_pairs(int32_t key_index, size_t site_count,
+                                std::span<const uint32_t> presence);
 
 /// What is read of each site.
 struct SiteProjection {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -38,6 +39,14 @@ class ScratchArray {
 
 /// Returns kCorruption unless `reader` has read exactly its bytes.
 Status check_column_end(const ByteReader& reader);
+
+/// Fills `output`, whose size is a multiple of that of `pattern`, with copies of it.
+inline void repeat_bytes(ByteSpan pattern, MutableByteSpan output) {
+  if (output.empty()) return;
+  std::memcpy(output.data(), pattern.data(), pattern.size());
+  for (size_t filled = pattern.size(); filled < output.size(); filled *= 2)
+    std::memcpy(&output[filled], output.data(), std::min(filled, output.size() - filled));
+}
 
 /// A byte string after its size as a varint.
 inline void append_sized_bytes(Bytes& output, ByteSpan bytes) {

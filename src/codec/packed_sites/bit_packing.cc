@@ -227,6 +227,30 @@ size_t split_values(std::span<const uint32_t> values, uint32_t shift, uint8_t* b
   return next - high_bits;
 }
 
+void write_numbers(std::span<const uint32_t> numbers, uint64_t prefix, uint32_t shift,
+                   size_t size_bytes, uint8_t* output) {
+  size_t index = 0;
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  const hn::Repartition<uint64_t, GroupTag> tag;
+  const hn::Repartition<uint8_t, GroupTag> byte_tag;
+  const hn::Half<decltype(byte_tag)> half_tag;
+  // Closes the gap between the two words of each half.
+  const auto offsets = hn::Iota(byte_tag, 0) & hn::Set(byte_tag, 15);
+  const auto shuffle = offsets + hn::IfThenZeroElse(offsets < hn::Set(byte_tag, size_bytes),
+                                                    hn::Set(byte_tag, 8 - size_bytes));
+#pragma unroll 2
+  for (; index + 4 <= numbers.size(); index += 4, output += 4 * size_bytes) {
+    const auto words = hn::PromoteTo(tag, hn::LoadU(hn::Half<GroupTag>(), &numbers[index]));
+    const auto bytes = hn::TableLookupBytes(
+        hn::BitCast(byte_tag, (words << hn::Set(tag, shift)) | hn::Set(tag, prefix)), shuffle);
+    hn::StoreU(hn::LowerHalf(bytes), half_tag, output);
+    hn::StoreU(hn::UpperHalf(half_tag, bytes), half_tag, output + (2 * size_bytes));
+  }
+#endif
+  for (; index < numbers.size(); ++index, output += size_bytes)
+    store_unaligned(output, prefix | (uint64_t{numbers[index]} << shift));
+}
+
 uint32_t resolve_all_codes(std::span<uint32_t> codes, uint32_t first_index) {
   uint32_t next_index = first_index;
   for (uint32_t& code : codes.subspan(resolve_code_groups(codes, next_index)))
@@ -286,6 +310,11 @@ size_t split_high_bits(std::span<const uint32_t> values, uint32_t shift, uint8_t
 
 uint32_t resolve_codes(std::span<uint32_t> codes, uint32_t first_index) {
   return FIDELIS_DISPATCH(resolve_all_codes)(codes, first_index);
+}
+
+void write_prefixed_numbers(std::span<const uint32_t> numbers, uint64_t prefix, uint32_t shift,
+                            size_t size_bytes, uint8_t* output) {
+  FIDELIS_DISPATCH(write_numbers)(numbers, prefix, shift, size_bytes, output);
 }
 
 }  // namespace fidelis::packed_sites

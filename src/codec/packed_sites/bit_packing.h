@@ -34,4 +34,9 @@ size_t split_high_bits(std::span<const uint32_t> values, uint32_t shift, uint8_t
 /// on. Returns the number of zero codes.
 uint32_t resolve_codes(std::span<uint32_t> codes, uint32_t first_index);
 
+/// Writes, back to back, the low `size_bytes` of `prefix` | number << `shift` for each of
+/// `numbers`. `size_bytes` is from 1 to 8. May overwrite 16 more bytes.
+void write_prefixed_numbers(std::span<const uint32_t> numbers, uint64_t prefix, uint32_t shift,
+                            size_t size_bytes, uint8_t* output);
+
 }  // namespace fidelis::packed_sites

@@ -60,12 +60,7 @@ struct PackedKey {
   }
 
   Result<ByteColumn> unpack_pairs(size_t site_count, size_t max_size_bytes) {
-    if (!pairs) {
-      if (presence.size() != 0) return make_valueless_pairs(key_index, presence);
-      const Integers ones(site_count);
-      std::ranges::fill(ones, 1);
-      return make_valueless_pairs(key_index, ones);
-    }
+    if (!pairs) return make_valueless_pairs(key_index, site_count, presence);
     ByteColumn column = FIDELIS_TRY(std::move(*pairs).unpack_column(max_size_bytes));
     if (presence.size() == 0) return column;
     std::vector<uint32_t> site_offsets(site_count + 1);

@@ -1,9 +1,10 @@
 #include "codec/packed_sites/templated_values.h"
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
 #include "codec/byte_column.h"
+#include "codec/packed_sites/bit_packing.h"
 #include "codec/packed_sites/distinct_values.h"
 #include "codec/typed_value.h"
 
@@ -136,21 +137,18 @@ ValueWriter make_value_writer(const ValueTemplate& value_template, ByteSpan pref
   return writer;
 }
 
-void write_short_values(const ValueWriter& writer, size_t count, const uint32_t* numbers,
+void write_short_values(const ValueWriter& writer, uint32_t count, const Integers& numbers,
                         uint8_t* bytes, uint32_t* offsets) {
-  codec::run_vectorized([=] {
-    for (uint32_t index = 0; index <= count; ++index) offsets[index] = index * writer.size_bytes;
-    const size_t size_bytes = writer.size_bytes;
-    const size_t number_count = writer.number_count;
-    uint8_t* output = bytes;
-    const uint32_t* number = numbers;
-#pragma clang loop vectorize(disable) unroll_count(4)
-    for (size_t index = 0; index < (size_bytes == 0 ? 0 : count); ++index) {
-      store_unaligned(output, writer.make_word(*number));
-      output += size_bytes;
-      number += number_count;
-    }
+  codec::run_vectorized([count, offsets, size_bytes = writer.size_bytes] {
+    uint32_t offset = 0;
+    for (uint32_t& element : std::span(offsets, size_t{count} + 1))
+      element = std::exchange(offset, offset + size_bytes);
   });
+  if (writer.number_count == 0) {
+    return repeat_bytes({writer.prefix, writer.size_bytes}, {bytes, offsets[count]});
+  }
+  write_prefixed_numbers(numbers, writer.prefix_word, 8 * writer.value_template.prefix_size_bytes,
+                         writer.size_bytes, bytes);
 }
 
 }  // namespace
@@ -383,7 +381,7 @@ void TemplatedValues::unpack_values(uint8_t* bytes, uint32_t* offsets) && {
   *numbers.end() = 0;
   if (!has_text()) text_ = ScratchArray<uint8_t>(0);
   if (writers.size() == 1 && writers[0].is_short) {
-    return write_short_values(writers[0], count_, numbers.data(), bytes, offsets);
+    return write_short_values(writers[0], count_, numbers, bytes, offsets);
   }
   if (writers.size() == 1) {
     template_indexes_ = Integers(count_);

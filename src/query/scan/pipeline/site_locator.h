@@ -7,9 +7,9 @@
 
 namespace fidelis {
 
-/// Finds the sites of a GroupPlan that overlap the regions. For few sites, or short regions, it asks the chunk's
-/// node, in one round trip. Otherwise it reads the index, and then the pages on a region's edge;
-/// the client caches both. Destroying it cancels it.
+/// Finds the sites of a GroupPlan that overlap the regions. For few sites, or short regions, it
+/// asks the chunk's node, in one round trip. Otherwise it reads the index, and then the pages on a
+/// region's edge; the client caches both. Destroying it cancels it.
 class SiteLocator : public std::enable_shared_from_this<SiteLocator> {
  public:
   SiteLocator(BatchContext& context, const GroupPlan& group,
