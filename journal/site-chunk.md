@@ -57,3 +57,5 @@ by 2×, so the three changes were not separated.
 A Huffman decoder or a SIMD code of our own would save an estimated 4 to 6 ns per site, and was not
 built. I suspected that the hypervisor disabled speculative store bypass, because copying a
 dictionary value took 2 to 4 ns; the same loop alone takes 0.7 ns.
+
+New batches have [format 2](site-chunk-2.md).

@@ -25,7 +25,7 @@ void select_rows(const SiteChunkReader& reader, uint32_t page_index, const Buffe
   const Result<StoredPage> stored = reader.open_page(page_index, projection, ChunkFragments(chunk));
   if (!stored) return;
   std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < stored->page.site_count; row += 3 + page_index * 4)
+  for (uint32_t row = 0; row < stored->page.site_count; row += 3 + page_index * 7)
     rows.push_back(row);
   Bytes wire;
   if (!stored->append_rows(wire, projection, rows)) return;

@@ -39,7 +39,7 @@ constexpr float kDeltaPenaltyBits = 2;
 constexpr float kLevelHeaderBits = 40;
 
 /// Reading values one by one is faster than unpacking all if at most 1 in this many is selected.
-constexpr size_t kMinSparseFactor = 8;
+constexpr size_t kMinSparseFactor = 16;
 
 uint32_t fold_sign(uint32_t value) { return (value << 1) ^ (0 - (value >> 31)); }
 uint32_t unfold_sign(uint32_t value) { return (value >> 1) ^ (0 - (value & 1)); }

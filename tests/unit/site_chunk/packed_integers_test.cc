@@ -29,7 +29,7 @@ double encode_integers(size_t count, const std::function<uint32_t(uint64_t index
     EXPECT_TRUE(std::ranges::equal(read_packed_integers(reader, count).take_value(), values));
     EXPECT_TRUE(check_column_end(reader).is_ok());
   }
-  for (const uint32_t step : {3, 11, 100}) {
+  for (const uint32_t step : {3, 17, 100}) {
     std::vector<uint32_t> indexes;
     for (uint32_t index = (count - 1) % step; index < count; index += step)
       indexes.push_back(index);

@@ -65,7 +65,7 @@ TEST_P(SiteFormat, SelectsRowsAndKeysInTheClientAndForTheWire) {
       {{{100}, true, {100}}, {100}, 100},
       {{{}, true}, {}, -1}};
   for (uint32_t index = 0; index < pages.size(); ++index) {
-    for (const uint32_t period : {1, 2, 10, 400}) {
+    for (const uint32_t period : {1, 2, 20, 400}) {
       std::vector<uint32_t> rows;
       for (uint32_t row = 0; row < pages[index].get_site_count(); ++row) {
         if (mix_bits(row + index) % period == 0) rows.push_back(row);
