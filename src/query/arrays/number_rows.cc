@@ -181,6 +181,7 @@ std::vector<uint32_t> NumberRows::measure_plain_rows(FieldShape& shape) const {
     return {};
   }
   std::vector<uint32_t> other_rows;
+  other_rows.reserve(row_count_ / 8);
   std::array<bool, 256> has_descriptor{};
   call_with_reader([&, row_count = row_count_](auto read_row, auto cell_count) {
     for (size_t row = 0; row < row_count; ++row) {

@@ -27,7 +27,14 @@ std::optional<TypedValue> InfoMerger::remap_value(const MatrixRow& row, const Si
 
 bool InfoMerger::combine_values(Candidate& candidate, const TypedValue& value) {
   const bool has_same_shape = candidate.value.shape == value.shape;
-  if (has_same_shape && view_as_text(candidate.value.data) == view_as_text(value.data)) return true;
+  // Most values are one float, for which a call to memcmp() takes several times as long.
+  const auto has_same_bytes = [&, old_bytes = candidate.value.data] {
+    return value.data.size() == sizeof(uint32_t)
+               ? load_unaligned<uint32_t>(old_bytes.data()) ==
+                     load_unaligned<uint32_t>(value.data.data())
+               : view_as_text(old_bytes) == view_as_text(value.data);
+  };
+  if (has_same_shape && has_same_bytes()) return true;
   const bool is_per_allele = plan_.matrix->row_form == RowForm::kMerged &&
                              plan_.info_dependences[candidate.key_index] != AlleleDependence::kNone;
   if (has_same_shape && !is_per_allele) return false;
@@ -70,13 +77,23 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
                          action == InfoAction::kCopy ? row.sources.size() : 1});
 }
 
+bool InfoMerger::may_change_candidates(size_t source_index, const SiteBlock& sites,
+                                       uint32_t site_index) const {
+  // A later source adds only structural keys, and statistics rarely agree for more than a few.
+  const std::vector<uint16_t>& structural_counts = sites.structural_info.pair_counts;
+  return structural_counts.empty() || structural_counts[site_index] > 0 ||
+         std::ranges::count(candidates_, source_index, &Candidate::source_count) > 0;
+}
+
 void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> allele_counts,
                             const AbsentSamples& absent_samples, OutputSite& site) {
   arena_.release_bytes();
   candidates_.clear();
   for (size_t index = 0; copies_pairs_ && index < row.sources.size(); ++index) {
     const SiteSource& source = row.sources[index];
-    const InfoColumn& info = plan_.options.get_info_column(get_sites(block_, source));
+    const SiteBlock& sites = get_sites(block_, source);
+    if (index > 0 && !may_change_candidates(index, sites, source.site_index)) continue;
+    const InfoColumn& info = plan_.options.get_info_column(sites);
     info.visit_site(source.site_index, [&](ByteSpan pairs) {
       visit_info_pairs(pairs, [&](const InfoPair& pair) { add_pair(row, index, pair); });
     });

@@ -30,6 +30,8 @@ class InfoMerger {
     size_t source_count;
   };
 
+  bool may_change_candidates(size_t source_index, const SiteBlock& sites,
+                             uint32_t site_index) const;
   void add_pair(const MatrixRow& row, size_t source_index, const InfoPair& pair);
   /// Returns nothing for a value that does not fit the alleles of its record.
   std::optional<TypedValue> remap_value(const MatrixRow& row, const SiteSource& source,
