@@ -188,23 +188,25 @@ def measure_concurrent_seconds(options: list[str], version: Version) -> float:
 
 
 @contextlib.contextmanager
-def open_version(
-    name: str, cohort: Cohort, directory: Path, arguments: argparse.Namespace
-) -> Iterator[Version]:
+def open_version(name: str, directory: Path, arguments: argparse.Namespace) -> Iterator[Version]:
     is_release = name == "release"
     program_directory = arguments.release if is_release else None
     with Cluster(
         directory / name, arguments.machines, program_directory=program_directory
     ) as cluster:
-        if int(cluster.get_status()["batch_count"]) == 0:
-            command = [*cohort.get_generate_command(0), "-Ou"]
-            with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-                cluster.run_command(
-                    "ingest", "--batch=a", "-", stdin=generator.stdout, timeout=None
-                )
-        cluster.wait_for_chunks(timeout=36000)
-        cluster.kill_machines(cluster.get_machine_names()[: arguments.down])
         yield Version(name, cluster, arguments.release_python if is_release else None)
+
+
+def load_batch(cohort: Cohort, down_count: int, cluster: Cluster) -> None:
+    if int(cluster.get_status()["batch_count"]) == 0:
+        command = [*cohort.get_generate_command(0), "-Ou"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
+            cluster.run_command("ingest", "--batch=a", "-", stdin=generator.stdout, timeout=None)
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks(timeout=36000)
+    # A repair would count as the nodes' CPU time, and end the degraded reads.
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.kill_machines(cluster.get_machine_names()[:down_count])
 
 
 def run_cases(versions: list[Version], cohort: Cohort, arguments: argparse.Namespace) -> None:
@@ -245,7 +247,7 @@ def main() -> None:
         "--release", type=Path, help="the directory of the programs to compare with"
     )
     parser.add_argument("--release-python", type=Path, help="the directory that has its package")
-    parser.add_argument("--rows", type=float, default=2e7, help="about this many rows")
+    parser.add_argument("--rows", type=float, default=1.5e7, help="about this many rows")
     parser.add_argument("--samples", type=int, default=32, help="samples of the batch")
     parser.add_argument("--keys", type=int, nargs="+", choices=[4, 15], default=[4, 15])
     parser.add_argument("--cases", nargs="+", choices=cases, default=DEFAULT_CASES)
@@ -264,11 +266,12 @@ def main() -> None:
                 tempfile.TemporaryDirectory(prefix="fidelis-")
             )
             versions = [
-                stack.enter_context(
-                    open_version(name, cohort, Path(root) / str(key_count), arguments)
-                )
+                stack.enter_context(open_version(name, Path(root) / str(key_count), arguments))
                 for name in (["release"] if arguments.release else []) + ["current"]
             ]
+            with ThreadPoolExecutor() as executor:
+                clusters = [version.cluster for version in versions]
+                list(executor.map(partial(load_batch, cohort, arguments.down), clusters))
             run_cases(versions, cohort, arguments)
 
 

@@ -80,3 +80,17 @@ Imputed dosages miss the size goal: their floats repeat in parts, which a search
 | Matches of any length, cut into parts of 258 bytes | GT grew from 1.11 to 1.24: each part repeats up to 13 bits of distance. Only runs are now unlimited |
 | Runs taken without a search from 12 or 64 bytes on, in place of 24 | Sizes within 0.003 |
 | A step that grows four times as slowly | Widened Hail 1.00 in place of 1.04, at 4.6 times the speed in place of 6.4 |
+
+## igzip for VCF text
+
+CPU time and size against libdeflate's level 6, for 20 MB of generated text in BGZF-sized blocks, under load:
+
+| Text: speed, size | libdeflate 4 | libdeflate 1 | igzip 1 | igzip 2 | igzip 3 |
+|---|---|---|---|---|---|
+| 1 sample, 4 INFO keys | 1.5, 1.08 | 2.8, 1.18 | 6.1, 1.25 | 6.1, 1.24 | 3.3, 1.20 |
+| 1 sample, 15 keys | 1.5, 1.09 | 2.7, 1.18 | 5.8, 1.26 | 5.7, 1.25 | 3.2, 1.20 |
+| 4,000 samples | 1.7, 1.06 | 3.9, 1.26 | 6.9, 1.40 | 7.0, 1.38 | 4.3, 1.30 |
+| 4,000 samples, GT | 1.3, 1.08 | 2.3, 1.15 | 10.2, 1.48 | 11.1, 1.48 | 1.6, 1.43 |
+
+The default stays at level 4: compressed text is written to be kept, and igzip's files exceed the limit of 1.12 by far.
+Whoever asks for level 1 wants speed, so that level is now igzip 2.

@@ -101,3 +101,5 @@ text does not parse, or its contig part has `:`, `*`, `-` or `|`. Braces cover t
 
 Splitting at runs of white space moved END into an empty START column and selected other rows without an error.
 A line with a tab is now split at each tab.
+
+[column-batch.md](column-batch.md) describes the columnar rows that later replaced the row reader of one batch.

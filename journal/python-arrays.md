@@ -88,3 +88,6 @@ For a lookup of 6 ms, the header arrays, the statistics and freeing add 0.5 ms.
 On an idle machine afterwards, `query_interfaces --sites=60000` gave a `read` of one sample 9.3 ms with GT and 11.3
 with all fields, from 16.2 and 20.1, which includes the scan's other changes. C++ took 4.6 and 7.4. So Python is now
 under 0.9x in 10 of the 12 cases, and 6.5 to 28 times as fast as zarr-python.
+
+The result has since become a `dict` subclass that creates each array on first use; see
+[column-batch.md](column-batch.md).

@@ -4,6 +4,7 @@ import struct
 
 import pytest
 
+from harness.ingest_checks import view_bcf_records
 from harness.literal_batches import COMMON_KEYS, LiteralBatches
 
 LOCAL_KEYS = ["FORMAT LAD . Integer", "FORMAT LPL . Integer"]
@@ -162,3 +163,22 @@ def test_genotypes_have_the_narrowest_bcf_type(batches):
     assert list_genotype_types(batches, "--split-alleles") == {1}
     assert list_genotype_types(batches, "--merge-alleles") == {2}
     assert list_genotype_types(batches, "--merge-alleles", "-s", f"^{batches.names[0]}-0") == {1}
+
+
+@pytest.mark.parametrize(
+    "infos", [["AC=1;DP=7;AN=4", "DP=8", "AN=4;AC=1"], ["AC=1;AN=4", "AN=4", "."]]
+)
+def test_subset_counts_keep_the_key_order_of_each_record(batches, infos):
+    keys = [*COMMON_KEYS, "INFO AC A Integer", "INFO AN 1 Integer", "INFO DP 1 Integer"]
+    records = [f"{1 + index} A C . {infos[index % 3]} GT {index % 2}/1 0/0" for index in range(200)]
+    batches.add_batch(records, keys=keys)
+    expected = [
+        infos[index % 3].replace("AC=1", f"AC={1 + index % 2}").replace("AN=4", "AN=2")
+        for index in range(200)
+    ]
+    selection = ["-s", f"{batches.names[0]}-0"]
+    for rows in (
+        batches.cluster.view_records(*selection),
+        view_bcf_records(batches.cluster, *selection),
+    ):
+        assert [row.split("\t")[7] for row in rows[1:]] == expected

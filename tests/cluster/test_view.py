@@ -11,6 +11,7 @@ import pytest
 
 from harness import read_bcftools_records, run_program, split_records
 from harness.expected_merge import add_derived_calls
+from harness.ingest_checks import view_bcf_records
 from harness.irregular_vcf import write_irregular_batch
 from harness.scan_stats import wait_for_unhedged_scan
 
@@ -218,6 +219,12 @@ def test_unknown_info_key_is_refused_by_name(store):
     result = store.run_command("view", "--info=DP,GEN", check=False)
     assert result.returncode != 0 and not result.stdout
     assert 'unknown INFO key "GEN"' in result.stderr and "GENE" in result.stderr
+
+
+@pytest.mark.parametrize("samples", ["a5", "a5,a6", "a1,a5,a6,a20", "a1,a2,a5,a6,a20"])
+def test_bcf_of_a_few_samples(store, paths, samples):
+    expected = read_bcftools_records("-s", samples, paths[0])
+    assert view_bcf_records(store, "-s", samples) == expected
 
 
 def test_non_reference_reads_genotypes_that_it_does_not_return(store, paths):

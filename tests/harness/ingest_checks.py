@@ -39,6 +39,12 @@ def view_through_bcftools(cluster: Cluster, *arguments: object) -> list[str]:
     return split_records(run_program("bcftools", "view", input=text).stdout)
 
 
+def view_bcf_records(cluster: Cluster, *arguments: object) -> list[str]:
+    """Returns what bcftools reads from the output of `view -Ou ARGUMENTS`."""
+    data = cluster.run_command("view", "-Ou", *arguments, text=False).stdout
+    return split_records(run_program("bcftools", "view", input=data, text=False).stdout.decode())
+
+
 def assert_both_layouts_return(cluster: Cluster, expected: list[str], *arguments: object) -> None:
     """Also checks that each layout was read from its own kind of chunk alone."""
     cluster.wait_for_chunks()
