@@ -92,8 +92,12 @@ std::vector<PageRange> trim_parts(std::span<const ByteRange> ranges,
     const ByteRange payload = pages.get_payload_range();
     const auto first = std::ranges::upper_bound(ranges, payload.offset, {}, &ByteRange::get_end);
     const auto end = std::ranges::lower_bound(ranges, payload.get_end(), {}, &ByteRange::offset);
+    // The next read may start in a short run's first record, and reuses only from a whole page on.
+    constexpr uint64_t kMaxSharedPageCount = 7;
+    const bool trims_head =
+        trim.trims_heads && (trim.trims_tails || pages.page_count > kMaxSharedPageCount);
     const TrimmedRun run{
-        pages, trim.trims_heads ? static_cast<uint32_t>(first->offset - payload.offset) : 0,
+        pages, trims_head ? static_cast<uint32_t>(first->offset - payload.offset) : 0,
         trim.trims_tails ? static_cast<uint32_t>(payload.get_end() - std::prev(end)->get_end())
                          : 0};
     trimmed_runs.push_back(run);
