@@ -29,14 +29,6 @@ class ReadSizer {
     return kMinTileReadBytes + (kTileReadCostFactor * (cost_bytes - kOverlappedCostBytes));
   }
 
-  /// Returns the size of the reads of a tile from which a whole scan needs `size_bytes`. With a
-  /// single read, the client would decode nothing until all tiles have arrived.
-  uint64_t get_overlapped_read_bytes(double size_bytes) const {
-    if (cost_bytes_ > kOverlappedCostBytes) return get_min_tile_read_bytes();
-    return std::max(kMinOverlappedReadBytes,
-                    static_cast<uint64_t>(size_bytes * kOverlappedReadFraction));
-  }
-
   /// Returns the size into which longer reads are split, so that a node's disk, its TLS and the
   /// client's overlap.
   uint64_t get_request_page_count() const {
@@ -45,9 +37,6 @@ class ReadSizer {
 
  private:
   static constexpr uint64_t kMinTileReadBytes = 1 << 20;
-  /// Three reads, even if the size was underestimated.
-  static constexpr double kOverlappedReadFraction = 0.35;
-  static constexpr uint64_t kMinOverlappedReadBytes = 128 << 10;
   /// An SSD's cost, which it overlaps with its other requests.
   static constexpr uint64_t kOverlappedCostBytes = 16 << 10;
   /// A read of 5 fields then loses 2% to 4%.

@@ -47,8 +47,7 @@ bool BatchStream::open_groups() {
 
 bool BatchStream::request_windows() {
   const size_t previous_count = requested_count_;
-  const ReadSizer& sizer = context_.fetch.resources.read_sizer;
-  const uint64_t min_read_bytes = sizer.get_min_tile_read_bytes();
+  const uint64_t min_read_bytes = context_.fetch.resources.read_sizer.get_min_tile_read_bytes();
   const uint64_t prefetch_bytes = context_.limits.get_prefetch_size(min_read_bytes);
   const uint64_t window_bytes = context_.limits.get_window_size(min_read_bytes);
   while (requested_count_ < open_count_) {
@@ -58,11 +57,7 @@ bool BatchStream::request_windows() {
       continue;
     }
     if (buffered_bytes_ > 0 && buffered_bytes_ + window_bytes / 2 > prefetch_bytes) break;
-    const double batch_bytes = group.get_site_size_bytes() * estimated_site_count_;
-    request_window(group,
-                   std::min(window_bytes, context_.limits.source_count *
-                                              sizer.get_overlapped_read_bytes(
-                                                  batch_bytes / context_.limits.source_count)));
+    request_window(group, window_bytes);
   }
   return requested_count_ > previous_count;
 }

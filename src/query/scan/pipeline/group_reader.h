@@ -31,7 +31,6 @@ class GroupReader {
   /// The shortest unit of the tiles.
   uint32_t get_unit_site_count() const { return unit_site_count_; }
 
-  double get_site_size_bytes() const { return site_size_bytes_; }
   uint32_t get_requested_site_count() const { return requested_rank_; }
   /// Requests the cells and site pages of a window of up to about `max_size_bytes`. Returns its
   /// estimated size in bytes. `output_fraction` is as in ReadOrder.
