@@ -38,3 +38,14 @@ consumer's type therefore gives programs the archives and shared objects the sha
 | Static linking | Impossible with those archives |
 | Copies under their own names, as in the bundle | Rejected: the interpreter's `ssl` and the module would share whichever `libssl.so.3` loaded first |
 | auditwheel, which renames the copies | Chosen: 12 libraries, 7.6 MB, `manylinux_2_35` |
+
+## Cancellation
+
+Work was stopped by polled `std::function<bool()>`, by atomic flags, by functions that calls return, by `cancel_*()`
+methods and by destructors. The first two are now `std::stop_token`, which `CallGroup` and Python's interrupts use to
+reach the others through `std::stop_callback`. A server call's token cannot see its deadline pass, so the connection's
+keepalive timer requests the stop. `CancelFunction` stays in `rpc`, and `cancel_scan()` is in the released API. etcd's
+watch still polls a predicate, which compares epochs.
+
+Annotations for `-Wthread-safety` were not added: libstdc++'s mutex and locks have none, so 101 mutexes in 84 files
+would need wrapper types first.

@@ -54,7 +54,7 @@ void read_random_run(ChunkStore& store, uint64_t page_count, const DiskFlow& flo
   store.get_reader().start_read({store.list_chunks().front(),
                                  {{generator() % (kChunkPageCount - page_count), page_count}},
                                  flow,
-                                 [] { return false; },
+                                 std::stop_token(),
                                  [done](auto pages) {
                                    pages.take_value();
                                    done->set_value();

@@ -23,7 +23,7 @@ Status transfer_parts(PageRange pages, const TransferOptions& options, StartPart
   std::deque<std::pair<PageRange, decltype(start_part(pages).take_value())>> pending_parts;
   uint64_t next_page = pages.first_page;
   while (next_page < pages.get_end_page() || !pending_parts.empty()) {
-    if (options.is_cancelled && options.is_cancelled()) {
+    if (options.stop_token.stop_requested()) {
       return make_error(ErrorCode::kCancelled, "transfer cancelled");
     }
     while (next_page < pages.get_end_page() &&

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 #include <string>
 
 #include "codec/byte_source.h"
@@ -20,8 +21,8 @@ constexpr size_t kTransferPartBytes = size_t{2} << 20;
 
 struct TransferOptions {
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
-  /// Polled between parts; true ends the transfer with kCancelled. May be empty.
-  std::function<bool()> is_cancelled;
+  /// Polled between parts; a stop ends the transfer with kCancelled.
+  std::stop_token stop_token;
   /// How many sources a parity decode reads at once; at least 1.
   unsigned source_concurrency = 1;
   /// Holds the whole chunks that are read or built.

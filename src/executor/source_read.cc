@@ -50,7 +50,7 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
 }
 
 SourceRead::~SourceRead() {
-  *is_cancelled_ = true;
+  stop_source_.request_stop();
   context_.free_task_input_bytes += reserved_bytes_;
 }
 
@@ -195,14 +195,12 @@ void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, Rea
 }
 
 void SourceRead::start_recovery() {
-  context_.loop->offload_task(
-      context_.resources.recovery_pool,
-      make_recovery_task(
-          context_, *record_, state_.slot_index,
-          {.traffic_class = context_.traffic_class,
-           .is_cancelled = [is_cancelled = is_cancelled_] { return is_cancelled->load(); },
-           .access = {.grant = grant_.signed_grant}}),
-      bind_weakly(*this, &SourceRead::finish_recovery));
+  context_.loop->offload_task(context_.resources.recovery_pool,
+                              make_recovery_task(context_, *record_, state_.slot_index,
+                                                 {.traffic_class = context_.traffic_class,
+                                                  .stop_token = stop_source_.get_token(),
+                                                  .access = {.grant = grant_.signed_grant}}),
+                              bind_weakly(*this, &SourceRead::finish_recovery));
 }
 
 void SourceRead::finish_recovery(Result<RecoveredChunk> recovered) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <stop_token>
 #include <vector>
 
 #include "executor/chunk_recovery.h"
@@ -151,7 +152,7 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   std::shared_ptr<TaskRead> task_read_;
   std::shared_ptr<RangeRead> range_read_;
   std::shared_ptr<ParityRead> parity_read_;
-  const std::shared_ptr<std::atomic<bool>> is_cancelled_ = std::make_shared<std::atomic<bool>>();
+  std::stop_source stop_source_;
 };
 
 }  // namespace fidelis

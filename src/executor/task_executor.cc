@@ -66,7 +66,7 @@ class TaskExecutor::State {
   }
 
   const TaskStats& stop_control_thread() {
-    is_stopping_ = true;
+    stop_source_.request_stop();
     loop_->wake_thread();
     control_end_.wait();
     return stats_;
@@ -88,7 +88,7 @@ class TaskExecutor::State {
     FetchContext fetch(resources_, loop_, request_, request_.memory_limit_bytes / 16, stats_.reads);
     fetch.fetcher.update_nodes(snapshot.nodes);
     TaskReads reads;
-    while (!is_stopping_) {
+    while (!stop_source_.stop_requested()) {
       while (const std::optional<TaskIterator> task = take_queued_task()) {
         FIDELIS_TRY(start_task(fetch, reads, *task));
       }
@@ -161,7 +161,7 @@ class TaskExecutor::State {
   ScanResources& resources_;
   const ScanRequest& request_;
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
-  std::atomic<bool> is_stopping_ = false;
+  std::stop_source stop_source_;
   std::future<void> control_end_;
 
   /// These belong to the control thread.

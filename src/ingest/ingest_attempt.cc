@@ -63,8 +63,11 @@ void IngestAttempt::abort_attempt(const Error& reason) {
 }
 
 void IngestAttempt::record_failure(const Error& reason) {
-  const std::lock_guard lock(mutex_);
-  if (!failure_) failure_ = reason;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!failure_) failure_ = reason;
+  }
+  stop_source_.request_stop();
 }
 
 Status IngestAttempt::check_active() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 
 #include "base/periodic_task.h"
 #include "executor/session.h"
@@ -46,6 +47,8 @@ class IngestAttempt {
   void record_failure(const Error& reason);
   /// Fails once the attempt cannot commit. Long steps poll it.
   Status check_active() const;
+  /// A stop is requested once check_active() fails.
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
  private:
   void renew_reservation();
@@ -56,6 +59,7 @@ class IngestAttempt {
   const TimePoint start_time_ = Clock::now();
   mutable std::mutex mutex_;
   std::optional<Error> failure_;
+  std::stop_source stop_source_;
   std::atomic<bool> may_hold_reservation_ = false;
   std::optional<PeriodicTask> renewal_task_;
 };

@@ -171,7 +171,7 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
   Status outcome = write_chunk(attempt_.get_session().get_rpc_client(), address, record, slot_index,
                                /*is_secondary=*/false, payload,
                                {.traffic_class = proto::TRAFFIC_CLASS_INGEST,
-                                .is_cancelled = [this] { return !attempt_.check_active(); },
+                                .stop_token = attempt_.get_stop_token(),
                                 .max_pending_part_count = pending_part_count_});
   FIDELIS_TRY(load_status);
   hit_failpoint("ingest.chunk_written");

@@ -100,8 +100,9 @@ Status TilePipeline::submit_segment(size_t sample_group, const TileSchema& schem
 
 Result<ByteSource> TilePipeline::encode_segment(OpenTile& tile, const InputSegment& segment,
                                                 bool is_first) {
-  const Result<CellBlock> cells =
-      is_stopping_ ? make_cancellation_error() : segment.load_cells(tile.slot.sample_group_index());
+  const Result<CellBlock> cells = stop_source_.stop_requested()
+                                      ? make_cancellation_error()
+                                      : segment.load_cells(tile.slot.sample_group_index());
   if (is_first) {
     tile.encoder_promise.set_value(cells ? TileEncoder::create_encoder(tile.schema, *cells)
                                          : cells.get_error());
@@ -118,7 +119,7 @@ Status TilePipeline::submit_continuation(Continuation continuation) {
 }
 
 Result<TilePipeline::GroupOutput> TilePipeline::build_tile(OpenTile& tile) {
-  if (is_stopping_) return make_cancellation_error();
+  if (stop_source_.stop_requested()) return make_cancellation_error();
   EncodedTile encoded = FIDELIS_TRY(
       tile.encoder.get()->build_tile(std::move(tile.segments), storage_, &thread_pool_));
   proto::Slot& slot = tile.slot;

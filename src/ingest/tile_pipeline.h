@@ -1,7 +1,7 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
+#include <stop_token>
 #include <variant>
 #include <vector>
 
@@ -29,7 +29,7 @@ class TilePipeline {
   /// pipeline, whose tasks yield to the others of the pool.
   TilePipeline(size_t sample_group_count, const MemoryPlan& memory, TileConsumer consumer,
                SpillStore& store, ThreadPool& thread_pool);
-  ~TilePipeline() { is_stopping_ = true; }
+  ~TilePipeline() { stop_source_.request_stop(); }
 
   /// Whether the current site group has had a segment, which has fixed its schema.
   bool has_open_tiles() const { return !open_tiles_.empty(); }
@@ -64,7 +64,7 @@ class TilePipeline {
   uint32_t site_group_index_ = 0;
   std::vector<std::shared_ptr<OpenTile>> open_tiles_;
 
-  std::atomic<bool> is_stopping_ = false;
+  std::stop_source stop_source_;
   const size_t min_segment_cost_;
   ThreadPool& thread_pool_;
   TaskWindow<GroupOutput> tile_tasks_;

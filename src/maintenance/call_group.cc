@@ -8,27 +8,12 @@ CallGroup::~CallGroup() {
   condition_.wait(lock, [&] { return pending_calls_.empty(); });
 }
 
-void CallGroup::cancel_calls() {
-  std::unique_lock lock(mutex_);
-  is_cancelled_ = true;
-  const std::map<uint64_t, CancelFunction> calls = pending_calls_;
-  lock.unlock();
-  for (const auto& [call_id, cancel_call] : calls) {
-    if (cancel_call) cancel_call();
-  }
-}
-
-bool CallGroup::is_cancelled() const {
-  const std::lock_guard lock(mutex_);
-  return is_cancelled_;
-}
-
 void CallGroup::start_raw_call(const std::string& address,
                                const google::protobuf::MessageLite& request, Duration timeout,
                                std::function<void(Result<Reply<Buffer>>)> callback) {
   std::unique_lock lock(mutex_);
   const uint64_t call_id = call_count_++;
-  pending_calls_[call_id] = nullptr;
+  pending_calls_.try_emplace(call_id);
   lock.unlock();
   const CancelFunction cancel_call = rpc_client_.start_raw_call(
       address, request, {.timeout = timeout},
@@ -40,10 +25,8 @@ void CallGroup::start_raw_call(const std::string& address,
       });
   lock.lock();
   const auto pending = pending_calls_.find(call_id);
-  if (pending != pending_calls_.end()) pending->second = cancel_call;
-  const bool is_cancelled = is_cancelled_;
-  lock.unlock();
-  if (is_cancelled) cancel_call();
+  if (pending != pending_calls_.end())
+    pending->second.emplace(stop_source_.get_token(), cancel_call);
 }
 
 }  // namespace fidelis

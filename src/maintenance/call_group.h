@@ -3,6 +3,8 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <optional>
+#include <stop_token>
 
 #include "rpc/rpc_client.h"
 
@@ -37,19 +39,20 @@ class CallGroup {
   }
 
   /// Cancels the pending calls, and every later one as soon as it starts.
-  void cancel_calls();
-  bool is_cancelled() const;
+  void cancel_calls() { stop_source_.request_stop(); }
+  bool is_cancelled() const { return stop_source_.stop_requested(); }
 
  private:
   void start_raw_call(const std::string& address, const google::protobuf::MessageLite& request,
                       Duration timeout, std::function<void(Result<Reply<Buffer>>)> callback);
 
   RpcClient& rpc_client_;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
   std::condition_variable condition_;
-  std::map<uint64_t, CancelFunction> pending_calls_;
+  /// Each cancels its call at a stop; empty until the call has started.
+  std::map<uint64_t, std::optional<std::stop_callback<CancelFunction>>> pending_calls_;
   uint64_t call_count_ = 0;
-  bool is_cancelled_ = false;
+  std::stop_source stop_source_;
 };
 
 }  // namespace fidelis

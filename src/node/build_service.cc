@@ -14,9 +14,9 @@ Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const proto::BuildChunkRequest& request,
                                               const ServerCall& call) {
   SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
-  const TransferOptions options{
-      proto::TRAFFIC_CLASS_MAINTENANCE, [&] { return call.is_cancelled(); },
-      std::max(1U, request.source_concurrency()), spill_store.get_storage()};
+  const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE, call.get_stop_token(),
+                                std::max(1U, request.source_concurrency()),
+                                spill_store.get_storage()};
   const RecoveredChunk chunk =
       FIDELIS_TRY(recover_chunk(context.rpc_client, request.nodes(), request.stripe(),
                                 request.slot_index(), request.is_secondary(), options));
@@ -82,8 +82,8 @@ Result<proto::VerifyStripeResponse> verify_stripe(const NodeContext& context,
   }
   SlotDecoder encoder =
       FIDELIS_TRY(SlotDecoder::create_parity_encoder(data_slot_count, parity_size_bytes));
-  std::vector<bool> is_mismatched = FIDELIS_TRY(read_primaries(
-      context, request, {request.traffic_class(), [&] { return call.is_cancelled(); }}, encoder));
+  std::vector<bool> is_mismatched = FIDELIS_TRY(
+      read_primaries(context, request, {request.traffic_class(), call.get_stop_token()}, encoder));
 
   proto::VerifyStripeResponse response;
   for (uint32_t index = 0; index < kParitySlotCount; ++index) {

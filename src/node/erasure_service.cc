@@ -18,7 +18,7 @@ class StripeErasure {
       : context_(context),
         session_(std::move(session)),
         request_(request),
-        options_{proto::TRAFFIC_CLASS_MAINTENANCE, [&call] { return call.is_cancelled(); }},
+        options_{proto::TRAFFIC_CLASS_MAINTENANCE, call.get_stop_token()},
         stripe_(request.stripe()) {
     stripe_.set_version(stripe_.generation());
     stripe_.set_erased_sample_count(request.erased_sample_count());

@@ -51,7 +51,7 @@ Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
   proto::ScrubNodeResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
     const bool is_intact =
-        FIDELIS_TRY(context.scrubber.verify_chunk(*chunk, [&] { return call.is_cancelled(); }));
+        FIDELIS_TRY(context.scrubber.verify_chunk(*chunk, call.get_stop_token()));
     response.set_chunk_count(response.chunk_count() + 1);
     response.set_size_bytes(response.size_bytes() + chunk->file_size_bytes);
     if (!is_intact) response.set_corrupt_chunk_count(response.corrupt_chunk_count() + 1);

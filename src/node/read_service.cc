@@ -172,7 +172,7 @@ Status start_reads(const NodeContext& context, ConnectionQuota& quota,
     for (int index = 0; index < read.first_pages_size(); ++index) {
       page_read.runs.push_back({read.first_pages(index), read.page_counts(index)});
     }
-    page_read.is_cancelled = [call] { return call->is_cancelled(); };
+    page_read.stop_token = call->get_stop_token();
     page_read.callback = [responder, read_index, key,
                           runs = trimmed_runs.take_value()](PagesResult pages) {
       uint32_t edge_checksum = 0;

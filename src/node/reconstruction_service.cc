@@ -95,7 +95,7 @@ class ReconstructionService::Decoder {
  public:
   explicit Decoder(ReconstructionService& service) : service_(service) {}
   ~Decoder() {
-    is_cancelled_ = true;
+    stop_source_.request_stop();
     context_.loop->close_queue();
   }
 
@@ -118,7 +118,7 @@ class ReconstructionService::Decoder {
   void run_events() {
     while (!queued_reads_.empty() && page_waiters_.size() < kMaxPendingPageCount) {
       const auto [read, record] = std::move(queued_reads_.extract(queued_reads_.begin()).mapped());
-      if (!read->request.is_cancelled()) start_read(read, record);
+      if (!read->request.stop_token.stop_requested()) start_read(read, record);
     }
     context_.run_events(/*waits_for_event=*/true);
     std::erase_if(chunks_, [now = Clock::now()](const auto& entry) {
@@ -218,9 +218,9 @@ class ReconstructionService::Decoder {
           ParityRead::start_read(context_, record, key.slot_index, std::move(ranges), callback);
       return;
     }
-    auto recover = make_recovery_task(context_, *record, key.slot_index,
-                                      {.is_cancelled = [this] { return is_cancelled_.load(); },
-                                       .storage = spill_store_.get_storage()});
+    auto recover = make_recovery_task(
+        context_, *record, key.slot_index,
+        {.stop_token = stop_source_.get_token(), .storage = spill_store_.get_storage()});
     context_.loop->offload_task(
         recovery_pool_,
         [this, key, ranges = std::move(ranges), recover = std::move(recover)] {
@@ -259,7 +259,7 @@ class ReconstructionService::Decoder {
   std::map<PageKey, std::vector<std::pair<std::shared_ptr<Read>, size_t>>> page_waiters_;
   std::list<Decode> decodes_;
 
-  std::atomic<bool> is_cancelled_ = false;
+  std::stop_source stop_source_;
   SpillStore spill_store_{service_.options_.spill_directory,
                           service_.options_.recovery_memory_bytes};
   /// Belongs to the thread of `recovery_pool_`.

@@ -25,7 +25,7 @@ class DelegatedCall final : public ServerCall {
   const Buffer& get_attachment() const override { return call_->get_attachment(); }
   const RequestId& get_request_id() const override { return call_->get_request_id(); }
   TimePoint get_deadline() const override { return call_->get_deadline(); }
-  bool is_cancelled() const override { return call_->is_cancelled(); }
+  const std::stop_token& get_stop_token() const override { return call_->get_stop_token(); }
   void set_queued(bool is_queued) override { call_->set_queued(is_queued); }
   void send_error(const Error& error) override { call_->send_error(error); }
 

@@ -180,7 +180,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     start_chunk_read(context_, key_, request_.access().reconstruction(),
                      {.runs = runs_,
                       .flow = std::move(flow),
-                      .is_cancelled = [call = batch_->call] { return call->is_cancelled(); },
+                      .stop_token = batch_->call->get_stop_token(),
                       .callback = store_pages});
     return {};
   }

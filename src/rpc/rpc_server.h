@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/result.h"
@@ -25,8 +26,12 @@ class ServerCall {
   virtual const RequestId& get_request_id() const = 0;
   /// The caller's timeout, counted from the arrival of the request.
   virtual TimePoint get_deadline() const = 0;
-  /// Whether the caller has cancelled or disconnected, or the deadline has passed.
-  virtual bool is_cancelled() const = 0;
+  /// A stop is requested when the caller cancels or disconnects, and soon after the deadline.
+  virtual const std::stop_token& get_stop_token() const = 0;
+  /// As the token, without its delay after the deadline.
+  bool is_cancelled() const {
+    return get_stop_token().stop_requested() || Clock::now() >= get_deadline();
+  }
   /// A connection whose calls all wait in a RequestQueue sends fewer keepalives.
   virtual void set_queued(bool is_queued) = 0;
 

@@ -48,8 +48,9 @@ class ServerConnection::Call : public ServerCall {
         call_id_(request.header.call_id),
         attachment_(request.attachment),
         request_id_(request.get_request_header().request_id),
-        deadline_(Clock::now() + request.get_request_header().get_timeout()),
-        flags_(open_call.flags) {}
+        deadline_(open_call.deadline),
+        flags_(open_call.flags),
+        stop_token_(flags_->stop_source.get_token()) {}
   ~Call() override {
     if (is_answered_) return;
     send_reply(encode_error_frame(call_id_, {ErrorCode::kUnavailable, "the request was dropped"}));
@@ -60,7 +61,7 @@ class ServerConnection::Call : public ServerCall {
   const Buffer& get_attachment() const override { return attachment_; }
   const RequestId& get_request_id() const override { return request_id_; }
   TimePoint get_deadline() const override { return deadline_; }
-  bool is_cancelled() const override { return flags_->is_cancelled || Clock::now() >= deadline_; }
+  const std::stop_token& get_stop_token() const override { return stop_token_; }
   void set_queued(bool is_queued) override { flags_->is_queued = is_queued; }
 
   void send_response(const google::protobuf::MessageLite& response,
@@ -91,6 +92,7 @@ class ServerConnection::Call : public ServerCall {
   const RequestId request_id_;
   const TimePoint deadline_;
   const std::shared_ptr<CallFlags> flags_;
+  const std::stop_token stop_token_;
   std::atomic<bool> is_answered_ = false;
 };
 
@@ -123,7 +125,7 @@ void ServerConnection::handle_frame(Frame frame) {
   const uint64_t call_id = frame.header.call_id;
   const auto existing = open_calls_.find(call_id);
   if (frame.header.kind == FrameKind::kCancel) {
-    if (existing != open_calls_.end()) existing->second.flags->is_cancelled = true;
+    if (existing != open_calls_.end()) existing->second.flags->stop_source.request_stop();
     return;
   }
   if (frame.header.kind != FrameKind::kRequest || existing != open_calls_.end()) {
@@ -145,8 +147,9 @@ void ServerConnection::handle_frame(Frame frame) {
   }
   if (!method) return channel_->send_frame(encode_error_frame(call_id, method.get_error()));
 
-  const OpenCall& open_call = open_calls_[call_id] = {std::make_shared<CallFlags>(),
-                                                      frame.body.size() + frame.attachment.size()};
+  const OpenCall& open_call = open_calls_[call_id] = {
+      std::make_shared<CallFlags>(), frame.body.size() + frame.attachment.size(),
+      Clock::now() + frame.get_request_header().get_timeout()};
   open_call_bytes_ += open_call.size_bytes;
   (*method)->handler(frame.get_message(), std::make_shared<Call>(*this, frame, open_call));
 }
@@ -154,7 +157,7 @@ void ServerConnection::handle_frame(Frame frame) {
 void ServerConnection::handle_close(const Error&) {
   is_closed_ = true;
   timer_.cancel();
-  for (const auto& [call_id, call] : open_calls_) call.flags->is_cancelled = true;
+  for (const auto& [call_id, call] : open_calls_) call.flags->stop_source.request_stop();
   on_close_();
 }
 
@@ -166,7 +169,7 @@ bool ServerConnection::is_accepting_frames() const {
 void ServerConnection::finish_call(uint64_t call_id, EncodedFrame reply) {
   const auto call = open_calls_.extract(call_id);
   open_call_bytes_ -= call.mapped().size_bytes;
-  if (call.mapped().flags->is_cancelled) return channel_->resume_reading();
+  if (call.mapped().flags->stop_source.stop_requested()) return channel_->resume_reading();
   channel_->send_frame(std::move(reply));
 }
 
@@ -177,6 +180,10 @@ void ServerConnection::schedule_keepalive(Duration extra_delay) {
     self->is_keepalive_scheduled_ = false;
     Channel& channel = *self->channel_;
     if (self->is_closed_ || (self->open_calls_.empty() && !channel.has_partial_frame())) return;
+    const TimePoint now = Clock::now();
+    for (const auto& [call_id, call] : self->open_calls_) {
+      if (now >= call.deadline) call.flags->stop_source.request_stop();
+    }
     if (channel.get_unsent_bytes() != 0) return self->schedule_keepalive();
     const bool is_queued = !channel.has_partial_frame() &&
                            std::ranges::all_of(self->open_calls_, [](const auto& call) {

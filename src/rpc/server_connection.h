@@ -50,12 +50,13 @@ class ServerConnection : public Channel::Listener,
   class Call;
   /// Shared with the Call.
   struct CallFlags {
-    std::atomic<bool> is_cancelled = false;
+    std::stop_source stop_source;
     std::atomic<bool> is_queued = false;
   };
   struct OpenCall {
     std::shared_ptr<CallFlags> flags;
     size_t size_bytes;
+    TimePoint deadline;
   };
 
   void finish_call(uint64_t call_id, EncodedFrame reply);

@@ -183,13 +183,14 @@ Result<proto::ChunkDescriptor> read_chunk_descriptor(Disk& disk, const File& fil
 
 Result<Digest> compute_chunk_file_digest(Disk& disk, const File& file,
                                          const proto::ChunkDescriptor& descriptor,
-                                         const std::function<bool()>& is_cancelled) {
+                                         const std::stop_token& stop_token) {
   const ChunkKey key = make_chunk_key(descriptor.chunk_id());
   const uint64_t size_bytes = get_described_chunk(descriptor).size_bytes();
   const DiskFlow flow;
   DigestBuilder digest;
   for (uint64_t first_page = 0; first_page < get_page_count(size_bytes);) {
-    if (is_cancelled()) return make_error(ErrorCode::kCancelled, "verification cancelled");
+    if (stop_token.stop_requested())
+      return make_error(ErrorCode::kCancelled, "verification cancelled");
     const uint64_t page_count =
         std::min(get_page_count(size_bytes) - first_page,
                  disk.get_scheduler().get_request_page_count(flow.traffic_class));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <stop_token>
 
 #include "base/digest.h"
 #include "proto/node.pb.h"
@@ -61,9 +62,9 @@ Result<proto::ChunkDescriptor> read_chunk_descriptor(Disk& disk, const File& fil
                                                      const ChunkKey& key);
 
 /// Reads all pages in the maintenance class, and returns the digest of their payload.
-/// Errors: kCorruption for an invalid page; kIoError; kCancelled once `is_cancelled` holds.
+/// Errors: kCorruption for an invalid page; kIoError; kCancelled after a stop.
 Result<Digest> compute_chunk_file_digest(Disk& disk, const File& file,
                                          const proto::ChunkDescriptor& descriptor,
-                                         const std::function<bool()>& is_cancelled);
+                                         const std::stop_token& stop_token);
 
 }  // namespace fidelis

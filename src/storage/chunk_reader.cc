@@ -43,7 +43,6 @@ std::vector<Buffer> slice_runs(const PendingRead& read) {
 void complete_read(PendingRead& read) {
   // A queued duplicate request may keep `read` alive; it must not keep the call or the pages.
   const auto callback = std::exchange(read.request.callback, nullptr);
-  read.request.is_cancelled = nullptr;
   Result<std::vector<Buffer>> result =
       read.status ? Result<std::vector<Buffer>>(slice_runs(read)) : read.status.get_error();
   read.extents.clear();
@@ -135,7 +134,7 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
 
   std::vector<std::shared_ptr<PendingRead>> answered_reads = {read};
   Result<Buffer> bytes = Error{ErrorCode::kCancelled, "read cancelled"};
-  if (read->request.is_cancelled()) {
+  if (read->request.stop_token.stop_requested()) {
     std::erase(extent->waiting_reads, read);
     if (extent->waiting_reads.empty()) cache_.remove_extent(extent);
   } else {

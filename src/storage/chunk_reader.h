@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <stop_token>
 #include <unordered_map>
 
 #include "storage/disk.h"
@@ -23,7 +24,7 @@ struct PageReadRequest {
   std::vector<PageRange> runs;
   DiskFlow flow;
   /// Checked before each disk request.
-  std::function<bool()> is_cancelled;
+  std::stop_token stop_token;
   /// Gets the pages of `runs` in order. It runs once, on any thread, possibly inside start_read().
   std::function<void(Result<std::vector<Buffer>>)> callback;
 };

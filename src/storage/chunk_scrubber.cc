@@ -11,10 +11,10 @@ namespace {
 
 /// Returns whether the payload has the digest that the trailer records.
 Result<bool> compare_file_digest(Disk& disk, const StoredChunk& chunk,
-                                 const std::function<bool()>& is_cancelled) {
+                                 const std::stop_token& stop_token) {
   const File file = FIDELIS_TRY(open_direct_file(chunk.path, O_RDONLY));
   const auto descriptor = FIDELIS_TRY(read_chunk_descriptor(disk, file, chunk.key));
-  return FIDELIS_TRY(compute_chunk_file_digest(disk, file, descriptor, is_cancelled)) ==
+  return FIDELIS_TRY(compute_chunk_file_digest(disk, file, descriptor, stop_token)) ==
          Digest::parse_bytes(get_described_chunk(descriptor).digest());
 }
 
@@ -31,10 +31,9 @@ ChunkScrubber::ChunkScrubber(ChunkStore& store, Duration file_check_interval,
       on_damage_(std::move(on_damage)),
       file_check_task_(file_check_interval, [this] { check_files(); }) {}
 
-Result<bool> ChunkScrubber::verify_chunk(StoredChunk& chunk,
-                                         const std::function<bool()>& is_cancelled) {
+Result<bool> ChunkScrubber::verify_chunk(StoredChunk& chunk, const std::stop_token& stop_token) {
   const Result<bool> has_recorded_digest =
-      compare_file_digest(store_.get_disk(), chunk, [&] { return is_stopping_ || is_cancelled(); });
+      compare_file_digest(store_.get_disk(), chunk, stop_token);
   if (has_recorded_digest.has_code(ErrorCode::kCancelled)) return has_recorded_digest;
   if (!has_recorded_digest) {
     return record_failure(chunk, has_recorded_digest.get_error(), ChunkHealth::kDamaged);
@@ -72,7 +71,7 @@ void ChunkScrubber::schedule_verification(const StoredChunkPointer& chunk) {
   verification_pool_.submit_task([this, chunk] {
     // The reader may have seen a bad copy in RAM of pages that are intact on the disk.
     store_.get_reader().evict_file(chunk->file_id);
-    if (!is_stopping_) static_cast<void>(verify_chunk(*chunk, [] { return false; }));
+    static_cast<void>(verify_chunk(*chunk, stop_source_.get_token()));
     const std::lock_guard task_lock(mutex_);
     scheduled_file_ids_.erase(chunk->file_id);
   });
@@ -92,7 +91,7 @@ void ChunkScrubber::check_for_missing_files() {
 
 void ChunkScrubber::check_files() {
   for (const StoredChunkPointer& chunk : store_.list_chunks()) {
-    if (is_stopping_) return;
+    if (stop_source_.stop_requested()) return;
     struct stat file_status{};
     if (stat(chunk->path.c_str(), &file_status) != 0) {
       record_failure(*chunk, make_errno_error("stat", chunk->path), ChunkHealth::kDamaged);

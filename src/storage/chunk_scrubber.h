@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <stop_token>
 
 #include "base/periodic_task.h"
 #include "base/thread_pool.h"
@@ -18,11 +19,11 @@ class ChunkScrubber {
  public:
   /// `on_damage` runs on any thread after the inventory has changed.
   ChunkScrubber(ChunkStore& store, Duration file_check_interval, std::function<void()> on_damage);
-  ~ChunkScrubber() { is_stopping_ = true; }
+  ~ChunkScrubber() { stop_source_.request_stop(); }
 
   /// Reads the whole file from the disk and records its health. Returns whether it is intact.
-  /// Errors: kCancelled once `is_cancelled` holds.
-  Result<bool> verify_chunk(StoredChunk& chunk, const std::function<bool()>& is_cancelled);
+  /// Errors: kCancelled after a stop.
+  Result<bool> verify_chunk(StoredChunk& chunk, const std::stop_token& stop_token);
 
   /// Verifies a chunk that a read found suspect. Does not block, and ignores repeated requests.
   void schedule_verification(const StoredChunkPointer& chunk);
@@ -37,7 +38,7 @@ class ChunkScrubber {
 
   ChunkStore& store_;
   const std::function<void()> on_damage_;
-  std::atomic<bool> is_stopping_ = false;
+  std::stop_source stop_source_;
   std::atomic<std::filesystem::file_time_type> checked_directory_time_{};
   std::mutex mutex_;
   std::set<uint64_t> scheduled_file_ids_;

@@ -19,7 +19,7 @@ struct FakeCall : ServerCall {
   const Buffer& get_attachment() const override { return attachment; }
   const RequestId& get_request_id() const override { return request_id; }
   TimePoint get_deadline() const override { return deadline; }
-  bool is_cancelled() const override { return has_cancellation; }
+  const std::stop_token& get_stop_token() const override { return stop_token; }
   void set_queued(bool value) override { is_queued = value; }
   void send_response(const google::protobuf::MessageLite&, Attachment) override {}
   void send_error(const Error& error) override { is_refused = error.code == ErrorCode::kBusy; }
@@ -28,7 +28,8 @@ struct FakeCall : ServerCall {
   Buffer attachment;
   RequestId request_id;
   TimePoint deadline;
-  std::atomic<bool> has_cancellation = false;
+  std::stop_source stop_source;
+  const std::stop_token stop_token = stop_source.get_token();
   std::atomic<bool> is_queued = false;
   std::atomic<bool> is_refused = false;
 };
@@ -104,7 +105,7 @@ TEST_F(RequestQueueTest, FullQueueRefusesTheUserWithTheMostCalls) {
 TEST_F(RequestQueueTest, CancelledCallDoesNotRun) {
   start_pool(1);
   submit_call("a");
-  submit_call("b")->has_cancellation = true;
+  submit_call("b")->stop_source.request_stop();
   submit_call("c");
   EXPECT_THAT(finish_calls(), ElementsAre("a", "c"));
 }

@@ -20,8 +20,10 @@ class ChunkReaderTest : public StoreFixture {
                          DiskFlow flow = {proto::TRAFFIC_CLASS_SCAN}) {
     auto promise = std::make_shared<std::promise<Result<std::vector<Buffer>>>>();
     PagesFuture future = promise->get_future();
+    const std::stop_source stop_source;
+    if (is_cancelled) stop_source.request_stop();
     store_->get_reader().start_read({chunk_, std::move(runs), std::move(flow),
-                                     [=] { return is_cancelled; },
+                                     stop_source.get_token(),
                                      [promise](auto pages) { promise->set_value(pages); }});
     return future;
   }

@@ -10,7 +10,7 @@ namespace {
 class ChunkScrubberTest : public StoreFixture {
  protected:
   bool verify_chunk(StoredChunk& chunk) {
-    return ChunkScrubber(*store_, 1h, [] {}).verify_chunk(chunk, [] { return false; }).take_value();
+    return ChunkScrubber(*store_, 1h, [] {}).verify_chunk(chunk, {}).take_value();
   }
 };
 
