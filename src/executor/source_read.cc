@@ -133,6 +133,7 @@ void SourceRead::apply_renewal(const Status& status) {
   if (status.has_code(ErrorCode::kFailedPrecondition)) context_.fail_scan(status.get_error());
   if (!status) return callback_(status.get_error());
   load_grant();
+  task_parts_.reset();
   if (!is_served_by_node() && !choose_decoder()) {
     return callback_(Error{ErrorCode::kUnavailable, "no node of the stripe can decode it"});
   }
@@ -143,8 +144,11 @@ void SourceRead::start_first_step() {
   const bool sends_tasks = (runs_on_node_ || !grant_.allows_pages) && is_served_by_node();
   if (sends_tasks && plan_.reads_only_index()) return fetch_ranges({}, &SourceRead::finish_read);
   if (!sends_tasks || !plan_.make_task) return fetch_index();
+  if (!task_parts_) {
+    task_parts_.emplace(plan_.make_task(), plan_.estimated_result_bytes, !grant_.allows_pages);
+  }
   task_read_ = context_.fetcher.start_task(
-      location_, chunk_.index_size_bytes(), plan_.make_task(), plan_.estimated_result_bytes + 1,
+      location_, chunk_.index_size_bytes(), task_parts_->get_next_part(), task_parts_->get_part_size() + 1,
       bind_weakly(*this, &SourceRead::finish_node_task),
       {.output_fraction = plan_.output_fraction, .amplification = amplification_});
 }
@@ -153,7 +157,10 @@ void SourceRead::finish_node_task(TaskOutcome outcome) {
   task_read_.reset();
   if (!outcome) return fail_read(outcome.get_error());
   std::optional<TaskResult> result = outcome.take_value();
-  if (result) return finish_task(std::move(*result));
+  if (result) {
+    result = task_parts_->add_result(std::move(*result));
+    return result ? finish_task(std::move(*result)) : start_first_step();
+  }
   if (grant_.allows_pages) return fetch_index();
   if (++decline_count_ > kMaxDeclineCount) {
     return callback_(make_error(ErrorCode::kOutOfMemory, "node_id={} keeps declining the task",

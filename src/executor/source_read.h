@@ -9,6 +9,7 @@
 #include "executor/chunk_recovery.h"
 #include "executor/parity_read.h"
 #include "executor/source_choice.h"
+#include "executor/task_parts.h"
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
@@ -149,6 +150,7 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   SlotData data_;
   /// Of FetchContext::free_task_input_bytes.
   int64_t reserved_bytes_ = 0;
+  std::optional<TaskParts> task_parts_;
   std::shared_ptr<TaskRead> task_read_;
   std::shared_ptr<RangeRead> range_read_;
   std::shared_ptr<ParityRead> parity_read_;

@@ -17,6 +17,8 @@ constexpr size_t kMaxPendingPageCount = 4 * kMaxDecodePageCount;
 constexpr Duration kPageDeferral = 200us;
 /// For how long a stripe's record and the failure of a recovery are reused.
 constexpr Duration kReuseTime = 1s;
+/// The first idle moment after this time frees all decoded data, which an erasure may have replaced.
+constexpr Duration kDecoderLifetime = 60s;
 constexpr unsigned kDecodeThreadCount = 2;
 
 Metric& get_page_counter(const char* source) {
@@ -115,12 +117,16 @@ class ReconstructionService::Decoder {
         [this, key](const auto& record) { apply_record(key, record); });
   }
 
+  bool has_expired() const { return Clock::now() >= end_time_ && is_idle(); }
+
   void run_events() {
     while (!queued_reads_.empty() && page_waiters_.size() < kMaxPendingPageCount) {
       const auto [read, record] = std::move(queued_reads_.extract(queued_reads_.begin()).mapped());
       if (!read->request.stop_token.stop_requested()) start_read(read, record);
     }
-    context_.run_events(/*waits_for_event=*/true);
+    const bool was_idle = is_idle();
+    if (was_idle) context_.loop->wait_for_event(end_time_);
+    context_.run_events(/*waits_for_event=*/!was_idle);
     std::erase_if(chunks_, [now = Clock::now()](const auto& entry) {
       return entry.second.waiting_reads.empty() && now >= entry.second.record_time + kReuseTime;
     });
@@ -141,6 +147,11 @@ class ReconstructionService::Decoder {
     std::shared_ptr<ParityRead> parity_read;
   };
   using DecodeIterator = std::list<Decode>::iterator;
+
+  bool is_idle() const {
+    return decodes_.empty() && queued_reads_.empty() &&
+           std::ranges::all_of(chunks_, [](const auto& entry) { return entry.second.waiting_reads.empty(); });
+  }
 
   void apply_record(const ChunkKey& key, const Result<Record>& record) {
     Chunk& chunk = chunks_.at(key);
@@ -247,6 +258,7 @@ class ReconstructionService::Decoder {
   }
 
   ReconstructionService& service_;
+  const TimePoint end_time_ = Clock::now() + kDecoderLifetime;
   ScanResources resources_{service_.transport_,
                            [] { return Clock::now(); },
                            ClientLink::get_process_link(),
@@ -282,6 +294,7 @@ void ReconstructionService::start_read(const ChunkKey& key, proto::Reconstructio
   if (is_stopping_) return;
   arrived_reads_.push_back(read);
   if (loop_) loop_->wake_thread();
+  condition_.notify_one();
   if (!thread_.joinable()) thread_ = std::thread([this] { run_control_thread(); });
 }
 
@@ -292,26 +305,37 @@ void ReconstructionService::stop_service() {
   is_stopping_ = true;
   const auto dropped_reads = std::exchange(arrived_reads_, {});
   if (loop_) loop_->wake_thread();
+  condition_.notify_one();
   lock.unlock();
   if (thread_.joinable()) thread_.join();
 }
 
+bool ReconstructionService::wait_for_read() {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [this] { return is_stopping_ || !arrived_reads_.empty(); });
+  return !is_stopping_;
+}
+
+Status ReconstructionService::run_decoder() {
+  Decoder decoder(*this);
+  std::unique_lock lock(mutex_);
+  loop_ = decoder.get_loop();
+  while (!is_stopping_ && !decoder.has_expired()) {
+    auto reads = std::exchange(arrived_reads_, {});
+    lock.unlock();
+    for (std::shared_ptr<Read>& read : reads) decoder.add_read(std::move(read));
+    decoder.run_events();
+    lock.lock();
+  }
+  return {};
+}
+
 void ReconstructionService::run_control_thread() {
-  const auto run_decoder = [this]() -> Status {
-    Decoder decoder(*this);
-    std::unique_lock lock(mutex_);
-    loop_ = decoder.get_loop();
-    while (!is_stopping_) {
-      auto reads = std::exchange(arrived_reads_, {});
-      lock.unlock();
-      for (std::shared_ptr<Read>& read : reads) decoder.add_read(std::move(read));
-      decoder.run_events();
-      lock.lock();
-    }
-    return {};
-  };
-  // A failed allocation fails the pending reads, and the next ones get a new decoder.
-  while (!catch_allocation_failure(run_decoder)) clear_cache();
+  while (wait_for_read()) {
+    // A failed allocation fails the pending reads, and the next ones get a new decoder.
+    std::ignore = catch_allocation_failure([this] { return run_decoder(); });
+    clear_cache();
+  }
 }
 
 }  // namespace fidelis

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -54,6 +55,9 @@ class ReconstructionService {
   struct Read;
   class Decoder;
 
+  /// Returns false once the service stops.
+  bool wait_for_read();
+  Status run_decoder();
   void run_control_thread();
 
   const std::shared_ptr<Transport> transport_;
@@ -61,6 +65,7 @@ class ReconstructionService {
   /// With their checksums.
   LruCache<PageKey, Buffer> pages_;
   std::mutex mutex_;
+  std::condition_variable condition_;
   /// Of the control thread, once that runs.
   std::shared_ptr<EventLoop> loop_;
   std::vector<std::shared_ptr<Read>> arrived_reads_;

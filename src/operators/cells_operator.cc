@@ -33,6 +33,23 @@ Result<Bytes> run_cells_operator(const proto::CellsOperator& request, const Sele
   return result;
 }
 
+std::vector<proto::TileTask> split_cells_task(proto::TileTask task, size_t part_count) {
+  const std::vector<uint32_t> site_indexes =
+      TaskSelection::expand_task(task, 0).take_value().site_indexes;
+  task.clear_first_site_indexes();
+  task.clear_site_counts();
+  std::vector<proto::TileTask> parts;
+  for (std::span<const uint32_t> remaining = site_indexes; !remaining.empty();) {
+    const uint32_t* const first = remaining.data();
+    size_t site_count = 0;
+    while (!remaining.empty() && site_count * part_count < site_indexes.size()) {
+      site_count += take_unit_sites(remaining, task.cells().frame_site_count()).size();
+    }
+    set_task_sites({first, site_count}, parts.emplace_back(task));
+  }
+  return parts;
+}
+
 Result<CellsResult> CellsResult::open_result(std::span<const uint32_t> site_indexes,
                                              uint32_t frame_site_count, Buffer bytes) {
   CellsResult result;

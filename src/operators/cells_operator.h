@@ -19,6 +19,10 @@ constexpr uint32_t get_max_frame_site_count(size_t sample_count) {
 /// Returns the selected cells as frames (operators/cell_frame.h), each after its size as a varint.
 Result<Bytes> run_cells_operator(const proto::CellsOperator& request, const SelectedTile& tile);
 
+/// Divides a Cells task between its frames into about `part_count` tasks, whose results concatenate
+/// to its own.
+std::vector<proto::TileTask> split_cells_task(proto::TileTask task, size_t part_count);
+
 /// Decodes the result of run_cells_operator(). Immutable and thread-safe.
 class CellsResult {
  public:

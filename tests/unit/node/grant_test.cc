@@ -1,3 +1,4 @@
+#include "executor/task_parts.h"
 #include "tests/unit/node/tile_stripe_fixture.h"
 
 namespace fidelis {
@@ -35,7 +36,7 @@ TEST_F(GrantTest, UserReadsOnlyTheSlotsThatWereGrantedToTheirKey) {
   expect_reads(0, grant, ErrorCode::kPermissionDenied);
   expect_reads(1, nullptr, ErrorCode::kPermissionDenied);
   expect_reads(1, grant, ErrorCode::kPermissionDenied, Role::kAdmin);
-  ChunkLocation parity = locate_chunk(kTileCount, false);
+  ChunkLocation parity = locate_chunk(kSiteSlotIndex + 1, false);
   parity.access.grant = grant;
   EXPECT_TRUE(read_range(parity, {0, 1}, Role::kReader).has_code(ErrorCode::kPermissionDenied));
 
@@ -78,6 +79,23 @@ TEST_F(GrantTest, WithdrawnSampleReadsAsErasedInEveryOperatorAndItsPagesAreRefus
     }
   }
   expect_reads(0, sign_grant(grant), std::nullopt);
+}
+
+TEST_F(GrantTest, LargeCellsTaskWithoutPagesIsSentInPartsWithTheSameResult) {
+  const auto task = std::make_shared<proto::TileTask>(make_tasks()[0]);
+  for (const bool requires_node : {false, true}) {
+    TaskParts parts(task, 4 * kMaxAttachmentBytes, requires_node);
+    std::optional<TaskResult> result;
+    size_t part_count = 0;
+    for (; !result; ++part_count) {
+      const Bytes bytes = run_node_task(locate_chunk(0, true), *parts.get_next_part()).take_value();
+      result = parts.add_result({Buffer::copy_from(bytes), 1});
+    }
+    // The task's sites lie in 4 frames.
+    EXPECT_EQ(part_count, requires_node ? 4 : 1);
+    EXPECT_EQ(result->useful_bytes, part_count);
+    EXPECT_EQ(copy_bytes(result->bytes), run_node_task(locate_chunk(0, true), *task).take_value());
+  }
 }
 
 TEST_F(GrantTest, GrantEndsWithItsKeyWithAWithdrawalAndWithItsChunksVersion) {

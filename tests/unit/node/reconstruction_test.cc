@@ -53,6 +53,24 @@ TEST_F(ReconstructionTest, EveryOperatorGivesTheSameBytesOnEveryMachineAndFromEv
   }
 }
 
+TEST_F(ReconstructionTest, SitesOperatorGivesTheSameBytesOnEveryMachineAndFromEverySource) {
+  const uint32_t index_size_bytes = get_chunk(stripe_.record, kSiteSlotIndex, false).index_size_bytes();
+  proto::TileTask task;
+  task.mutable_sites()->set_columns(kAllSiteColumns);
+  proto::SitePageRows& rows = *task.mutable_sites()->add_pages();
+  rows.set_page_index(1);
+  rows.add_run_lengths(10);
+  rows.add_run_lengths(300);
+  const Bytes expected = run_local_task(
+      task, ChunkFragments(Buffer::copy_from(stripe_.payloads[kSiteSlotIndex])), index_size_bytes);
+  EXPECT_EQ(run_local_task(task, decode_in_client(kSiteSlotIndex), index_size_bytes), expected);
+  for (const ChunkLocation& location :
+       {locate_chunk(kSiteSlotIndex, false), locate_decoder(kSiteSlotIndex, proto::RECONSTRUCTION_PARITY),
+        locate_decoder(kSiteSlotIndex, proto::RECONSTRUCTION_RECOVERY)}) {
+    EXPECT_EQ(run_node_task(location, task).take_value(), expected);
+  }
+}
+
 TEST_F(ReconstructionTest, ConcurrentAndLaterReadsShareOneDecodeOfEachPage) {
   nodes_[0].reset();
   const uint64_t page_count = get_page_count(stripe_.payloads[0].size());
@@ -65,7 +83,7 @@ TEST_F(ReconstructionTest, ConcurrentAndLaterReadsShareOneDecodeOfEachPage) {
   read.add_page_counts(page_count);
   std::vector<std::future<Result<Reply<proto::ReadChunksResponse>>>> replies(8);
   for (auto& reply : replies) {
-    reply = get_client().submit_call<proto::ReadChunksResponse>(get_address(7), request);
+    reply = get_client().submit_call<proto::ReadChunksResponse>(get_address(kSecondaryNodeId), request);
   }
   const Buffer expected = seal_pages(make_chunk_key(read.chunk_id()), 0, stripe_.payloads[0]);
   for (auto& reply : replies) {
@@ -94,7 +112,7 @@ TEST_F(ReconstructionTest, OnlyPagesOfCurrentPrimariesAreDecoded) {
   std::vector<ChunkLocation> locations(3, valid);
   locations[0].chunk.is_secondary = true;
   locations[1].chunk.version = 1;
-  locations[2].chunk.slot_index = 6;
+  locations[2].chunk.slot_index = 7;
   for (const ChunkLocation& location : locations) {
     EXPECT_TRUE(read_range(location, {0, 1}).has_code(ErrorCode::kNotFound));
   }

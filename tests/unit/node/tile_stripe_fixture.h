@@ -7,17 +7,19 @@
 #include "operators/tile_task.h"
 #include "proto/tile_task.pb.h"
 #include "tests/unit/node/node_fixture.h"
+#include "tests/unit/site_chunk/site_generator.h"
 
 namespace fidelis {
 
-/// Seven nodes with a stripe of 3 GT tiles. Node i + 1 has the primary of slot i, and node 7 the
-/// position-major chunks.
+/// Eight nodes with a stripe of 3 GT tiles and a site chunk. Node i + 1 has the primary of slot i,
+/// and node 8 the position-major chunks.
 class TileStripeFixture : public NodeFixture {
  protected:
   static constexpr uint32_t kTileCount = 3;
   static constexpr uint32_t kSiteCount = 4096;
   static constexpr uint32_t kSampleCount = 48;
-  static constexpr uint32_t kSecondaryNodeId = 7;
+  static constexpr uint32_t kSecondaryNodeId = 8;
+  static constexpr uint32_t kSiteSlotIndex = kTileCount;
 
   TileStripeFixture() {
     start_nodes(kSecondaryNodeId);
@@ -29,6 +31,9 @@ class TileStripeFixture : public NodeFixture {
       primaries.emplace_back(stripe_.payloads.back());
       add_slot(proto::SLOT_KIND_TILE).set_index_size_bytes(tile.sample_major.index_size_bytes);
     }
+    const EncodedSiteChunk sites = encode_site_chunk(generate_pages(1, {500, 900})).take_value();
+    primaries.emplace_back(stripe_.payloads.emplace_back(copy_bytes(sites.chunk)));
+    add_slot(proto::SLOT_KIND_SITE).set_index_size_bytes(sites.summary.index_size_bytes);
     for (const Buffer& parity : encode_parity(primaries)) {
       stripe_.payloads.push_back(copy_bytes(parity));
       add_slot(proto::SLOT_KIND_PARITY);
