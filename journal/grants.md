@@ -29,6 +29,17 @@ Site chunks stay readable with their stored AC. Closing that needs the recount o
 
 ## Cost
 
-COST
+`fidelis-planning --batches 25 --nodes 400`, whose batches have full size and whose slots are shuffled over the
+stripes, which is the worst case for grants. CPU time at `-O1` under a load average above 80; three runs, which
+differ by more than the effect on a gene. A server's plan is the baseline, since it has no grants.
 
-A tile with a withdrawn sample is decoded on its node until the erasure, and sent at about 1.7 times its stored size.
+| Plan | Without grants, ms | With them | Size, kB |
+|---|---|---|---|
+| One genome, 1,140 slots | 0.12, 0.19, 0.20 | 0.23, 0.25, 0.32 | 116 to 121 |
+| A gene, 2,000 slots | 3.1, 3.4, 2.7 | 3.2, 3.6, 3.4 | 214 to 225 |
+
+A node verifies a grant of 32 stripes, 158 bytes, in 0.9 and 1.4 µs, so nothing is cached.
+
+A tile with a withdrawn sample is decoded on its node until the erasure, and sent at about 1.7 times its stored size: a
+whole export of 256 samples and 400,000 sites in which one of two tiles had such a sample received 252 MB instead of 193.
+On a node with a high `disk_request_cost_bytes`, a read of such a tile can exceed one response, so it is split.

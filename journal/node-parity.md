@@ -29,9 +29,17 @@ saturated node cause them too.
 
 ## Figures
 
-`bench/lost_tile.py --samples 512 --sites 150000`: 24 machines on one, RAM disk, `-O1`, a load average of 70 to 120
-from other work. Each cell is one run, and every answer was checked.
+`bench/lost_tile.py`, 4,096 samples: 24 machines on one, RAM disk, `-O1`, a load average of 60 to 140
+from other work. Each figure is one run, and every answer was checked.
 
-FIGURES
+| Version | Healthy lookup, kB | From parity, kB | Fault to rebuilt, killed | Paused |
+|---|---|---|---|---|
+| 8c8f859 | 2,314 | 29,561 | Not within 20 s | Not within 30 s, on a smaller store |
+| The short timeout only for a new poll | 25 | 25 | 0.5, 0.5 s | 5.2, 5.9, 5.0, 4.9 s |
+| Also for a pending one (`--sites 10000`) | 25 | 25 | | 2.1, 2.1, 2.2 s |
+
+The first version failed because one of the two nodes usually had a poll pending already, with the long timeout. Of the
+2.1 s, the first lookup takes about 0.8 to find both nodes silent. The decode's bytes and the rebuild were not
+measured against the version just before this change.
 
 The disks read the same 18 ranges for a first lookup. The gain in tail latency was not isolated on real machines.

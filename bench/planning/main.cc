@@ -13,6 +13,7 @@
 #include "etcd/etcd_config.h"
 #include "executor/catalog_queries.h"
 #include "maintenance/cluster_placer.h"
+#include "node/grant_verifier.h"
 #include "tests/support/local_etcd.h"
 #include "tests/support/synthetic_batch.h"
 
@@ -187,14 +188,15 @@ Status measure_plans(std::span<const PlanClient> clients, const Options& options
   return {};
 }
 
+double get_thread_seconds() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+}
+
 /// Unlike the latencies, this depends little on the machine's other load.
 Status measure_planner_cpu(const Catalog& catalog, const Options& options,
                            const QueryClass& query_class, const std::string& contigs_digest) {
-  const auto get_thread_seconds = [] {
-    timespec time{};
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
-  };
   const SnapshotPointer snapshot = catalog.get_snapshot();
   const auto index = FIDELIS_TRY(MatrixIndex::build_index(*snapshot, nullptr));
   // A server gets no grants.
@@ -220,6 +222,34 @@ Status measure_planner_cpu(const Catalog& catalog, const Options& options,
   return {};
 }
 
+/// Times what a node does for each read, with the grant of a lookup's first batch.
+Status measure_verification(const Catalog& catalog, const Options& options) {
+  constexpr int kRepetitionCount = 100'000;
+  const SnapshotPointer snapshot = catalog.get_snapshot();
+  const auto index = FIDELIS_TRY(MatrixIndex::build_index(*snapshot, nullptr));
+  const PeerIdentity peer{.key_fingerprint = std::string(64, 'a')};
+  const proto::PlanScanResponse plan = FIDELIS_TRY(parse_scan_plan(FIDELIS_TRY(
+      plan_scan(*snapshot, *index, make_query(options, {.has_region = true}, 0, {}).request,
+                SIZE_MAX, nullptr, FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer))))));
+  const proto::BatchPlan& batch = plan.batches(0);
+  const proto::LocatedSlot& slot =
+      *std::ranges::min_element(batch.slots(), {}, &proto::LocatedSlot::stripe_index);
+  proto::ChunkAccess access;
+  access.set_grant(batch.grants(0));
+  proto::GetAccessListResponse list;
+  *list.mutable_grant_keys() = snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey);
+  GrantVerifier verifier([] {});
+  verifier.update_keys(list);
+  const double start = get_thread_seconds();
+  for (int count = 0; count < kRepetitionCount; ++count) {
+    FIDELIS_TRY(verifier.authorize_pages(
+        peer, {batch.attempt_id(), slot.stripe_index(), slot.slot_index()}, access));
+  }
+  fmt::print("a node verifies a grant of {} bytes in {:.2f} us\n", access.grant().size(),
+             1e6 * (get_thread_seconds() - start) / kRepetitionCount);
+  return {};
+}
+
 Status measure_query_classes(Session& session, Catalog& catalog, const Options& options) {
   TimePoint start = Clock::now();
   const Query query = make_query(options, {.has_region = true}, 0, {});
@@ -233,6 +263,8 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
     client.session = FIDELIS_TRY(Session::create_session(session.get_config()));
     FIDELIS_TRY(time_plan(client, options, query));
   }
+
+  FIDELIS_TRY(measure_verification(catalog, options));
 
   // Repair rewrites stripe records all the while.
   std::atomic<uint64_t> update_count = 0;

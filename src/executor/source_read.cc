@@ -148,8 +148,8 @@ void SourceRead::start_first_step() {
     task_parts_.emplace(plan_.make_task(), plan_.estimated_result_bytes, !grant_.allows_pages);
   }
   task_read_ = context_.fetcher.start_task(
-      location_, chunk_.index_size_bytes(), task_parts_->get_next_part(), task_parts_->get_part_size() + 1,
-      bind_weakly(*this, &SourceRead::finish_node_task),
+      location_, chunk_.index_size_bytes(), task_parts_->get_next_part(),
+      task_parts_->get_part_size() + 1, bind_weakly(*this, &SourceRead::finish_node_task),
       {.output_fraction = plan_.output_fraction, .amplification = amplification_});
 }
 

@@ -17,7 +17,8 @@ constexpr size_t kMaxPendingPageCount = 4 * kMaxDecodePageCount;
 constexpr Duration kPageDeferral = 200us;
 /// For how long a stripe's record and the failure of a recovery are reused.
 constexpr Duration kReuseTime = 1s;
-/// The first idle moment after this time frees all decoded data, which an erasure may have replaced.
+/// The first idle moment after this time frees all decoded data, which an erasure may have
+/// replaced.
 constexpr Duration kDecoderLifetime = 60s;
 constexpr unsigned kDecodeThreadCount = 2;
 
@@ -150,7 +151,8 @@ class ReconstructionService::Decoder {
 
   bool is_idle() const {
     return decodes_.empty() && queued_reads_.empty() &&
-           std::ranges::all_of(chunks_, [](const auto& entry) { return entry.second.waiting_reads.empty(); });
+           std::ranges::all_of(
+               chunks_, [](const auto& entry) { return entry.second.waiting_reads.empty(); });
   }
 
   void apply_record(const ChunkKey& key, const Result<Record>& record) {

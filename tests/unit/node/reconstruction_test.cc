@@ -54,7 +54,8 @@ TEST_F(ReconstructionTest, EveryOperatorGivesTheSameBytesOnEveryMachineAndFromEv
 }
 
 TEST_F(ReconstructionTest, SitesOperatorGivesTheSameBytesOnEveryMachineAndFromEverySource) {
-  const uint32_t index_size_bytes = get_chunk(stripe_.record, kSiteSlotIndex, false).index_size_bytes();
+  const uint32_t index_size_bytes =
+      get_chunk(stripe_.record, kSiteSlotIndex, false).index_size_bytes();
   proto::TileTask task;
   task.mutable_sites()->set_columns(kAllSiteColumns);
   proto::SitePageRows& rows = *task.mutable_sites()->add_pages();
@@ -65,7 +66,8 @@ TEST_F(ReconstructionTest, SitesOperatorGivesTheSameBytesOnEveryMachineAndFromEv
       task, ChunkFragments(Buffer::copy_from(stripe_.payloads[kSiteSlotIndex])), index_size_bytes);
   EXPECT_EQ(run_local_task(task, decode_in_client(kSiteSlotIndex), index_size_bytes), expected);
   for (const ChunkLocation& location :
-       {locate_chunk(kSiteSlotIndex, false), locate_decoder(kSiteSlotIndex, proto::RECONSTRUCTION_PARITY),
+       {locate_chunk(kSiteSlotIndex, false),
+        locate_decoder(kSiteSlotIndex, proto::RECONSTRUCTION_PARITY),
         locate_decoder(kSiteSlotIndex, proto::RECONSTRUCTION_RECOVERY)}) {
     EXPECT_EQ(run_node_task(location, task).take_value(), expected);
   }
@@ -83,7 +85,8 @@ TEST_F(ReconstructionTest, ConcurrentAndLaterReadsShareOneDecodeOfEachPage) {
   read.add_page_counts(page_count);
   std::vector<std::future<Result<Reply<proto::ReadChunksResponse>>>> replies(8);
   for (auto& reply : replies) {
-    reply = get_client().submit_call<proto::ReadChunksResponse>(get_address(kSecondaryNodeId), request);
+    reply =
+        get_client().submit_call<proto::ReadChunksResponse>(get_address(kSecondaryNodeId), request);
   }
   const Buffer expected = seal_pages(make_chunk_key(read.chunk_id()), 0, stripe_.payloads[0]);
   for (auto& reply : replies) {
