@@ -1,5 +1,6 @@
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+set(OPENSSL_ROOT_DIR "$ENV{OPENSSL_ROOT_DIR}" CACHE PATH "Prefix of the programs' OpenSSL archives")
 find_package(OpenSSL 3 REQUIRED)
 find_package(Protobuf REQUIRED)
 find_package(fmt REQUIRED)
@@ -24,7 +25,15 @@ function(add_static_dependency name)
   endforeach()
 endfunction()
 
-foreach(library_name crypto deflate protobuf ssl z zstd)
+foreach(library_name deflate protobuf z zstd)
+  add_static_dependency(${library_name})
+endforeach()
+# The headers stay the system's, like the shared libraries. Later versions of 3 have the same ABI.
+foreach(library_name crypto ssl)
+  if(OPENSSL_ROOT_DIR)
+    find_library(lib${library_name}.a_PATH lib${library_name}.a NO_CACHE REQUIRED NO_DEFAULT_PATH
+                 PATHS ${OPENSSL_ROOT_DIR} PATH_SUFFIXES lib lib64)
+  endif()
   add_static_dependency(${library_name})
 endforeach()
 # libhts-dev installs only the run-time files of the first two.
