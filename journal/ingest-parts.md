@@ -51,6 +51,51 @@ costs no request of its own beyond polling. The first client omitted its writer 
 a stripe. Most tests still passed, because a finished part frees its slots too; six concurrent parts
 of two stripes each deadlocked.
 
-## Not measured
+A window of 4 stripes lets at most 4 hosts send, so their links bound the batch. At the 200 to 500 MB/s of the
+virtual machines below, that is 320 to 800 M cells/s with any number of hosts. This was found by arithmetic.
 
-Throughput on several hosts, and the load of hundreds of concurrent writers on etcd.
+| Option | Cost |
+|---|---|
+| A window that grows with the parts | More than 80 machines |
+| A slot per chunk | 20 times the etcd transactions |
+| **More stripes, each to fewer machines at a time** | A part that runs alone waits longer for each stripe. The division depends only on `N`, so the parts agree without a message |
+
+A host that frees a slot asks for the next at once, while the others poll, so the first few hosts would keep all slots.
+The coordinator therefore grants a second stripe only while one is left for each writer without any.
+
+## On real hosts
+
+100 servers (93 with one core, the 7 voters with two), 16 ingest hosts with 8 cores, and 3 hosts that ran the mix at 12
+queries/s on 19 batches. Traffic passes through tunnels that use the machines' cores, and processors differ between
+machines. Each host ran:
+
+```sh
+runner.py ingest --hosts 19 --batches 19 --samples 256 --sites 400000 --seed 91 --users 144 --rate 12 \
+  --parts 1 8 16 --part-genes 44 --input-level 1 --warmup-seconds 3 --seconds 70 ...
+```
+
+A part is 20,000 samples by 168,000 sites, 17.9 GB of BCF that was written beforehand. The time runs from the common
+start to the end of the commit, with transposition running. There was one run of each, the largest first. A gene of each
+part and all 846 queries of each run were checked.
+
+| Hosts | Seconds; fastest part | M cells/s | ÷ hosts × one host | Most machines written in 0.1 s | Mix p50, p99 in ms | One variant's GT: p50, p99 |
+|---|---|---|---|---|---|---|
+| None | | | | | 56, 599 | 27, 106 |
+| 1 | 47.3 | 71 | 1 | 24 | 53, 517 | 25, 113 |
+| 8 | 60.6; 50.5 | 443 | 0.78 | 51 | 94, 661 | 50, 188 |
+| 16 | 71.2; 53.4 | 754 | 0.66 | 62 | 113, 630 | 69, 212 |
+
+The batch of 16 parts took 232.5 GB: 2.126 times one layout, and 0.854 times the BCF, whose size at level 6 is scaled from
+one gene. Written ÷ stored was 1.000, and no chunk was moved. The second layout was complete 102 s after the commit. On the
+host that ran alone, bcftools converted 20 M cells/s.
+
+**8 hosts miss 0.85.** The hosts' CPUs were full for the first 38 to 42 s, in the run alone too. A part this short has two
+site groups, so half of its bytes are sent after that: in 9 s alone, at 500 MB/s, and in 11 to 18 s among eight, at 160 to
+640 MB/s. The batch also waits for the slowest of eight unequal hosts; the host that ran alone was about 7% slower among them.
+Such a tail is one site group, whatever the length of the part, so it should matter less in a real part. That was not measured.
+
+The p99 of the mix stays within 1.10 times, but the short classes do not: 4 of the 12, with 66 to 141 queries each, reach 1.65
+to 2.0 times with 8 or 16 hosts. The likely cause is that a one-core server spends its core on the tunnel and on TLS while it
+receives a chunk. `background_share` divides only the disk.
+
+Not measured: the load of hundreds of concurrent writers on etcd.

@@ -183,8 +183,73 @@ Together they cut the median by 12%, but every variant lost the first round, in 
 program ran last. No change has a proven gain in time by itself: the runs are short, and the guest's
 CPUs waited for the host about half as long as they ran. Only the spill traffic is certain. A site
 group at the full extent size is about 20 GB, so a full batch still spills most of its chunks. Half
-of the cores remain idle, and the cause was not found; [parts](ingest-parts.md) are the way to a
-shorter ingest.
+of the cores remained idle; the next section has the causes.
 
 Peak memory now grows with the batch until the chunks reach their share. With 5,000 samples by 18,920
 sites, it went from 630 to 642 MiB at a limit of 1G, and from 1,048 to 1,066 MiB at 2G; one run each.
+
+## Why half of the cores were idle
+
+Wrong guess, in all of the above: that the idle cores were a property of the steady state. Every run
+had lasted 2 to 8 s. With 6.1 G cells the unchanged code keeps 23 to 26 of 32 cores busy.
+
+| Cause | Evidence | Outcome |
+|---|---|---|
+| The first touch of memory | In a run of 0.5 G cells, clearing pages was 28% of the CPU time: 2,130 distinct huge pages at about 6 ms each, with no unmapping between. In the long runs the kernel takes 5 ns a cell, and 14 in a machine's first run | A cost per process, not per cell |
+| The first segment and the last site group | Nothing is encoded until 4,096 sites are read, and nothing is read while the last group is verified and written | A cost per process |
+| Barriers in reading | See below | Removed |
+| A serial thread that is saturated | CPU ns per cell under load: the thread that read the file 1.9, the one that decoded 1.1, the main thread 0.65. A cell has 3.5 to 4 ns of wall time | None was |
+
+No idle machine was at hand for the third, so an ingest with 32 threads was confined to 8 cores, and its
+runnable threads were counted every 10 ms. Weighted by CPU time, there were 15 to 20 while it only read,
+and 26 to 32 while it encoded. Each 32 MB of input passed a `run_parallel` for the file and another for
+decoding, each with a thread of its own and a queue of one. Inflating 32 MB takes 32 cores only 2 ms.
+
+Now the file's pieces, the decoding and the records each pass a `TaskWindow`, and the two extra threads and
+barriers are gone. One pool replaces the three for reading, encoding and parity: reading and parity go first,
+then tiles, then segments. The reader takes 0.3 ns a cell and the main thread 0.5, and the weighted count of
+runnable threads rose from 20.3 to 23.0 over a whole short run.
+
+| Not built | Why |
+|---|---|
+| Two pools, with the encoder's at a lower priority | It would also yield to other users' processes |
+| Finding BGZF blocks by reading only their headers | A read per 25 KB defeats read-ahead, and is slow on a network file system |
+| Reading on the main thread | With 50 samples the work per record is serial, and needs both threads |
+
+20,000 samples by 305,248 sites, 30.8 GB of BCF, on an idle 32-core Zen 3 machine with AVX2 that also ran the 23
+machines. Input and chunks were on a RAM disk, and maintenance was paused. The versions alternated, and both stored
+12,436,770,031 sample-major bytes. bcftools converted the first 7.5% of the file after each new run.
+
+| | Seconds | M cells/s | Cores busy | CPU ns per cell | ÷ bcftools |
+|---|---|---|---|---|---|
+| Before (0ab0300) | 31.1, 26.3, 28.7 | 196, 232, 213 | 23.4, 26.2, 26.1 | 119, 113, 123 | 2.9, 3.5, 3.2 |
+| After (a11948f); the third under `perf` | 25.1, 26.1, 27.2 | 243, 234, 224 | 27.4, 27.4, 26.5 | 113, 117, 118 | 3.5, 3.5, 3.4 |
+| After, on 8 of the cores | 55.9 | 109 | 7.9 | 72 | 5.0 |
+| bcftools on 32 cores; on 8 | 6.6, 6.9, 6.9; 21.0 | 69, 66, 66; 22 | 28; 7.8 | 415; 358 | 1 |
+
+The median gains 9%, but the ranges overlap, and the windows and the single pool were not timed apart. A minute on
+32 cores would need 75 GB of input, which did not fit beside the chunks. The limit is now the CPU time per cell, which
+grows from 72 to 115 ns once all 32 virtual cores work. Of that, inflating is 18%, `encode_plane` 8%, and writing the
+rows for verification 7%.
+
+A memory limit that allows fewer threads than `--threads` now also limits reading.
+
+### Spilling
+
+A full site group is 20 GB, and an eighth of the default limit held 8. The limit reserves half for the threads, of which 32
+use 3 GB, so chunks now also get half of the rest: 22 GiB. Only half, because encoded segments and tiles come from
+different allocators, and each keeps its peak. No full site group was run. With 20,000 samples by 26,701 sites under load:
+
+| Limit, threads | Peak MiB, before | After | Spilled GB, before | After |
+|---|---|---|---|---|
+| 1G, 8 | 744, 710 | 976, 967, 815, 806 | 7.7 | 7.8 |
+| 2G, 3 | 1,352 | 1,655 | 6.4 | 5.8 |
+
+The peak is reached while tiles are verified and stripes written. Reading the input into recycled blocks did not lower it.
+
+### Text
+
+`summarize_sample_columns` branched on each character. It now makes bit masks of 64 characters and loops over the
+ends of fields. In profiles under load it fell from 0.43 to 0.19 of the time of htslib's `vcf_parse_format`, and is 8% of
+an ingest. Three whole ingests each, at a load of 250, showed no difference: 10.0 to 10.4 s of user time before, and 10.4 to
+10.9 after. htslib is half of the time.

@@ -72,5 +72,16 @@ batches are added. A 16 MiB cache of decoded pages removes that. CPU seconds of 
 | Before, two runs | 0.22, 0.25 | 1.38, 1.17 | 2.56, 3.15 | 8.02, 8.01 |
 | After, one run | 0.18 | 0.76 | 1.07 | 3.99 |
 
-The last step is still more than linear. The comparison merges the rows of all batches under a 64 MiB
-limit, which it does not need; scanning the batches one at a time was not tried.
+The last step was still more than linear, because one scan merged the rows of all batches under a 64 MiB
+limit. CPU seconds with 100,000 sites on the loaded machine, two runs each:
+
+| Batches per scan | 0 stored | 25 | 50 | 99 |
+|---|---|---|---|---|
+| All | 0.16, 0.14 | 0.37, 0.34 | 0.59, 0.60 | 2.08, 2.05 |
+| 16 | 0.14, 0.14 | 0.34, 0.33 | 0.53, 0.62 | 1.34, 1.27 |
+| 4 | 0.13, 0.14 | 0.42, 0.30 | 0.64, 0.51 | 1.08, 1.10 |
+| **1** | 0.16, 0.15 | 0.30, 0.28 | 0.60, 0.42 | 0.72, 0.90 |
+
+A scan per batch is linear. It costs a plan per batch, and a new batch whose pages exceed the cache decodes
+them once per stored batch. No batch can be skipped, since agreement is not transitive: `AT` and `AG` both
+agree with `A`.
