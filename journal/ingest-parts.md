@@ -91,7 +91,7 @@ host that ran alone, bcftools converted 20 M cells/s.
 
 **8 hosts miss 0.85.** The hosts' CPUs were full for the first 38 to 42 s, in the run alone too. A part this short has two
 site groups, so half of its bytes are sent after that: in 9 s alone, at 500 MB/s, and in 11 to 18 s among eight, at 160 to
-640 MB/s. The batch also waits for the slowest of eight unequal hosts; the host that ran alone was about 7% slower among them.
+640 MB/s. The batch also waits for the slowest of eight unequal hosts; the fastest of them took 7% longer than the host alone.
 Such a tail is one site group, whatever the length of the part, so it should matter less in a real part. That was not measured.
 
 The p99 of the mix stays within 1.10 times, but the short classes do not: 4 of the 12, with 66 to 141 queries each, reach 1.65

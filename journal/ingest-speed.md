@@ -195,7 +195,7 @@ had lasted 2 to 8 s. With 6.1 G cells the unchanged code keeps 23 to 26 of 32 co
 
 | Cause | Evidence | Outcome |
 |---|---|---|
-| The first touch of memory | In a run of 0.5 G cells, clearing pages was 28% of the CPU time: 2,130 distinct huge pages at about 6 ms each, with no unmapping between. In the long runs the kernel takes 5 ns a cell, and 14 in a machine's first run | A cost per process, not per cell |
+| The first touch of memory | In a run of 0.5 G cells, clearing pages was 28% of the CPU time: 2,130 distinct huge pages at about 6 ms each. In the long runs the kernel takes 5 ns a cell, and 14 in a machine's first run | A cost per process, not per cell |
 | The first segment and the last site group | Nothing is encoded until 4,096 sites are read, and nothing is read while the last group is verified and written | A cost per process |
 | Barriers in reading | See below | Removed |
 | A serial thread that is saturated | CPU ns per cell under load: the thread that read the file 1.9, the one that decoded 1.1, the main thread 0.65. A cell has 3.5 to 4 ns of wall time | None was |
@@ -243,6 +243,7 @@ different allocators, and each keeps its peak. No full site group was run. With 
 | Limit, threads | Peak MiB, before | After | Spilled GB, before | After |
 |---|---|---|---|---|
 | 1G, 8 | 744, 710 | 976, 967, 815, 806 | 7.7 | 7.8 |
+| 1G, 2 | | 904 | | |
 | 2G, 3 | 1,352 | 1,655 | 6.4 | 5.8 |
 
 The peak is reached while tiles are verified and stripes written. Reading the input into recycled blocks did not lower it.

@@ -117,6 +117,23 @@ TEST_F(InputTest, ReadingAheadChangesNoRecordAndHidesNoError) {
   }
 }
 
+TEST_F(InputTest, BlocksMaySpanThePiecesOfAFileAndTheFirstErrorIsReported) {
+  std::string text = make_header();
+  for (int index = 1; index <= 40; ++index) {
+    text += replace_all(make_line("chr1", index), "\t.\t",
+                        "\t" + std::string(100'000, static_cast<char>('a' + index % 26)) + "\t");
+  }
+  // Stored blocks make the file as long as its content, which is several pieces.
+  const std::string content = compress_text(text, "w0");
+  ASSERT_GT(content.size(), text.size());
+  EXPECT_EQ(get_outcome({content}), get_outcome({text}));
+  EXPECT_THAT(get_outcome({content.substr(0, 3 << 20)}), HasSubstr("truncated"));
+
+  // The line is still being decoded when the reader finds the truncation.
+  const std::string invalid = compress_text(replace_all(text, "chr1\t15\t", "chr1\t1\t"), "w0");
+  EXPECT_THAT(get_outcome({invalid.substr(0, 3 << 20)}), HasSubstr("line 22: the record at"));
+}
+
 TEST_F(InputTest, DamagedBcfRecordsGiveAnErrorOrEncodablePages) {
   const std::string bcf =
       convert_to_bcf(make_header() + make_line("chr1", 1) + make_line("chr1", 2), "wbu");
