@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace fidelis {
 
@@ -18,22 +19,26 @@ class SharedRequest {
   explicit SharedRequest(std::function<Result<T>()> send_request)
       : send_request_(std::move(send_request)) {}
 
-  /// The failure of a request in progress also applies to the callers that wait behind it.
-  Result<T> get_result() {
+  /// The failure of a request in progress also applies to the callers that wait behind it. A caller
+  /// that has been waiting since `wait_start_time` accepts any result that was requested later.
+  Result<T> get_result(TimePoint wait_start_time = TimePoint::max()) {
     std::unique_lock lock(mutex_);
+    if (completed_start_time_ > wait_start_time) return latest_result_;
     const uint64_t required_count = started_count_ + 1;
     while (completed_count_ < required_count) {
       if (started_count_ > completed_count_) {
         const uint64_t running_count = started_count_;
         condition_.wait(lock, [&] { return completed_count_ >= running_count; });
-        if (!latest_result_) break;
+        if (!latest_result_ || completed_start_time_ > wait_start_time) break;
         continue;
       }
       ++started_count_;
       lock.unlock();
+      const TimePoint start_time = Clock::now();
       Result<T> result = send_request_();
       lock.lock();
       latest_result_ = std::move(result);
+      completed_start_time_ = start_time;
       ++completed_count_;
       condition_.notify_all();
     }
@@ -46,6 +51,8 @@ class SharedRequest {
   std::condition_variable condition_;
   uint64_t started_count_ = 0;
   uint64_t completed_count_ = 0;
+  /// When the request of `latest_result_` began.
+  TimePoint completed_start_time_;
   Result<T> latest_result_ = Error{ErrorCode::kInternal, "no request has completed"};
 };
 

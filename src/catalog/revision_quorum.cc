@@ -59,8 +59,8 @@ RevisionQuorum::RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcSer
       });
 }
 
-Result<SnapshotPointer> RevisionQuorum::read_snapshot() {
-  SnapshotPointer snapshot = FIDELIS_TRY(read_.get_result());
+Result<SnapshotPointer> RevisionQuorum::read_snapshot(TimePoint arrival_time) {
+  SnapshotPointer snapshot = FIDELIS_TRY(read_.get_result(arrival_time));
   FIDELIS_TRY(check_lease_(get_epoch_number(snapshot->get_epoch())));
   return snapshot;
 }

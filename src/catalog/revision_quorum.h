@@ -31,8 +31,9 @@ class RevisionQuorum {
 
   /// Returns a snapshot with every revision that was confirmed before the call, and whose events
   /// are all confirmed. One round of votes serves all callers that were waiting before it began.
+  /// A queued request passes its `arrival_time`, which then takes the place of the call's time.
   /// Errors: those of Catalog::synchronize_snapshot().
-  Result<SnapshotPointer> read_snapshot();
+  Result<SnapshotPointer> read_snapshot(TimePoint arrival_time = TimePoint::max());
 
   /// Returns once `revision`, which the own cache has reached, is confirmed. Errors: kUnavailable.
   Status confirm_revision(int64_t revision);

@@ -107,8 +107,7 @@ class CoordinatorCall {
   }
 
  private:
-  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, by an
-  /// error or by announcing that the call is queued.
+  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy.
   Duration get_remaining_time() const {
     const TimePoint start =
         is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
@@ -151,10 +150,8 @@ class CoordinatorCall {
                                      ? Duration::zero()
                                      : draw_duration(delay, delay * 5 / 4);
     while (!has_ended() && !attempts_->pending_calls.empty()) {
-      if (const std::optional<size_t> queued_call_index = find_queued_call(delay)) {
-        attempts_->last_busy_time = Clock::now();
-        cancel_later_calls(*queued_call_index);
-      }
+      const std::optional<size_t> queued_call_index = find_queued_call(delay);
+      if (queued_call_index) cancel_later_calls(*queued_call_index);
       const Duration inactivity = get_inactivity();
       if (is_read && inactivity >= hedge_delay && budget_.take_tokens(RetryBudget::kHedgeCost)) {
         return;
@@ -165,7 +162,9 @@ class CoordinatorCall {
       }
       const Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
       // The inactivity does not grow while the I/O thread is stalled.
+      const TimePoint wait_start_time = Clock::now();
       attempts_->condition.wait_for(lock_, std::max<Duration>(timeout, 2ms));
+      if (is_scan_ && queued_call_index) start_time_ += Clock::now() - wait_start_time;
     }
   }
 
@@ -218,7 +217,8 @@ class CoordinatorCall {
   RetryBudget& budget_;
   const CoordinatorRequest& request_;
   const bool is_scan_ = request_.method.priority == MethodPriority::kScan;
-  const TimePoint start_time_ = Clock::now();
+  /// Advances while a scan is queued, so that time does not count towards its timeout.
+  TimePoint start_time_ = Clock::now();
   const std::shared_ptr<Attempts> attempts_ = std::make_shared<Attempts>();
   std::unique_lock<std::mutex> lock_{attempts_->mutex};
   Duration inactivity_timeout_ = request_.inactivity_timeout;

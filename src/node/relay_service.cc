@@ -24,6 +24,7 @@ class DelegatedCall final : public ServerCall {
   uint64_t get_connection_id() const override { return connection_id_; }
   const Buffer& get_attachment() const override { return call_->get_attachment(); }
   const RequestId& get_request_id() const override { return call_->get_request_id(); }
+  TimePoint get_arrival_time() const override { return call_->get_arrival_time(); }
   TimePoint get_deadline() const override { return call_->get_deadline(); }
   const std::stop_token& get_stop_token() const override { return call_->get_stop_token(); }
   void set_queued(bool is_queued) override { call_->set_queued(is_queued); }

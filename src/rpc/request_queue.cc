@@ -7,8 +7,8 @@
 namespace fidelis {
 namespace {
 
-/// Plans that run together share one quorum check (journal/overload.md).
-constexpr unsigned kScanCallsPerCpu = 16;
+/// More would take the CPU from the I/O threads, which send the keepalives (journal/overload.md).
+constexpr unsigned kScanCallsPerCpu = 2;
 /// One thread in this many is reserved for MethodPriority::kControl.
 constexpr unsigned kThreadsPerControlThread = 16;
 constexpr Duration kSweepInterval = 100ms;

@@ -24,6 +24,7 @@ class ServerCall {
   virtual uint64_t get_connection_id() const = 0;
   virtual const Buffer& get_attachment() const = 0;
   virtual const RequestId& get_request_id() const = 0;
+  virtual TimePoint get_arrival_time() const = 0;
   /// The caller's timeout, counted from the arrival of the request.
   virtual TimePoint get_deadline() const = 0;
   /// A stop is requested when the caller cancels or disconnects, and soon after the deadline.

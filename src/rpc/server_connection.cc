@@ -60,6 +60,7 @@ class ServerConnection::Call : public ServerCall {
   uint64_t get_connection_id() const override { return connection_id_; }
   const Buffer& get_attachment() const override { return attachment_; }
   const RequestId& get_request_id() const override { return request_id_; }
+  TimePoint get_arrival_time() const override { return arrival_time_; }
   TimePoint get_deadline() const override { return deadline_; }
   const std::stop_token& get_stop_token() const override { return stop_token_; }
   void set_queued(bool is_queued) override { flags_->is_queued = is_queued; }
@@ -90,6 +91,7 @@ class ServerConnection::Call : public ServerCall {
   const uint64_t call_id_;
   const Buffer attachment_;
   const RequestId request_id_;
+  const TimePoint arrival_time_ = Clock::now();
   const TimePoint deadline_;
   const std::shared_ptr<CallFlags> flags_;
   const std::stop_token stop_token_;

@@ -53,19 +53,21 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::get_manifest_parts);
 }
 
-Result<std::shared_ptr<const MatrixIndex>> QueryService::read_index() {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+Result<std::shared_ptr<const MatrixIndex>> QueryService::read_index(const ServerCall& call) {
+  const SnapshotPointer snapshot =
+      FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   return indexes_.get_index(*snapshot);
 }
 
 Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanRequest& request,
-                                                      const PeerIdentity& peer) {
+                                                      const ServerCall& call) {
   static Histogram& latency = get_histogram(
       "fidelis_plan_seconds", "Time to plan a scan, including the catalog revision check");
   const TimePoint start = Clock::now();
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+  const SnapshotPointer snapshot =
+      FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
   proto::SerializedPlan response = FIDELIS_TRY(fidelis::plan_scan(
       *snapshot, *index, request, kMaxResponseSlotCount, &manifest_parts_, issuer));
   proto::PlanScanResponse part;
@@ -77,24 +79,27 @@ Result<proto::SerializedPlan> QueryService::plan_scan(const proto::PlanScanReque
 }
 
 Result<proto::BatchPlan> QueryService::get_slots(const proto::GetSlotsRequest& request,
-                                                 const PeerIdentity& peer) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+                                                 const ServerCall& call) {
+  const SnapshotPointer snapshot =
+      FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
   return list_slots(*snapshot, *index, request, kMaxResponseSlotCount, issuer);
 }
 
 Result<proto::GetGrantsResponse> QueryService::get_grants(const proto::GetGrantsRequest& request,
-                                                          const PeerIdentity& peer) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+                                                          const ServerCall& call) {
+  const SnapshotPointer snapshot =
+      FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
-  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer));
+  const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
   return renew_grants(*snapshot, *index, request, issuer);
 }
 
 Result<proto::GetGrantsResponse> QueryService::get_site_grant(
-    const proto::GetSiteGrantRequest& request, const PeerIdentity& peer) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+    const proto::GetSiteGrantRequest& request, const ServerCall& call) {
+  const SnapshotPointer snapshot =
+      FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const Batch* batch = snapshot->find_batch(request.attempt_id());
   const StoredStripe* stripe = batch != nullptr && !batch->is_removed()
                                    ? batch->find_stripe(request.stripe_index())
@@ -110,14 +115,15 @@ Result<proto::GetGrantsResponse> QueryService::get_site_grant(
     }
   }
   proto::GetGrantsResponse response;
-  FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, peer))
+  FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()))
       .add_grants(*batch, positions, *response.mutable_grants());
   return response;
 }
 
-Result<proto::GetStripesResponse> QueryService::get_stripes(
-    const proto::GetStripesRequest& request) {
-  const SnapshotPointer snapshot = FIDELIS_TRY(context_.quorum.read_snapshot());
+Result<proto::GetStripesResponse> QueryService::get_stripes(const proto::GetStripesRequest& request,
+                                                            const ServerCall& call) {
+  const SnapshotPointer snapshot =
+      FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const Batch* batch = snapshot->find_batch(request.attempt_id());
   if (batch != nullptr && batch->record.state() == proto::BATCH_STATE_WITHDRAWN) {
     return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
@@ -142,16 +148,17 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(
   return response;
 }
 
-Result<proto::ListNodesResponse> QueryService::list_nodes(const proto::ListNodesRequest&) {
-  FIDELIS_TRY(context_.quorum.read_snapshot());
+Result<proto::ListNodesResponse> QueryService::list_nodes(const proto::ListNodesRequest&,
+                                                          const ServerCall& call) {
+  FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   proto::ListNodesResponse response;
   context_.registry.add_endpoints(*response.mutable_nodes());
   return response;
 }
 
 Result<proto::ListBatchesResponse> QueryService::list_batches(
-    const proto::ListBatchesRequest& request) {
-  const auto index = FIDELIS_TRY(read_index());
+    const proto::ListBatchesRequest& request, const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
   const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(request.freeze_name()));
   proto::ListBatchesResponse response;
   for (const IndexedBatch* batch : FIDELIS_TRY(set.select_batches(request.batch_names()))) {
@@ -160,8 +167,9 @@ Result<proto::ListBatchesResponse> QueryService::list_batches(
   return response;
 }
 
-Result<proto::ListContigsResponse> QueryService::list_contigs(const proto::ListContigsRequest&) {
-  const auto index = FIDELIS_TRY(read_index());
+Result<proto::ListContigsResponse> QueryService::list_contigs(const proto::ListContigsRequest&,
+                                                              const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
   const BatchSet& set = *FIDELIS_TRY(index->get_batch_set(""));
   proto::ListContigsResponse response;
   response.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
@@ -169,25 +177,26 @@ Result<proto::ListContigsResponse> QueryService::list_contigs(const proto::ListC
 }
 
 Result<proto::GetSiteDensityResponse> QueryService::get_site_density(
-    const proto::GetSiteDensityRequest& request) {
-  const auto index = FIDELIS_TRY(read_index());
+    const proto::GetSiteDensityRequest& request, const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
   return find_site_density(*index, request);
 }
 
-Result<proto::LocatedSamples> QueryService::find_samples(const proto::FindSamplesRequest& request) {
-  const auto index = FIDELIS_TRY(read_index());
+Result<proto::LocatedSamples> QueryService::find_samples(const proto::FindSamplesRequest& request,
+                                                         const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
   return fidelis::find_samples(*index, request);
 }
 
 Result<proto::FindUnknownSamplesResponse> QueryService::find_unknown_samples(
-    const proto::FindUnknownSamplesRequest& request) {
-  const auto index = FIDELIS_TRY(read_index());
+    const proto::FindUnknownSamplesRequest& request, const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
   return fidelis::find_unknown_samples(*index, request);
 }
 
 Result<proto::GetManifestPartsResponse> QueryService::get_manifest_parts(
-    const proto::GetManifestPartsRequest& request) {
-  const auto index = FIDELIS_TRY(read_index());
+    const proto::GetManifestPartsRequest& request, const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
   return manifest_parts_.encode_parts(*index, request, kManifestResponseBytes);
 }
 

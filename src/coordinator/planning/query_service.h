@@ -17,26 +17,30 @@ class QueryService {
 
  private:
   Result<proto::SerializedPlan> plan_scan(const proto::PlanScanRequest& request,
-                                          const PeerIdentity& peer);
-  Result<proto::BatchPlan> get_slots(const proto::GetSlotsRequest& request,
-                                     const PeerIdentity& peer);
+                                          const ServerCall& call);
+  Result<proto::BatchPlan> get_slots(const proto::GetSlotsRequest& request, const ServerCall& call);
   Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request,
-                                              const PeerIdentity& peer);
+                                              const ServerCall& call);
   Result<proto::GetGrantsResponse> get_site_grant(const proto::GetSiteGrantRequest& request,
-                                                  const PeerIdentity& peer);
-  Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request);
-  Result<proto::ListNodesResponse> list_nodes(const proto::ListNodesRequest& request);
-  Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest& request);
-  Result<proto::ListContigsResponse> list_contigs(const proto::ListContigsRequest& request);
+                                                  const ServerCall& call);
+  Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request,
+                                                const ServerCall& call);
+  Result<proto::ListNodesResponse> list_nodes(const proto::ListNodesRequest& request,
+                                              const ServerCall& call);
+  Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest& request,
+                                                  const ServerCall& call);
+  Result<proto::ListContigsResponse> list_contigs(const proto::ListContigsRequest& request,
+                                                  const ServerCall& call);
   Result<proto::GetSiteDensityResponse> get_site_density(
-      const proto::GetSiteDensityRequest& request);
-  Result<proto::LocatedSamples> find_samples(const proto::FindSamplesRequest& request);
+      const proto::GetSiteDensityRequest& request, const ServerCall& call);
+  Result<proto::LocatedSamples> find_samples(const proto::FindSamplesRequest& request,
+                                             const ServerCall& call);
   Result<proto::FindUnknownSamplesResponse> find_unknown_samples(
-      const proto::FindUnknownSamplesRequest& request);
+      const proto::FindUnknownSamplesRequest& request, const ServerCall& call);
   Result<proto::GetManifestPartsResponse> get_manifest_parts(
-      const proto::GetManifestPartsRequest& request);
+      const proto::GetManifestPartsRequest& request, const ServerCall& call);
 
-  Result<std::shared_ptr<const MatrixIndex>> read_index();
+  Result<std::shared_ptr<const MatrixIndex>> read_index(const ServerCall& call);
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;

@@ -18,6 +18,7 @@ struct FakeCall : ServerCall {
   uint64_t get_connection_id() const override { return 1; }
   const Buffer& get_attachment() const override { return attachment; }
   const RequestId& get_request_id() const override { return request_id; }
+  TimePoint get_arrival_time() const override { return {}; }
   TimePoint get_deadline() const override { return deadline; }
   const std::stop_token& get_stop_token() const override { return stop_token; }
   void set_queued(bool value) override { is_queued = value; }
