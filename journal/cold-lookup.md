@@ -1,0 +1,61 @@
+# A cold lookup's fan-out
+
+## Problem
+
+One variant of 25 batches is in 400 tiles, on up to 400 nodes. A new process made a TLS handshake with each,
+which took most of the 0.43 s of 0.1.0. Operators on the nodes had removed the bytes, not the handshakes.
+
+## Options
+
+| Option | How it works | Commit |
+|---|---|---|
+| Relays | The first live node of each 64 forwards small calls over its open connections, with the user's identity | 4f41015 |
+| Resumption | Both sides export a pre-shared key from a full handshake and keep the peer's identity with it. The client has a file per server. Unlike a ticket, it holds no certificate, which OpenSSL 3.0 would parse again | ce0400f, working from 63d24ca |
+
+400 nodes on one machine with a load average of 100, 25 batches of 1,024 samples, `view -Ou --threads 4`.
+Medians (ranges) of 15 alternating lookups, in ms; only the CPU times compare well. The nodes' time
+includes their heartbeats during the lookup. Every resumption key was cached, which is that option's best case.
+
+| Variant | Handshakes | Client CPU | CPU of all nodes | Wall |
+|---|---|---|---|---|
+| Direct | 401 | 415 (337-490) | 987 (674-1,146) | 580 (461-832) |
+| Resumption | 401 resumed | 224 (186-289) | 620 (497-804) | 349 (221-472) |
+| Relays, groups of 32 | 14 | 67 (58-109) | 309 (238-369) | 131 (98-174) |
+| **Relays, groups of 64** | 8 | 57 (50-124) | 283 (207-404) | 145 (92-281) |
+| Relays, groups of 128 | 5 | 52 (47-77) | 277 (198-408) | 148 (91-225) |
+| One relay | 2 | 47 (38-74) | 266 (192-292) | 145 (92-256) |
+| Groups of 64, and resumption | 8 resumed | 55 (41-98) | 287 (206-368) | 140 (85-202) |
+
+## Decision
+
+Relays stay, and resumption was removed. I expected a resumed connection to cost a fifth of a full one. It costs
+half, because the socket, the key exchange and OpenSSL's set-up remain. It would save a coordinator about as much
+per new process, but the [overload](overload.md) had another cause, and the keys are secrets in a cache directory.
+
+- One relay has the least CPU time, but on a one-core server it forwards all 400 calls in series. 64 is a compromise
+  that was not measured on such servers.
+- A fixed relay per group, not a random one, is what keeps its connections open. They are cold after its restart:
+  the slowest of 11 lookups below, presumably the first, took as long as with 0.1.0.
+- Each call is relayed by itself, not gathered into one response, so a slow node delays no other result, and the
+  executor's failover is unchanged.
+- A client opens its own connection after 8 calls to a node, or for any large read. A long-lived client so ends
+  up as before, and the relays carry only the start of each process. The 8 was not tuned.
+
+## Result
+
+`bench/runner.py cold-lookup --machines 400 --batches 25 --samples 1024 --sites 4000 --users 1 --disk-rate 0 --lookups 11`
+on an idle 32-core machine, three alternating runs, in ms:
+
+| | 8c8f859 | 0dc43ee | Ratio |
+|---|---|---|---|
+| Median | 179; 176; 163 | 86; 75; 62 | 0.48; 0.43; 0.38 |
+| Slowest | 227; 187; 175 | 222; 185; 205 | |
+
+The target of 0.25 is missed on one machine. There 0.1.0 spreads its handshakes over 16 threads and receives its
+30 MB through loopback, while the 400 nodes' tasks share the client's cores. It was not measured on real servers,
+where 0.1.0 had 4 cores and a link of 180 MB/s.
+
+The client's profile is now flat: the network threads take 37% and page faults 12%. The serial steps are the
+coordinator's handshake, the plan, the sample names, the site index, the site page and the cells. The handshakes with
+the relays were a further step, and now start when the plan arrives; that was not timed by itself. The names could
+overlap with the scan, and the site index could be skipped by a task on the node; neither was built.
