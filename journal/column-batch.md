@@ -36,6 +36,10 @@ VCF changes. Nanoseconds per row, client + nodes:
 | `view -Ou` | 226 + 17 | 142 + 14 | 1.56 | 458 + 51 | 264 + 42 | 1.67 |
 | Python `scan` | 552 + 15 | 239 + 13 | 2.25 | 1,225 + 39 | 422 + 38 | 2.74 |
 
+Three later runs with every change gave `view -Ou` 1.30 and 1.66 times, at 161 to 178 and 257 to 289 ns, and `-Ov`
+1.34 and 1.51 times. One scan reached 0.31 to 0.50 of four concurrent ones, which under that load means little; its
+control thread took 2 to 3% of the client's CPU time.
+
 A program that reads every ID and allele pays for their `str` objects on its own thread, 50 to 60 ns a row; its
 ratio was 1.65 and 2.15 on 3 M rows. `read` reached 1.0 and 1.8 there, with up to a third of its time in clearing pages.
 
