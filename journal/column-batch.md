@@ -40,6 +40,10 @@ Three later runs with every change gave `view -Ou` 1.30 and 1.66 times, at 161 t
 1.34 and 1.51 times. One scan reached 0.31 to 0.50 of four concurrent ones, which under that load means little; its
 control thread took 2 to 3% of the client's CPU time.
 
+Short scans gain less, because start-up and new pages weigh more, and because Python then fills its site cache. One run
+of 1.4 M rows with `FIDELIS_SIMD=avx2` gave `-Ou` 1.35 and 1.51, `-Ov` 1.09 and 1.30, and Python `scan` 1.22 and 1.80.
+Two runs of 0.9 M rows with 15 keys and 3 of 12 machines down gave `-Ou` 0.75 and 1.70; repair ran beside the first.
+
 A program that reads every ID and allele pays for their `str` objects on its own thread, 50 to 60 ns a row; its
 ratio was 1.65 and 2.15 on 3 M rows. `read` reached 1.0 and 1.8 there, with up to a third of its time in clearing pages.
 
