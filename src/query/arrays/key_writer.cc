@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "codec/simd/long_loop.h"
 #include "query/view/cell_conversion.h"
 
 namespace fidelis {
@@ -159,14 +160,20 @@ void KeyWriter::convert_integers(size_t cell_count) {
   const size_t first_index = first_cell_index * shape_.value_count;
   const std::span<T> values(reinterpret_cast<T*>(array_.data.data()) + first_index,
                             cell_count * shape_.value_count);
+  uint8_t* const mask = mask_ != nullptr ? mask_ + first_index : nullptr;
   if (!key_.is_genotype()) {
-    for (size_t index = 0; mask_ != nullptr && index < values.size(); ++index) {
-      mask_[first_index + index] = values[index] <= std::numeric_limits<T>::min() + 1;
-    }
-    return convert_sentinels(values);
+    return codec::run_vectorized_if_long(values.size(), [=] {
+      for (size_t index = 0; mask != nullptr && index < values.size(); ++index) {
+        mask[index] = values[index] <= std::numeric_limits<T>::min() + 1;
+      }
+      [[clang::always_inline]] convert_sentinels(values);
+    });
   }
-  write_phases(values.data(), shape_.value_count, {phased_ + first_cell_index, cell_count});
-  convert_genotype_codes(values, mask_ + first_index);
+  const std::span phases(phased_ + first_cell_index, cell_count);
+  codec::run_vectorized_if_long(values.size(), [=, ploidy = shape_.value_count] {
+    [[clang::always_inline]] write_phases(values.data(), ploidy, phases);
+    [[clang::always_inline]] convert_genotype_codes(values, mask);
+  });
 }
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "codec/simd/long_loop.h"
 #include "formats/vcf/byte_vector.h"
 #include "formats/vcf/output_buffer.h"
 #include "formats/vcf/output_record.h"
@@ -39,11 +40,13 @@ template <typename Input, typename Output>
 void widen_values(const uint8_t* __restrict input, size_t value_count, uint8_t* __restrict output) {
   constexpr Output kInputMissing = +std::numeric_limits<Input>::min();
   constexpr Output kSentinelOffset = std::numeric_limits<Output>::min() - kInputMissing;
-  for (size_t index = 0; index < value_count; ++index) {
-    const Output value = +load_unaligned<Input>(input + (index * sizeof(Input)));
-    store_unaligned<Output>(output + (index * sizeof(Output)),
-                            value <= kInputMissing + 1 ? value + kSentinelOffset : value);
-  }
+  codec::run_vectorized_if_long(value_count, [=] {
+    for (size_t index = 0; index < value_count; ++index) {
+      const Output value = +load_unaligned<Input>(input + (index * sizeof(Input)));
+      store_unaligned<Output>(output + (index * sizeof(Output)),
+                              value <= kInputMissing + 1 ? value + kSentinelOffset : value);
+    }
+  });
 }
 
 void convert_values(ValueType input_type, const uint8_t* input, size_t value_count,
