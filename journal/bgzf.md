@@ -45,8 +45,7 @@ Through the CLI the goal is missed. Release 0.1.0 was linked with only this chan
 | Release 0.1.0 | 4.58, 4.31, 4.19 | 76,985,901 |
 | With the field encoder | 0.91, 0.91, 0.95 | 79,145,148 |
 
-That is 4.7 times the speed at 1.03 times the size. Counting symbols in only a sample of each block is the next
-step, and was not tried.
+That is 4.7 times the speed at 1.03 times the size. [Sampled counts](#sampled-counts) were the next step.
 
 The real files have few samples. "Widened" joins 8 to 100 of their rows into one, to see real values in records
 over 32 KiB.
@@ -94,3 +93,27 @@ CPU time and size against libdeflate's level 6, for 20 MB of generated text in B
 
 The default stays at level 4: compressed text is written to be kept, and igzip's files exceed the limit of 1.12 by far.
 Whoever asks for level 1 wants speed, so that level is now igzip 2.
+## Sampled counts
+
+Counting and writing tokens were half of `view -Ob`, and sorting the symbols 4%. The encoder alone on 24 MB of
+generated rows of 20,000 samples; the least of 9 passes, alternating, at a load of 100 to 200:
+
+| Version | ms | Relative time | MB |
+|---|---|---|---|
+| Before | 39.9 | 1 | 10.09 |
+| Codes from about 2,048 sampled tokens, a radix sort, and BMI2's shifts | 29.6 | 0.74 | 10.29 |
+| Each PL cell encoded both as a match and as literals, and selected without a branch (dropped) | 43.8-46.3 against 54.0-56.4 | 0.81 | 10.29 |
+| One branch per PL cell, and up to 8 literals a write | 38.6-40.6 against the same | 0.72 | 10.29 |
+
+Wrong guess: that mispredictions bounded PL, of which 35% of the cells match. The branchless loop has twice the
+operations, which a core that shares its units cannot hide. The last row's gain over the second is within the noise.
+
+| `fidelis-bgzf`, generated BCF | Speed over level 6 | Size |
+|---|---|---|
+| 5 fields, 20,000 samples | 8.5 | 1.03 |
+| 4,000 samples | 5.7 | 1.00 |
+| Phased GT, 100,000 samples | 6.8 | 1.07 |
+| GT and DS, 20,000 samples | 3.4 | 1.12 |
+
+GT and DS have few tokens, so their sizes did not change. The real files were not measured again. Literals by
+AVX-512 table lookups would save an estimated 15%, and were not tried.

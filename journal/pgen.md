@@ -18,6 +18,8 @@ after `--split-alleles`.
 The rules for dosages come from running plink2 2.00a3.5 on small files: a haploid call doubles DS, a missing DS
 keeps the call, and a phased heterozygote whose DS gives another hard call keeps its phase as a phased dosage.
 
+The first decision has since been revised; see [From GT's bits](#from-gts-bits).
+
 ## Measurements
 
 The encoder alone at -O3 for x86-64-v2, on rows in the cache; CPU time of nine runs, at a load of 150 on 32 cores.
@@ -33,3 +35,29 @@ Reaching it needs the codec to write 2-bit calls, for the rows that need no deri
 
 Wrong guess: a tighter loop over runs of reference calls, and no end-of-row mask in the difflist count, changed
 nothing measurable (0.26-0.28 on the first input), and were dropped.
+
+## From GT's bits
+
+Tiles now decode GT into 4 bit planes per 64 samples, straight from the codec's planes. Calls of other alleles, half
+calls and higher ploidies are listed beside them, so the form is exact, and AC, AN and derived cells come from it
+too. Queries that mask, remap or reorder calls still decode cells, and pack them for the same encoder.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Tiles of 253 samples do not end at a word | Shifting into one row, whose boundary words two jobs would write | Each tile starts a new word, and a row has the sample count of each |
+| The encoder's row | Two contiguous planes, built first: 14% of the profile to shift the words, and 18% to list the carriers and phases | Only the words that are not all reference. Listing and phases fell to 7%; finding those words still takes 14%, over half of it waiting for memory |
+
+20,000 phased samples and 47,627 sites (0.95 billion cells), `view -o x.pgen --threads 1` into a RAM disk, at a load of
+110 to 220. The files were byte for byte those of the former encoder.
+
+| | User, s | System, s | Nodes, s |
+|---|---|---|---|
+| From cells | 0.53-0.78 | 0.07-0.15 | 0.03-0.05 |
+| From bits, contiguous planes | 0.27-0.28 | 0.06-0.10 | 0.02-0.03 |
+| From bits, omitting reference words | 0.20-0.33 | 0.07-0.12 | 0.03-0.07 |
+| pgenlib reading the ALT counts | 0.23-0.24 in all | | |
+
+The last two versions were not run alternately, and the load hides their difference. The target of twice pgenlib's
+rate, 0.12 s, is missed by about 3 times. The prototype's 0.088 ns a cell excluded what the CLI must also do:
+starting and planning take 0.03 s, the nodes 0.03, and the kernel about 0.08 for the sockets and 27 MB of files. Those
+alone exceed the target. The next step would be not to store and reread the reference words, for an estimated 0.07 s.

@@ -45,8 +45,25 @@ the wall times say little about a real cluster.
 | `count` alone | 0.15–0.16 | 0.39–0.46 | 0.27–0.54 | 42 |
 
 `calls` takes more CPU in all than the dense scan: it moves the work to the nodes. `--max-af` saves the nodes little,
-probably because nearly every codec unit has a rare carrier and is decoded whole. Decoding only the rows that have
-a carrier in the tile is untried.
+probably because nearly every codec unit has a rare carrier and is decoded whole.
+
+## Second pass
+
+The same store on 7 machines, and 25 batches of 20,000 samples; CPU time at a load of 60 to 300, single runs.
+
+| Change | By itself |
+|---|---|
+| Counts and carriers come from [packed GT](pgen.md#from-gts-bits) by popcount; Calls decodes GT first, and the other fields only at sites with a carrier in the tile | Nodes: `calls` 2.37 to 1.38 s, with `--max-af` 1.31 to 1.01, `count` 0.33 to 0.29 |
+| Samples that are 0/0 in all of a derivation's evidence share one result | Deriving had been 27% of the nodes' time for `count` |
+| Only the allele and GT streams are searched for zstd matches | The search had been 10% of the nodes' time |
+| Nodes keep freed heap memory for 5 s | Page faults and `madvise` had been 15% of the nodes' time |
+| A gene is cut into fetches of 32 KiB per tile, from 6 MiB on, so that formatting overlaps the nodes' work | Not timed: it changes only the wall time |
+| A block's sample names are copied in a loop of their own | Client, 12.3 M calls of 500,000 samples: 4.7 to 2.6 s. Prefetching them gave 3.5 |
+
+With `--max-af 0.01` nearly every unit of 16,384 cells still has a carrier, and the entropy stage cannot skip rows.
+So the nodes' floor is the decoding of all fields, about 3 ns a cell. The round trip between counts and calls
+stays: the counts bound the memory, and took a seventh of the nodes' time of a rare gene. None of this has been
+timed on real servers.
 
 ## Wrong guesses
 

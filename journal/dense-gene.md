@@ -1,0 +1,62 @@
+# A gene of 500,000 samples
+
+## Problem
+
+A dense gene decoded at 2.6 times bcftools' rate per core, against a target of 3.5. At 500,000 samples its
+control thread took 1.4 ns a cell, against 0.1, because the default limit of 4 GiB left 140 kB for each of
+1,975 tiles' reads.
+
+All figures here are CPU times on a shared 32-core Zen 5 machine at a load of 50 to 300, where repeats differ by
+up to 1.5 times. "Wide" is 25 batches of 20,000 samples and 1,500 sites: 716 M cells in 1.4 GB.
+
+## Where the time goes
+
+One batch of 20,000 samples and 95 M cells, `view -Ou --threads 1`: 0.47 to 0.51 s of user time, 0.15 s on the
+nodes, and 2.55 s for bcftools. System time was 0.5 s and more, most of it clearing 286 MB of fresh huge pages that
+the hypervisor had taken back.
+
+| Share of the client | Work |
+|---|---|
+| 18% | Clearing fresh pages |
+| 17% | The entropy stage |
+| 12% | Predictors |
+| 9% | Storing rows |
+| 7% | AES-GCM in Debian's OpenSSL 3.0, at 2.8 GB/s ([tls-provider.md](tls-provider.md)) |
+| 5% | Copies and page checksums |
+
+The 2.6 was measured with the cipher provider that has since been removed. Without any system time the ratio would
+be about 4, so the target depends on the cost of fresh memory and on the OpenSSL version. The codec itself is
+within 1.5 times of its roofline ([tile-codec-speed.md](tile-codec-speed.md)).
+
+## Changes
+
+| Change | By itself |
+|---|---|
+| The default limit is a quarter of the process's memory, without the cap of 4 GiB. Each stage still takes only what its tiles and threads need | Wide: serial time 0.84 ns a cell under 4 GiB, and 0.47 under the default, when it was read in one window |
+| The prefetch gets a quarter of the limit above 2 GiB | Not timed. A quarter of every limit was tried first: 1 GiB then peaked at 1.31 times the limit, against 0.95 |
+| Checking a window's arrival resumes at the first pending read | It had been 2% of the control thread |
+| The slabs of a window share one list of tiles and jobs | It had been 4% of the control thread |
+| Blocks of 2 MiB from sample-major chunks come from the page pool | A scan with 100 to 480 such reads took 60,000 to 78,000 page faults instead of 500,000 to 610,000 |
+| A source that runs on a node pays for a unit that exceeds the client's memory | 450 of the wide sites under 1 GiB had been read from sample-major chunks: 22 to 25 s on the nodes and 1.4 times the limit. Now 1.1 s and 1.03 times |
+| The arrays' sentinels and widths are converted by AVX-512 or AVX2 | 6.1 and 6.3 s of user time before, 6.0 and 5.8 after; barely above the noise |
+
+`ScanStats::serial_seconds` reports the serial time. About 65 us of it is fixed per tile: parsing the index's
+models and ranking the sources. That is 0.18 ns a cell on the wide store and would be 0.007 for a gene of 40,000
+sites. The rest grows with the number of windows and with the wall time, since each event advances all 25 batches.
+The wide store took 0.47 to 0.87 ns a cell in all, so the target is not shown at this size, and a longer gene has
+not been timed.
+
+## Rejected
+
+| Option | Result |
+|---|---|
+| Slabs of 128 or 256 sites instead of 64, so that GT's stream and each tile's models are read once | 6 batches on one shared core, three runs: user time 1.07 to 1.40 s, 1.07 to 1.35 and 1.05 to 1.31; system time rose by more, and memory from 550 MB to 1,000 |
+| Three windows for a short scan, of which two are prefetched | 3 batches on one thread: 420 to 450 MB against 330, and no less CPU time |
+| Rows that fit the L2 cache | By arithmetic. The codec's unit has 64 sites, and BCF needs all samples of a site before the next: 14 MB for one batch, 350 MB for 25. Only a consumer of tiles could have it |
+| `TaskWindow` in place of `BlockWindow` and `ResultQueue` | Not built. It submits and consumes on one thread and blocks there, whereas a scan's control thread must keep its timers while the consumer blocks. `count` and `calls` do use it |
+
+## What is left
+
+A read that reuses its predecessor's last page is copied out of the response into a new buffer, under 128 KiB from
+the heap. Read in three windows, the wide scan took 148,000 page faults and 3.0 GB, against 40,000 and 2.2 GB in one.
+But a scan of one window, as this one now is, decodes nothing until all of it has arrived.
