@@ -44,6 +44,16 @@ Chunks hold all selected samples. A query of fewer samples omits the batches wit
 After a withdrawal a chunk fails. Returning missing cells was rejected, because `max_af`, `non_reference` and AC would
 then mix two cohorts in one result. The digest also notices a withdrawn batch whose name is used again.
 
+## Cost
+
+Client CPU time for GT of 59,200 rows and 4,000 samples in 2 batches, in 3 runs of an `-O1` build on a loaded machine:
+
+| Step | Core-seconds |
+|---|---|
+| `open_dataset()` | 0.04 each |
+| Computing its 8 chunks | 1.13 to 1.43 |
+| `read()` | 1.29 to 4.68 |
+
 ## Wrong guess
 
 Numba's disk cache was to shorten the sgkit test. Workers that loaded the cached kernels died with SIGSEGV, so the test

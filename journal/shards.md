@@ -40,4 +40,18 @@ is no longer in the order of a whole scan.
 `count` formats its header before its scan has a snapshot, so the digest comes with the histogram. It is fetched
 again once the snapshot is pinned. Withdrawals are never undone, so two equal values are also the snapshot's.
 
-Throughput on several clients has not been measured.
+## Throughput
+
+The runner's `shards` scenario times one `view -Ou` of 2.5 GB on one client and on N, each with one thread. These
+figures are from an `-O1` build on one machine with a load average of 60 to 90, as the median and the worst of 3 runs.
+
+| Clients | Disks | One client | Sharded | Bound | Bound ÷ sharded |
+|---|---|---|---|---|---|
+| 16 | 12 at 8 MiB/s | 4.69 s | 4.79 s | 3.82 s, the disks | 0.80, 0.78 |
+| 4 | 8, uncapped | 1.75 s | 0.58 s | 0.44 s, the clients | 0.82, 0.64 |
+
+One client already reaches the capped disks' rate, so the first row shows what sharding costs there, about 2%. The
+largest of 16 shards was 5% above the mean.
+
+Wrong first version: the timed runs piped their output through a checksum in Python, and 4 shards took longer than one
+client. The records are now compared in two untimed runs, and the timed ones compare their cell counts.
