@@ -39,9 +39,9 @@ Nanoseconds per stored site, with checksums; AVX-512, and AVX2 in parentheses.
 | Select 10% on the node | 131 (105) | 21 (31) | 207 (229) | 52 (47) |
 | Decode those in the client | 6 (7) | 4 (6) | 12 (12) | 12 (13) |
 
-Both use 256-bit kernels of format 2, so the difference between the instruction sets is mostly noise. The roofline
+Format 2 uses the same 256-bit kernels with both instruction sets, so their difference is mostly noise. The roofline
 is the output: a site with 15 keys decodes to about 220 bytes, which are zeroed, written and later freed, so about
-7 ns at 32 bytes per ns of L2 bandwidth. The rest is flat; no function has over a seventh of it.
+7 ns at an assumed 64 bytes per ns. The rest is flat; no function has over a seventh of it.
 
 | File | Bytes per site: format 1 | Format 2 | Decode, ns: format 1 | Format 2 |
 |---|---|---|---|---|
@@ -56,6 +56,9 @@ is the output: a site with 15 keys decodes to about 220 bytes, which are zeroed,
 The imputed file has floats of 6 significant digits. The last has IDs of one length, which format 1 stores by byte
 position; that was not built again, because one indel in a page defeats it. Both losses are small beside the cells.
 
+A genome, a BED file, `--info` and `--non-reference` gave the same BCF records from a store of 8c8f859 and from one
+of format 2, also with 3 of 8 machines killed.
+
 ## Each step
 
 | Change | Gain by itself |
@@ -68,6 +71,7 @@ position; that was not built again, because one indel in a page defeats it. Both
 | Reading single rows by rank instead of unpacking all | Instructions per stored site: 187 to 157 at 1% of the rows, 214 to 192 at 3%, 300 to 305 at 10%; so used up to 1 in 16. I had expected half: dictionaries still need all codes, and a page has a fixed cost |
 | Vector stores for a key's numbers, and for valueless pairs | 578 to 529 instructions per site |
 | Format 1 skips the streams of unread keys | One key of 15: about 120 to 56 ns. It still decodes their codes, to find their ends |
+| Format 1 selects rows before it copies values | At 1% of the rows, 1,745 to 1,124 instructions per stored site, a count that includes the run of format 2 |
 
 ## Received bytes
 
@@ -87,5 +91,7 @@ position; that was not built again, because one indel in a page defeats it. Both
 - The gene first took the index and whole pages, and so 127 and 156 kB: each column is rounded to 4 KiB. Searching
   on the node for any small selection fixed that.
 - Row selection saves no disk reads, since nearly every page has a carrier. Key selection does.
-- A selected row of format 1 is encoded again, so its node spends more CPU time than the client saves.
+- A selected row of format 1 is encoded again, so its node spends more CPU time than the client saves: with 12% of
+  the rows and 15 keys, the nodes took 416 ns per stored row, against 168 with format 2, before the last step above.
+  At 1% the encoding is negligible.
 - A client that repeats a search reads the index and the pages after all, so that it needs no round trip the third time.

@@ -43,6 +43,29 @@ std::vector<size_t> count_pairs(const DictionaryColumn& key_lists) {
   return pair_counts;
 }
 
+/// Keeps the key lists and the pairs of `rows`.
+void select_rows(PageRows rows, DictionaryColumn& key_lists,
+                 std::vector<DictionaryColumn>& pairs_by_key) {
+  std::vector<std::vector<uint32_t>> selected_pairs(pairs_by_key.size());
+  std::vector<uint32_t> pair_counts(pairs_by_key.size());
+  const uint32_t* const list_indexes = key_lists.entry_indexes.data();
+  uint32_t site = 0;
+  for (const uint32_t row : rows) {
+    // Most sites have the list of their predecessor.
+    while (site < row) {
+      const uint32_t first_site = site;
+      while (site < row && list_indexes[site] == list_indexes[first_site]) ++site;
+      visit_keys(key_lists.get_entry(list_indexes[first_site]),
+                 [&](size_t key) { pair_counts[key] += site - first_site; });
+    }
+    visit_keys(key_lists.get_entry(list_indexes[site++]),
+               [&](size_t key) { selected_pairs[key].push_back(pair_counts[key]++); });
+  }
+  key_lists.select_values(rows);
+  for (size_t key = 0; key < pairs_by_key.size(); ++key)
+    pairs_by_key[key].select_values(selected_pairs[key]);
+}
+
 void interleave_pairs(const DictionaryColumn& key_lists,
                       const std::vector<DictionaryColumn>& pairs_by_key, InfoColumn& column) {
   std::vector<ValueCursor> cursor_storage(pairs_by_key.begin(), pairs_by_key.end());
@@ -135,9 +158,9 @@ Status append_info_column(Bytes& output, const InfoColumn& column) {
   return {};
 }
 
-Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count,
+Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count, PageRows rows,
                                     const InfoKeyFilter& filter) {
-  const DictionaryColumn key_lists =
+  DictionaryColumn key_lists =
       FIDELIS_TRY(read_values(reader, site_count, kMaxPageColumnSizeBytes));
   std::vector<DictionaryColumn> pairs_by_key;
   size_t size_bytes = 0;
@@ -148,6 +171,12 @@ Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count,
     }
     pairs_by_key.push_back(FIDELIS_TRY(read_values(reader, pair_count, available_bytes, &filter)));
     size_bytes += pairs_by_key.back().size_bytes;
+  }
+  if (!rows.empty()) {
+    select_rows(rows, key_lists, pairs_by_key);
+    site_count = rows.size();
+    size_bytes = 0;
+    for (const DictionaryColumn& pairs : pairs_by_key) size_bytes += pairs.size_bytes;
   }
   InfoColumn column;
   column.pair_counts.resize(site_count);

@@ -77,31 +77,34 @@ Status append_column(Bytes& output, SiteColumn column, const SiteBlock& sites) {
   return {};
 }
 
-Status decode_column(const SitePage& page, SiteColumn column, ByteSpan bytes,
+Status decode_column(const SitePage& page, SiteColumn column, ByteSpan bytes, PageRows rows,
                      const InfoKeyFilter& filter, SiteBlock& sites) {
   ByteReader reader(bytes);
   switch (column) {
     case kSiteCore:
       FIDELIS_TRY(read_core(reader, page, sites));
+      // The other columns are still empty.
+      if (!rows.empty()) sites = sites.gather_sites(rows);
       break;
     case kSiteAlleles:
-      sites.alleles = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      sites.alleles = FIDELIS_TRY(read_byte_column(reader, page.site_count, rows));
       break;
     case kSiteIds:
-      sites.ids = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      sites.ids = FIDELIS_TRY(read_byte_column(reader, page.site_count, rows));
       break;
     case kSiteQualities:
       FIDELIS_TRY(read_integer_column(reader, page.site_count, sites.quality_bits));
+      if (!rows.empty()) sites.quality_bits = gather_values(sites.quality_bits, rows);
       break;
     case kSiteFilters:
-      sites.filters = FIDELIS_TRY(read_byte_column(reader, page.site_count));
+      sites.filters = FIDELIS_TRY(read_byte_column(reader, page.site_count, rows));
       break;
     case kSiteStructuralInfo:
-      sites.sv_lengths = FIDELIS_TRY(read_byte_column(reader, page.site_count));
-      sites.structural_info = FIDELIS_TRY(read_info_column(reader, page.site_count));
+      sites.sv_lengths = FIDELIS_TRY(read_byte_column(reader, page.site_count, rows));
+      sites.structural_info = FIDELIS_TRY(read_info_column(reader, page.site_count, rows));
       break;
     case kSiteInfo:
-      sites.info = FIDELIS_TRY(read_info_column(reader, page.site_count, filter));
+      sites.info = FIDELIS_TRY(read_info_column(reader, page.site_count, rows, filter));
       break;
   }
   return check_column_end(reader);
@@ -123,10 +126,9 @@ Result<SiteBlock> decode_rows_v1(const StoredPage& stored, const SiteProjection&
   for (size_t index = 0; index < kSiteColumnCount; ++index) {
     const SiteColumn column = get_site_column(index);
     if (projection.has_column(column))
-      FIDELIS_TRY(
-          decode_column(stored.page, column, stored.columns[index], projection.info_keys, sites));
+      FIDELIS_TRY(decode_column(stored.page, column, stored.columns[index], rows,
+                                projection.info_keys, sites));
   }
-  if (!rows.empty()) sites = sites.gather_sites(rows);
   return sites;
 }
 

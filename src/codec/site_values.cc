@@ -165,6 +165,13 @@ std::vector<ByteSpan> assign_codes(std::vector<DistinctValue>& distinct_values) 
 
 }  // namespace
 
+void DictionaryColumn::select_values(std::span<const uint32_t> indexes) {
+  size_bytes = 0;
+  for (size_t index = 0; index < indexes.size(); ++index)
+    size_bytes += get_entry(entry_indexes[index] = entry_indexes[indexes[index]]).size();
+  entry_indexes.truncate_elements(indexes.size());
+}
+
 void append_values(Bytes& output, std::span<const ByteSpan> values) {
   std::unordered_map<std::string_view, uint32_t> distinct_indexes(values.size());
   std::vector<DistinctValue> distinct_values;
@@ -215,9 +222,12 @@ void append_byte_column(Bytes& output, const ByteColumn& column) {
   append_values(output, values);
 }
 
-Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count) {
-  const DictionaryColumn values =
-      FIDELIS_TRY(read_values(reader, site_count, kMaxPageColumnSizeBytes));
+Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count, PageRows rows) {
+  DictionaryColumn values = FIDELIS_TRY(read_values(reader, site_count, kMaxPageColumnSizeBytes));
+  if (!rows.empty()) {
+    values.select_values(rows);
+    site_count = rows.size();
+  }
   if (values.size_bytes == 0) return ByteColumn{std::vector<uint32_t>(site_count + 1)};
   return build_byte_column(site_count, values.size_bytes,
                            [cursor = ValueCursor(values)](size_t, uint8_t* output) mutable {

@@ -3,8 +3,7 @@
 #include <span>
 #include <vector>
 
-#include "codec/site_block.h"
-#include "codec/site_projection.h"
+#include "codec/site_page.h"
 #include "codec/site_streams.h"
 
 /// The encodings of the byte strings of a site page. Each read_ function reverses the append_
@@ -22,6 +21,9 @@ struct DictionaryColumn {
   ScratchArray<uint32_t> entry_indexes;
   /// The sum of the sizes of all values.
   size_t size_bytes = 0;
+
+  /// Keeps the values at the ascending `indexes`.
+  void select_values(std::span<const uint32_t> indexes);
 
   size_t get_entry_count() const { return entry_offsets.size() - 1; }
   ByteSpan get_entry(size_t index) const {
@@ -62,12 +64,12 @@ Result<DictionaryColumn> read_values(ByteReader& reader, size_t count, size_t ma
                                      const InfoKeyFilter* filter = nullptr);
 
 void append_byte_column(Bytes& output, const ByteColumn& column);
-Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count);
+Result<ByteColumn> read_byte_column(ByteReader& reader, size_t site_count, PageRows rows);
 
 /// INFO, split into one list of values per key. It is read by key where its sites allow that.
 /// Errors: kInvalidArgument for a malformed pair.
 Status append_info_column(Bytes& output, const InfoColumn& column);
-Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count,
+Result<InfoColumn> read_info_column(ByteReader& reader, size_t site_count, PageRows rows,
                                     const InfoKeyFilter& filter = {});
 
 }  // namespace fidelis

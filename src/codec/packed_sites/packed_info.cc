@@ -135,9 +135,8 @@ Result<InfoForm> read_form(const StoredPage& stored) {
 Result<InfoColumn> decode_key_lists(const StoredPage& stored, const InfoKeyFilter& filter,
                                     PageRows rows) {
   ByteReader reader(stored.columns[kInfoColumnIndex].subspan(1));
-  InfoColumn info = FIDELIS_TRY(read_info_column(reader, stored.page.site_count, filter));
+  InfoColumn info = FIDELIS_TRY(read_info_column(reader, stored.page.site_count, rows, filter));
   FIDELIS_TRY(check_column_end(reader));
-  if (!rows.empty()) return info.gather_values(rows);
   return info;
 }
 

@@ -14,6 +14,9 @@ enum class ValueSyntax : uint8_t { kOpaque, kTypedValue, kInfoPair };
 
 enum class ElementType : uint8_t { kText, kInt8, kInt16, kDigits, kInt32 };
 
+/// The digits of one value fit a word.
+constexpr uint32_t kMaxDigitCount = 8;
+
 /// A constant prefix, such as a key and a type descriptor, which elements of one type follow.
 struct ValueTemplate {
   /// Into the prefixes of its list.

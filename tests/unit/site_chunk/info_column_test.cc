@@ -30,7 +30,7 @@ InfoColumn make_decoded_info(const KeyLists& sites) {
   EXPECT_TRUE(append_info_column(bytes, make_info(sites)).is_ok());
   const codec::ScratchScope scope;
   ByteReader reader(bytes);
-  return read_info_column(reader, sites.size()).take_value();
+  return read_info_column(reader, sites.size(), {}).take_value();
 }
 
 const std::vector<std::pair<KeyLists, bool>> kCases = {{{{1, 7}, {1, 2}, {}, {1, 7, 2}}, true},
