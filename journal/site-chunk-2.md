@@ -92,6 +92,6 @@ of format 2, also with 3 of 8 machines killed.
   on the node for any small selection fixed that.
 - Row selection saves no disk reads, since nearly every page has a carrier. Key selection does.
 - A selected row of format 1 is encoded again, so its node spends more CPU time than the client saves: with 12% of
-  the rows and 15 keys, the nodes took 416 ns per stored row, against 168 with format 2, before the last step above.
+  the rows and 15 keys, the nodes took 308 ns per stored row, cells included, against 149 with format 2.
   At 1% the encoding is negligible.
 - A client that repeats a search reads the index and the pages after all, so that it needs no round trip the third time.
