@@ -36,11 +36,13 @@ def test_spellings_of_one_variant_are_one_row(batches):
     for sites in zip(*pairs, strict=True):
         batches.add_batch([f"{site} GT 0/1" for site in sites], keys=keys)
     expected = [(10, 2), (20, 2), (40, 1), (40, 1), (50, 2), (60, 1), (60, 1)]
-    for options in ([], ["--no-info"], ["--merge-alleles"], ["--split-alleles"]):
+    for options in ([], ["--no-info"], ["--info=AC"], ["--merge-alleles"], ["--split-alleles"]):
         rows = [row.split() for row in batches.view_cells(*options)]
         assert [(int(row[0]), row.count("0/1")) for row in rows] == expected, options
     rows = [row.split() for row in batches.count_alleles()]
     assert [(int(row[0]), int(row[2])) for row in rows] == expected
+    infos = [record.split("\t")[7] for record in batches.cluster.view_records("--info=AC")[1:]]
+    assert infos[1:3] == ["END=29;SVLEN=-9;AC=2", "SVLEN=50;AC=1"] and infos[4] == "AC=2"
 
 
 def test_hail_local_alleles(batches):
