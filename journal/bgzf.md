@@ -93,6 +93,7 @@ CPU time and size against libdeflate's level 6, for 20 MB of generated text in B
 
 The default stays at level 4: compressed text is written to be kept, and igzip's files exceed the limit of 1.12 by far.
 Whoever asks for level 1 wants speed, so that level is now igzip 2.
+
 ## Sampled counts
 
 Counting and writing tokens were half of `view -Ob`, and sorting the symbols 4%. The encoder alone on 24 MB of
@@ -108,12 +109,17 @@ generated rows of 20,000 samples; the least of 9 passes, alternating, at a load 
 Wrong guess: that mispredictions bounded PL, of which 35% of the cells match. The branchless loop has twice the
 operations, which a core that shares its units cannot hide. The last row's gain over the second is within the noise.
 
-| `fidelis-bgzf`, generated BCF | Speed over level 6 | Size |
-|---|---|---|
-| 5 fields, 20,000 samples | 8.5 | 1.03 |
-| 4,000 samples | 5.7 | 1.00 |
-| Phased GT, 100,000 samples | 6.8 | 1.07 |
-| GT and DS, 20,000 samples | 3.4 | 1.12 |
+Through the CLI into a RAM disk, with the nodes' time, that was 5.0 times the release's speed at 1.05 times its size.
+A matched PL cell takes about 21 bits and one of literals 25, so the search now stops after 1,024 cells if under a
+quarter of them matched, and looks only for runs from there.
 
-GT and DS have few tokens, so their sizes did not change. The real files were not measured again. Literals by
+| `fidelis-bgzf`: speed over level 6, size | Always searching | Stopping |
+|---|---|---|
+| Generated, 5 fields, 20,000 samples | 7.7, 1.04 | 11.0, 1.08 |
+| `--realistic`, 5,000 samples | 6.7, 1.01 | 8.0, 1.04 |
+| GT and DS, 20,000 samples | 3.9, 1.11 | 4.2, 1.11 |
+| Hail, widened to 5,000 samples | 5.1, 1.00 | 4.8, 1.00 |
+| gwasurvivr, the same | 4.2, 1.13 | 4.5, 1.13 |
+
+GT and DS have few tokens and many matches, so neither change affects their sizes. Literals by
 AVX-512 table lookups would save an estimated 15%, and were not tried.

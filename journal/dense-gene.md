@@ -28,6 +28,15 @@ The 2.6 was measured with the cipher provider that has since been removed. Witho
 be about 4, so the target depends on the cost of fresh memory and on the OpenSSL version. The codec itself is
 within 1.5 times of its roofline ([tile-codec-speed.md](tile-codec-speed.md)).
 
+`decode_speed --sites 4000 --queries 1 --fields all --release DIR` after the changes below, on 8 cores of that machine, in
+M cells per core-second; medians of 3 alternating runs:
+
+| `view -Ou` | With AVX2 | Library | With AVX2 | 0.1.0's `view -Ou` | bcftools |
+|---|---|---|---|---|---|
+| 86 (51-92) | 58 (51-66) | 88 (82-93) | 74 (69-79) | 88 (77-102) | 34 |
+
+That is 2.5 times bcftools, and no better than 0.1.0: the target is missed.
+
 ## Changes
 
 | Change | By itself |

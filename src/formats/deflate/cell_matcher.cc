@@ -65,6 +65,24 @@ Match measure_match(ByteSpan cells, size_t source, size_t offset,
                     offset - source);
 }
 
+/// Finds only long runs of one cell, such as those of a batch that lacks the row, in whole cells
+/// from `start` on.
+Match* match_long_runs(ByteSpan cells, size_t cell_size, size_t start, Match* matches) {
+  constexpr size_t kStepCellCount = 32;
+  constexpr size_t kMinRunBytes = 4 * kWordBytes;
+  for (size_t offset = start; offset + cell_size <= cells.size();) {
+    const size_t length = measure_match(cells, offset - cell_size, offset, cells.size()).length;
+    if (length < kMinRunBytes) {
+      offset += kStepCellCount * cell_size;
+      continue;
+    }
+    const size_t end = offset + length - (length % cell_size);
+    matches = split_match(make_match(offset, end - offset, cell_size), matches);
+    offset = end;
+  }
+  return matches;
+}
+
 /// For cells of at most kWordBytes that are worth a match each, such as those of PL.
 Match* match_single_cells(ByteSpan cells, size_t cell_size, Match* matches) {
   OffsetTable table(cells.size() / cell_size);
@@ -72,7 +90,18 @@ Match* match_single_cells(ByteSpan cells, size_t cell_size, Match* matches) {
                           mask = ~uint64_t{0} >> (8 * (kWordBytes - cell_size))](size_t offset) {
     return load_word(bytes + offset) & mask;
   };
+  // Where few of the first cells match, matches save under 5% of the output for 30% of its time.
+  constexpr size_t kProbedCellCount = 1024;
+  const Match* const first_match = matches;
+  size_t probe_end = kProbedCellCount * cell_size;
   for (size_t offset = cell_size; offset + cell_size <= cells.size();) {
+    if (offset >= probe_end) [[unlikely]] {
+      size_t matched_bytes = 0;
+      for (const Match* match = first_match; match != matches; ++match)
+        matched_bytes += match->length;
+      if (4 * matched_bytes < offset) return match_long_runs(cells, cell_size, offset, matches);
+      probe_end = SIZE_MAX;
+    }
     const uint64_t cell = load_cell(offset);
     const size_t source = table.exchange_offset(cell, offset);
     // Whether one cell matches is unpredictable, so only a longer match takes a branch.

@@ -109,6 +109,22 @@ TEST(CellDeflater, ZlibRestoresRandomSections) {
   }
 }
 
+TEST(CellDeflater, ARunAfterCellsThatRarelyRepeatIsStillFound) {
+  constexpr size_t kCellSize = 6;
+  constexpr size_t kNoiseBytes = 2000 * kCellSize;
+  constexpr size_t kSizeBytes = 5 * kNoiseBytes;
+  std::mt19937 random(1);
+  Bytes input(kSizeBytes + cell_deflate::kInputPaddingBytes);
+  for (size_t index = 0; index < kSizeBytes; ++index)
+    input[index] = index < kNoiseBytes ? random() : input[index - kCellSize];
+  CellDeflater deflater;
+  const Section section{kSizeBytes, 0, kCellSize};
+  const ByteSpan deflated = deflater.deflate_sections(input.data(), {&section, 1});
+  EXPECT_LT(deflated.size(), kNoiseBytes + 1000);
+  input.resize(kSizeBytes);
+  EXPECT_EQ(inflate_with_zlib(deflated, kRawWindowBits), input);
+}
+
 TEST(CellDeflater, SkewedCountsGetCompleteCodesWithinTheLimit) {
   for (unsigned seed = 0; seed < 2000; ++seed) {
     std::mt19937 random(seed);
