@@ -43,3 +43,6 @@ A node verifies a grant of 32 stripes, 158 bytes, in 0.9 and 1.4 µs, so nothing
 A tile with a withdrawn sample is decoded on its node until the erasure, and sent at about 1.7 times its stored size: a
 whole export of 256 samples and 400,000 sites in which one of two tiles had such a sample received 252 MB instead of 193.
 On a node with a high `disk_request_cost_bytes`, a read of such a tile can exceed one response, so it is split.
+
+`test_nodes_refuse_what_the_plan_lacks_and_a_withdrawn_sample` was written with the mechanism, not before it. With the
+nodes' check removed it fails at the read of another tile.

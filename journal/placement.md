@@ -185,3 +185,15 @@ that has been beyond the starting threshold. `--sample-groups 16 --site-groups 2
 
 The price is that disks keep the imbalance of their ingests. A returned machine's old copies are still deleted and then
 replaced by moves; adopting them instead was not built.
+
+The repair limits afterwards, from `bench/maintenance_traffic.py --batches 3 --sites 200000 --users 24 --seconds 12
+--limits on --ingest-option=--extent-size=8K`. One run each, at `-O1` and a load average above 100, so the last column
+is noisy. The simulation of 400 machines and 242,000 chunks had at most 80 sources, and moved 1,815 chunks for 1,817 lost.
+
+| Machines, MiB/s a disk | Sources per data chunk | Sources at once | Read ÷ lost | Scans kept |
+|---|---|---|---|---|
+| 40, 2 | 1.36 | 77 | 2.80 | 0.80 |
+| 120, 1 | 1.13 | 69 | 2.66 | 0.89 |
+
+Read ÷ lost misses 2.5, as it did before on 100 machines. By arithmetic, a lost parity chunk reads 17 others, which gives
+2.3, and so does a tile that loses both layouts, which is likelier on few machines.
