@@ -121,5 +121,8 @@ quarter of them matched, and looks only for runs from there.
 | Hail, widened to 5,000 samples | 5.1, 1.00 | 4.8, 1.00 |
 | gwasurvivr, the same | 4.2, 1.13 | 4.5, 1.13 |
 
+`decode_speed --sites 2500 --queries 1 --fields all --readers bgzf --release DIR` then gave 27.8 M cells per core-second
+(26.9-29.8 in three alternating runs; 26.5 with AVX2) against the release's 4.4: 6.3 times its speed at 1.09 times its size.
+
 GT and DS have few tokens and many matches, so neither change affects their sizes. Literals by
 AVX-512 table lookups would save an estimated 15%, and were not tried.

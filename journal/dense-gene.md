@@ -52,8 +52,9 @@ That is 2.5 times bcftools, and no better than 0.1.0: the target is missed.
 `ScanStats::serial_seconds` reports the serial time. About 65 us of it is fixed per tile: parsing the index's
 models and ranking the sources. That is 0.18 ns a cell on the wide store and would be 0.007 for a gene of 40,000
 sites. The rest grows with the number of windows and with the wall time, since each event advances all 25 batches.
-The wide store took 0.47 to 0.87 ns a cell in all, so the target is not shown at this size, and a longer gene has
-not been timed.
+The wide store took 0.47 to 0.87 ns a cell in all. Longer scans of fewer batches, 172 and 515 M cells, took 0.35 to
+0.43, so the target is missed. In the first of these the control thread spent 20% on page faults of its heap, 17% on
+sleeping and waking, 11% in the allocator and 6% on index models. A whole gene of 500,000 samples has not been timed.
 
 ## Rejected
 

@@ -57,7 +57,8 @@ too. Queries that mask, remap or reorder calls still decode cells, and pack them
 | From bits, omitting reference words | 0.20-0.33 | 0.07-0.12 | 0.03-0.07 |
 | pgenlib reading the ALT counts | 0.23-0.24 in all | | |
 
-The last two versions were not run alternately, and the load hides their difference. The target of twice pgenlib's
-rate, 0.12 s, is missed by about 3 times. The prototype's 0.088 ns a cell excluded what the CLI must also do:
+The last two versions were not run alternately, and the load hides their difference. `decode_speed --profile gt --sites 52000 --genes 1`
+later gave 2,598 M cells per core-second (2,470-2,880) against pgenlib's 3,509: 0.74 times, where the target is 2. `view -Ou`
+to /dev/null reached 3,508, and the library's ALT counts 7,041. The prototype's 0.088 ns a cell excluded what the CLI must also do:
 starting and planning take 0.03 s, the nodes 0.03, and the kernel about 0.08 for the sockets and 27 MB of files. Those
-alone exceed the target. The next step would be not to store and reread the reference words, for an estimated 0.07 s.
+alone take all of the target's 0.12 to 0.14 s. The next step would be not to store and reread the reference words, for an estimated 0.07 s.
