@@ -55,4 +55,51 @@ Three runs at 2fce85c swept up to 192 sessions, with peaks of 2,110, 2,068 and 2
 A parsing bug lost their overload rates. The third had 5,760 sessions, and 23 scans failed; their errors
 were lost too. So the target is still missed.
 
-Untried: a cheaper handshake, and a longer hedge delay for a session's first connection.
+## Second attempt
+
+Throughput per second showed two phases, with a cause each. The figures in this section are single runs on a
+loaded machine, with a core reserved for the coordinators, 7 cores for everything else, and a driver that only plans.
+
+**Connecting.** 2,880 sessions cost 9,270 handshakes of 1.7 ms, so the first 18 s had 160 to 370 scans/s. A new
+session hedges, because a starved coordinator accepts late. A cancelled hedge closed its connection only if that
+coordinator had already sent a keepalive, which it mostly had not. Now any connection whose server has not begun the
+handshake is closed: 3.22 handshakes per session became 1.13, and the 18 s became 7. With starved clients it is
+1.5 to 2.9. [Resumption](cold-lookup.md) would only have halved a handshake's cost.
+
+**Afterwards.** A quorum check costs about 0.7 ms, and only the 16 running calls shared one. A queued call pays for
+two keepalives and a revocation poll, and gained nothing in return. Now a query accepts any check that began after its
+arrival, so a long queue needs almost none.
+
+| Build | Peak at 96 and 192 sessions | 2,880 sessions, last 3 of 14 s | Handshakes per session |
+|---|---|---|---|
+| Before | 1,200 to 1,380 | 740 to 1,170, still connecting | 1.55 |
+| Checks shared by arrival time, 16 calls per CPU | 860 to 1,900 | 1,160 to 1,480 | 2.22 |
+| And 2 calls per CPU | 1,660 to 2,350 | 2,890 to 2,960 | 1.45 |
+
+With 16, handlers that no longer blocked took the CPU from the network threads. Requests then waited in the sockets
+without keepalives, and established sessions hedged.
+
+A wrong guess: that audit lines matter. Their system calls take about 4% of the samples, and were left as they are.
+
+The 23 failures were not reproduced. By reading, two paths could fail a scan that had only waited: time in a
+handshake queue counted towards its 30 s, and a node's `kBusy` did not extend its retries. Both are fixed.
+
+### On the idle machine
+
+`bench/overload.py --users 30 --seconds 2 --warmup-seconds 1.5 --overload-seconds 8` at 0dc43ee, which has the first
+change and not the second. The last two runs had `--sweep 96 192 --sessions N`, and the last a ramp of 16 s for 10.
+
+| Peak scans/s | Saturating sessions | Sessions | Scans/s in the ramp | After it | ÷ peak | Failed | Normal after |
+|---|---|---|---|---|---|---|---|
+| 2,272 | 96 | 2,880 | 742 | 1,687 | 0.74 | 0 | 2 s |
+| 1,758 | 96 | 2,880 | 743 | 1,690 | 0.96 | 0 | 2 s |
+| 3,301 | 192 | 5,760 | 769 | 2,029 | 0.61 | 0 | 2 s |
+
+The first run's sweep gave about 1,000 scans/s from 3 to 24 sessions, 1,679 at 48, 2,204 at 96 and 2,272 at 192. The core
+is busy from 3 sessions on, and the rate then grows with the sharing of quorum checks.
+
+The second change has not run on an idle machine. On the loaded one it raised the peak too, to 4,400 at 384 sessions.
+With 5,760 sessions on the 7 cores it averaged 602 scans/s over 24 s; with a queued call polled every 500 ms, not 60,
+1,388 over 22 s, against 216 for 0dc43ee. No scan failed, but the p99 was 32 s, and the rate fell from 2,500 to 300 in the
+last seconds. The cause was not isolated. One candidate is that handshakes, at one per iteration of a busy event loop,
+reach their 10 s limit and queue again elsewhere.

@@ -14,6 +14,8 @@ namespace {
 /// A live coordinator sends a keepalive every 40 ms.
 constexpr Duration kScanHedgeDelay = 60ms;
 constexpr Duration kHedgeDelay = 150ms;
+/// The keepalives of a queued call are at least this far apart.
+constexpr Duration kQueuedPollInterval = 500ms;
 
 /// The calls of one request, at most one per coordinator at a time. Their callbacks share it.
 struct Attempts {
@@ -160,7 +162,8 @@ class CoordinatorCall {
         if (!is_read) abandon_calls();
         return;
       }
-      const Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
+      Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
+      if (queued_call_index && attempts_->pending_calls.size() == 1) timeout = kQueuedPollInterval;
       // The inactivity does not grow while the I/O thread is stalled.
       const TimePoint wait_start_time = Clock::now();
       attempts_->condition.wait_for(lock_, std::max<Duration>(timeout, 2ms));
