@@ -40,3 +40,7 @@ allocations fail first.
 `test_clients_share_the_descriptors_of_their_process[128]` failed in 3 of 4 runs on a loaded machine with "epoll: Too
 many open files". A loop opened its reactor at its first call, when other clients could hold every descriptor. The
 first loop now opens it with the client, and a later loop that cannot is left out.
+
+The program's own `open()` then still failed under load, because idle connections close on their clients' threads, which
+lagged behind the new sockets. A socket in the last sixteenth of the limit now waits for them, for up to 500 ms.
+The test's script then passed 79 of 79 runs at a load average above 100; before, it had failed at least 17 times in 45 s.

@@ -171,8 +171,11 @@ void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints
   error_code open_error;
   socket.open(endpoint.protocol(), open_error);  // NOLINT(bugprone-unused-return-value)
   keep_descriptors_free(socket.native_handle());
-  if (open_error == asio::error::no_descriptors) {
-    if (Clock::now() >= descriptor_deadline) return fail_connection(make_descriptor_limit_error());
+  const bool can_wait = Clock::now() < descriptor_deadline;
+  if (open_error == asio::error::no_descriptors ||
+      (can_wait && is_reserved_descriptor(socket.native_handle()))) {
+    if (!can_wait) return fail_connection(make_descriptor_limit_error());
+    socket = tcp::socket(context_);
     auto timer = std::make_shared<asio::steady_timer>(context_, kDescriptorPollInterval);
     return timer->async_wait([self = shared_from_this(), channel = channel_, timer, endpoints,
                               descriptor_deadline](error_code) {

@@ -65,6 +65,11 @@ void keep_descriptors_free(int new_descriptor) {
   limit.rlim_cur < limit.rlim_max ? raise_descriptor_limit() : close_idle_connections();
 }
 
+bool is_reserved_descriptor(int descriptor) {
+  return descriptor >= 0 &&
+         static_cast<rlim_t>(descriptor) >= get_descriptor_limit().rlim_cur / 16 * 15;
+}
+
 Error make_descriptor_limit_error() {
   return make_error(ErrorCode::kResourceExhausted,
                     "cannot open a socket: too many open files; raise `ulimit -n` above {}",

@@ -18,6 +18,10 @@ namespace fidelis {
 /// connections.
 void keep_descriptors_free(int new_descriptor);
 
+/// Whether `descriptor` is in the last sixteenth of the limit, which is for the program's own
+/// files. Idle connections close on their own threads, so a new socket may have to wait for them.
+bool is_reserved_descriptor(int descriptor);
+
 /// Returns the kResourceExhausted error that names the limit.
 Error make_descriptor_limit_error();
 
