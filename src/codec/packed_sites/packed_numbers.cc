@@ -112,7 +112,7 @@ Integers Numbers::unpack_bits() && {
       uint32_t* const group = values + first;
       const uint32_t* const group_exponents = exponents + first;
       uint32_t differences = 0;
-#pragma clang loop vectorize_width(16) unroll(disable)
+#pragma clang loop unroll(disable)
       for (size_t index = 0; index < kGroupCount; ++index)
         differences |= group_exponents[index] ^ group_exponents[0];
       if (differences == 0 && group_exponents[0] != kRawExponent) {
