@@ -13,7 +13,8 @@ COHORT = Cohort(samples_per_batch=48, site_count=20_000)
 GEOMETRY = ("--samples-per-tile=16", "--extent-size=8K")
 MACHINE_COUNT = 10
 GENE = "chr17:43000000-43200000"
-SAMPLE = COHORT.get_sample_names()[20]
+SAMPLE_GROUP = COHORT.get_sample_names()[16:32]
+SAMPLE = SAMPLE_GROUP[4]
 # Small enough that most of a scan is still to be read when its first rows appear.
 SMALL_BUFFERS = ("--memory-limit=128KiB", "--threads=2")
 SELECTIONS = {"region": ("-r", GENE), "sample": ("-s", SAMPLE), "matrix": ()}
@@ -46,7 +47,15 @@ class Store:
         return json.loads(self.stats_path.read_text())
 
     def find_busiest_machines(self, selection):
-        nodes = sorted(self.check_scan(selection)["nodes"], key=lambda node: -node["bytes_read"])
+        """The machines that serve the most cells of `selection`."""
+        if selection == "sample":
+            # One sample's cells are smaller than the site columns, which either copy may serve.
+            arguments = ("-s", ",".join(SAMPLE_GROUP), "--layout=sample")
+            self.cluster.view_records(*arguments, "--stats", self.stats_path)
+            stats = json.loads(self.stats_path.read_text())
+        else:
+            stats = self.check_scan(selection)
+        nodes = sorted(stats["nodes"], key=lambda node: -node["bytes_read"])
         return [node["machine"] for node in nodes[:3]]
 
     def list_chunk_files(self, pattern):
