@@ -22,8 +22,6 @@ constexpr Duration kInactivityCheckInterval = 100ms;
 /// inactivity.
 constexpr Duration kMaxCheckDelay = 50ms;
 constexpr uint64_t kMaxKeepaliveDelayMilliseconds = 4000;
-/// Keepalives before the handshake are not authenticated, so they must not hold a call for long.
-constexpr Duration kHandshakeQueueTimeout = 10s;
 constexpr Duration kDescriptorPollInterval = 10ms;
 constexpr Duration kDescriptorTimeout = 500ms;
 
@@ -35,11 +33,13 @@ Error make_inactivity_error(Duration timeout) {
 }  // namespace
 
 ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
-                                   std::string address, Duration inactivity_timeout)
+                                   std::string address, Duration inactivity_timeout,
+                                   Duration handshake_queue_timeout)
     : context_(context),
       tls_(std::move(tls)),
       address_(std::move(address)),
       inactivity_timeout_(inactivity_timeout),
+      handshake_queue_timeout_(handshake_queue_timeout),
       inactivity_timer_(context) {}
 
 void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
@@ -106,9 +106,9 @@ Status ClientConnection::handle_handshake_keepalive() {
   if (!handshake_queue_time_) handshake_queue_time_ = now;
   keepalive_delay_end_ = now + kHandshakeKeepaliveDelay;
   handle_input();
-  if (now - *handshake_queue_time_ < kHandshakeQueueTimeout) return {};
+  if (now - *handshake_queue_time_ < handshake_queue_timeout_) return {};
   return make_error(ErrorCode::kBusy, "the server is overloaded: no handshake for {:.0f} s",
-                    convert_to_seconds(kHandshakeQueueTimeout));
+                    convert_to_seconds(handshake_queue_timeout_));
 }
 
 void ClientConnection::handle_input() {

@@ -18,7 +18,8 @@ class ClientConnection : public Channel::Listener,
   using Callback = std::function<void(Result<Reply<Buffer>>)>;
 
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
-                   std::string address, Duration inactivity_timeout);
+                   std::string address, Duration inactivity_timeout,
+                   Duration handshake_queue_timeout);
 
   /// Empties `callback` once the call is pending, which a failed allocation may prevent.
   void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
@@ -59,6 +60,7 @@ class ClientConnection : public Channel::Listener,
   const std::shared_ptr<TlsContext> tls_;
   const std::string address_;
   const Duration inactivity_timeout_;
+  const Duration handshake_queue_timeout_;
   boost::asio::steady_timer inactivity_timer_;
   std::shared_ptr<Channel> channel_;
   std::map<uint64_t, PendingCall> pending_calls_;

@@ -17,6 +17,7 @@ struct RpcClient::State {
   };
 
   const Duration inactivity_timeout;
+  const Duration handshake_queue_timeout;
   const std::shared_ptr<TlsContext> tls;
   IoThreads io_threads;
   std::atomic<uint64_t> next_call_id = 1;
@@ -26,6 +27,7 @@ struct RpcClient::State {
 
   State(const RpcClientOptions& options, std::shared_ptr<TlsContext> tls_context)
       : inactivity_timeout(options.inactivity_timeout),
+        handshake_queue_timeout(options.handshake_queue_timeout),
         tls(std::move(tls_context)),
         io_threads(options.io_thread_count, std::bind_front(&State::fail_connections, this)) {}
 
@@ -46,8 +48,8 @@ struct RpcClient::State {
     if (const auto found = peers.find(address); found != peers.end()) return found->second;
     // Inserted last, because starting a thread can throw.
     Peer peer{.context = io_threads.get_next_context()};
-    peer.connection =
-        std::make_shared<ClientConnection>(*peer.context, tls, address, inactivity_timeout);
+    peer.connection = std::make_shared<ClientConnection>(
+        *peer.context, tls, address, inactivity_timeout, handshake_queue_timeout);
     if (is_stopping) peer.connection->stop_connection();
     return peers.emplace(address, std::move(peer)).first->second;
   }

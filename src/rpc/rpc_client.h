@@ -19,6 +19,9 @@ struct RpcClientOptions {
   /// A server sends a keepalive every 40 ms while it has pending requests. Pending calls fail with
   /// kUnavailable when it sends nothing for this long, as when it is paused or partitioned.
   Duration inactivity_timeout = 4s;
+  /// Keepalives before the handshake are not authenticated, so they hold a call for at most this
+  /// long. It then gets kBusy, and loses its turn in the server's queue.
+  Duration handshake_queue_timeout = 25s;
 };
 
 struct CallOptions {

@@ -160,7 +160,8 @@ TEST_F(RetryTest, QueuedCallHasItsDeadlineAndIsNotTakenForInactivity) {
 
 TEST_F(RetryTest, QueuedHandshakeIsNotTakenForInactivityAndEndsAsBusy) {
   add_paused_server();
-  const auto client = RpcClient::create_client({.tls = tls_}).take_value();
+  const auto client =
+      RpcClient::create_client({.tls = tls_, .handshake_queue_timeout = 10s}).take_value();
   auto call = client->submit_call<proto::Empty>(addresses_[0], ReadRequest());
   auto socket = listeners_.front().accept();
   while (call.wait_for(100ms) == std::future_status::timeout) {
