@@ -102,3 +102,49 @@ second. Temporary switches turned one change off. Each row is one run, and the f
 
 The probe of overdue nodes has no test. On 24 local machines, a new CLI process's lookup took 0.44 to 0.55 s up to 1.5 s after a
 pause, and 0.11 to 0.16 s from 2.2 s on.
+
+## Against 0.1.0
+
+91338a0 with one window, on three clusters of 48 one-core servers and 8 four-core clients (seeds 84 to 86). The versions
+alternated, and each run started from a copy of the loaded store. Traces last 25 s at 15.5 queries/s, half of 0.1.0's first
+two capacities, on disks of 32 MiB/s. One voter and two other servers fail during an ingest. No query failed or had a
+wrong answer. One run of the new version's capacity overran its time slot and gave no figure.
+
+| p99 of all classes, s | 0.1.0 | Now | Ratio | Now ÷ healthy |
+|---|---|---|---|---|
+| Healthy: first cluster; second | 9.1, 10.1; 11.6 | 5.0, 6.0; 3.5 | 0.55, 0.59; 0.31 | |
+| Paused, first | 10.4, 10.1 | 6.3, 6.0 | 0.60, 0.60 | 1.2, 1.0 |
+| Killed, first | 7.8, 9.9 | 5.9, 8.1 | 0.76, 0.82 | 1.2, 1.4 |
+| Partitioned, second | 12.3 | 4.0 | 0.32 | 1.1 |
+| Disks of 3.2 MiB/s, second | 20.4 | 7.0 | 0.34 | 2.0 |
+
+The runs pooled; repeated runs have the same trace, and with under 100 queries p99 is the maximum.
+
+| p99, s: 0.1.0; now | Healthy, 1,155 queries | 3 down, 1,937 | Slow disks, 373 |
+|---|---|---|---|
+| Gene, all fields | 12.9; 7.1 | 12.3; 8.0 | 20.2; 10.1 |
+| Gene, GT | 3.9; 1.2 | 5.3; 2.8 | 1.8; 2.0 |
+| Variant, all fields | 2.4; 0.67 | 2.8; 3.8 | 16.8; 1.5 |
+| Variant, GT | 1.5; 0.53 | 2.1; 2.9 | 1.3; 0.60 |
+| Exon list, all fields | 8.4; 1.0 | 7.6; 8.1 | 26.3; 5.9 |
+| Exon list, GT | 3.6; 0.99 | 4.2; 3.4 | 1.9; 0.54 |
+| Gene of 100 samples, all fields | 2.1; 0.46 | 2.3; 2.1 | 5.1; 0.48 |
+| Gene of 100 samples, GT | 2.3; 0.79 | 1.5; 2.5 | 11.2; 0.57 |
+| Genomes | 6.4; 1.4 | 4.1; 2.4 | 3.6; 1.6 |
+
+**With machines down, small queries have a worse tail than in 0.1.0.** The slowest arrived in the first 5 s after the failure, and most waited longest for
+a voter. Variants had a p99 of 3.8 s in the first 8 s, against 2.8, and of 1.6 s after that, against 2.5. A degraded lookup makes a node decode
+whole sample-major units, on a core that may also serve the catalog and the first repairs. Those shares were not measured apart.
+
+| | 0.1.0 | Now | Ratio |
+|---|---|---|---|
+| Capacity, queries/s: first; second; third cluster | 31.2; 30.8, 37.0; 33.8 | 47.2; 48.9, 48.0; 41.4 | 1.2 to 1.6 |
+| At saturation: p50 of a variant, s | 1.2 to 1.4 | 0.7 to 1.8 | |
+| Of an exon list | 3.5 to 5.1 | 1.5 to 2.6 | |
+| Capacity at 12 MiB/s | 23.7 | 22.6 | 0.95 |
+| Received ÷ useful in the healthy traces | 1.77, 1.78 | 1.10 to 1.12 | |
+| Others' p99 alone; beside 80 scans of one gene, s | 2.0; 3.4 | 0.80; 2.2 | |
+| Beside 80 users who repeat `calls` | | 0.98; 2.4 | |
+
+Capped disks set their own limit, and tasks save no disk reads. The 80 `calls` users completed 6.3 runs a second, and
+the other users' slowest queries waited for voters. The hot region's disk bytes are not given, because the runner had read the counters of only some of the restarted nodes.
