@@ -52,8 +52,13 @@ on an idle 32-core machine, three alternating runs, in ms:
 | Slowest | 227; 187; 175 | 222; 185; 205 | |
 
 The target of 0.25 is missed on one machine. There 0.1.0 spreads its handshakes over 16 threads and receives its
-30 MB through loopback, while the 400 nodes' tasks share the client's cores. It was not measured on real servers,
+30 MB through loopback, while the 400 nodes' tasks share the client's cores. It was not measured on 400 real servers,
 where 0.1.0 had 4 cores and a link of 180 MB/s.
+
+On 48 real one-core servers, which share one relay, 11 lookups after a restart took 0.15 to 0.68 s, with a median of 0.21.
+There was no run without relays beside it, and an earlier cluster had given 0.14 to 0.19 without them, so relays show no
+gain at that size. The first lookups of 16 users at once took 1.4 to 1.6 s. The cause was not isolated; the relay's 1 s
+timeout followed by direct calls would fit.
 
 The client's profile is now flat: the network threads take 37% and page faults 12%. The serial steps are the
 coordinator's handshake, the plan, the sample names, the site index, the site page and the cells. The handshakes with

@@ -101,7 +101,9 @@ is busy from 3 sessions on, and the rate then grows with the sharing of quorum c
 The second change has not run on an idle machine. On the loaded one it raised the peak too, to 4,400 at 384 sessions.
 With 5,760 sessions on the 7 cores it averaged 602 scans/s over 24 s; with a queued call polled every 500 ms, not 60,
 1,388 over 22 s, against 216 for 0dc43ee. No scan failed, but the p99 was 32 s, and the rate fell from 2,500 to 300 in the
-last seconds. A second run stayed at 500 to 1,100 for 34 s, with 2.9 handshakes per session. The queued handshakes, at one
-per iteration of a busy event loop, reached their 10 s limit and queued again elsewhere. With a limit of 60 s, one run held
+last seconds. A second run stayed at 500 to 1,100 for 34 s, with 2.9 handshakes per session. I guessed that queued handshakes, at one
+per iteration of a busy event loop, reach their 10 s limit and queue again elsewhere. With a limit of 60 s, one run held
 1,850 to 3,020 from its 11th second on, with 2.1 handshakes per session and a p99 of 21 s. The limit is now 25 s, since
-those keepalives are not authenticated.
+those keepalives are not authenticated. One run with it gave only 300 to 1,100, with 2.6 handshakes per session, so the
+guess is not confirmed, and the runs may differ by the machine's load. Untried: a longer hedge delay and inactivity
+timeout for a session whose last call was queued.
