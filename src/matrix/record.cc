@@ -123,16 +123,19 @@ std::string Record::make_row_key() const {
   return key;
 }
 
-bool Record::has_same_row_key(const Record& other) const {
-  if (get_end() != other.get_end()) return false;
+bool Record::has_identical_key_columns(const Record& other) const {
   const auto has_same_value = [&](ByteColumn SiteBlock::* column) {
     return view_as_text((sites.*column).get_value(site_index)) ==
            view_as_text((other.sites.*column).get_value(other.site_index));
   };
-  const bool is_identical =
-      has_same_value(&SiteBlock::alleles) && has_same_value(&SiteBlock::sv_lengths) &&
-      schema.partner_key_indexes.empty() && other.schema.partner_key_indexes.empty();
-  return is_identical || make_row_key() == other.make_row_key();
+  return get_end() == other.get_end() && has_same_value(&SiteBlock::alleles) &&
+         has_same_value(&SiteBlock::sv_lengths) && schema.partner_key_indexes.empty() &&
+         other.schema.partner_key_indexes.empty();
+}
+
+bool Record::has_same_row_key(const Record& other) const {
+  return has_identical_key_columns(other) ||
+         (get_end() == other.get_end() && make_row_key() == other.make_row_key());
 }
 
 int64_t get_context_end(const SiteBlock& sites, uint32_t site_index) {

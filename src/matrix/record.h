@@ -33,6 +33,8 @@ struct Record {
   /// Records at one position are one stored row when their keys are equal: they have the same span
   /// and the same alleles in the same order, whatever the letter case and the sign of SVLEN.
   std::string make_row_key() const;
+  /// Whether the keys are equal because the columns that determine them are.
+  bool has_identical_key_columns(const Record& other) const;
   /// As a comparison of the keys, but faster for identical records.
   bool has_same_row_key(const Record& other) const;
 };

@@ -52,10 +52,22 @@ void merge_position(std::span<BatchCursor* const> cursors, uint32_t& row_count) 
     size_t paired_count = 0;
   };
   std::map<std::string, KeyRows> rows_by_key;
+  // Most records repeat one of the first few at their position, and need no key of their own.
+  constexpr size_t kMaxKnownRecordCount = 8;
+  std::vector<std::pair<Record, KeyRows*>> known_records;
+  known_records.reserve(kMaxKnownRecordCount);
+  const auto find_key_rows = [&](const Record& record) -> KeyRows& {
+    for (const auto& [known_record, rows] : known_records) {
+      if (record.has_identical_key_columns(known_record)) return *rows;
+    }
+    KeyRows& rows = rows_by_key[record.make_row_key()];
+    if (known_records.size() < kMaxKnownRecordCount) known_records.emplace_back(record, &rows);
+    return rows;
+  };
   const int64_t position = cursors.front()->position;
   for (BatchCursor* cursor : cursors) {
     while (cursor->position == position) {
-      KeyRows& rows = rows_by_key[cursor->get_record().make_row_key()];
+      KeyRows& rows = find_key_rows(cursor->get_record());
       if (std::exchange(rows.last_cursor, cursor) != cursor) rows.paired_count = 0;
       if (rows.paired_count == rows.row_indexes.size()) rows.row_indexes.push_back(row_count++);
       cursor->assign_row(rows.row_indexes[rows.paired_count++]);

@@ -36,11 +36,19 @@ void append_large_fields(const OutputHeader& header, const OutputRecord& record,
       run += record.run_sample_counts.size();
       continue;
     }
-    for (const uint32_t sample_count : record.run_sample_counts) {
-      const ByteSpan cells(run->data, sample_count * field.shape.get_cell_size());
-      run->is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
-      ++run;
+    const std::span<const uint32_t> sample_counts = record.run_sample_counts;
+    const size_t cell_size = field.shape.get_cell_size();
+    for (size_t index = 0; index < sample_counts.size();) {
+      const CellRun first = run[index];
+      size_t sample_count = sample_counts[index++];
+      while (index < sample_counts.size() && run[index].data == first.data &&
+             sample_count + sample_counts[index] <= first.equal_cell_count) {
+        sample_count += sample_counts[index++];
+      }
+      const ByteSpan cells(first.data, sample_count * cell_size);
+      first.is_temporary ? output.append_bytes(cells) : output.append_reference(cells);
     }
+    run += sample_counts.size();
   }
 }
 

@@ -40,6 +40,8 @@ struct CellRun {
   const uint8_t* data = nullptr;
   /// Whether `data` is overwritten by the next record, and so must be copied.
   bool is_temporary = false;
+  /// If not zero, `data` has this many equal cells, so adjacent runs with that address can be one.
+  uint32_t equal_cell_count = 0;
 };
 
 /// One row of the output. It owns none of the bytes.

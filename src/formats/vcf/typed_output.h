@@ -72,6 +72,7 @@ inline constexpr auto kShortValueSizes = [] {
 }();
 
 /// Calls `visit_pair` with each InfoPair of `info`, and returns false when the bytes are invalid.
+/// A visitor that returns false skips the remaining pairs.
 template <typename Visitor>
 bool visit_info_pairs(ByteSpan info, const Visitor& visit_pair) {
   while (!info.empty()) {
@@ -89,7 +90,11 @@ bool visit_info_pairs(ByteSpan info, const Visitor& visit_pair) {
       if (!long_pair) return false;
       pair = *long_pair;
     }
-    visit_pair(pair);
+    if constexpr (std::is_void_v<decltype(visit_pair(pair))>) {
+      visit_pair(pair);
+    } else if (!visit_pair(pair)) {
+      break;
+    }
     info = info.subspan(pair.bytes.size());
   }
   return true;

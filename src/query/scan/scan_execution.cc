@@ -165,8 +165,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
     } else {
-      const auto target_bytes =
-          static_cast<uint64_t>(window_.get_target_block_size(thread_count) / row_expansion_);
+      const uint64_t target_bytes = window_.get_target_block_size(thread_count);
       auto slices = window_.can_add_block() ? cut_block(queues, target_bytes, includes_context_)
                                             : std::nullopt;
       const bool has_block = slices.has_value();
@@ -202,9 +201,9 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
     max_merged_bytes = std::max(max_merged_bytes, merged_bytes);
   }
   // A formatter also writes the missing cells of the batches that lack a row.
-  row_expansion_ = estimate_row_expansion(slices);
-  size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion_));
-  window_.add_block(size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()));
+  const double row_expansion = estimate_row_expansion(slices);
+  size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
+  window_.add_block(size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
   const uint64_t sequence_number = results_.begin_block();
   auto task = [this, &process, size_bytes, sequence_number, slices = std::move(slices)]() mutable {
     auto result = catch_allocation_failure(

@@ -70,8 +70,6 @@ class ScanExecution {
   BlockWindow window_{limits_};
   /// Per batch, the bytes of the slab that the latest block ends in. For the control thread.
   std::vector<uint64_t> slab_sizes_;
-  /// estimate_row_expansion() of the latest block, or its bound. For the control thread.
-  double row_expansion_ = static_cast<double>(snapshot_.batches.size());
 };
 
 }  // namespace fidelis

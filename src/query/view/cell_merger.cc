@@ -2,21 +2,49 @@
 
 #include <algorithm>
 
+#include "codec/short_copy.h"
+#include "formats/vcf/output_buffer.h"
 #include "matrix/shape_narrowing.h"
 #include "query/view/allele_remap.h"
 #include "query/view/cell_conversion.h"
 #include "query/view/local_allele_remap.h"
 
 namespace fidelis {
+namespace {
+
+/// The hardware prefetcher cannot follow a sequence of rows per batch and field. Longer rows are
+/// not copied to BCF output, but the alleles of GT are counted.
+void prefetch_next_row(const FieldColumn& column, size_t site_index, size_t sample_count,
+                       bool is_genotype) {
+  constexpr size_t kCacheLineBytes = 64;
+  constexpr size_t kMaxGenotypeBytes = 4096;
+  if (site_index + 1 >= column.rows.size()) return;
+  const uint8_t* const cells = column.rows[site_index + 1];
+  const size_t size_bytes = sample_count * column.shapes[site_index + 1].get_cell_size();
+  if (size_bytes >= (is_genotype ? kMaxGenotypeBytes : OutputBuffer::kMinReferenceBytes)) return;
+  for (size_t offset = 0; offset < size_bytes; offset += kCacheLineBytes)
+    __builtin_prefetch(cells + offset);
+}
+
+}  // namespace
+
+CellMerger::CellMerger(const ViewPlan& plan, const RowBlock& block)
+    : plan_(plan),
+      block_(block),
+      joins_runs_(plan.has_short_runs() &&
+                  std::ranges::all_of(block.batches, [](const BatchRows& rows) {
+                    return rows.packed_rows.empty();
+                  })) {
+  uint32_t first_sample = 0;
+  for (const BatchMapping& batch : plan.batches) {
+    first_samples_.push_back(first_sample);
+    first_sample += batch.sample_count;
+  }
+}
 
 Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField> derived_fields,
                                OutputRecord& record) {
   arena_.release_bytes();
-  if (record.run_sample_counts.size() != plan_.batches.size()) {
-    record.run_sample_counts.clear();
-    for (const BatchMapping& batch : plan_.batches)
-      record.run_sample_counts.push_back(batch.sample_count);
-  }
   record.fields.clear();
   record.runs.clear();
   source_fields_.clear();
@@ -35,7 +63,7 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
     field.is_temporary = true;
   }
   FIDELIS_TRY(choose_shapes(record));
-  convert_runs(record);
+  joins_runs_ ? join_runs(record) : convert_runs(record);
   if (!plan_.sample_order.empty()) reorder_samples(plan_.sample_order, arena_, record);
   return {};
 }
@@ -52,6 +80,10 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
     entry.key_index = mapping.key_index;
     entry.cells.shape = field.shape;
     entry.cells.data = columns[mapping.column_index].rows[source.site_index];
+    if (!joins_runs_) {
+      prefetch_next_row(columns[mapping.column_index], source.site_index, batch.sample_count,
+                        mapping.key_index == plan_.genotype_key_index);
+    }
     entry.is_temporary = !source.allele_map.empty() && field.shape.get_cell_size() > 0 &&
                          mapping.dependence != AlleleDependence::kNone;
     if (!entry.is_temporary) continue;
@@ -132,25 +164,57 @@ Status CellMerger::choose_shapes(OutputRecord& record) const {
   return {};
 }
 
+CellRun CellMerger::convert_cells(const BatchField& source, FieldShape shape) {
+  if (source.cells.shape == shape) return {source.cells.data, source.is_temporary};
+  const uint32_t sample_count = plan_.batches[source.batch_index].sample_count;
+  uint8_t* const cells = arena_.allocate_bytes(sample_count * shape.get_cell_size());
+  widen_cells(source.cells, shape, sample_count, cells);
+  return {cells, true};
+}
+
+void CellMerger::join_runs(OutputRecord& record) {
+  record.run_sample_counts.assign(1, plan_.sample_count);
+  joined_rows_.clear();
+  for (const OutputField& field : record.fields) {
+    const size_t size_bytes = plan_.sample_count * field.shape.get_cell_size();
+    uint8_t* const cells = arena_.allocate_bytes(size_bytes);
+    copy_bytes({get_missing_cells(field, plan_.sample_count).data, size_bytes}, cells);
+    joined_rows_.push_back(cells);
+    record.runs.push_back({cells, true});
+  }
+  for (const BatchField& source : source_fields_) {
+    if (source.cells.shape.get_cell_size() == 0) continue;
+    const auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
+    const size_t cell_size = field->shape.get_cell_size();
+    copy_bytes({convert_cells(source, field->shape).data,
+                plan_.batches[source.batch_index].sample_count * cell_size},
+               joined_rows_[field - record.fields.begin()] +
+                   (first_samples_[source.batch_index] * cell_size));
+  }
+}
+
 void CellMerger::convert_runs(OutputRecord& record) {
   const size_t batch_count = plan_.batches.size();
+  if (record.run_sample_counts.size() != batch_count) {
+    record.run_sample_counts.clear();
+    for (const BatchMapping& batch : plan_.batches)
+      record.run_sample_counts.push_back(batch.sample_count);
+  }
   record.runs.resize(record.fields.size() * batch_count);
   for (const BatchField& source : source_fields_) {
     if (source.cells.shape.get_cell_size() == 0) continue;
     const auto field = std::ranges::find(record.fields, source.key_index, &OutputField::key_index);
-    CellRun& run =
-        record.runs[((field - record.fields.begin()) * batch_count) + source.batch_index];
-    run = {source.cells.data, source.is_temporary};
-    if (source.cells.shape == field->shape) continue;
-    const uint32_t sample_count = plan_.batches[source.batch_index].sample_count;
-    uint8_t* const cells = arena_.allocate_bytes(sample_count * field->shape.get_cell_size());
-    widen_cells(source.cells, field->shape, sample_count, cells);
-    run = {cells, true};
+    record.runs[((field - record.fields.begin()) * batch_count) + source.batch_index] =
+        convert_cells(source, field->shape);
   }
   CellRun* run = record.runs.data();
   for (const OutputField& field : record.fields) {
+    CellRun missing;
     for (const BatchMapping& batch : plan_.batches) {
-      if (run->data == nullptr) *run = get_missing_cells(field, batch.sample_count);
+      if (run->data == nullptr) {
+        if (missing.equal_cell_count == 0) missing = get_missing_cells(field, batch.sample_count);
+        *run = missing;
+      }
       ++run;
     }
   }
@@ -164,7 +228,8 @@ CellRun CellMerger::get_missing_cells(const OutputField& field, uint32_t sample_
       latest.field.shape != field.shape) {
     latest = {field, plan_.missing_cells->find_cells(field.shape, is_genotype)};
   }
-  if (latest.cells != nullptr) return {latest.cells, false};
+  if (latest.cells != nullptr)
+    return {latest.cells, false, plan_.missing_cells->get_sample_count()};
   uint8_t* const cells = arena_.allocate_bytes(sample_count * field.shape.get_cell_size());
   fill_missing_cells(field.shape, is_genotype, sample_count, cells);
   return {cells, true};

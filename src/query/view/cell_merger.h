@@ -17,7 +17,7 @@ namespace fidelis {
 class CellMerger {
  public:
   /// Both arguments must outlive the merger.
-  CellMerger(const ViewPlan& plan, const RowBlock& block) : plan_(plan), block_(block) {}
+  CellMerger(const ViewPlan& plan, const RowBlock& block);
 
   /// Sets the fields and runs of `record`, which are valid until the next call.
   /// Errors: kFailedPrecondition when batches store a field with incompatible types, or when a
@@ -35,11 +35,20 @@ class CellMerger {
   Result<FieldCells> remap_field(const MatrixRow& row, const SiteSource& source,
                                  const FieldCells& cells, AlleleDependence dependence);
   Status choose_shapes(OutputRecord& record) const;
+  CellRun convert_cells(const BatchField& source, FieldShape shape);
+  /// Gives each field one run: a row of missing cells, overwritten with those of the sources.
+  void join_runs(OutputRecord& record);
+  /// Gives each field a run per batch.
   void convert_runs(OutputRecord& record);
   CellRun get_missing_cells(const OutputField& field, uint32_t sample_count);
 
   const ViewPlan& plan_;
   const RowBlock& block_;
+  const bool joins_runs_;
+  /// Per batch, the index of its first sample in batch order.
+  std::vector<uint32_t> first_samples_;
+  /// Per field, the cells that join_runs() writes.
+  std::vector<uint8_t*> joined_rows_;
   ScratchArena arena_;
   std::vector<BatchField> source_fields_;
   /// A direct-mapped cache of ViewPlan::missing_cells, which takes a lock.

@@ -60,7 +60,8 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
     // An earlier source disagreed, or this record repeats the key.
     if (action == InfoAction::kCopy || candidate.source_count != source_index) return;
     const std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
-    if (value && combine_values(candidate, *value)) ++candidate.source_count;
+    candidate.source_count = value && combine_values(candidate, *value) ? source_index + 1 : 0;
+    --pending_count_;
     return;
   }
   if (source_index > 0 && action != InfoAction::kCopy) return;
@@ -77,27 +78,30 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
                          action == InfoAction::kCopy ? row.sources.size() : 1});
 }
 
-bool InfoMerger::may_change_candidates(size_t source_index, const SiteBlock& sites,
-                                       uint32_t site_index) const {
+void InfoMerger::add_source(const MatrixRow& row, size_t source_index) {
+  const SiteSource& source = row.sources[source_index];
+  const SiteBlock& sites = get_sites(block_, source);
   // A later source adds only structural keys, and statistics rarely agree for more than a few.
   const std::vector<uint16_t>& structural_counts = sites.structural_info.pair_counts;
-  return structural_counts.empty() || structural_counts[site_index] > 0 ||
-         std::ranges::count(candidates_, source_index, &Candidate::source_count) > 0;
+  const bool may_add_keys =
+      source_index == 0 || structural_counts.empty() || structural_counts[source.site_index] > 0;
+  pending_count_ = std::ranges::count(candidates_, source_index, &Candidate::source_count);
+  const auto needs_pairs = [&] { return may_add_keys || pending_count_ > 0; };
+  if (!needs_pairs()) return;
+  plan_.options.get_info_column(sites).visit_site(source.site_index, [&](ByteSpan pairs) {
+    visit_info_pairs(pairs, [&](const InfoPair& pair) {
+      add_pair(row, source_index, pair);
+      return needs_pairs();
+    });
+  });
 }
 
 void InfoMerger::merge_info(const MatrixRow& row, std::span<const uint32_t> allele_counts,
                             const AbsentSamples& absent_samples, OutputSite& site) {
   arena_.release_bytes();
   candidates_.clear();
-  for (size_t index = 0; copies_pairs_ && index < row.sources.size(); ++index) {
-    const SiteSource& source = row.sources[index];
-    const SiteBlock& sites = get_sites(block_, source);
-    if (index > 0 && !may_change_candidates(index, sites, source.site_index)) continue;
-    const InfoColumn& info = plan_.options.get_info_column(sites);
-    info.visit_site(source.site_index, [&](ByteSpan pairs) {
-      visit_info_pairs(pairs, [&](const InfoPair& pair) { add_pair(row, index, pair); });
-    });
-  }
+  for (size_t index = 0; copies_pairs_ && index < row.sources.size(); ++index)
+    add_source(row, index);
   size_t max_size_bytes = 4 * get_max_pair_size(row.allele_count);
   for (const Candidate& candidate : candidates_) {
     max_size_bytes += kMaxKeyPrefixBytes + candidate.value.data.size();

@@ -23,15 +23,14 @@ class InfoMerger {
                   const AbsentSamples& absent_samples, OutputSite& site);
 
  private:
-  /// An INFO pair of the row, and the number of sources that agree with it.
+  /// An INFO pair of the row, and the number of sources that agree with it; 0 once one disagrees.
   struct Candidate {
     int32_t key_index;
     TypedValue value;
     size_t source_count;
   };
 
-  bool may_change_candidates(size_t source_index, const SiteBlock& sites,
-                             uint32_t site_index) const;
+  void add_source(const MatrixRow& row, size_t source_index);
   void add_pair(const MatrixRow& row, size_t source_index, const InfoPair& pair);
   /// Returns nothing for a value that does not fit the alleles of its record.
   std::optional<TypedValue> remap_value(const MatrixRow& row, const SiteSource& source,
@@ -45,6 +44,8 @@ class InfoMerger {
   const bool copies_pairs_;
   ScratchArena arena_;
   std::vector<Candidate> candidates_;
+  /// The candidates that all earlier sources agree on, and whose key the current one has not had.
+  size_t pending_count_ = 0;
   /// By output key index, an index into `candidates_` that may be left from an earlier row.
   std::vector<uint32_t> candidate_indexes_;
 };

@@ -208,7 +208,12 @@ ViewPlan make_view_plan(const ScanSnapshot& snapshot, std::shared_ptr<const Matr
     plan.sample_count += plan.batches.back().sample_count;
     max_sample_count = std::max(max_sample_count, plan.batches.back().sample_count);
   }
-  plan.missing_cells = std::make_shared<MissingCells>(max_sample_count);
+  // Adjacent batches that lack a row share one run of up to this many cells.
+  constexpr uint32_t kSharedRunSampleCount = 4096;
+  plan.missing_cells = std::make_shared<MissingCells>(
+      plan.has_short_runs()
+          ? plan.sample_count
+          : std::max(max_sample_count, std::min(plan.sample_count, kSharedRunSampleCount)));
   const bool reads_genotypes =
       options.reads_genotypes() &&
       std::ranges::any_of(plan.matrix->batches, [](const BatchRules& batch) {

@@ -108,6 +108,9 @@ struct ViewPlan {
   bool keeps_stored_cells() const {
     return batches.size() == 1 && site_mode != SiteMode::kMerged && sample_order.empty();
   }
+  /// Whether the batches have so few samples that copying a row takes less than visiting each
+  /// batch.
+  bool has_short_runs() const { return batches.size() > 1 && sample_count <= 16 * batches.size(); }
   InfoAction get_info_action(int32_t key_index) const {
     return find_info_action(info_actions, key_index);
   }

@@ -63,6 +63,20 @@ TEST(BlockWindow, FullWindowWakesOnceWhenSeveralBlocksFit) {
   EXPECT_TRUE(window.finish_consuming(100));
 }
 
+TEST(BlockWindow, MissingCellsShortenBlocksOnlyWhenMemoryIsScarce) {
+  ScanLimits limits{.batches = std::vector<BatchLimits>(10),
+                    .target_block_size_bytes = 1000,
+                    .max_running_block_count = 4,
+                    .max_output_size_bytes = 16'000};
+  BlockWindow window(limits);
+  // Before the first block, no two batches may share a row.
+  EXPECT_EQ(window.get_target_block_size(1), 400);
+  window.add_block(4000, 0, 4);
+  EXPECT_EQ(window.get_target_block_size(1), 1000);
+  limits.max_output_size_bytes = 2000;
+  EXPECT_EQ(window.get_target_block_size(1), 250);
+}
+
 TEST(SharedJobs, EachJobRunsOnceAndEveryThreadSeesAllResults) {
   std::vector<int> run_counts(1000);
   SharedJobs jobs;

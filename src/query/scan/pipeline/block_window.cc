@@ -12,10 +12,11 @@ bool BlockWindow::can_add_block() {
   return true;
 }
 
-void BlockWindow::add_block(uint64_t size_bytes, uint64_t slab_bytes) {
+void BlockWindow::add_block(uint64_t size_bytes, uint64_t slab_bytes, double row_expansion) {
   slab_bytes_ = slab_bytes;
-  limit_bytes_ =
-      std::min(limits_.min_output_size_bytes + slab_bytes, limits_.max_output_size_bytes);
+  row_expansion_ = row_expansion;
+  const auto output_bytes = static_cast<uint64_t>(limits_.min_output_size_bytes * row_expansion);
+  limit_bytes_ = std::min(output_bytes + slab_bytes, limits_.max_output_size_bytes);
   size_bytes_ += size_bytes;
   ++running_count_;
 }
@@ -26,8 +27,14 @@ uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
   const uint64_t slab_bytes = std::min(slab_bytes_, limits_.max_output_size_bytes / 4);
   // Up to this size, the window still holds a block for every thread.
   const uint64_t share_bytes = limits_.min_output_size_bytes / (thread_count + 2);
-  return std::max({limits_.target_block_size_bytes, slab_bytes / thread_count,
-                   std::min(slab_bytes / kSharingBlockCount, share_bytes)});
+  const uint64_t target_bytes =
+      std::max({limits_.target_block_size_bytes, slab_bytes / thread_count,
+                std::min(slab_bytes / kSharingBlockCount, share_bytes)});
+  // A block has a fixed cost per batch, so missing cells shorten it only where memory is scarce.
+  const uint64_t max_expanded_bytes =
+      std::max(target_bytes, limits_.max_output_size_bytes / limits_.max_running_block_count);
+  const double expansion = row_expansion_.value_or(std::max<size_t>(limits_.batches.size(), 1));
+  return std::min(target_bytes, static_cast<uint64_t>(max_expanded_bytes / expansion));
 }
 
 bool BlockWindow::finish_processing() {

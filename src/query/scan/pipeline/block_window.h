@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 
 #include "query/scan/pipeline/scan_limits.h"
 
@@ -17,10 +18,12 @@ class BlockWindow {
   /// These three are for the control thread. After false, a later call below returns true.
   bool can_add_block();
   /// `slab_bytes` is the size of the slabs that the block ends in. Leaving room for them
-  /// lets the decoding of the next ones overlap the consumer.
-  void add_block(uint64_t size_bytes, uint64_t slab_bytes);
-  /// Returns how large the next block should be. Slabs too large for a core's cache are cut into
-  /// no more blocks than there are threads, because each block wakes the consumer.
+  /// lets the decoding of the next ones overlap the consumer. `row_expansion` is from
+  /// estimate_row_expansion(), and `size_bytes` includes it.
+  void add_block(uint64_t size_bytes, uint64_t slab_bytes, double row_expansion = 1);
+  /// Returns how large one batch's records should make the next block. Slabs too large for a core's
+  /// cache are cut into no more blocks than there are threads, because each block wakes the
+  /// consumer.
   uint64_t get_target_block_size(size_t thread_count) const;
 
   /// These two return whether the caller has to wake the control thread.
@@ -35,6 +38,8 @@ class BlockWindow {
 
   const ScanLimits& limits_;
   uint64_t slab_bytes_ = 0;
+  /// Of the latest block.
+  std::optional<double> row_expansion_;
   std::atomic<size_t> running_count_ = 0;
   std::atomic<uint64_t> size_bytes_ = 0;
   std::atomic<uint64_t> limit_bytes_ = 0;

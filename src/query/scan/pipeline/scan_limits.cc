@@ -106,6 +106,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
                                : static_cast<uint64_t>(1.0 * stage_bytes * weigh_long_units(plan) /
                                                        long_unit_weight),
         .row_model = {count_modeled_samples(plan), estimate_site_size(plan)},
+        .interleaves_info = plans.size() > 1,
     });
   }
   return limits;

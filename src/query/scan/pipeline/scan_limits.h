@@ -32,6 +32,9 @@ struct BatchLimits {
   /// Whether cutting the blocks needs only kSiteCore, and a block has about a page of sites. Its
   /// worker may then decode the other columns, which so never leave that core's cache.
   bool may_defer_site_columns = false;
+  /// Whether pages get their INFO by site. Rows of several batches are merged one at a time, and
+  /// would otherwise read two vectors per key and batch.
+  bool interleaves_info = false;
 
   /// `min_read_bytes` is ReadSizer::get_min_tile_read_bytes().
   uint64_t get_prefetch_size(uint64_t min_read_bytes) const;

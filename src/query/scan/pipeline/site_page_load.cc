@@ -101,9 +101,16 @@ SitePageTask::SitePageTask(const SitePageLoad& load)
 Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
     std::span<const SiteRange> selected_ranges) const {
   if (sites) return sites;
+  const auto share_sites = [&](SiteBlock decoded) {
+    if (interleaves_info) {
+      interleave_info(decoded.info);
+      interleave_info(decoded.structural_info);
+    }
+    return std::make_shared<const SiteBlock>(std::move(decoded));
+  };
   if (data->task_result) {
     const ByteSpan bytes = find_page_result(data->task_result->bytes.get_span(), *task_page_index);
-    return std::make_shared<const SiteBlock>(FIDELIS_TRY(
+    return share_sites(FIDELIS_TRY(
         decode_site_rows(bytes, page, count_range_sites(selected_ranges), request->projection)));
   }
   const SiteChunkReader& reader = *data->index.site;
@@ -114,8 +121,7 @@ Result<std::shared_ptr<const SiteBlock>> SitePageTask::decode_page(
   // The node of a task has declined it, or is down.
   const std::vector<uint32_t> rows =
       task_page_index ? list_range_sites(selected_ranges) : std::vector<uint32_t>();
-  return std::make_shared<const SiteBlock>(
-      FIDELIS_TRY(request->decode_page(reader, page_index, data->fragments, rows)));
+  return share_sites(FIDELIS_TRY(request->decode_page(reader, page_index, data->fragments, rows)));
 }
 
 void SitePageTask::cache_page(ScanResources& resources,

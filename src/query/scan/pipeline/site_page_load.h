@@ -57,6 +57,8 @@ struct SitePageTask {
   SitePage page;
   std::shared_ptr<const SiteBlock> sites;
   std::shared_ptr<const SlotData> data;
+  /// Whether a page that is not cached is converted with interleave_info().
+  bool interleaves_info = false;
 };
 
 }  // namespace fidelis

@@ -106,6 +106,7 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
 SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
   SitePageLoad& load = entry.load;
   SitePageTask task(load);
+  task.interleaves_info = context_.limits.interleaves_info;
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
   const bool defers_columns = context_.limits.may_defer_site_columns &&
                               !context_.caches_site_pages && task.data && !task.task_page_index &&
