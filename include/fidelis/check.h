@@ -2,7 +2,8 @@
 
 namespace fidelis {
 
-[[noreturn, gnu::visibility("default")]] void abort_on_failed_check(const char* condition, const char* file, int line);
+[[noreturn, gnu::visibility("default")]] void abort_on_failed_check(const char* condition,
+                                                                    const char* file, int line);
 
 }  // namespace fidelis
 

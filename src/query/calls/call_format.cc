@@ -18,7 +18,8 @@ std::vector<std::string_view> copy_carrier_names(std::span<const CallRun> runs, 
   size_t size_bytes = 0;
   for (const auto& [calls, first_index, end_index] : runs) {
     for (uint32_t index = first_index; index < end_index; ++index)
-      size_bytes += names.emplace_back(calls->batch->sample_names[calls->sample_indexes[index]]).size();
+      size_bytes +=
+          names.emplace_back(calls->batch->sample_names[calls->sample_indexes[index]]).size();
   }
   text.resize(size_bytes);
   uint8_t* end = text.data();

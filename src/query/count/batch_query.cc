@@ -33,7 +33,8 @@ CountTasks divide_query(const BatchQuery& query) {
   CountTasks tasks;
   std::vector<uint64_t> last_keys;
   for (GroupSites& group_sites : list_group_sites(query.sites)) {
-    last_keys.push_back(make_site_key(group_sites.site_group_index, group_sites.site_indexes.back()));
+    last_keys.push_back(
+        make_site_key(group_sites.site_group_index, group_sites.site_indexes.back()));
     tasks.tile_tasks.emplace_back().site_groups.push_back(std::move(group_sites));
   }
   const auto find_task_index = [&](const Evidence& evidence) {

@@ -60,7 +60,8 @@ struct CountTask {
 };
 
 struct CountTasks {
-  /// Each has sites of one site group, so that the node of a tile can run it. Together they have all sites.
+  /// Each has sites of one site group, so that the node of a tile can run it. Together they have
+  /// all sites.
   std::vector<CountTask> tile_tasks;
   /// The derivations whose evidence is in several of those tasks, with only that evidence.
   CountTask spanning_task;

@@ -159,7 +159,8 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
 Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& task,
                                         BatchCounts& counts) {
   uint64_t site_count = 0;
-  for (const GroupSites& group_sites : task.site_groups) site_count += group_sites.site_indexes.size();
+  for (const GroupSites& group_sites : task.site_groups)
+    site_count += group_sites.site_indexes.size();
   if (site_count == 0) return {};
   const BatchTiles& tiles = batches_[batch_index];
   const std::vector<TileSamples> parts = split_for_evidence(*tiles.samples, site_count);
