@@ -49,13 +49,13 @@ build-asan build-tsan: build-%:
 
 # All cluster and fault tests would take .ci/run past 30 minutes. SANITIZED_TESTS selects others.
 concurrency_tests := $(patsubst %,tests/cluster/test_%.py,access calls catalog_recovery erasure \
-  faulty_peer ingest_parts maintenance scan) $(addprefix tests/fault/, \
+  faulty_peer grants ingest_parts maintenance relay scan) $(addprefix tests/fault/, \
   test_corruption.py::test_every_chunk_of_three_machines_is_damaged \
   test_machine_faults.py::test_killed_machines_with_several_nodes \
   test_machine_faults.py::test_paused_machines \
   'test_random_faults.py::test_random_faults[7-2]')
 value_tests := $(patsubst %,tests/cluster/test_%.py,absent_cells allele_remap compressed_output count \
-  formats ingest pgen shards stored_formats upgrade view withdrawal_privacy)
+  formats ingest non_reference pgen shards stored_formats upgrade view withdrawal_privacy)
 asan_tests := $(concurrency_tests) $(value_tests)
 tsan_tests := $(concurrency_tests)
 # These unit tests start no threads.

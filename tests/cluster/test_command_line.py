@@ -2,6 +2,8 @@
 
 import shlex
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -131,3 +133,10 @@ def test_printed_export_line_survives_the_shell(tmp_path):
     result = run_program("sh", "-c", export_line + 'printf %s "$FIDELIS_CONFIG"')
     assert Path(result.stdout) == cluster.config_path
     shutil.rmtree(cluster.directory)
+
+
+def test_command_reference_is_current():
+    root = Path(__file__).parents[2]
+    generator = (sys.executable, root / "tools/command_reference.py", get_program_path("fidelis"))
+    expected = subprocess.check_output(generator, text=True)
+    assert (root / "docs/commands.md").read_text() == expected, "run `make docs`"
