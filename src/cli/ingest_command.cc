@@ -166,7 +166,7 @@ void add_tuning_options(CLI::App& command, IngestOptions& options) {
   command
       .add_option("--extent-size", options.extent_size_bytes,
                   "Compressed bytes of one sample in one tile; default up to 1M. For rotating "
-                  "disks use 4M with --samples-per-tile 128")
+                  "disks use 4M with --samples-per-tile 512")
       ->transform(parse_size)
       ->option_text("SIZE");
   command.add_option(

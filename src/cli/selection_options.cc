@@ -90,8 +90,7 @@ void add_matrix_options(CLI::App& command, MatrixOptions& options) {
 void add_memory_limit_option(CLI::App& command, size_t& memory_limit_bytes) {
   command
       .add_option("--memory-limit", memory_limit_bytes,
-                  fmt::format("Bound on the buffered data, such as 512M; default: {}M",
-                              memory_limit_bytes >> 20))
+                  "Bound on the buffered data, such as 512M; default: a quarter of the RAM")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false));
 }
 
