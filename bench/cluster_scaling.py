@@ -1,4 +1,4 @@
-"""T9: useful bytes per second and server at several cluster sizes, with emulated disks.
+"""Scale: useful bytes per second and server at several cluster sizes, with emulated disks.
 
 The store grows with the cluster, so every server holds the same amount in tiles of the same size.
 """

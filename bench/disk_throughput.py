@@ -1,4 +1,4 @@
-"""T2: useful bytes per second of concurrent cold scans, over the disks' bandwidth.
+"""Disk share: useful bytes per second of concurrent cold scans, over the disks' bandwidth.
 
 The nodes get the settings that docs/node.md gives for the emulated disk.
 """

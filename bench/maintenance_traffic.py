@@ -1,4 +1,4 @@
-"""T5 and T7: the traffic of an ingest and of a repair, with the transfer limits off and on."""
+"""Ingest writes and Repair: their traffic, with the transfer limits off and on."""
 
 import json
 import time

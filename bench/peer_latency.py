@@ -1,4 +1,4 @@
-"""T1b: p99 of one trace through the CLI, over that of each single-copy peer.
+"""The p99 of one trace through the CLI, over that of each single-copy peer.
 
 Every tool runs one query at a time with warm caches and writes uncompressed BCF, or VCF for
 vcztools. Peers read each batch's own file and do not merge the batches, which favours them.

@@ -1,6 +1,6 @@
 """Runs named scenarios on a synthetic cohort, checks every answer, and writes JSON results.
 
-Without --config it starts a local cluster. docs/performance.md describes the scenarios.
+Without --config it starts a local cluster. docs/benchmarks.md describes the scenarios.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""T10 for scans: peak memory of client and nodes at 10 times the region length, over 1 time.
+"""Memory of scans: the peak of client and nodes at 10 times the region length, over 1 time.
 
 The nodes restart before each scan, with caches that the shorter scan already fills.
 """

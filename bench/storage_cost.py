@@ -1,6 +1,6 @@
-"""T4: the bytes on the nodes' disks, over one BCF, one VCF Zarr and one layout.
+"""Storage: the bytes on the nodes' disks, over one BCF, one VCF Zarr and one layout.
 
-Also T5's bytes written over bytes stored, and the time and peak memory of the ingest and of a
+Also the bytes written over bytes stored, and the time and peak memory of the ingest and of a
 region and a genome scan. Both layouts and both scans are compared with the input.
 """
 

@@ -1,4 +1,4 @@
-// T9: scan planning against a synthetic catalog in a real etcd member, through the coordinator's
+// Scan planning against a synthetic catalog in a real etcd member, through the coordinator's
 // RPC method. Every plan's slots are checked. It needs about 2.5 GB in $TMPDIR at full size.
 
 #include <CLI/CLI.hpp>
