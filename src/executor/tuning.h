@@ -43,7 +43,7 @@ inline constexpr double kUnbudgetedGain = 10;
 inline constexpr Duration kMinBaseLatency = 30ms;
 inline constexpr Duration kInitialLatency = 100ms;
 /// Each byte read earns this many bytes of speculative reads, up to the maximum.
-inline constexpr double kTokenFraction = 0.03;
+inline constexpr double kTokenFraction = 0.02;
 inline constexpr double kMaxTokenBytes = 16 << 20;
 
 // Failure detection.

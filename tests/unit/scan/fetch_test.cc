@@ -280,7 +280,7 @@ TEST(HedgePolicy, HedgesAreASmallShareOfTheBytesRead) {
   int hedge_count = 0;
   for (int i = 0; i < 10'000; ++i) {
     policy.record_response({1s}, 1000);
-    hedge_count += policy.admit_hedge(5, 30'000);
+    hedge_count += policy.admit_hedge(5, 20'000);
   }
   EXPECT_NEAR(hedge_count, 10, 1);
 }
