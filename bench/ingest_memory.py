@@ -1,4 +1,4 @@
-"""Memory of an ingest: the peak of client and servers at 10 times the sites, over that at 1 time."""
+"""Memory of an ingest: the peaks of client and servers at 10 times the sites, over 1 time."""
 
 from collections.abc import Mapping
 from pathlib import Path
