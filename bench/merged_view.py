@@ -16,7 +16,7 @@ from pathlib import Path
 
 from ingest_runs import measure_process
 
-from harness import Cluster, Cohort
+from harness import Cluster, Cohort, run_program
 
 COHORTS = {
     "small": Cohort(200, 30_000, is_realistic=True),
@@ -43,6 +43,11 @@ def make_load_command(options: list[str], cluster: Cluster) -> list[str]:
     return [str(program), f"--config={cluster.config_path}", *options]
 
 
+def can_load_realistic_cohort(cluster: Cluster) -> bool:
+    """False for version 0.1.0, whose fidelis-load fails on contigs without a number."""
+    return "--realistic" in run_program(*make_load_command(["--help"], cluster)).stdout
+
+
 def compare_versions(
     case: str, make_command: Callable[[Cluster], list[str]], clusters: list[Cluster], repeats: int
 ) -> None:
@@ -55,7 +60,7 @@ def compare_versions(
         for usages in zip(*runs, strict=True)
     ]
     ratio = f"  {medians[0] / medians[1]:.2f}x" if len(medians) == 2 else ""
-    print(f"{case:32}{''.join(f'{seconds:9.3f}' for seconds in medians)}{ratio}", flush=True)
+    print(f"{case:32}{''.join(f'{seconds:9.3f}' for seconds in medians):>18}{ratio}", flush=True)
 
 
 def run_cases(name: str, clusters: list[Cluster], arguments: argparse.Namespace) -> None:
@@ -75,8 +80,7 @@ def run_cases(name: str, clusters: list[Cluster], arguments: argparse.Namespace)
         make_command = partial(make_view_command, options)
         compare_versions(f"{name}: {case}", make_command, clusters, arguments.repeats)
     options = [
-        # The fidelis-load of 0.1.0 lacks --realistic, which does not move the genes.
-        *(option for option in cohort.get_options() if option != "--realistic"),
+        *cohort.get_options(),
         threads,
         f"--batches={arguments.batches}",
         f"--classes=region/{cohort.profile}",
@@ -84,6 +88,7 @@ def run_cases(name: str, clusters: list[Cluster], arguments: argparse.Namespace)
         *["--concurrency=1", "--warmup-seconds=0", "--seconds=600", "--sweep", "--no-check"],
     ]
     make_command = partial(make_load_command, options)
+    clusters = [cluster for cluster in clusters if can_load_realistic_cohort(cluster)]
     compare_versions(
         f"{name}: {LIBRARY_QUERY_COUNT} library scans", make_command, clusters, arguments.repeats
     )
@@ -103,7 +108,7 @@ def main() -> None:
     arguments = parser.parse_args()
     programs = {"release": arguments.release} if arguments.release else {}
     programs["current"] = None
-    print(f"{'CPU seconds':32}{''.join(f'{version:>9}' for version in programs)}")
+    print(f"{'CPU seconds':32}{''.join(f'{version:>9}' for version in programs):>18}")
     for name in arguments.cohorts:
         with contextlib.ExitStack() as stack:
             directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fidelis-")))

@@ -100,6 +100,31 @@ values across batches was a fifth of the first. That is about 2 µs per record, 
 200 µs to decode a record of 20,000 samples. Sources are now skipped once no value still agrees, and blocks of under
 128 sites keep INFO by site, since allocating and filling vectors took 6% of the second case.
 
+A second comparison, with 30,000 sites, still gave 1.27 to 1.32 times the CPU time of 0.1.0 for one sample of each batch,
+and 1.06 to 1.17 for whole batches. The changes, under a load of 60 to 160:
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| Pages of several batches get INFO by site; rows of up to 16 samples per batch have one run per field; identical records share a row key | One sample of each, CPU seconds | 0.338 | 0.274 |
+| Missing cells shorten a block only when memory is scarce, where they had always divided it by 4; adjacent missing runs are written as one; the next short row is prefetched | 200 samples, user-mode samples of `mi_malloc`; of `memmove` | 735; 1,867 | 407; 759 |
+| A source's INFO is read only until every agreeing key has been seen | One sample of each, samples of `InfoMerger` | 419 | 374 |
+
+`merged_view --threads 4`, medians of 5 alternating runs under load, client CPU seconds. The library of 0.1.0 ran in a
+`fidelis-load` that was patched to accept contigs without a number. Other runs of `view` differed by up to 0.08 in the ratio.
+
+| 25 batches of | `view -Ou`: 0.1.0 | Now | Ratio | 8 library scans: 0.1.0 | Now | Ratio |
+|---|---|---|---|---|---|---|
+| 200 samples | 1.012 | 0.912 | 1.11 | 0.751 | 0.814 | 0.92 |
+| The same, one selected of each | 0.267 | 0.274 | 0.97 | | | |
+| 1,024 samples, one gene | 0.385 | 0.384 | 1.00 | 1.942 | 1.759 | 1.10 |
+| The same, only GT | 0.148 | 0.145 | 1.02 | 0.224 | 0.245 | 0.91 |
+
+`view` now costs about what it did in 0.1.0, which merged no numeric INFO. With wide rows, the decoders and TLS take most of
+the time in both versions. The two slower library cases were not profiled.
+
+Raising the minimum block size per batch from 64 to 256 KiB gained nothing. Prefetching the next site's INFO and row
+addresses gained nothing either (0.275 and 0.282 seconds), and was reverted.
+
 ## Memory
 
 With `--memory-limit 1G`, 32 threads, 15 keys and a reader that starts late, the peak RSS was 265 and 400 MiB for BCF
