@@ -27,10 +27,12 @@ proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat) {
   return record;
 }
 
-NodeRegistry::NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout)
+NodeRegistry::NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout,
+                           std::function<TimePoint()> get_time)
     : catalog_(catalog),
       cluster_id_(std::move(cluster_id)),
       liveness_timeout_(liveness_timeout),
+      get_time_(std::move(get_time)),
       registration_task_(kRegistrationInterval, [this] { register_nodes(); }) {}
 
 Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) {
@@ -59,14 +61,14 @@ void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heart
   const auto known = contacts_.find(heartbeat.node_id());
   if (known == contacts_.end() ||
       known->second.heartbeat.incarnation_id() == heartbeat.incarnation_id() ||
-      clock_.get_time() - known->second.time > liveness_timeout_ / 2) {
+      get_time_() - known->second.time > liveness_timeout_ / 2) {
     store_contact(heartbeat);
   }
 }
 
 void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
   Contact& contact = contacts_[heartbeat.node_id()];
-  contact.time = clock_.get_time();
+  contact.time = get_time_();
   contact.has_failed_probe = false;
   if (contact.heartbeat.incarnation_id() != heartbeat.incarnation_id()) {
     last_node_start_time_ = contact.time;
@@ -85,7 +87,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   std::vector<NodeStatus> nodes;
   nodes.reserve(snapshot->get_nodes().size());
   const std::lock_guard lock(mutex_);
-  const TimePoint now = clock_.get_time();
+  const TimePoint now = get_time_();
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     NodeStatus& status = nodes.emplace_back();
     status.record = node.record;
@@ -101,7 +103,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
   const std::lock_guard lock(mutex_);
-  const TimePoint now = clock_.get_time();
+  const TimePoint now = get_time_();
   for (const auto& [node_id, contact] : contacts_) {
     if (now - contact.time < liveness_timeout_) nodes.push_back(contact.heartbeat);
   }
@@ -110,14 +112,13 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
 
 Status NodeRegistry::check_first_contact() const {
   const std::lock_guard lock(mutex_);
-  if (first_contact_time_ && clock_.get_time() >= *first_contact_time_ + kFirstContactDuration)
-    return {};
+  if (first_contact_time_ && get_time_() >= *first_contact_time_ + kFirstContactDuration) return {};
   return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
 }
 
 bool NodeRegistry::has_recent_node_start() const {
   const std::lock_guard lock(mutex_);
-  return clock_.get_time() < last_node_start_time_ + kRecentStartDuration;
+  return get_time_() < last_node_start_time_ + kRecentStartDuration;
 }
 
 bool NodeRegistry::is_overdue(const Contact& contact, TimePoint now) const {
@@ -128,7 +129,7 @@ bool NodeRegistry::is_overdue(const Contact& contact, TimePoint now) const {
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
   const std::lock_guard lock(mutex_);
-  const TimePoint now = clock_.get_time();
+  const TimePoint now = get_time_();
   for (const auto& [node_id, contact] : contacts_) {
     if (!contact.has_failed_probe && is_overdue(contact, now)) nodes.push_back(contact.heartbeat);
   }
@@ -138,7 +139,7 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
 void NodeRegistry::record_failed_probe(uint32_t node_id) {
   const std::lock_guard lock(mutex_);
   const auto contact = contacts_.find(node_id);
-  if (contact != contacts_.end() && is_overdue(contact->second, clock_.get_time())) {
+  if (contact != contacts_.end() && is_overdue(contact->second, get_time_())) {
     contact->second.has_failed_probe = true;
   }
 }
@@ -155,7 +156,7 @@ void NodeRegistry::add_endpoints(
   // A coordinator that has just started reports every node as live, so that its clients do not
   // read from parity for no reason.
   const std::lock_guard lock(mutex_);
-  const TimePoint now = clock_.get_time();
+  const TimePoint now = get_time_();
   for (proto::NodeEndpoint& endpoint : endpoints) {
     endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) < liveness_timeout_);
     if (const auto contact = contacts_.find(endpoint.node_id()); contact != contacts_.end()) {
@@ -177,7 +178,7 @@ void NodeRegistry::register_nodes() {
   Transaction transaction;
   {
     const std::lock_guard lock(mutex_);
-    const TimePoint now = clock_.get_time();
+    const TimePoint now = get_time_();
     for (const auto& [node_id, contact] : contacts_) {
       const auto node = snapshot->get_nodes().find(node_id);
       const bool is_new = node == snapshot->get_nodes().end();

@@ -2,13 +2,13 @@
 
 #include <google/protobuf/repeated_ptr_field.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
 
 #include "base/periodic_task.h"
-#include "base/running_clock.h"
 #include "catalog/catalog.h"
 #include "proto/coordinator.pb.h"
 
@@ -30,7 +30,10 @@ proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat);
 /// new or its address or disk has changed. Thread-safe.
 class NodeRegistry {
  public:
-  NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout);
+  /// `get_time` should be a RunningClock's, so that a coordinator does not take every node for
+  /// dead after a pause of its own.
+  NodeRegistry(Catalog& catalog, std::string cluster_id, Duration liveness_timeout,
+               std::function<TimePoint()> get_time);
 
   /// Does not block. Errors: kFailedPrecondition for another cluster's node, or for a node ID
   /// that belongs to another machine.
@@ -74,8 +77,7 @@ class NodeRegistry {
   Catalog& catalog_;
   const std::string cluster_id_;
   const Duration liveness_timeout_;
-  /// After a pause, a coordinator must not take every node for dead.
-  RunningClock clock_;
+  const std::function<TimePoint()> get_time_;
   mutable std::mutex mutex_;
   /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.
   std::optional<TimePoint> first_contact_time_;

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "base/log.h"
+#include "base/running_clock.h"
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_recovery.h"
 #include "catalog/request_log.h"
@@ -59,7 +60,9 @@ Status run_coordinator(const std::filesystem::path& config_path,
   auto pool = std::make_unique<ThreadPool>(kHandlerThreadCount);
   EtcdClient etcd(operations_config.etcd.client_address, operations_config.etcd.tls);
   Catalog catalog(etcd);
-  NodeRegistry registry(catalog, config.cluster_id, config.node_timeout);
+  const RunningClock clock;
+  NodeRegistry registry(catalog, config.cluster_id, config.node_timeout,
+                        [&clock] { return clock.get_time(); });
   const auto supervisor = FIDELIS_TRY(EtcdSupervisor::start_supervisor(
       operations_config.etcd, std::bind_front(&Catalog::set_active, &catalog)));
   // With a client of its own, votes do not queue behind the replies of a thousand nodes.

@@ -1,0 +1,92 @@
+// Overdue nodes and failed probes, with a manual clock.
+
+#include "catalog/node_registry.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "tests/support/local_etcd.h"
+
+namespace fidelis {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+constexpr Duration kLivenessTimeout = 6s;
+
+class NodeRegistryTest : public ::testing::Test {
+ protected:
+  NodeRegistryTest() {
+    send_heartbeat(1);
+    send_heartbeat(2);
+  }
+
+  void send_heartbeat(uint32_t node_id) {
+    proto::HeartbeatRequest heartbeat;
+    heartbeat.set_cluster_id("cluster");
+    heartbeat.set_node_id(node_id);
+    heartbeat.set_machine(fmt::format("machine-{}", node_id));
+    heartbeat.set_address(fmt::format("machine-{}:7401", node_id));
+    ASSERT_TRUE(registry_.record_heartbeat(heartbeat));
+  }
+
+  void advance_time(Duration duration) { time_ = time_.load() + duration; }
+
+  std::vector<uint32_t> list_overdue_node_ids() const {
+    std::vector<uint32_t> node_ids;
+    for (const auto& node : registry_.list_overdue_nodes()) node_ids.push_back(node.node_id());
+    return node_ids;
+  }
+
+  bool is_live_in_plans(uint32_t node_id) const {
+    google::protobuf::RepeatedPtrField<proto::NodeEndpoint> endpoints;
+    // The catalog is inactive, so it lists no node itself.
+    endpoints.Add()->set_node_id(node_id);
+    registry_.add_endpoints(endpoints);
+    return endpoints[0].is_live();
+  }
+
+  LocalEtcd member_{uint64_t{1} << 30};
+  EtcdClient etcd_{member_.get_address(), member_.get_tls()};
+  Catalog catalog_{etcd_};
+  std::atomic<TimePoint> time_{TimePoint() + 1h};
+  NodeRegistry registry_{catalog_, "cluster", kLivenessTimeout, [this] { return time_.load(); }};
+};
+
+TEST_F(NodeRegistryTest, NodeIsOverdueFromAThirdOfTheTimeoutUntilItExpires) {
+  advance_time(kLivenessTimeout / 3);
+  EXPECT_THAT(list_overdue_node_ids(), IsEmpty());
+  send_heartbeat(2);
+  advance_time(1ms);
+  EXPECT_THAT(list_overdue_node_ids(), ElementsAre(1));
+  EXPECT_TRUE(is_live_in_plans(1));
+
+  advance_time(kLivenessTimeout * 2 / 3);
+  EXPECT_THAT(list_overdue_node_ids(), ElementsAre(2));
+  EXPECT_FALSE(is_live_in_plans(1));
+}
+
+TEST_F(NodeRegistryTest, FailedProbeAffectsOnlyPlansAndOnlyUntilTheNextHeartbeat) {
+  advance_time(kLivenessTimeout / 2);
+  registry_.record_failed_probe(1);
+  EXPECT_FALSE(is_live_in_plans(1));
+  EXPECT_TRUE(is_live_in_plans(2));
+  EXPECT_THAT(list_overdue_node_ids(), ElementsAre(2));
+  EXPECT_EQ(registry_.list_live_nodes().size(), 2U);
+
+  send_heartbeat(1);
+  EXPECT_TRUE(is_live_in_plans(1));
+}
+
+TEST_F(NodeRegistryTest, ProbeThatFailsAfterAHeartbeatIsIgnored) {
+  advance_time(kLivenessTimeout / 2);
+  send_heartbeat(1);
+  registry_.record_failed_probe(1);
+  EXPECT_TRUE(is_live_in_plans(1));
+}
+
+}  // namespace
+}  // namespace fidelis
