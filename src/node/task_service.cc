@@ -14,8 +14,9 @@ namespace {
 constexpr uint64_t kMaxInputBytesPerConnection = uint64_t{256} << 20;
 /// Shorter work runs on the thread that has its input, since a hand-off would cost about as much.
 constexpr Duration kMaxInlineTime = 300us;
-/// Longer work never does, because an I/O thread would delay its other connections.
-constexpr Duration kMaxCongestedInlineTime = 10ms;
+/// Longer work never does, because an I/O thread would delay its other connections. On a saturated
+/// core, a step takes up to 100 times its estimate (journal/degraded-tail.md).
+constexpr Duration kMaxCongestedInlineTime = 1ms;
 /// CPU time: to send a byte of pages, to open a byte of an index, and to plan one selected site.
 constexpr Duration kSendByteTime = 2ns;
 constexpr Duration kIndexByteTime = 4ns;
