@@ -15,7 +15,7 @@ namespace fidelis {
 /// The values are explained in journal/cold-lookup.md.
 struct RelayOptions {
   /// In a smaller cluster, every call is direct.
-  size_t min_node_count = 16;
+  size_t min_node_count = 64;
   /// The nodes whose IDs have the same quotient by this number share a relay.
   uint32_t group_size = 64;
   /// After this many relayed calls to a node, a connection to it is the cheaper option.

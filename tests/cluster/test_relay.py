@@ -8,7 +8,8 @@ import pytest
 from harness import Cohort, read_bcftools_records, wait_until
 from harness.deployment import fetch_metrics, read_server_config
 
-NODES_PER_MACHINE = 3
+# A cluster of under 64 nodes uses no relays.
+NODES_PER_MACHINE = 10
 
 
 @pytest.fixture(scope="module")
