@@ -54,7 +54,7 @@ GUARDS = {
         [
             Substitution(
                 "src/coordinator/planning/query_service.cc",
-                "FIDELIS_TRY(context_.quorum.read_snapshot())",
+                "FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()))",
                 "context_.catalog.get_snapshot()",
             )
         ],
