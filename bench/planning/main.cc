@@ -290,7 +290,7 @@ Status measure_query_classes(Session& session, Catalog& catalog, const Options& 
 
 /// The first placement on a coordinator also accounts for all stored stripes.
 Status measure_placement(Catalog& catalog, const Options& options) {
-  NodeRegistry registry(catalog, "", 1h);
+  NodeRegistry registry(catalog, "", 1h, Clock::now);
   const SnapshotPointer snapshot = catalog.get_snapshot();
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     proto::HeartbeatRequest heartbeat;
@@ -371,7 +371,7 @@ Status run_benchmark(const Options& options) {
       .session = {.coordinator_addresses = {voters.coordinator_addresses[0]},
                   .tls = member.get_tls()}};
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
-  NodeRegistry registry(catalog, "", config.node_timeout);
+  NodeRegistry registry(catalog, "", config.node_timeout, Clock::now);
   EventLog event_log(catalog, quorums[0], registry, session->get_rpc_client());
   auto pool = std::make_unique<ThreadPool>(options.client_count);
   const CoordinatorContext context{config,
