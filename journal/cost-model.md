@@ -100,7 +100,7 @@ second. Temporary switches turned one change off. Each row is one run, and the f
   not confirmed: a scan's remaining bytes are those that it has queued, and a new gene reveals them batch by batch. No order would
   have shortened the last of the seven, since the client received 185 MB/s throughout.
 
-The probe of overdue nodes has no test. On 24 local machines, a new CLI process's lookup took 0.44 to 0.55 s up to 1.5 s after a
+`NodeRegistryTest` covers which nodes are probed and what a failed probe changes, but not the call itself. On 24 local machines, a new CLI process's lookup took 0.44 to 0.55 s up to 1.5 s after a
 pause, and 0.11 to 0.16 s from 2.2 s on.
 
 ## Against 0.1.0
@@ -134,7 +134,7 @@ The runs pooled; repeated runs have the same trace, and with under 100 queries p
 
 **With machines down, small queries have a worse tail than in 0.1.0.** The slowest arrived in the first 5 s after the failure, and most waited longest for
 a voter. Variants had a p99 of 3.8 s in the first 8 s, against 2.8, and of 1.6 s after that, against 2.5. A degraded lookup makes a node decode
-whole sample-major units, on a core that may also serve the catalog and the first repairs. Those shares were not measured apart.
+whole sample-major units, on a core that may also serve the catalog and the first repairs. [degraded-tail.md](degraded-tail.md) has the cause and the fix.
 
 | | 0.1.0 | Now | Ratio |
 |---|---|---|---|
