@@ -150,3 +150,28 @@ disk that is mounted with `discard`. Which of these stalled the servers is not k
 
 Both passed. In the first, the ASan and fuzzer builds each waited over 220 s for `row_output.cc`, so they now
 run together. That order was not timed with an empty ccache.
+
+## Staying under 30 minutes with 790 tests
+
+With every cluster test under ASan, that stage alone took 11 to 13 minutes.
+
+| Option | Result |
+|---|---|
+| 16 pytest workers instead of 11 | No faster under ASan, and two tests failed for lack of CPU. Reverted |
+| `malloc_context_size=2` without the detection of stack use after return | An idle cluster took 0.90 cores against 0.98. Not kept |
+| A fixed list of modules and 4 fault tests for each sanitizer | Chosen. `SANITIZED_TESTS` runs any others |
+| clang-tidy 22 | 6.7 s a file against 15 |
+
+The two failures were product faults. `recover-catalog` gave up on silent machines 1.5 s after the first heartbeat, when they
+could still be starting, and the status page showed a dead coordinator's error in place of etcd's alarm. Both causes come from reading the code.
+
+| Stage, seconds | An earlier commit, empty ccache, loaded machine | ca17bda, release objects cached |
+|---|---|---|
+| Release build and wheel | 152 | 49 |
+| Sanitizer builds and fuzzers | 400 | 381 |
+| Linters and installation | 145 | 140 |
+| `make test` | Failed | 361 |
+| `make test-asan` | | 227 |
+| `make test-tsan` | | 177 |
+
+The sanitizer builds end with about a minute in which only `row_output.cc` compiles. The linters could run beside it.
