@@ -129,3 +129,9 @@ addresses gained nothing either (0.275 and 0.282 seconds), and was reverted.
 
 With `--memory-limit 1G`, 32 threads, 15 keys and a reader that starts late, the peak RSS was 265 and 400 MiB for BCF
 of 2 and of 22 contigs (9.5 M rows), 354 and 475 for VCF, and 93 and 285 with `--non-reference`.
+
+## At ca17bda
+
+`genome_speed --rows 8e6 --threads 8`, 32 samples and 4 keys, three alternating runs. Servers of two interrupted benchmarks were probably
+still running. Against 0.1.0's CPU time: `-Ou` 1.52, `-Ov` 1.35, Python `scan` 2.19. `--non-reference` had 2.64 in the client, 5.47
+in bytes and 1.03 with the nodes. One scan reached 0.47 of four. The run was stopped before the 15 keys.

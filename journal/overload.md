@@ -107,3 +107,6 @@ per iteration of a busy event loop, reach their 10 s limit and queue again elsew
 those keepalives are not authenticated. One run with it gave only 300 to 1,100, with 2.6 handshakes per session, so the
 guess is not confirmed, and the runs may differ by the machine's load. Untried: a longer hedge delay and inactivity
 timeout for a session whose last call was queued.
+
+At ca17bda, on the idle machine, the sweep gave 1,351, 1,830, 1,860, 3,855 and 4,204 scans/s at 24, 48, 96, 192 and 384 sessions,
+without a failure. The whole script was stopped after 100 s, in its overload step, which so gave no figure.

@@ -71,3 +71,8 @@ timed on real servers.
   an assumed reference call inside the deletion, so derivations keep the unmasked alleles as well.
 - The Arrow columns first widened the types on which batches disagree. Ingest refuses such batches, so that code went.
 - The tests' model first masked a block whose MIN_DP is missing. Derived cells take DP there, and so does the mask.
+
+## At ca17bda
+
+`runner sparse-gene --batches 25 --samples 1024 --sites 16000 --users 1` on one machine, with 24 emulated disks of 32 MiB/s, where the servers
+of an interrupted benchmark were probably still running. Medians of 3: 0.1.0's `view -Ou` 1.41 s, and now 1.40; `calls` 0.61, and 0.49 with `--max-af 0.01`.
