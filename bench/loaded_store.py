@@ -65,10 +65,11 @@ class LoadedStore:
         self.host_index = 0
         self.host_count = 1
 
-    def write_batch(self, batch_index: int) -> Path:
+    def write_batch(self, batch_index: int, cohort: Cohort | None = None) -> Path:
         """Writes a batch with the fastest compression, since only its cells matter."""
         path = self.cluster.directory.parent / f"batch-{batch_index}.bcf"
-        run_program(*self.cohort.get_generate_command(batch_index), "-l1", "-o", path, timeout=None)
+        command = (cohort or self.cohort).get_generate_command(batch_index)
+        run_program(*command, "-l1", "-o", path, timeout=None)
         return path
 
     def ingest_batch(self, batch_index: int) -> None:

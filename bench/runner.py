@@ -11,6 +11,7 @@ from pathlib import Path
 from concurrent_ingest import add_ingest_option
 from loaded_store import make_parser
 from scenarios.command_line import GENE_COMMANDS, run_cold_lookup, run_sparse_gene
+from scenarios.disk_share import add_disk_share_options, run_disk_share
 from scenarios.hot_calls import run_hot_calls
 from scenarios.hot_region import run_hot_region
 from scenarios.ingest_input import add_ingest_input_options
@@ -27,6 +28,7 @@ SCENARIOS = {
     "network-bytes": run_network_bytes,
     "cold-lookup": run_cold_lookup,
     "sparse-gene": run_sparse_gene,
+    "disk-share": run_disk_share,
     "hot-region": run_hot_region,
     "hot-calls": run_hot_calls,
     "tail-latency": run_tail_latency,
@@ -61,6 +63,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     add_ingest_option(parser)
     add_scenario_options(parser)
+    add_disk_share_options(parser)
     add_shards_options(parser)
     add_ingest_input_options(parser)
     add_ingest_parts_options(parser)
@@ -81,6 +84,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--hosts={arguments.hosts} needs --config and --leader")
     if "slow-disk" in arguments.faults and not (arguments.config or arguments.disk_rate):
         parser.error("--faults slow-disk needs a --disk-rate")
+    if "disk-share" in arguments.scenarios and not arguments.disk_rate:
+        parser.error("disk-share needs the --disk-rate of each node")
     if arguments.config and arguments.node_options:
         parser.error("--node-options does not apply to the cluster of --config")
     if (arguments.fault_time or (arguments.config and arguments.faults)) and not (

@@ -1,6 +1,7 @@
 """Tail latency: the query mix in an open loop, healthy and while 3 machines fail in an ingest."""
 
 import contextlib
+import dataclasses
 import itertools
 import random
 import time
@@ -17,6 +18,8 @@ from scenarios.testbed import Testbed
 
 # fidelis-generate numbers the samples of all batches with 32 bits.
 MAX_FIRST_SAMPLE_INDEX = 2**31
+# Such a batch is generated within the warm-up, and the last one ends soon after the trace.
+MAX_INGEST_SITE_COUNT = 105_000
 
 
 def sleep_until(unix_time: float) -> None:
@@ -29,28 +32,33 @@ def run_ingests(testbed: Testbed, name: str, start_time: float) -> Iterator[None
     store = testbed.store
     end_time = start_time + testbed.arguments.warmup_seconds + store.seconds
     batch_names: list[str] = []
+    site_count = min(store.cohort.site_count, MAX_INGEST_SITE_COUNT)
+    cohort = dataclasses.replace(store.cohort, site_count=site_count, gene_count=0)
 
     def ingest_batches() -> list[float]:
-        seconds = []
-        sleep_until(start_time)
+        seconds: list[float] = []
         # The cluster refuses the sample names that an earlier run has withdrawn.
-        max_index = MAX_FIRST_SAMPLE_INDEX // store.cohort.samples_per_batch
-        for batch_index in itertools.count(random.randrange(store.batch_count, max_index)):
-            path = store.write_batch(batch_index)
+        max_index = MAX_FIRST_SAMPLE_INDEX // cohort.samples_per_batch
+        batch_indexes = itertools.count(random.randrange(store.batch_count, max_index))
+        next_path = executor.submit(store.write_batch, next(batch_indexes), cohort)
+        sleep_until(start_time)
+        while not seconds or time.time() < end_time:
+            path = next_path.result()
+            next_path = executor.submit(store.write_batch, next(batch_indexes), cohort)
             ingest_start_time = time.time()
             store.cluster.ingest_batch(path.stem, "--threads=2", path)
             seconds.append(time.time() - ingest_start_time)
             batch_names.append(path.stem)
             path.unlink()
-            if time.time() >= end_time:
-                break
+        next_path.result().unlink()
         return seconds
 
     try:
-        with ThreadPoolExecutor(1) as executor:
+        with ThreadPoolExecutor(2) as executor:
             ingests = executor.submit(ingest_batches)
             yield
-        figures = {"ingest_count": len(batch_names), "max_ingest_seconds": max(ingests.result())}
+            ingest_seconds = ingests.result()
+        figures = {"ingest_count": len(batch_names), "max_ingest_seconds": max(ingest_seconds)}
         testbed.report.add_figures(name, figures)
     finally:
         for batch_name in batch_names:

@@ -16,6 +16,7 @@ SCENARIOS = (
     "network-bytes",
     "cold-lookup",
     "sparse-gene",
+    "disk-share",
     "hot-region",
     "hot-calls",
     "tail-latency",
@@ -28,6 +29,7 @@ TINY_OPTIONS = (
     *("--batches=2", "--samples=60", "--sites=1200", "--genes=4", "--users=4", "--hot-scans=2"),
     *("--seconds=1", "--warmup-seconds=0", "--rate=20", "--other-rate=20"),
     *(f"--queries={QUERY_COUNT}", "--lookups=3", "--repeats=2", "--shards=3"),
+    *("--sweeps", "region/all=2", "genome/all=2"),
     *("--ingest-samples=50", "--part-genes=2", "--gene-sites=100", "--ingest-cores=2"),
 )
 
@@ -55,6 +57,7 @@ def test_every_scenario_on_a_local_cluster(tmp_path):
     assert figures["network-bytes"]["sent_bytes_per_query"] > 0
     assert figures["cold-lookup"]["query_count"] == 3
     assert figures["sparse-gene/view"]["carrier_count"] > 0
+    assert 0 < figures["disk-share/genome/all"]["disk_share"] <= 1
     assert figures["hot-region/burst"]["disk_to_region_bytes"] >= 1
     assert figures["hot-calls/calls"]["query_count"] >= 2
     for first, second in (
