@@ -15,10 +15,11 @@ from scenarios.disk_share import add_disk_share_options, run_disk_share
 from scenarios.hot_calls import run_hot_calls
 from scenarios.hot_region import run_hot_region
 from scenarios.ingest_input import add_ingest_input_options
-from scenarios.ingest_parts import add_ingest_parts_options, run_ingest_parts
+from scenarios.ingest_parts import add_ingest_parts_options, run_ingest_parts, run_ingest_writes
 from scenarios.ingest_speed import add_ingest_speed_options, run_ingest_speed
 from scenarios.local_faults import FAULTS
 from scenarios.query_mix import run_capacity, run_network_bytes
+from scenarios.repair import add_repair_options, run_repair
 from scenarios.shards import add_shards_options, run_shards
 from scenarios.tail_latency import run_tail_latency
 from scenarios.testbed import open_testbed
@@ -35,6 +36,8 @@ SCENARIOS = {
     "shards": run_shards,
     "ingest": run_ingest_parts,
     "ingest-speed": run_ingest_speed,
+    "ingest-writes": run_ingest_writes,
+    "repair": run_repair,
 }
 
 
@@ -68,6 +71,7 @@ def parse_arguments() -> argparse.Namespace:
     add_ingest_input_options(parser)
     add_ingest_parts_options(parser)
     add_ingest_speed_options(parser)
+    add_repair_options(parser)
     add_option = parser.add_argument_group("local cluster").add_argument
     add_option("--node-options", type=json.loads, default={}, help="JSON object of node keys")
     add_option = parser.add_argument_group("existing cluster").add_argument

@@ -12,8 +12,11 @@
 namespace fidelis::bench {
 namespace {
 
-Status print_node_stats(Session& session, const proto::ListNodesResponse& listing,
-                        const proto::GetNodeStatsRequest& request) {
+/// Returns the nodes that have answered.
+Result<proto::ListNodesResponse> print_node_stats(Session& session,
+                                                  const proto::ListNodesResponse& listing,
+                                                  const proto::GetNodeStatsRequest& request) {
+  proto::ListNodesResponse live_nodes;
   std::vector<std::future<Result<Reply<proto::GetNodeStatsResponse>>>> replies;
   for (const proto::NodeEndpoint& node : listing.nodes()) {
     replies.push_back(
@@ -29,8 +32,9 @@ Status print_node_stats(Session& session, const proto::ListNodesResponse& listin
     std::string text;
     FIDELIS_CHECK(google::protobuf::util::MessageToJsonString(reply->message, &text, options).ok());
     fmt::print("{{\"node_id\":{},\"stats\":{}}}\n", listing.nodes(index).node_id(), text);
+    *live_nodes.add_nodes() = listing.nodes(index);
   }
-  return {};
+  return live_nodes;
 }
 
 /// The later samples use the first one's connections, so all nodes answer at nearly the same time.
@@ -38,14 +42,14 @@ Status print_samples(const std::string& config_path, const proto::GetNodeStatsRe
                      const std::vector<double>& repeat_unix_seconds) {
   const auto session =
       FIDELIS_TRY(Session::create_session(FIDELIS_TRY(SessionConfig::load_file(config_path)), 4));
-  const auto listing =
+  auto listing =
       FIDELIS_TRY(session->call_coordinator<proto::ListNodesResponse>(proto::ListNodesRequest()));
-  FIDELIS_TRY(print_node_stats(*session, listing, request));
+  listing = FIDELIS_TRY(print_node_stats(*session, listing, request));
   for (const double seconds : repeat_unix_seconds) {
     std::this_thread::sleep_until(std::chrono::system_clock::time_point() +
                                   convert_from_seconds(seconds));
     fmt::print("\n");
-    FIDELIS_TRY(print_node_stats(*session, listing, {}));
+    listing = FIDELIS_TRY(print_node_stats(*session, listing, {}));
   }
   return {};
 }

@@ -1,39 +1,29 @@
 """Ingest, ingest writes and storage: one batch in parts from several hosts, during scans."""
 
 import argparse
+import contextlib
 import json
-import math
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from concurrent_ingest import WAIT_TIMEOUT
 from loaded_store import QUERY_MIX
 
-from harness import get_program_path, run_program
 from scenarios.ingest_input import BATCH_NAME, IngestInput, list_sites, open_ingest_input
+from scenarios.node_traffic import observe_written_machines, read_traffic, subtract_traffic
 from scenarios.query_mix import measure_saturation
 from scenarios.report import Figures, summarize_load
 from scenarios.tail_latency import sleep_until
 from scenarios.testbed import Drivers, Testbed
 
-INGEST_TRAFFIC_CLASS = 1
-# Once a second, the machines that store input within this interval count as written at once.
-WRITE_SAMPLE_SECONDS = 0.1
+MAX_OBSERVED_SECONDS = 1800
 
 
 def add_ingest_parts_options(parser: argparse.ArgumentParser) -> None:
-    add_option = parser.add_argument_group("ingest").add_argument
+    add_option = parser.add_argument_group("ingest and ingest-writes").add_argument
     add_option("--parts", type=int, nargs="+", default=[1, 8], help="part counts to compare")
-
-
-def read_node_traffic(output: str) -> dict[int, list[int]]:
-    """Returns the written bytes of fidelis-node-stats, by node and traffic class."""
-    return {
-        node["node_id"]: [int(entry["disk_bytes_written"]) for entry in node["stats"]["traffic"]]
-        for node in map(json.loads, output.splitlines())
-    }
 
 
 class PartedIngest:
@@ -52,10 +42,6 @@ class PartedIngest:
         writer_index = hosts.host_index - (hosts.host_count - writer_count)
         indexes = range(writer_index, self.max_part_count, writer_count)
         self.part_indexes = list(indexes) if writer_index >= 0 else []
-        self.stats_command = [
-            get_program_path("fidelis-node-stats"),
-            f"--config={self.cluster.config_path}",
-        ]
 
     def start_scans(self, start_time: float) -> Drivers:
         host_index = self.testbed.hosts.host_index
@@ -80,8 +66,9 @@ class PartedIngest:
     def ingest_part(self, part_index: int, part_count: int) -> Figures:
         """Returns the --stats."""
         stats_path = self.batch.directory / f"stats-{part_index}.json"
+        part_options = [f"--part={part_index + 1}/{part_count}"] if part_count > 1 else []
         self.cluster.run_command(
-            *("ingest", "--batch", BATCH_NAME, f"--part={part_index + 1}/{part_count}"),
+            *("ingest", "--batch", BATCH_NAME, *part_options),
             *("--stats", stats_path, *self.arguments.ingest_option),
             self.batch.write_part(part_index),
             timeout=None,
@@ -94,26 +81,35 @@ class PartedIngest:
         with ThreadPoolExecutor(part_count) as executor:
             own_stats = list(executor.map(self.ingest_part, indexes, [part_count] * len(indexes)))
         stats = [part for host in self.testbed.hosts.gather_values(own_stats) for part in host]
-        if self.testbed.hosts.is_leader:
+        if self.testbed.hosts.is_leader and part_count > 1:
             self.cluster.run_command("ingest", "--batch", BATCH_NAME, "--commit")
         return stats
 
-    def count_written_machines(self, start_time: float) -> int:
-        """Returns the most that were written at once during the trace."""
-        options = [
-            f"--repeat-at={start_time + second + offset}"
-            for second in range(math.ceil(self.arguments.seconds))
-            for offset in (0, WRITE_SAMPLE_SECONDS)
-        ]
-        output = run_program(*self.stats_command, *options, timeout=None).stdout
-        samples = [read_node_traffic(text) for text in output.split("\n\n")[1:]]
-        return max(
-            sum(
-                after[node][INGEST_TRAFFIC_CLASS] > before[node][INGEST_TRAFFIC_CLASS]
-                for node in before.keys() & after.keys()
-            )
-            for before, after in zip(samples[::2], samples[1::2], strict=True)
-        )
+    @contextlib.contextmanager
+    def observe_writes(self, name: str) -> Iterator[None]:
+        """Reports the traffic of the enclosed ingest and of its second layout, which it awaits."""
+        if not self.testbed.hosts.is_leader:
+            yield
+            return
+        self.cluster.wait_for_chunks(WAIT_TIMEOUT)
+        old_totals = self.cluster.get_status()["repair"]
+        before = read_traffic(self.cluster)
+        with observe_written_machines(self.cluster, MAX_OBSERVED_SECONDS) as machine_counts:
+            yield
+            self.cluster.wait_for_chunks(WAIT_TIMEOUT)
+        traffic = subtract_traffic(before, read_traffic(self.cluster))
+        totals = self.cluster.get_status()["repair"]
+        figures = {
+            "stored_bytes": traffic.stored_bytes,
+            "written_to_stored": sum(traffic.written_bytes) / traffic.stored_bytes,
+            # A rewritten or deleted older byte would count here.
+            "rewritten_bytes": traffic.get_unstored_bytes(),
+            "moved_chunk_count": int(totals["moved"]["chunk_count"])
+            - int(old_totals["moved"]["chunk_count"]),
+            "max_written_machine_count": max(machine_counts, default=0),
+            "observation_count": len(machine_counts),
+        }
+        self.testbed.report.add_figures(name, figures)
 
     def run_ingest(self, part_count: int, idle_p99_seconds: float) -> tuple[float, list[Figures]]:
         """Returns the cells per second, and the --stats of the parts."""
@@ -122,12 +118,9 @@ class PartedIngest:
         trace_start_time = self.testbed.choose_start_time()
         start_time = trace_start_time + self.arguments.warmup_seconds
         drivers = self.start_scans(trace_start_time)
-        with ThreadPoolExecutor(1) as executor:
-            is_leader = self.testbed.hosts.is_leader
-            count = executor.submit(self.count_written_machines, start_time) if is_leader else None
-            sleep_until(start_time)
-            stats = self.ingest_parts(part_count)
-            seconds = time.time() - start_time
+        sleep_until(start_time)
+        stats = self.ingest_parts(part_count)
+        seconds = time.time() - start_time
         cell_count = sum(part["cell_count"] for part in stats)
         part_seconds = [part["total_seconds"] for part in stats]
         figures = {
@@ -136,39 +129,24 @@ class PartedIngest:
             "min_part_seconds": min(part_seconds),
             "max_part_seconds": max(part_seconds),
             "spilled_bytes": sum(part["spilled_bytes"] for part in stats),
-            "max_written_machine_count": count.result() if count else 0,
             "p99_to_idle": self.finish_scans(f"{name}/scans", drivers) / idle_p99_seconds,
         }
         self.testbed.report.add_figures(name, figures)
         return cell_count / seconds, stats
 
-    def measure_node_bytes(self) -> tuple[int, int]:
-        """Returns the bytes that all nodes have written, and those that they store."""
-        output = run_program(*self.stats_command).stdout
-        written_bytes = sum(map(sum, read_node_traffic(output).values()))
-        nodes = map(json.loads, output.splitlines())
-        return written_bytes, sum(int(node["stats"]["used_bytes"]) for node in nodes)
-
-    def report_storage(self, before: tuple[int, int], stats: Sequence[Figures]) -> None:
-        """Waits for the second layout. The size as one BCF file is scaled from a sample gene."""
-        start_time = time.time()
-        self.cluster.wait_for_chunks(WAIT_TIMEOUT)
-        wait_seconds = time.time() - start_time
-        after = self.measure_node_bytes()
-        written_bytes, stored_bytes = after[0] - before[0], after[1] - before[1]
+    def report_storage(self, name: str, stats: Sequence[Figures]) -> None:
+        """Follows observe_writes(name). The size as one BCF file is scaled from a sample gene."""
+        stored_bytes = self.testbed.report.figures[name]["stored_bytes"]
         gene_path = self.batch.write_sample_gene(0)
         site_count = sum(part["site_count"] for part in stats)
         bcf_bytes = gene_path.stat().st_size * site_count / len(list_sites(gene_path))
         sizes = [part["stored_bytes"] for part in stats]
         layout_bytes = sum(size["sample_major"] + size["site"] / 2 for size in sizes)
         figures = {
-            "layout_wait_seconds": wait_seconds,
-            "stored_bytes": stored_bytes,
-            "written_to_stored": written_bytes / stored_bytes,
             "stored_to_bcf": stored_bytes / bcf_bytes,
             "stored_to_one_layout": stored_bytes / layout_bytes,
         }
-        self.testbed.report.add_figures("ingest/storage", figures)
+        self.testbed.report.add_figures(name, figures)
 
     def check_batch(self, part_count: int) -> None:
         """Compares a gene of each part, and withdraws the batch."""
@@ -182,21 +160,33 @@ class PartedIngest:
         if hosts.is_leader:
             self.batch.withdraw_batch()
 
-    def run_scenario(self) -> None:
+    def write_inputs(self) -> None:
         for index in self.part_indexes:
             self.batch.write_part(index)
             self.batch.write_sample_gene(index)
         os.sync()
+
+    def measure_writes(self) -> None:
+        self.write_inputs()
+        self.testbed.hosts.gather_values()
+        with self.observe_writes("ingest-writes"):
+            self.testbed.hosts.gather_values()
+            self.ingest_parts(self.max_part_count)
+        self.check_batch(self.max_part_count)
+
+    def measure_scaling(self) -> None:
+        self.write_inputs()
         self.testbed.drop_caches()
         drivers = self.start_scans(self.testbed.choose_start_time())
         idle_p99_seconds = self.finish_scans("ingest/idle", drivers)
         rates = {}
         for part_count in sorted(self.arguments.parts, reverse=True):
             measures_storage = self.testbed.hosts.is_leader and part_count == self.max_part_count
-            before = self.measure_node_bytes() if measures_storage else None
-            rates[part_count], stats = self.run_ingest(part_count, idle_p99_seconds)
-            if before:
-                self.report_storage(before, stats)
+            name = "ingest/storage"
+            with self.observe_writes(name) if measures_storage else contextlib.nullcontext():
+                rates[part_count], stats = self.run_ingest(part_count, idle_p99_seconds)
+            if measures_storage:
+                self.report_storage(name, stats)
             self.check_batch(part_count)
         base_count = min(rates)
         for part_count, rate in rates.items():
@@ -207,4 +197,9 @@ class PartedIngest:
 def run_ingest_parts(testbed: Testbed) -> None:
     rate = testbed.arguments.rate or measure_saturation(testbed) / 2
     with open_ingest_input(testbed, max(testbed.arguments.parts)) as batch:
-        PartedIngest(batch, rate).run_scenario()
+        PartedIngest(batch, rate).measure_scaling()
+
+
+def run_ingest_writes(testbed: Testbed) -> None:
+    with open_ingest_input(testbed, max(testbed.arguments.parts)) as batch:
+        PartedIngest(batch, query_rate=0).measure_writes()

@@ -108,7 +108,9 @@ def open_existing_store(arguments: argparse.Namespace, hosts: HostGroup) -> Iter
         batch_indexes = range(stored_count + hosts.host_index, arguments.batches, hosts.host_count)
         ingest_batches(store, batch_indexes, arguments.ingest_option)
         hosts.gather_values()
-        if hosts.is_leader:
+        # Waiting would repair the chunks of machines that are already down.
+        is_repair_input = "repair" in arguments.scenarios and stored_count >= arguments.batches
+        if hosts.is_leader and not is_repair_input:
             cluster.wait_for_chunks(WAIT_TIMEOUT)
 
         store.host_count = max(1, hosts.host_count - 1)

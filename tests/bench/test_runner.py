@@ -23,6 +23,7 @@ SCENARIOS = (
     "shards",
     "ingest",
     "ingest-speed",
+    "repair",
 )
 QUERY_COUNT = 60
 TINY_OPTIONS = (
@@ -71,6 +72,9 @@ def test_every_scenario_on_a_local_cluster(tmp_path):
     assert figures["shards"]["output_bytes"] > 0
     assert figures["ingest/2"]["cells_per_second"] > 0
     assert figures["ingest/storage"]["stored_to_one_layout"] > 2
+    assert figures["ingest/storage"]["rewritten_bytes"] == 0
+    assert figures["repair"]["repaired_share"] == 1
+    assert figures["repair"]["read_to_lost"] > 0
     assert figures["ingest-speed/1"]["speed_to_bcftools"] > 0
 
     table = run_script("compare_results.py", "--baseline", path, "--candidate", path, path).stdout
@@ -85,13 +89,14 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         options = [config_option, "--hosts=3", f"--leader=127.0.0.1:{reservation.getsockname()[1]}"]
-        options += ["network-bytes", "shards"]
+        options += ["network-bytes", "shards", "ingest-writes", "--parts", 2]
         hosts = [
             executor.submit(run_scenarios, path, *options, f"--host-index={index}")
             for index in range(3)
         ]
         for host in hosts:
             host.result()
+    assert json.loads(path.read_text())["figures"]["ingest-writes"]["written_to_stored"] == 1
     first, second = (
         [(record["query_class"], record["regions"]) for record in host["records"]]
         for host in json.loads(path.read_text())["loads"]["network-bytes"]
