@@ -5,7 +5,7 @@ from collections import defaultdict
 
 import pytest
 
-from harness import Cohort, get_program_path, run_program, split_records
+from harness import Cohort, get_program_path, read_bcftools_records, run_program, split_records
 
 REALISTIC = Cohort(1000, 2000, is_realistic=True)
 
@@ -68,3 +68,26 @@ def test_load_driver_checks_answers_on_realistic_batches(cluster, realistic_path
     output = run_program(get_program_path("fidelis-load"), *options).stdout
     assert "region/all" in output
     assert "genome/all" in output
+
+
+@pytest.mark.parametrize(
+    ("options", "bcftools_options"), [([], []), (["--non-reference"], ["--min-ac=1"])]
+)
+def test_view_of_one_sample_equals_that_of_bcftools(
+    realistic_paths, tmp_path, options, bcftools_options
+):
+    path = tmp_path / "view.bcf"
+    run_program(*REALISTIC.get_generate_command(1), "--view-sample=7", *options, "-o", path)
+    sample = REALISTIC.get_sample_names(1)[7]
+    expected = read_bcftools_records("-s", sample, *bcftools_options, realistic_paths[1])
+    assert len(expected) > 1
+    assert read_bcftools_records(path) == expected
+
+
+def test_largest_cohort_stays_within_its_contigs():
+    command = Cohort(2, 2_500_000_000, "gt", is_realistic=True).get_generate_command(0)
+    output = run_program(*command, "--gene-index=12500", "-Ou", text=False).stdout
+    text = run_program("bcftools", "view", input=output, text=False).stdout.decode()
+    contig, position = text.splitlines()[-1].split("\t")[:2]
+    assert contig == "chr22"
+    assert 50_000_000 < int(position) < 50_818_468

@@ -20,7 +20,10 @@ constexpr int64_t kContigLengths[] = {
     138394717, 133797422, 135086622, 133275309, 114364328, 107043718, 101991189, 90338345,
     83257441,  80373285,  58617616,  64444167,  46709983,  50818468};
 constexpr uint32_t kContigCount = std::size(kContigLengths);
-constexpr uint32_t kMaxGeneCount = 3000;
+/// This many genes lie at and before kFirstGeneStart, and any further ones after it.
+constexpr uint32_t kSpacedGeneCount = 3000;
+constexpr int64_t kFirstGeneStart = 43'000'000;
+constexpr uint32_t kMaxGeneSiteCount = Gene::kLength - 1;
 constexpr double kRankCount = 0x1p32;
 
 char get_reference_base(uint32_t contig_index, int64_t position) {
@@ -84,6 +87,23 @@ void append_other_contigs(std::vector<Contig>& contigs) {
   append_contigs(525, "HLA-A*{1:02}:{0}:01");
 }
 
+/// Returns every possible gene, without sites. A cohort has a prefix of them.
+std::vector<Gene> list_possible_genes() {
+  std::vector<Gene> genes;
+  for (uint32_t index = 0; index < kSpacedGeneCount; ++index) {
+    genes.push_back(
+        {(16 + index) % kContigCount, kFirstGeneStart - 300'000 * int64_t{index / kContigCount}});
+  }
+  // chr1 is the longest contig.
+  for (int64_t start = kFirstGeneStart + Gene::kLength; start < kContigLengths[0];
+       start += Gene::kLength) {
+    for (uint32_t index = 0; index < kContigCount; ++index) {
+      if (start + Gene::kLength < kContigLengths[index]) genes.push_back({index, start});
+    }
+  }
+  return genes;
+}
+
 }  // namespace
 
 void add_cohort_options(CLI::App& application, CohortOptions& options) {
@@ -109,22 +129,21 @@ void add_cohort_options(CLI::App& application, CohortOptions& options) {
 }
 
 Result<Cohort> Cohort::create_cohort(const CohortOptions& options) {
-  const uint32_t gene_count = options.gene_count > 0
-                                  ? options.gene_count
-                                  : std::clamp(options.site_count / 4000, 1U, kMaxGeneCount);
-  if (options.samples_per_batch == 0 || gene_count > std::min(kMaxGeneCount, options.site_count) ||
-      options.site_count / gene_count >= Gene::kLength) {
+  std::vector<Gene> genes = list_possible_genes();
+  const uint32_t gene_count =
+      options.gene_count > 0 ? options.gene_count
+                             : std::max(std::clamp(options.site_count / 4000, 1U, kSpacedGeneCount),
+                                        (options.site_count / kMaxGeneSiteCount) + 1);
+  if (options.samples_per_batch == 0 ||
+      gene_count > std::min<size_t>(genes.size(), options.site_count) ||
+      options.site_count / gene_count > kMaxGeneSiteCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "expected at least 1 sample, at most {} genes and 1 to {} sites per gene: "
                       "samples={} genes={} sites={}",
-                      kMaxGeneCount, Gene::kLength - 1, options.samples_per_batch, gene_count,
+                      genes.size(), kMaxGeneSiteCount, options.samples_per_batch, gene_count,
                       options.site_count);
   }
-  std::vector<Gene> genes;
-  for (uint32_t index = 0; index < gene_count; ++index) {
-    genes.push_back(
-        {(16 + index) % kContigCount, 43'000'000 - 300'000 * int64_t{index / kContigCount}});
-  }
+  genes.resize(gene_count);
   std::ranges::sort(genes, {},
                     [](const Gene& gene) { return std::pair(gene.contig_index, gene.start); });
   for (uint64_t index = 0; index < gene_count; ++index) {

@@ -21,7 +21,7 @@ struct CohortOptions {
   uint32_t samples_per_batch = 1000;
   /// Distinct sites of all batches.
   uint32_t site_count = 10000;
-  /// Zero for one gene per 4,000 sites.
+  /// Zero for one gene per 4,000 sites up to 3,000 genes, and more only when those are full.
   uint32_t gene_count = 0;
   Profile profile = Profile::kAllFields;
   /// Resembles batches that were called separately: each lists only the alleles that it carries,

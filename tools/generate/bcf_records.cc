@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/byte_io.h"
+#include "formats/vcf/output_record.h"
 #include "tools/cohort/random_stream.h"
 
 namespace fidelis::bench {
@@ -81,6 +82,27 @@ void append_frequencies(Bytes& output, std::span<const int32_t> counts, int32_t 
   }
 }
 
+struct AlleleCounts {
+  AlleleCounts(const Site& site, ByteSpan genotypes) : alternate_count(site.alleles.size() - 1) {
+    for (const uint8_t value : genotypes) ++counts[value >> 1];
+    called_count = static_cast<int32_t>(genotypes.size()) - counts[0];
+  }
+  std::span<const int32_t> get_alternate_counts() const { return {counts + 2, alternate_count}; }
+  int32_t sum_alternate_counts() const { return called_count - counts[1]; }
+
+  /// Index 0 counts missing alleles and index 1 REF.
+  int32_t counts[Site::kMaxAlleleCount + 1] = {};
+  size_t alternate_count;
+  int32_t called_count = 0;
+};
+
+/// Returns the cells of `row` that are written.
+ByteSpan select_cells(const FieldRow& row, std::optional<SampleView> view) {
+  const size_t cell_size = row.shape.get_cell_size();
+  return view ? ByteSpan(row.values).subspan(view->sample_index * cell_size, cell_size)
+              : row.values;
+}
+
 void append_caller_keys(Bytes& output, std::span<const int32_t> alternate_counts,
                         int32_t called_count, RandomStream& random) {
   append_integer(output, kDepth);
@@ -100,12 +122,11 @@ void append_caller_keys(Bytes& output, std::span<const int32_t> alternate_counts
 }
 
 void append_site_columns(Bytes& output, const CohortOptions& options, uint32_t batch_index,
-                         const Site& site, const std::vector<FieldRow>& rows) {
-  // Index 0 counts missing alleles and index 1 REF.
-  int32_t counts[Site::kMaxAlleleCount + 1] = {};
-  for (const uint8_t value : rows[0].values) ++counts[value >> 1];
-  const auto called_count = static_cast<int32_t>(rows[0].values.size()) - counts[0];
-  const std::span<const int32_t> alternate_counts(counts + 2, site.alleles.size() - 1);
+                         const Site& site, const std::vector<FieldRow>& rows,
+                         std::optional<SampleView> view) {
+  const ByteSpan genotypes = select_cells(rows[0], view);
+  const AlleleCounts batch(site, rows[0].values);
+  const AlleleCounts written = view ? AlleleCounts(site, genotypes) : batch;
   RandomStream random(site.seed + 1 + (options.is_realistic ? batch_index : 0));
 
   append_fixed<int32_t>(output, site.contig_index);
@@ -113,31 +134,39 @@ void append_site_columns(Bytes& output, const CohortOptions& options, uint32_t b
   append_fixed<int32_t>(output, site.alleles[0].size());
   append_fixed<float>(
       output,
-      std::round((called_count - counts[1] + 0.1) * (200 + 3000 * random.draw_uniform())) / 10);
+      std::round((batch.sum_alternate_counts() + 0.1) * (200 + 3000 * random.draw_uniform())) / 10);
   append_fixed<uint32_t>(output,
                          site.alleles.size() << 16 | (count_site_keys(options) - kAlleleCount));
-  append_fixed<uint32_t>(output, rows.size() << 24 | rows[0].values.size() / 2);
+  append_fixed<uint32_t>(output, rows.size() << 24 | genotypes.size() / 2);
   append_text(output,
               site.seed % 4 == 0 ? fmt::format("rs{}", 1 + site.seed / 4 % 999'999'999) : "");
   for (const std::string& allele : site.alleles) append_text(output, allele);
   append_integer(output, random.draw_uniform() < 0.05 ? kLowQuality : kPass);
   append_integer(output, kAlleleCount);
-  append_integers(output, alternate_counts);
+  append_integers(output, written.get_alternate_counts());
   append_integer(output, kAlleleNumber);
-  append_integer(output, called_count);
+  append_integer(output, written.called_count);
   append_integer(output, kFrequency);
-  append_frequencies(output, alternate_counts, called_count);
+  if (view && written.called_count == 0) {
+    append_descriptor(output, ValueType::kFloat, written.alternate_count);
+    for (size_t index = 0; index < written.alternate_count; ++index)
+      append_fixed(output, kMissingFloatBits);
+  } else {
+    append_frequencies(output, written.get_alternate_counts(), written.called_count);
+  }
   append_integer(output, kMappingQuality);
   append_descriptor(output, ValueType::kFloat, 1);
   append_fixed<float>(output, std::round(6000 - 2000 * std::pow(random.draw_uniform(), 8)) / 100);
-  if (options.is_realistic) append_caller_keys(output, alternate_counts, called_count, random);
+  if (options.is_realistic)
+    append_caller_keys(output, batch.get_alternate_counts(), batch.called_count, random);
 }
 
 void append_record(Bytes& output, const CohortOptions& options, uint32_t batch_index,
-                   const Site& site, const std::vector<FieldRow>& rows) {
+                   const Site& site, const std::vector<FieldRow>& rows,
+                   std::optional<SampleView> view) {
   const size_t start = output.size();
   output.resize(start + 8);
-  append_site_columns(output, options, batch_index, site, rows);
+  append_site_columns(output, options, batch_index, site, rows, view);
   const size_t cells_start = output.size();
   int32_t next_key_index = count_site_keys(options);
   for (size_t field = 0; field < rows.size(); ++field) {
@@ -146,7 +175,7 @@ void append_record(Bytes& output, const CohortOptions& options, uint32_t batch_i
     append_integer(output,
                    options.is_realistic && field == kDepthField ? kDepth : next_key_index++);
     append_descriptor(output, rows[field].shape.type, rows[field].shape.value_count);
-    append_bytes(output, rows[field].values);
+    append_bytes(output, select_cells(rows[field], view));
   }
   store_unaligned<uint32_t>(&output[start], cells_start - start - 8);
   store_unaligned<uint32_t>(&output[start + 4], output.size() - cells_start);
@@ -183,14 +212,18 @@ std::string format_header(const Cohort& cohort, std::span<const uint32_t> sample
 
 Bytes generate_records(const Cohort& cohort, uint32_t batch_index,
                        std::span<const uint32_t> sample_indexes, uint32_t first_site,
-                       uint32_t end_site) {
+                       uint32_t end_site, std::optional<SampleView> view) {
   Bytes records;
   std::vector<FieldRow> rows;
   for (uint32_t site_index = first_site; site_index < end_site; ++site_index) {
     const auto site = cohort.make_batch_site(cohort.make_site(site_index), batch_index);
     if (!site) continue;
     cohort.generate_rows(*site, sample_indexes, false, rows);
-    append_record(records, cohort.get_options(), batch_index, *site, rows);
+    if (view && view->is_non_reference_only &&
+        AlleleCounts(*site, select_cells(rows[0], view)).sum_alternate_counts() == 0) {
+      continue;
+    }
+    append_record(records, cohort.get_options(), batch_index, *site, rows, view);
   }
   return records;
 }

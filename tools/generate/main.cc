@@ -16,12 +16,15 @@ namespace fidelis::bench {
 namespace {
 
 constexpr size_t kCellsPerTask = 1 << 19;
+constexpr size_t kMaxTaskSiteCount = 1 << 14;
 
 struct Options {
   CohortOptions cohort;
   uint32_t batch_index = 0;
   std::optional<uint32_t> gene_index;
   uint32_t written_gene_count = 1;
+  std::optional<uint32_t> viewed_sample_index;
+  bool is_non_reference_only = false;
   std::string output_path = "-";
   std::string output_type = "b";
   int compression_level = 6;
@@ -45,6 +48,16 @@ Status write_batch(const Options& options) {
   std::vector<uint32_t> sample_indexes(options.cohort.samples_per_batch);
   std::iota(sample_indexes.begin(), sample_indexes.end(),
             options.batch_index * sample_indexes.size());
+  std::span<const uint32_t> written_samples = sample_indexes;
+  std::optional<SampleView> view;
+  if (options.viewed_sample_index) {
+    view = {*options.viewed_sample_index, options.is_non_reference_only};
+    if (view->sample_index >= sample_indexes.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "view_sample={} must be below samples={}",
+                        view->sample_index, sample_indexes.size());
+    }
+    written_samples = written_samples.subspan(view->sample_index, 1);
+  }
 
   const Error write_error = make_error(ErrorCode::kIoError, "cannot write {}", options.output_path);
   const bool is_compressed = options.output_type == "b";
@@ -57,20 +70,22 @@ Status write_batch(const Options& options) {
     return bgzf_write(file.get(), bytes.data(), bytes.size()) < 0 ? write_error : Status();
   };
 
-  const std::string text = format_header(cohort, sample_indexes);
+  const std::string text = format_header(cohort, written_samples);
   Bytes header = {'B', 'C', 'F', 2, 2};
   append_fixed<uint32_t>(header, text.size() + 1);
   append_bytes(header, view_as_bytes({text.c_str(), text.size() + 1}));
   FIDELIS_TRY(write_bytes(header));
 
-  const uint32_t task_site_count = std::max<size_t>(1, kCellsPerTask / sample_indexes.size());
+  const uint32_t task_site_count =
+      std::clamp<size_t>(kCellsPerTask / sample_indexes.size(), 1, kMaxTaskSiteCount);
   ThreadPool pool(options.thread_count);
   std::deque<std::future<Bytes>> pending;
   while (next_site < end_site_index || !pending.empty()) {
     if (next_site < end_site_index && pending.size() < 2 * options.thread_count) {
       const uint32_t end_site = std::min(next_site + task_site_count, end_site_index);
       auto task = std::make_shared<std::packaged_task<Bytes()>>([&, next_site, end_site] {
-        return generate_records(cohort, options.batch_index, sample_indexes, next_site, end_site);
+        return generate_records(cohort, options.batch_index, sample_indexes, next_site, end_site,
+                                view);
       });
       pending.push_back(task->get_future());
       pool.submit_task([task] { (*task)(); });
@@ -99,6 +114,12 @@ int main(int argument_count, char** arguments) {
                   "Write this many genes from --gene-index on, such as one part of a batch")
       ->check(CLI::PositiveNumber)
       ->needs("--gene-index");
+  application.add_option("--view-sample", options.viewed_sample_index,
+                         "Write what `fidelis view -s` must return for this sample of the batch");
+  application
+      .add_flag("--non-reference", options.is_non_reference_only,
+                "Only the records at which that sample has an ALT allele")
+      ->needs("--view-sample");
   application.add_option("-o,--output", options.output_path, "Output file; default stdout");
   application.add_option("-O,--output-type", options.output_type, "b (BGZF) or u (uncompressed)")
       ->check(CLI::IsMember({"b", "u"}));
