@@ -13,7 +13,7 @@ def flatten_figures(figures: Mapping[str, Any], prefix: str = "") -> Iterator[tu
     for name, value in figures.items():
         if isinstance(value, dict):
             yield from flatten_figures(value, f"{prefix}{name}.")
-        else:
+        elif not isinstance(value, list):
             yield prefix + name, value
 
 

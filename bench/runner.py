@@ -18,6 +18,7 @@ from scenarios.ingest_input import add_ingest_input_options
 from scenarios.ingest_parts import add_ingest_parts_options, run_ingest_parts, run_ingest_writes
 from scenarios.ingest_speed import add_ingest_speed_options, run_ingest_speed
 from scenarios.local_faults import FAULTS
+from scenarios.overload import add_overload_options, run_overload
 from scenarios.query_mix import run_capacity, run_network_bytes
 from scenarios.repair import add_repair_options, run_repair
 from scenarios.shards import add_shards_options, run_shards
@@ -33,6 +34,7 @@ SCENARIOS = {
     "hot-region": run_hot_region,
     "hot-calls": run_hot_calls,
     "tail-latency": run_tail_latency,
+    "overload": run_overload,
     "shards": run_shards,
     "ingest": run_ingest_parts,
     "ingest-speed": run_ingest_speed,
@@ -67,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     add_ingest_option(parser)
     add_scenario_options(parser)
     add_disk_share_options(parser)
+    add_overload_options(parser)
     add_shards_options(parser)
     add_ingest_input_options(parser)
     add_ingest_parts_options(parser)

@@ -20,6 +20,7 @@ SCENARIOS = (
     "hot-region",
     "hot-calls",
     "tail-latency",
+    "overload",
     "shards",
     "ingest",
     "ingest-speed",
@@ -32,6 +33,8 @@ TINY_OPTIONS = (
     *(f"--queries={QUERY_COUNT}", "--lookups=3", "--repeats=2", "--shards=3"),
     *("--sweeps", "region/all=2", "genome/all=2"),
     *("--ingest-samples=50", "--part-genes=2", "--gene-sites=100", "--ingest-cores=2"),
+    *("--peak-sessions=2", "--step-seconds=0.3", "--sessions=7", "--ramp-seconds=0"),
+    *("--overload-seconds=0.5", "--recovery-seconds=0"),
 )
 
 
@@ -69,6 +72,7 @@ def test_every_scenario_on_a_local_cluster(tmp_path):
         assert counts[0] == counts[1] > 0
     assert figures["tail-latency/kill"]["classes"]["all"]["mean_degraded_read_count"] > 0
     assert figures["tail-latency/kill"]["ingest_count"] > 0
+    assert figures["overload/load"]["coordinator_handshakes_per_session"] >= 1
     assert figures["shards"]["output_bytes"] > 0
     assert figures["ingest/2"]["cells_per_second"] > 0
     assert figures["ingest/storage"]["stored_to_one_layout"] > 2
@@ -89,7 +93,7 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind(("127.0.0.1", 0))
         options = [config_option, "--hosts=3", f"--leader=127.0.0.1:{reservation.getsockname()[1]}"]
-        options += ["network-bytes", "shards", "ingest-writes", "--parts", 2]
+        options += ["network-bytes", "shards", "overload", "ingest-writes", "--parts", 2]
         hosts = [
             executor.submit(run_scenarios, path, *options, f"--host-index={index}")
             for index in range(3)
@@ -103,6 +107,7 @@ def test_hosts_share_an_existing_cluster_and_report_wrong_answers(cluster, tmp_p
     )
     assert len(first) == len(second) == QUERY_COUNT // 2
     assert first != second
+    assert json.loads(path.read_text())["figures"]["overload/load"]["scan_count"] >= 7
 
     fault_options = ["--skip-healthy", "--faults=kill", f"--fault-time={time.time()}"]
     result = run_scenarios(path, "tail-latency", config_option, *fault_options, check=False)
