@@ -7,11 +7,11 @@
 #include <atomic>
 #include <bit>
 #include <deque>
-#include <mutex>
 #include <new>
 #include <vector>
 
 #include "base/allocation_failure.h"
+#include "base/mutex.h"
 
 // Sanitized builds and the Python package do not link mimalloc.
 #pragma weak mi_option_set
@@ -77,7 +77,7 @@ class BlockPool {
   Block acquire_block(size_t size_bytes) {
     // Declared first, so that it is unmapped after the unlock.
     std::vector<Block> surplus;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto found = std::find_if(free_.rbegin(), free_.rend(), [&](const Block& block) {
       return block.size_bytes >= size_bytes && block.size_bytes <= size_bytes / 2 * 3;
     });
@@ -98,7 +98,7 @@ class BlockPool {
   void release_block(Block block) {
     // Declared first, so that it is unmapped after the unlock.
     std::vector<Block> surplus;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     free_bytes_ += block.size_bytes;
     used_bytes_ -= block.size_bytes;
     free_.push_back(std::move(block));
@@ -108,17 +108,17 @@ class BlockPool {
   void release_surplus() {
     // Declared first, so that it is unmapped after the unlock.
     std::vector<Block> surplus;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     surplus = take_surplus();
   }
 
   void keep_peak() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     keeps_peak_ = true;
   }
 
  private:
-  std::vector<Block> take_surplus() {
+  std::vector<Block> take_surplus() FIDELIS_REQUIRES(mutex_) {
     const size_t below_peak_bytes = peak_bytes_ - used_bytes_;
     const size_t reusable_bytes = std::max(used_bytes_, cache_count > 0 ? kCachedBytes : 0);
     const size_t max_free_bytes =
@@ -132,22 +132,22 @@ class BlockPool {
     return surplus;
   }
 
-  Block create_block(size_t size_bytes) {
+  Block create_block(size_t size_bytes) FIDELIS_REQUIRES(mutex_) {
     if (size_bytes > kSharedMappingBytes / 4) return map_huge_pages(size_bytes);
     return cut_block(size_bytes < kMinLargeAllocationBytes ? uncut_pages_ : uncut_huge_pages_,
                      size_bytes);
   }
 
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The oldest first.
-  std::deque<Block> free_;
+  std::deque<Block> free_ FIDELIS_GUARDED_BY(mutex_);
   /// The rest of the latest shared mappings, for multiples of a page and of a huge page.
-  Block uncut_pages_ = map_huge_pages(kSharedMappingBytes);
-  Block uncut_huge_pages_;
-  size_t free_bytes_ = 0;
-  size_t used_bytes_ = 0;
-  bool keeps_peak_ = false;
-  size_t peak_bytes_ = 0;
+  Block uncut_pages_ FIDELIS_GUARDED_BY(mutex_) = map_huge_pages(kSharedMappingBytes);
+  Block uncut_huge_pages_ FIDELIS_GUARDED_BY(mutex_);
+  size_t free_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  size_t used_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  bool keeps_peak_ FIDELIS_GUARDED_BY(mutex_) = false;
+  size_t peak_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
 };
 
 BlockPool& get_pool() {

@@ -2,8 +2,9 @@
 
 #include <list>
 #include <map>
-#include <mutex>
 #include <optional>
+
+#include "base/mutex.h"
 
 namespace fidelis {
 
@@ -15,7 +16,7 @@ class LruCache {
   explicit LruCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   std::optional<Value> find_value(const Key& key) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto found = index_.find(key);
     if (found == index_.end()) return std::nullopt;
     entries_.splice(entries_.begin(), entries_, found->second);
@@ -24,7 +25,7 @@ class LruCache {
 
   /// Keeps the existing value when `key` is present.
   void insert_value(const Key& key, Value value, size_t size_bytes) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (size_bytes > capacity_bytes_ || index_.contains(key)) return;
     entries_.push_front({key, std::move(value), size_bytes});
     index_.emplace(key, entries_.begin());
@@ -37,7 +38,7 @@ class LruCache {
   }
 
   void clear_entries() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     index_.clear();
     entries_.clear();
     size_bytes_ = 0;
@@ -51,10 +52,10 @@ class LruCache {
   };
 
   const size_t capacity_bytes_;
-  std::mutex mutex_;
-  std::list<Entry> entries_;
-  std::map<Key, typename std::list<Entry>::iterator> index_;
-  size_t size_bytes_ = 0;
+  Mutex mutex_;
+  std::list<Entry> entries_ FIDELIS_GUARDED_BY(mutex_);
+  std::map<Key, typename std::list<Entry>::iterator> index_ FIDELIS_GUARDED_BY(mutex_);
+  size_t size_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace fidelis

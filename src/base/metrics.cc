@@ -4,7 +4,8 @@
 
 #include <algorithm>
 #include <map>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace fidelis {
 namespace {
@@ -18,8 +19,8 @@ struct Family {
 };
 
 struct Registry {
-  std::mutex mutex;
-  std::map<std::string, Family> families;
+  Mutex mutex;
+  std::map<std::string, Family> families FIDELIS_GUARDED_BY(mutex);
 };
 
 Registry& get_registry() {
@@ -45,7 +46,7 @@ template <typename Series>
 Series& get_series(std::map<std::string, Series> Family::* member, std::string_view type,
                    std::string_view name, std::string_view help, const MetricLabels& labels) {
   Registry& registry = get_registry();
-  const std::lock_guard lock(registry.mutex);
+  const MutexLock lock(registry.mutex);
   Family& family = registry.families[std::string(name)];
   family.help = help;
   family.type = type;
@@ -96,7 +97,7 @@ Histogram& get_histogram(std::string_view name, std::string_view help, const Met
 
 std::string format_metrics() {
   Registry& registry = get_registry();
-  const std::lock_guard lock(registry.mutex);
+  const MutexLock lock(registry.mutex);
   std::string text;
   for (const auto& [name, family] : registry.families) {
     text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, family.help, family.type);

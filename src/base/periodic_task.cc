@@ -3,28 +3,18 @@
 namespace fidelis {
 
 PeriodicTask::PeriodicTask(Duration interval, std::function<void()> function)
-    : thread_([this, interval, function = std::move(function)] {
-        std::unique_lock lock(mutex_);
-        while (!is_stopping_) {
-          is_triggered_ = false;
-          lock.unlock();
+    : thread_([this, interval, function = std::move(function)](const std::stop_token& stop_token) {
+        while (!stop_token.stop_requested()) {
           function();
-          lock.lock();
-          condition_.wait_for(lock, interval, [this] { return is_triggered_ || is_stopping_; });
+          const MutexLock lock(mutex_);
+          condition_.wait_for(mutex_, stop_token, interval,
+                              [this]() FIDELIS_REQUIRES(mutex_) { return is_triggered_; });
+          is_triggered_ = false;
         }
       }) {}
 
-PeriodicTask::~PeriodicTask() {
-  {
-    const std::lock_guard lock(mutex_);
-    is_stopping_ = true;
-  }
-  condition_.notify_all();
-  thread_.join();
-}
-
 void PeriodicTask::trigger_run() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_triggered_ = true;
   condition_.notify_all();
 }

@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -14,17 +14,15 @@ namespace fidelis {
 class PeriodicTask {
  public:
   PeriodicTask(Duration interval, std::function<void()> function);
-  ~PeriodicTask();
 
   /// Makes the next call start without waiting for the interval. Thread-safe.
   void trigger_run();
 
  private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  bool is_triggered_ = false;
-  bool is_stopping_ = false;
-  std::thread thread_;
+  Mutex mutex_;
+  std::condition_variable_any condition_;
+  bool is_triggered_ FIDELIS_GUARDED_BY(mutex_) = false;
+  std::jthread thread_;
 };
 
 }  // namespace fidelis

@@ -5,7 +5,7 @@
 namespace fidelis {
 
 TimePoint RunningClock::get_time() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return convert_time(Clock::now());
 }
 
@@ -14,7 +14,7 @@ TimePoint RunningClock::convert_time(TimePoint now) const {
 }
 
 void RunningClock::record_tick() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = Clock::now();
   running_time_ = convert_time(now);
   tick_time_ = now;

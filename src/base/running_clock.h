@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 
 namespace fidelis {
@@ -17,13 +16,13 @@ class RunningClock {
   TimePoint get_time() const;
 
  private:
-  TimePoint convert_time(TimePoint now) const;
+  TimePoint convert_time(TimePoint now) const FIDELIS_REQUIRES(mutex_);
   void record_tick();
 
-  mutable std::mutex mutex_;
-  TimePoint tick_time_ = Clock::now();
+  mutable Mutex mutex_;
+  TimePoint tick_time_ FIDELIS_GUARDED_BY(mutex_) = Clock::now();
   /// This clock's time at `tick_time_`.
-  TimePoint running_time_ = tick_time_;
+  TimePoint running_time_ FIDELIS_GUARDED_BY(mutex_) = tick_time_;
   PeriodicTask tick_task_{kMaxStep / 2, [this] { record_tick(); }};
 };
 

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <condition_variable>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <utility>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -22,13 +21,14 @@ class SharedRequest {
   /// The failure of a request in progress also applies to the callers that wait behind it. A caller
   /// that has been waiting since `wait_start_time` accepts any result that was requested later.
   Result<T> get_result(TimePoint wait_start_time = TimePoint::max()) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (completed_start_time_ > wait_start_time) return latest_result_;
     const uint64_t required_count = started_count_ + 1;
     while (completed_count_ < required_count) {
       if (started_count_ > completed_count_) {
         const uint64_t running_count = started_count_;
-        condition_.wait(lock, [&] { return completed_count_ >= running_count; });
+        condition_.wait(
+            mutex_, [&]() FIDELIS_REQUIRES(mutex_) { return completed_count_ >= running_count; });
         if (!latest_result_ || completed_start_time_ > wait_start_time) break;
         continue;
       }
@@ -47,13 +47,14 @@ class SharedRequest {
 
  private:
   const std::function<Result<T>()> send_request_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  uint64_t started_count_ = 0;
-  uint64_t completed_count_ = 0;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  uint64_t started_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  uint64_t completed_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   /// When the request of `latest_result_` began.
-  TimePoint completed_start_time_;
-  Result<T> latest_result_ = Error{ErrorCode::kInternal, "no request has completed"};
+  TimePoint completed_start_time_ FIDELIS_GUARDED_BY(mutex_);
+  Result<T> latest_result_ FIDELIS_GUARDED_BY(mutex_) = Error{ErrorCode::kInternal,
+                                                              "no request has completed"};
 };
 
 }  // namespace fidelis

@@ -2,16 +2,14 @@
 
 #include <deque>
 #include <functional>
-#include <future>
-#include <memory>
 
-#include "base/task_future.h"
+#include "base/ordered_stage.h"
 
 namespace fidelis {
 
-/// Runs tasks on a pool and hands their results to `consume` in submission order, on the thread
-/// that calls the methods, so the outcome does not depend on timing. The total cost of the
-/// unconsumed tasks is bounded. Not thread-safe. The destructor waits for the tasks.
+/// Drives an OrderedStage from one thread: it bounds the total cost of the unconsumed tasks, and
+/// hands their results to `consume` in submission order, on the thread that calls the methods. So
+/// the outcome does not depend on timing. Not thread-safe. The destructor waits for the tasks.
 template <typename T>
 class TaskWindow {
  public:
@@ -19,59 +17,47 @@ class TaskWindow {
   /// ThreadPool::submit_task().
   TaskWindow(ThreadPool& thread_pool, size_t max_cost, std::function<Status(T)> consume,
              Duration deferral = {})
-      : thread_pool_(thread_pool),
-        max_cost_(max_cost),
-        consume_(std::move(consume)),
-        deferral_(deferral) {}
-  ~TaskWindow() {
-    for (const Task& task : tasks_) task.future.wait();
-  }
+      : stage_(thread_pool, deferral), max_cost_(max_cost), consume_(std::move(consume)) {}
+  ~TaskWindow() { stage_.drain_tasks(); }
 
   /// Each method returns the first error of a task or of `consume`.
   Status submit_task(size_t cost, std::function<Result<T>()> function) {
-    while (tasks_.size() >= 2 && total_cost_ + cost > max_cost_) FIDELIS_TRY(consume_oldest());
-    tasks_.push_back({start_task(thread_pool_, std::move(function), deferral_), cost});
+    while (costs_.size() >= 2 && total_cost_ + cost > max_cost_) FIDELIS_TRY(consume_oldest());
+    costs_.push_back(cost);
     total_cost_ += cost;
+    stage_.submit_task(std::move(function));
     return {};
   }
 
   /// Queues a result that needs no task.
   void add_result(T result) {
-    std::promise<Result<T>> promise;
-    promise.set_value(std::move(result));
-    tasks_.push_back({promise.get_future()});
+    costs_.push_back(0);
+    stage_.add_result(std::move(result));
   }
 
   Status consume_finished() {
-    while (!tasks_.empty() && tasks_.front().future.wait_for(0s) == std::future_status::ready) {
-      FIDELIS_TRY(consume_oldest());
-    }
+    while (!costs_.empty() && stage_.is_ready()) FIDELIS_TRY(consume_oldest());
     return {};
   }
 
   Status consume_all() {
-    while (!tasks_.empty()) FIDELIS_TRY(consume_oldest());
+    while (!costs_.empty()) FIDELIS_TRY(consume_oldest());
     return {};
   }
 
  private:
-  struct Task {
-    std::future<Result<T>> future;
-    size_t cost = 0;
-  };
-
   Status consume_oldest() {
-    Task task = std::move(tasks_.front());
-    tasks_.pop_front();
-    total_cost_ -= task.cost;
-    return consume_(FIDELIS_TRY(task.future.get()));
+    total_cost_ -= costs_.front();
+    costs_.pop_front();
+    Result<T> result = *stage_.take_result();
+    return consume_(FIDELIS_TRY(result));
   }
 
-  ThreadPool& thread_pool_;
+  OrderedStage<T> stage_;
   const size_t max_cost_;
   const std::function<Status(T)> consume_;
-  const Duration deferral_;
-  std::deque<Task> tasks_;
+  /// Of the unconsumed tasks.
+  std::deque<size_t> costs_;
   size_t total_cost_ = 0;
 };
 

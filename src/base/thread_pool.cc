@@ -9,36 +9,12 @@
 
 #include "base/allocation_failure.h"
 #include "base/process_limits.h"
+#include "base/shared_jobs.h"
 
 namespace fidelis {
 namespace {
 
 constexpr Duration kWakeTimeout = 10ms;
-
-/// Shared with pool tasks that may start only after run_parallel() has returned.
-struct ParallelLoop {
-  size_t count;
-  const std::function<Status(size_t)>* function;
-  std::mutex mutex;
-  std::condition_variable condition;
-  size_t next_index = 0;
-  size_t running_count = 0;
-  Status status;
-
-  void run_indexes() {
-    std::unique_lock lock(mutex);
-    while (next_index < count && status.is_ok()) {
-      const size_t index = next_index++;
-      ++running_count;
-      lock.unlock();
-      Status index_status = catch_allocation_failure([&] { return (*function)(index); });
-      lock.lock();
-      if (status.is_ok()) status = std::move(index_status);
-      --running_count;
-    }
-    if (running_count == 0) condition.notify_all();
-  }
-};
 
 }  // namespace
 
@@ -54,18 +30,18 @@ ThreadPool::ThreadPool(unsigned max_thread_count)
     : max_thread_count_(std::max(1U, max_thread_count)) {}
 
 ThreadPool::~ThreadPool() {
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   is_stopping_ = true;
   condition_.notify_all();
   // A running task may submit another, which may start a thread.
   while (true) {
-    condition_.wait(lock, [this] { return unlocked_call_count_ == 0; });
+    condition_.wait(mutex_,
+                    [this]() FIDELIS_REQUIRES(mutex_) { return unlocked_call_count_ == 0; });
     if (threads_.empty()) return;
     std::thread thread = std::move(threads_.back());
     threads_.pop_back();
-    lock.unlock();
+    const MutexUnlock unlock(mutex_);
     thread.join();
-    lock.lock();
   }
 }
 
@@ -74,12 +50,14 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   // Allocated and freed outside the lock, for which a scan's control thread would wait.
   TaskQueue new_tasks;
   auto node = new_tasks.extract(new_tasks.emplace(now + deferral, std::move(task)));
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::function<void()>* const queued_task = &node.mapped();
   tasks_.insert(tasks_.end(), std::move(node));
   // Waking a thread takes as long as preparing a task, so the workers wake each other.
   if (waking_thread_count_ == 0) {
-    if (!wake_workers(lock, 1)) reject_task(lock, now + deferral, queued_task);
+    if (wake_workers(1)) return;
+    node = reject_task(now + deferral, queued_task);
+    if (node) throw std::bad_alloc();
     return;
   }
   // glibc can lose a notification (its bug 25847), which would stop the pool for good.
@@ -89,27 +67,25 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   }
 }
 
-void ThreadPool::reject_task(std::unique_lock<std::mutex>& lock, TimePoint time,
-                             const std::function<void()>* task) {
+ThreadPool::TaskQueue::node_type ThreadPool::reject_task(TimePoint time,
+                                                         const std::function<void()>* task) {
   const auto [first, end] = tasks_.equal_range(time);
   const auto entry =
       std::find_if(first, end, [&](const auto& pair) { return &pair.second == task; });
-  if (entry == end) return;
-  const auto rejected = tasks_.extract(entry);
+  if (entry == end) return {};
+  TaskQueue::node_type rejected = tasks_.extract(entry);
   // The submitters of these tasks relied on the worker that did not start.
-  while (thread_count_ == 0 && !tasks_.empty()) run_task(lock, tasks_.extract(tasks_.begin()));
-  lock.unlock();
-  throw std::bad_alloc();
+  while (thread_count_ == 0 && !tasks_.empty()) run_task(tasks_.extract(tasks_.begin()));
+  return rejected;
 }
 
-void ThreadPool::run_task(std::unique_lock<std::mutex>& lock, TaskQueue::node_type task) {
-  lock.unlock();
+void ThreadPool::run_task(TaskQueue::node_type task) {
+  const MutexUnlock unlock(mutex_);
   task.mapped()();
   task = {};
-  lock.lock();
 }
 
-bool ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) {
+bool ThreadPool::wake_workers(size_t count) {
   count = std::min(count, tasks_.size() - std::min(tasks_.size(), waking_thread_count_));
   const size_t notify_count = std::min(count, idle_thread_count_);
   const size_t start_count = std::min(count - notify_count, max_thread_count_ - thread_count_);
@@ -121,17 +97,19 @@ bool ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) 
   wake_time_ = Clock::now();
 
   ++unlocked_call_count_;
-  lock.unlock();
-  for (size_t index = 0; index < notify_count; ++index) condition_.notify_one();
   std::list<std::thread> threads;
-  const Status status = catch_allocation_failure([&] {
-    while (threads.size() < start_count) {
-      check_address_space(kThreadStackBytes);
-      threads.emplace_back([this] { run_worker(); });
-    }
-    return Status();
-  });
-  lock.lock();
+  Status status;
+  {
+    const MutexUnlock unlock(mutex_);
+    for (size_t index = 0; index < notify_count; ++index) condition_.notify_one();
+    status = catch_allocation_failure([&] {
+      while (threads.size() < start_count) {
+        check_address_space(kThreadStackBytes);
+        threads.emplace_back([this] { run_worker(); });
+      }
+      return Status();
+    });
+  }
   thread_count_ -= start_count - threads.size();
   waking_thread_count_ -= start_count - threads.size();
   threads_.splice(threads_.end(), threads);
@@ -140,36 +118,36 @@ bool ThreadPool::wake_workers(std::unique_lock<std::mutex>& lock, size_t count) 
 }
 
 Status ThreadPool::run_parallel(size_t count, const std::function<Status(size_t)>& function) {
-  const auto loop = std::make_shared<ParallelLoop>();
-  loop->count = count;
-  loop->function = &function;
+  // Shared with pool tasks that may start only after the return, and then find no index left.
+  const auto jobs = std::make_shared<SharedJobs>();
+  jobs->set_job_count(count);
+  const auto run_index = [function = &function](size_t index) { return (*function)(index); };
   // The calling thread can run every index by itself.
   std::ignore = catch_allocation_failure([&] {
     for (size_t index = 1; index < std::min<size_t>(count, max_thread_count_); ++index) {
-      submit_task([loop] { loop->run_indexes(); });
+      submit_task([jobs, run_index] { jobs->run_unclaimed_jobs(run_index); });
     }
     return Status();
   });
-  loop->run_indexes();
-  std::unique_lock lock(loop->mutex);
-  loop->condition.wait(lock, [&] { return loop->running_count == 0; });
-  return loop->status;
+  return jobs->finish_jobs(function);
 }
 
 void ThreadPool::run_worker() {
   // In the Python module this allocates the thread's exception state. The first throw would do so
   // otherwise, and abort if memory has run out by then.
   [[maybe_unused]] const volatile int exception_count = std::uncaught_exceptions();
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   while (true) {
     --waking_thread_count_;
     while (!tasks_.empty()) {
       auto node = tasks_.extract(tasks_.begin());
-      wake_workers(lock, 2);
-      run_task(lock, std::move(node));
+      wake_workers(2);
+      run_task(std::move(node));
     }
     ++idle_thread_count_;
-    condition_.wait(lock, [this] { return notification_count_ > 0 || is_stopping_; });
+    condition_.wait(mutex_, [this]() FIDELIS_REQUIRES(mutex_) {
+      return notification_count_ > 0 || is_stopping_;
+    });
     if (notification_count_ == 0) break;
     --notification_count_;
   }

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <list>
 #include <map>
-#include <mutex>
 #include <thread>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -38,30 +37,30 @@ class ThreadPool {
   using TaskQueue = std::multimap<TimePoint, std::function<void()>>;
 
   /// Wakes or starts up to `count` workers, one per task that no waking worker will take. It
-  /// releases `lock` for the system calls. Returns false if a thread could not start.
-  bool wake_workers(std::unique_lock<std::mutex>& lock, size_t count);
-  /// Removes `task`, which was queued for `time`, and throws, unless a worker has taken it.
-  void reject_task(std::unique_lock<std::mutex>& lock, TimePoint time,
-                   const std::function<void()>* task);
-  static void run_task(std::unique_lock<std::mutex>& lock, TaskQueue::node_type task);
+  /// releases `mutex_` for the system calls. Returns false if a thread could not start.
+  bool wake_workers(size_t count) FIDELIS_REQUIRES(mutex_);
+  /// Removes and returns `task`, which was queued for `time`, unless a worker has taken it.
+  TaskQueue::node_type reject_task(TimePoint time, const std::function<void()>* task)
+      FIDELIS_REQUIRES(mutex_);
+  void run_task(TaskQueue::node_type task) FIDELIS_REQUIRES(mutex_);
   void run_worker();
 
   const unsigned max_thread_count_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  TaskQueue tasks_;
-  std::list<std::thread> threads_;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  TaskQueue tasks_ FIDELIS_GUARDED_BY(mutex_);
+  std::list<std::thread> threads_ FIDELIS_GUARDED_BY(mutex_);
   /// Includes the threads that are not in `threads_` yet.
-  size_t thread_count_ = 0;
-  size_t idle_thread_count_ = 0;
+  size_t thread_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  size_t idle_thread_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   /// Workers that have been notified or started, and have not looked at the queue yet.
-  size_t waking_thread_count_ = 0;
+  size_t waking_thread_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   /// Notifications that no worker has taken yet.
-  size_t notification_count_ = 0;
-  TimePoint wake_time_;
+  size_t notification_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  TimePoint wake_time_ FIDELIS_GUARDED_BY(mutex_);
   /// Calls of wake_workers() that have released the lock.
-  size_t unlocked_call_count_ = 0;
-  bool is_stopping_ = false;
+  size_t unlocked_call_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  bool is_stopping_ FIDELIS_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace fidelis

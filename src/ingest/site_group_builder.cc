@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/task_future.h"
-
 namespace fidelis {
 namespace {
 
@@ -49,15 +47,18 @@ void SiteGroupBuilder::add_run(const RecordRun& run) {
 
 void SiteGroupBuilder::close_page() {
   if (open_page_.get_site_count() == 0) return;
-  auto encoded = start_task<Result<EncodedSitePage>>(
-      thread_pool_, [page = std::exchange(open_page_, {})] { return encode_site_page(page); });
-  pages_.push_back({std::move(encoded), std::exchange(starts_span_, false)});
+  pages_.submit_task([page = std::exchange(open_page_, {}),
+                      starts_span = std::exchange(starts_span_, false)]() -> Result<FinishedPage> {
+    return FinishedPage{FIDELIS_TRY(encode_site_page(page)), starts_span};
+  });
 }
 
 Result<FinishedSiteGroup> SiteGroupBuilder::finish_group() {
   FinishedSiteGroup group;
-  for (PendingPage& page : pages_) {
-    group.pages.push_back(FIDELIS_TRY(page.encoded.get()));
+  pages_.close_stage();
+  while (std::optional<Result<FinishedPage>> result = pages_.take_result()) {
+    FinishedPage page = FIDELIS_TRY(*result);
+    group.pages.push_back(std::move(page.encoded));
     add_page_to_spans(group.pages.back().page, page.starts_span, group.description);
   }
   return group;

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <future>
 #include <vector>
 
-#include "base/thread_pool.h"
+#include "base/ordered_stage.h"
 #include "codec/site_chunk.h"
 #include "formats/vcf/input/block_assembler.h"
 #include "proto/manifest.pb.h"
@@ -18,7 +17,7 @@ struct FinishedSiteGroup {
 /// Cuts the sites of one site group into spans and pages, and encodes the pages on a pool.
 class SiteGroupBuilder {
  public:
-  explicit SiteGroupBuilder(ThreadPool& thread_pool) : thread_pool_(thread_pool) {}
+  explicit SiteGroupBuilder(ThreadPool& thread_pool) : pages_(thread_pool) {}
 
   void add_run(const RecordRun& run);
   /// Starts encoding the last page. Call it once, after the last run.
@@ -27,13 +26,12 @@ class SiteGroupBuilder {
   Result<FinishedSiteGroup> finish_group();
 
  private:
-  struct PendingPage {
-    std::future<Result<EncodedSitePage>> encoded;
+  struct FinishedPage {
+    EncodedSitePage encoded;
     bool starts_span = false;
   };
 
-  ThreadPool& thread_pool_;
-  std::vector<PendingPage> pages_;
+  OrderedStage<FinishedPage> pages_;
   uint32_t site_count_ = 0;
   SiteBlock open_page_;
   bool starts_span_ = true;

@@ -128,7 +128,7 @@ Status StripeWriter::write_stripe(PreparedStripe& stripe) {
 
 Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& stripe) {
   proto::Stripe& record = *stripe.placement.mutable_stripe();
-  const MemoryBudget::Reservation window_slot(write_window_, 1);
+  const ByteBudget::Reservation window_slot = write_window_.wait_for_bytes(1);
   std::vector<Status> outcomes(get_slot_count(record));
   std::atomic<uint32_t> next_slot_index = 0;
   FIDELIS_TRY(transfer_pool_.run_parallel(concurrent_chunk_count_, [&](size_t) -> Status {
@@ -156,8 +156,8 @@ Result<Status> StripeWriter::write_slot(const PreparedStripe& stripe, uint32_t s
   const proto::Chunk& chunk = get_chunk(record, slot_index, false);
   const std::string address =
       FIDELIS_TRY(find_node_address(stripe.placement.nodes(), chunk.node_id()));
-  const MemoryBudget::Reservation memory(
-      transfer_budget_, std::min(chunk.size_bytes(), pending_part_count_ * kTransferPartBytes));
+  const ByteBudget::Reservation memory = transfer_budget_.wait_for_bytes(
+      std::min(chunk.size_bytes(), pending_part_count_ * kTransferPartBytes));
   const ByteSource& source = slot_index < stripe.chunks.size()
                                  ? stripe.chunks[slot_index].payload
                                  : stripe.parity_chunks[slot_index - stripe.chunks.size()];

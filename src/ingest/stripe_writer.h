@@ -4,7 +4,7 @@
 #include <atomic>
 #include <optional>
 
-#include "base/memory_budget.h"
+#include "base/byte_budget.h"
 #include "base/task_window.h"
 #include "ingest/ingest_attempt.h"
 #include "ingest/ingest_options.h"
@@ -61,9 +61,9 @@ class StripeWriter {
   StripePacker packer_;
   StripeTotals totals_;
   std::atomic<uint64_t> written_bytes_ = 0;
-  MemoryBudget transfer_budget_;
+  ByteBudget transfer_budget_;
   /// One unit per stripe that is being written.
-  MemoryBudget write_window_;
+  ByteBudget write_window_;
   ThreadPool& parity_pool_;
   /// These threads wait for nodes and coordinators.
   ThreadPool transfer_pool_;

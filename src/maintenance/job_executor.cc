@@ -16,7 +16,7 @@ constexpr Duration kTransferTimeout = 1h;
 class JobExecution {
  public:
   JobExecution(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
-               ChunkDeleter& deleter, MemoryBudget& write_budget, const StripeJob& job)
+               ChunkDeleter& deleter, ByteBudget& write_budget, const StripeJob& job)
       : catalog_(context.catalog),
         quorum_(context.quorum),
         snapshot_(catalog_.get_snapshot()),
@@ -53,7 +53,7 @@ class JobExecution {
   }
 
   Status commit_record() {
-    const MemoryBudget::Reservation write_slot(write_budget_, 1);
+    const ByteBudget::Reservation write_slot = write_budget_.wait_for_bytes(1);
     if (calls_.is_cancelled()) return make_error(ErrorCode::kCancelled, "the term has ended");
     revision_ =
         FIDELIS_TRY(catalog_.replace_stripe(stripe_, revision_, term_.make_fenced_transaction()));
@@ -168,7 +168,7 @@ class JobExecution {
   const LeaderTerm term_;
   CallGroup& calls_;
   ChunkDeleter& deleter_;
-  MemoryBudget& write_budget_;
+  ByteBudget& write_budget_;
   const StripeJob& job_;
   /// The next record to commit, and the revision that it replaces.
   proto::Stripe stripe_;
@@ -179,7 +179,7 @@ class JobExecution {
 }  // namespace
 
 JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
-                      ChunkDeleter& deleter, MemoryBudget& write_budget, const StripeJob& job) {
+                      ChunkDeleter& deleter, ByteBudget& write_budget, const StripeJob& job) {
   return JobExecution(context, term, calls, deleter, write_budget, job).run_job();
 }
 

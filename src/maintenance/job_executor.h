@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/memory_budget.h"
+#include "base/byte_budget.h"
 #include "catalog/coordinator_context.h"
 #include "maintenance/chunk_deleter.h"
 #include "maintenance/maintenance_keys.h"
@@ -27,7 +27,7 @@ struct JobReport {
 /// A crash in between leaves unrecorded copies, which a later job adopts or deletes.
 /// Each compare-and-swap takes one unit of `write_budget`.
 JobReport execute_job(const CoordinatorContext& context, LeaderTerm term, CallGroup& calls,
-                      ChunkDeleter& deleter, MemoryBudget& write_budget, const StripeJob& job);
+                      ChunkDeleter& deleter, ByteBudget& write_budget, const StripeJob& job);
 
 /// Returns "" for a node that is not registered.
 std::string find_registered_address(const CatalogSnapshot& snapshot, uint32_t node_id);

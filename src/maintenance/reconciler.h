@@ -63,7 +63,7 @@ class Reconciler {
   TimePoint erasure_start_time_;
 
   NodeListWriter node_list_writer_;
-  MemoryBudget write_budget_;
+  ByteBudget write_budget_;
   ThreadPool job_pool_;
   std::shared_ptr<void> catalog_subscription_;
   std::jthread thread_;

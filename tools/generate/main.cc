@@ -2,13 +2,11 @@
 #include <htslib/bgzf.h>
 
 #include <CLI/CLI.hpp>
-#include <deque>
-#include <future>
 #include <numeric>
 #include <optional>
 
 #include "base/byte_io.h"
-#include "base/thread_pool.h"
+#include "base/task_window.h"
 #include "tools/cohort/cohort.h"
 #include "tools/generate/bcf_records.h"
 
@@ -79,22 +77,15 @@ Status write_batch(const Options& options) {
   const uint32_t task_site_count =
       std::clamp<size_t>(kCellsPerTask / sample_indexes.size(), 1, kMaxTaskSiteCount);
   ThreadPool pool(options.thread_count);
-  std::deque<std::future<Bytes>> pending;
-  while (next_site < end_site_index || !pending.empty()) {
-    if (next_site < end_site_index && pending.size() < 2 * options.thread_count) {
-      const uint32_t end_site = std::min(next_site + task_site_count, end_site_index);
-      auto task = std::make_shared<std::packaged_task<Bytes()>>([&, next_site, end_site] {
-        return generate_records(cohort, options.batch_index, sample_indexes, next_site, end_site,
-                                view);
-      });
-      pending.push_back(task->get_future());
-      pool.submit_task([task] { (*task)(); });
-      next_site = end_site;
-    } else {
-      FIDELIS_TRY(write_bytes(pending.front().get()));
-      pending.pop_front();
-    }
+  TaskWindow<Bytes> records(pool, 2 * options.thread_count, write_bytes);
+  for (; next_site < end_site_index; next_site += task_site_count) {
+    const uint32_t end_site = std::min(next_site + task_site_count, end_site_index);
+    FIDELIS_TRY(records.submit_task(1, [&, next_site, end_site] {
+      return generate_records(cohort, options.batch_index, sample_indexes, next_site, end_site,
+                              view);
+    }));
   }
+  FIDELIS_TRY(records.consume_all());
   return bgzf_close(file.release()) < 0 ? write_error : Status();
 }
 

@@ -81,7 +81,11 @@ ScanExecution::ScanExecution(ScanResources& resources, ScanRequest request, Scan
       request_(std::move(request)),
       snapshot_(std::move(snapshot)),
       start_time_(start_time),
-      results_(request_.is_ordered),
+      blocks_(
+          [this](std::function<void()> task) {
+            loop_->submit_task(*resources_.options.thread_pool, std::move(task));
+          },
+          request_.is_ordered ? ResultOrder::kSubmission : ResultOrder::kCompletion),
       slab_sizes_(snapshot_.batches.size()) {}
 
 void ScanExecution::pack_genotypes() {
@@ -100,7 +104,7 @@ void ScanExecution::add_preceding_reads(const ScanStats& stats, TimePoint start_
 }
 
 void ScanExecution::stop_scan(const Error& error) {
-  results_.fail_scan(error);
+  blocks_.fail_stage(error);
   loop_->wake_thread();
 }
 
@@ -125,15 +129,15 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   resources_.control_pool.submit_task([&, control_promise] {
     const double seconds = run_stage([&] { run_control_thread(process); });
     loop_->close_queue();
-    results_.close_queue();
+    blocks_.close_stage();
     control_promise->set_value(seconds);
   });
   const double consumer_seconds = run_stage([&] { consume_results(progress); });
-  Status status = results_.get_status();
+  Status status = blocks_.get_status();
   // After a worker's error the control thread may be waiting for a read.
   loop_->wake_thread();
   stats_.serial_seconds += control_seconds.get() + consumer_seconds;
-  results_.drain_blocks();
+  blocks_.drain_tasks();
   stats_.total_seconds = get_elapsed_seconds(start_time_);
   return status;
 }
@@ -153,7 +157,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   }
 
   const size_t thread_count = resources_.options.thread_pool->get_max_thread_count();
-  while (results_.get_status()) {
+  while (blocks_.get_status()) {
     uint64_t site_count = 0;
     for (size_t i = 0; i < streams.size(); ++i) {
       advance_batch(fetch, snapshot_.batches[i], streams[i]);
@@ -161,7 +165,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
     }
     estimated_site_count_ = site_count;
     if (!fetch.get_status()) {
-      results_.fail_scan(fetch.get_status().get_error());
+      blocks_.fail_stage(fetch.get_status().get_error());
     } else if (std::ranges::all_of(queues, &RowQueue::is_finished)) {
       break;
     } else {
@@ -204,24 +208,24 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   const double row_expansion = estimate_row_expansion(slices);
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
   window_.add_block(size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
-  const uint64_t sequence_number = results_.begin_block();
-  auto task = [this, &process, size_bytes, sequence_number, slices = std::move(slices)]() mutable {
+  blocks_.submit_task([this, &process, size_bytes, sequence_number = blocks_.get_submitted_count(),
+                       slices = std::move(slices)]() mutable {
     auto result = catch_allocation_failure(
         [&] { return run_block(sequence_number, std::move(slices), process); });
-    if (result) result->size_bytes = size_bytes;
+    if (result) {
+      result->size_bytes = size_bytes;
+    } else {
+      // At once, because the blocks before it may take long.
+      stop_scan(result.get_error());
+    }
     if (window_.finish_processing()) loop_->wake_thread();
-    results_.finish_block(sequence_number, std::move(result));
-  };
-  const Status status = catch_allocation_failure([&] {
-    loop_->submit_task(*resources_.options.thread_pool, std::move(task));
-    return Status();
+    return result;
   });
-  if (!status) results_.finish_block(sequence_number, status.get_error());
 }
 
 Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlices slices,
                                              const Scan::ProcessFunction& process) const {
-  FIDELIS_TRY(results_.get_status());
+  FIDELIS_TRY(blocks_.get_status());
   const TimePoint decode_start = Clock::now();
   ThreadPool& thread_pool = *resources_.options.thread_pool;
   RowBlock block = FIDELIS_TRY(
@@ -238,7 +242,9 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
 
 void ScanExecution::consume_results(const ProgressCallback& progress) {
   uint64_t site_count = 0;
-  while (std::optional<BlockResult> result = results_.take_result()) {
+  while (std::optional<Result<BlockResult>> next = blocks_.take_result()) {
+    Result<BlockResult>& result = *next;
+    if (!result) return stop_scan(result.get_error());
     if (const Status status = std::exchange(result->consume, {})(); !status) {
       return stop_scan(status.get_error());
     }

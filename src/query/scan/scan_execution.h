@@ -4,18 +4,30 @@
 #include <memory>
 #include <vector>
 
+#include "base/ordered_stage.h"
 #include "executor/event_loop.h"
 #include "executor/scan_resources.h"
 #include "matrix/record_schema.h"
 #include "query/scan/pipeline/block_window.h"
-#include "query/scan/pipeline/result_queue.h"
 #include "query/scan/pipeline/row_queue.h"
 #include "query/scan/pipeline/scan_limits.h"
+#include "query/scan/scan.h"
 
 namespace fidelis {
 
 class BatchStream;
 class FetchContext;
+
+/// A block that has been processed and awaits the consumer.
+struct BlockResult {
+  Scan::ConsumeFunction consume;
+  uint64_t size_bytes = 0;
+  uint64_t row_count = 0;
+  uint64_t site_count = 0;
+  uint64_t cell_count = 0;
+  double decode_seconds = 0;
+  double process_seconds = 0;
+};
 
 /// The implementation of Scan. A control thread fetches bytes and cuts blocks, the pool decodes
 /// and processes them, and the calling thread consumes them. So a consumer that blocks delays
@@ -60,7 +72,8 @@ class ScanExecution {
   std::vector<BatchPlan> plans_;
   ScanLimits limits_;
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
-  ResultQueue results_;
+  /// Its status is the outcome of the scan.
+  OrderedStage<BlockResult> blocks_;
   bool includes_context_ = false;
   bool has_run_ = false;
   std::atomic<uint64_t> estimated_site_count_ = 0;

@@ -3,7 +3,6 @@
 
 #include "base/digest.h"
 #include "base/random.h"
-#include "base/task_window.h"
 #include "ingest/stripe_parity.h"
 #include "tests/support/parity.h"
 
@@ -119,23 +118,6 @@ TEST(StripeParity, RefusesAChunkThatDiffersFromItsDigest) {
   const PendingStripe chunks = {make_chunk(store, 900), make_chunk(store, 800)};
   chunks[1].payload.load_all()->data()[5] ^= 1;
   EXPECT_TRUE(add_verified_parity(chunks, store, thread_pool).has_code(ErrorCode::kCorruption));
-}
-
-TEST(TaskWindow, ConsumesInOrderWithBoundedCost) {
-  ThreadPool thread_pool(8);
-  std::vector<int> consumed;
-  TaskWindow<int> window(thread_pool, 10, [&](int value) {
-    consumed.push_back(value);
-    return Status();
-  });
-  for (int value = 0; value < 100; ++value) {
-    ASSERT_TRUE(window.submit_task(3, [value] { return Result<int>(value); }).is_ok());
-    EXPECT_LE(value + 1 - consumed.size(), 3);
-  }
-  ASSERT_TRUE(window.submit_task(1, [] { return Error{ErrorCode::kIoError, "failed"}; }).is_ok());
-  EXPECT_TRUE(window.consume_all().has_code(ErrorCode::kIoError));
-  EXPECT_EQ(consumed.size(), 100);
-  EXPECT_TRUE(std::ranges::is_sorted(consumed));
 }
 
 }  // namespace

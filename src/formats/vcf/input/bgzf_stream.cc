@@ -6,7 +6,7 @@
 #include <deque>
 
 #include "base/byte_io.h"
-#include "base/task_future.h"
+#include "base/ordered_stage.h"
 
 namespace fidelis {
 namespace {
@@ -53,7 +53,9 @@ size_t sum_content_sizes(std::span<const BgzfBlock> blocks) {
 class BgzfStream final : public InputStream {
  public:
   BgzfStream(RawInput input, ThreadPool& thread_pool)
-      : thread_pool_(thread_pool), input_(std::move(input)) {}
+      : thread_pool_(thread_pool),
+        inflations_(thread_pool, kInflateDeferral),
+        input_(std::move(input)) {}
 
   Result<Buffer> read_after(ByteSpan prefix, size_t size_bytes) override {
     // A prefix is part of a record, so twice the largest one leaves room for most later ones.
@@ -66,7 +68,12 @@ class BgzfStream final : public InputStream {
     if (!reads_.front()) return reads_.front().get_error();
     Read read = reads_.front().take_value();
     reads_.pop_front();
-    for (std::future<Status>& status : read.statuses) FIDELIS_TRY(status.get());
+    Status status;
+    for (size_t index = 0; index < read.task_count; ++index) {
+      const Status task_status = *inflations_.take_result();
+      if (status) status = task_status;
+    }
+    FIDELIS_TRY(status);
     returned_bytes_ = read.end_file_offset;
     const size_t content_size = read.output.size() - read.headroom_bytes;
     if (prefix.size() > read.headroom_bytes) {
@@ -89,7 +96,8 @@ class BgzfStream final : public InputStream {
     Buffer output;
     size_t headroom_bytes = 0;
     uint64_t end_file_offset = 0;
-    std::vector<std::future<Status>> statuses;
+    /// Of `inflations_`.
+    size_t task_count = 0;
   };
 
   /// The tasks own their memory, so a read can be abandoned.
@@ -101,12 +109,9 @@ class BgzfStream final : public InputStream {
     for (size_t index = 0; index < blocks.size(); index += kBlocksPerTask) {
       const auto run =
           std::span(blocks).subspan(index, std::min(kBlocksPerTask, blocks.size() - index));
-      read.statuses.push_back(start_task<Status>(
-          thread_pool_,
-          [run = std::vector(run.begin(), run.end()), output = read.output, offset] {
-            return inflate_blocks(run, output.data() + offset);
-          },
-          kInflateDeferral));
+      inflations_.submit_task([run = std::vector(run.begin(), run.end()), output = read.output,
+                               offset] { return inflate_blocks(run, output.data() + offset); });
+      ++read.task_count;
       offset += sum_content_sizes(run);
     }
     return read;
@@ -151,6 +156,7 @@ class BgzfStream final : public InputStream {
   }
 
   ThreadPool& thread_pool_;
+  OrderedStage<void> inflations_;
   size_t headroom_bytes_ = 0;
   uint64_t returned_bytes_ = 0;
   /// An error waits for its turn, so that the first one in the file is reported.

@@ -4,11 +4,11 @@
 #include <span>
 #include <vector>
 
+#include "base/shared_jobs.h"
 #include "codec/packed_genotypes.h"
 #include "executor/source_read.h"
 #include "operators/cells_operator.h"
 #include "query/scan/pipeline/batch_plan.h"
-#include "query/scan/pipeline/shared_jobs.h"
 
 namespace fidelis {
 

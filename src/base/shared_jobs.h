@@ -1,10 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/result.h"
 
 namespace fidelis {
@@ -33,8 +32,9 @@ class SharedJobs {
   /// The thread that sets it writes `status_`, before its job counts as finished.
   std::atomic<bool> has_failed_ = false;
   Status status_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
+  /// Orders a waiter's check before or after the notification.
+  Mutex mutex_;
+  ConditionVariable condition_;
 };
 
 }  // namespace fidelis

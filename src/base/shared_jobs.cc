@@ -1,4 +1,4 @@
-#include "query/scan/pipeline/shared_jobs.h"
+#include "base/shared_jobs.h"
 
 #include "base/allocation_failure.h"
 #include "base/time.h"
@@ -25,7 +25,7 @@ void SharedJobs::run_unclaimed_jobs(const std::function<Status(size_t)>& run_job
         has_failed_ ? Status() : catch_allocation_failure([&] { return run_job(job_index); });
     if (!status && !has_failed_.exchange(true)) status_ = std::move(status);
     if (++finished_count_ < job_count_) continue;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     condition_.notify_all();
   }
 }
@@ -35,8 +35,8 @@ Status SharedJobs::wait_for_jobs() {
   const TimePoint deadline = Clock::now() + kMaxSpinDuration;
   while (!is_finished() && Clock::now() < deadline) pause_processor();
   if (!is_finished()) {
-    std::unique_lock lock(mutex_);
-    condition_.wait(lock, is_finished);
+    const MutexLock lock(mutex_);
+    condition_.wait(mutex_, is_finished);
   }
   return status_;
 }
