@@ -22,6 +22,7 @@ class NodeTraffic:
     """The sequences are indexed by traffic class."""
 
     sent_bytes: Sequence[int]
+    read_bytes: Sequence[int]
     written_bytes: Sequence[int]
     stored_bytes: int
 
@@ -37,6 +38,7 @@ def parse_traffic(output: str) -> ClusterTraffic:
     return {
         node["node_id"]: NodeTraffic(
             [int(entry["bytes_sent"]) for entry in node["stats"]["traffic"]],
+            [int(entry["disk_bytes_read"]) for entry in node["stats"]["traffic"]],
             [int(entry["disk_bytes_written"]) for entry in node["stats"]["traffic"]],
             int(node["stats"]["used_bytes"]),
         )
@@ -56,16 +58,17 @@ def read_traffic(cluster: Cluster) -> ClusterTraffic:
 def subtract_traffic(before: ClusterTraffic, after: ClusterTraffic) -> NodeTraffic:
     """Returns the growth of the counters, summed over the nodes that are in both samples."""
     pairs = [(before[node], after[node]) for node in before.keys() & after.keys()]
-    classes = (SCAN_CLASS, INGEST_CLASS, MAINTENANCE_CLASS)
+
+    def sum_growth(field: str) -> list[int]:
+        return [
+            sum(getattr(new, field)[index] - getattr(old, field)[index] for old, new in pairs)
+            for index in (SCAN_CLASS, INGEST_CLASS, MAINTENANCE_CLASS)
+        ]
+
     return NodeTraffic(
-        [
-            sum(new.sent_bytes[index] - old.sent_bytes[index] for old, new in pairs)
-            for index in classes
-        ],
-        [
-            sum(new.written_bytes[index] - old.written_bytes[index] for old, new in pairs)
-            for index in classes
-        ],
+        sum_growth("sent_bytes"),
+        sum_growth("read_bytes"),
+        sum_growth("written_bytes"),
         sum(new.stored_bytes - old.stored_bytes for old, new in pairs),
     )
 

@@ -10,7 +10,6 @@ from itertools import pairwise
 from typing import Any
 
 from concurrent_ingest import WAIT_TIMEOUT
-from load_records import LoadResult
 
 from harness import Cluster
 from scenarios.local_faults import LocalFault
@@ -114,17 +113,18 @@ def observe_repair(testbed: Testbed, window_start_time: float) -> tuple[Figures,
     return figures, [sample.result() for sample in samples]
 
 
-def compare_scans(result: LoadResult, samples: list[Sample]) -> Figures:
-    """A query counts in both windows by its time in each, so the nodes' counters are sharper."""
+def compare_scans(samples: list[Sample]) -> Figures:
+    """Uses the nodes' counters, because one query may span both windows."""
     figures: Figures = {}
     for name, (start, end) in zip(("paused", "repairing"), pairwise(samples), strict=True):
-        window = dataclasses.replace(result, start_time=start.unix_time, end_time=end.unix_time)
-        sent_bytes = subtract_traffic(start.traffic, end.traffic).sent_bytes
-        figures[f"{name}_seconds"] = window.get_seconds()
-        figures[f"{name}_useful_bytes_per_second"] = window.get_rate("useful_bytes")
-        figures[f"{name}_sent_bytes_per_second"] = sent_bytes[SCAN_CLASS] / window.get_seconds()
-    figures["repair_to_scan_bytes"] = sent_bytes[MAINTENANCE_CLASS] / max(1, sent_bytes[SCAN_CLASS])
-    for kind in ("useful", "sent"):
+        seconds = end.unix_time - start.unix_time
+        traffic = subtract_traffic(start.traffic, end.traffic)
+        figures[f"{name}_seconds"] = seconds
+        figures[f"{name}_sent_bytes_per_second"] = traffic.sent_bytes[SCAN_CLASS] / seconds
+        figures[f"{name}_disk_bytes_per_second"] = traffic.read_bytes[SCAN_CLASS] / seconds
+    repair_bytes = traffic.read_bytes[MAINTENANCE_CLASS] + traffic.written_bytes[MAINTENANCE_CLASS]
+    figures["repair_disk_bytes_per_second"] = repair_bytes / seconds
+    for kind in ("sent", "disk"):
         rates = [figures[f"{name}_{kind}_bytes_per_second"] for name in ("repairing", "paused")]
         figures[f"{kind}_bytes_kept"] = rates[0] / max(1, rates[1])
     return figures
@@ -153,5 +153,5 @@ def run_repair(testbed: Testbed) -> None:
             if is_leader:
                 figures, samples = observe_repair(testbed, start_time + arguments.warmup_seconds)
                 testbed.report.add_figures("repair", figures)
-                testbed.report.add_figures("repair/scans", compare_scans(load.result(), samples))
+                testbed.report.add_figures("repair/scans", compare_scans(samples))
             load.result()
