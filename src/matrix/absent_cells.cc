@@ -116,7 +116,11 @@ AbsenceResolver::Overlap AbsenceResolver::describe_overlap(uint32_t batch_index,
     overlap.passes_filters = rules.passes_filters(record.sites, site_index);
     compare_alleles(record, overlap);
   }
-  evidence.uses_length = overlap.is_block && record.has_block_length();
+  // Beside variants, a record with <*> may start a block for its other samples.
+  evidence.uses_length =
+      record.has_block_length() &&
+      (overlap.is_block ||
+       std::ranges::count(record_alleles_, AlleleKind::kUnspecified, &NormalizedAllele::kind) > 0);
   const bool ends_at_end = overlap.is_block && !evidence.uses_length;
   // The bounds are clipped to the row, so that neighboring rows have equal derivations.
   evidence.start = record.get_position() - span_.start;

@@ -13,7 +13,7 @@ struct PendingSite {
   AlleleList alleles;
   uint8_t classes = 0;
   uint32_t reference_length = 0;
-  /// The qualifiers of its symbolic alleles.
+  /// The qualifiers of its symbolic alleles, and their ends where these differ from its own.
   std::string qualifiers;
 
   /// Whether INFO says more about the record than its alleles do.
@@ -39,7 +39,19 @@ PendingSite read_site(const Record& record, const SiteSource& source) {
                    .reference_length = sites.reference_lengths[source.site_index]};
   std::vector<NormalizedAllele> normalized_alleles;
   record.normalize_alleles(normalized_alleles);
-  for (const NormalizedAllele& allele : normalized_alleles) site.qualifiers += allele.qualifier;
+  const bool has_several_symbolic_alleles =
+      std::ranges::count(normalized_alleles, AlleleKind::kSymbolic, &NormalizedAllele::kind) > 1;
+  const bool has_extents = std::ranges::any_of(normalized_alleles, [&](const auto& allele) {
+    return allele.kind == AlleleKind::kSymbolic &&
+           (allele.end != record.get_end() ||
+            (has_several_symbolic_alleles && !allele.qualifier.empty()));
+  });
+  for (const NormalizedAllele& allele : normalized_alleles) {
+    // Alleles are joined by their text, so each must have one extent in all joined records.
+    if (has_extents && allele.kind == AlleleKind::kSymbolic)
+      site.qualifiers += "," + allele.alternate + std::to_string(allele.end) + ":";
+    site.qualifiers += allele.qualifier;
+  }
   ByteReader reader(sites.alleles.get_value(source.site_index));
   while (const std::optional<TypedValue> allele = read_typed_value(reader)) {
     site.alleles.emplace_back(view_as_text(allele->data));

@@ -161,3 +161,15 @@ def test_refused_export_changes_no_file(store, tmp_path):
         result = store.run_command("view", "-o", tmp_path / "x.pgen", *options, check=False)
         assert result.returncode != 0 and message in result.stderr
         assert list(tmp_path.glob("x.*")) == [samples_path] and samples_path.read_text() == "a1\n"
+
+
+def test_plink2_reads_all_of_an_info_with_spaces(store, tmp_path):
+    keys = [*COMMON_KEYS, "INFO NOTE 1 String", "INFO NS 1 Integer"]
+    path = write_literal_batch(
+        tmp_path / "n.vcf", ["noted"], ["5 A C . NOTE=a_b;NS=1 GT 0/1"], keys
+    )
+    path.write_text(path.read_text().replace("a_b", "a b"))
+    store.ingest_batch("noted", path)
+    store.run_command("view", "--batch=noted", "-o", tmp_path / "x.pgen")
+    records = export_with_plink2(tmp_path, False, "--pfile", tmp_path / "x")
+    assert records[1].split("\t")[7] == "NOTE=a%20b;NS=1"

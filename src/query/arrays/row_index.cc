@@ -5,6 +5,7 @@
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "query/arrays/array_layout.h"
+#include "query/view/allele_remap.h"
 
 namespace fidelis {
 namespace {
@@ -123,12 +124,7 @@ uint64_t count_remapped_values(AlleleDependence dependence, uint32_t allele_coun
                                uint32_t ploidy) {
   if (dependence == AlleleDependence::kPerAlternate) return allele_count - 1;
   if (dependence == AlleleDependence::kPerAllele) return allele_count;
-  if (dependence != AlleleDependence::kPerGenotype) return 0;
-  uint64_t genotype_count = 1;
-  for (uint32_t index = 1; index <= ploidy && genotype_count <= UINT32_MAX; ++index) {
-    genotype_count = genotype_count * (allele_count - 1 + index) / index;
-  }
-  return std::min<uint64_t>(genotype_count, UINT32_MAX);
+  return dependence == AlleleDependence::kPerGenotype ? count_genotypes(allele_count, ploidy) : 0;
 }
 
 bool has_string_vectors(const ArrayKey& key) {

@@ -37,22 +37,29 @@ Result<FieldCells> split_field(const BatchCalls& calls, const FetchedFields& fet
                                ScratchArena& arena) {
   const FieldCells& cells = fields[field_index];
   const AlleleDependence dependence = fetched.dependences[field_index];
-  if (dependence == AlleleDependence::kNone || cells.shape.get_cell_size() == 0) return cells;
+  const NormalizedAllele& allele = calls.row->allele;
+  const bool has_same_bases = allele.kind != AlleleKind::kSequence ||
+                              allele.reference.size() == calls.record->reference_length;
+  if (!needs_remap(dependence, calls.record->allele_count == 2, has_same_bases) ||
+      cells.shape.get_cell_size() == 0) {
+    return cells;
+  }
   const auto indexes =
       make_split_allele_map(calls.record->allele_count, calls.record->allele_index);
-  if (indexes.empty()) return cells;
+  const AlleleMap map{indexes, 2, fields[0]};
   const auto carrier_count = static_cast<uint32_t>(calls.sample_indexes.size());
   if (!lists_local_alleles(dependence) && !refers_to_local_alleles(dependence)) {
-    return remap_cells(cells, carrier_count, dependence, {indexes, 2}, arena);
+    return remap_cells(cells, carrier_count, dependence, map, arena);
   }
   for (size_t index = lists_local_alleles(dependence) ? field_index : 0; index < fields.size();
        ++index) {
     const LocalAlleles alleles{fields[index],
                                fetched.dependences[index] == AlleleDependence::kLocalAlleles};
     if (lists_local_alleles(fetched.dependences[index]) && alleles.is_present()) {
-      return remap_local_cells(cells, carrier_count, dependence, alleles, {indexes, 2}, arena);
+      return remap_local_cells(cells, carrier_count, dependence, alleles, map, arena);
     }
   }
+  if (has_only_missing_cells(cells, carrier_count)) return cells;
   return make_error(ErrorCode::kFailedPrecondition, "the record has neither LAA nor LA");
 }
 

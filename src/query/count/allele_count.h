@@ -18,6 +18,7 @@ struct CarrierRecord {
   /// Both count REF.
   uint32_t allele_index = 0;
   uint32_t allele_count = 0;
+  uint32_t reference_length = 0;
   uint32_t carrier_count = 0;
   /// Of all fields of one sample.
   uint64_t cell_size_bytes = 0;

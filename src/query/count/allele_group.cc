@@ -82,7 +82,7 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
     for (const auto [batch_index, site_index, allele_index] : row.sources) {
       const SiteBlock& sites = *block.batches[batch_index].sites;
       CarrierRecord record{batch_index, request_site(batch_index, site_index), allele_index,
-                           sites.allele_counts[site_index]};
+                           sites.allele_counts[site_index], sites.reference_lengths[site_index]};
       for (const RecordField& field : sites.get_format(site_index)) {
         record.cell_size_bytes += field.shape.get_cell_size();
       }

@@ -10,7 +10,8 @@ namespace {
 using enum AlleleDependence;
 using Entry = std::pair<std::string_view, AlleleDependence>;
 
-constexpr Entry kNumbers[] = {{"A", kPerAlternate}, {"R", kPerAllele}, {"G", kPerGenotype}};
+constexpr Entry kNumbers[] = {
+    {"A", kPerAlternate}, {"R", kPerAllele}, {"G", kPerGenotype}, {"M", kPerBase}};
 constexpr Entry kLocalNumbers[] = {
     {"LA", kPerLocalAlternate}, {"LR", kPerLocalAllele}, {"LG", kPerLocalGenotype}};
 /// Those of VCF 4.5, DRAGEN and Hail. Before VCF 4.5, no Number could describe them.
@@ -23,8 +24,23 @@ constexpr Entry kReservedFields[] = {
     {"DS", kPerAlternate}, {"EC", kPerAlternate}, {"AD", kPerAllele},
     {"ADF", kPerAllele},   {"ADR", kPerAllele},   {"GL", kPerGenotype},
     {"GP", kPerGenotype},  {"PL", kPerGenotype},  {"PP", kPerGenotype}};
-constexpr Entry kReservedInfoKeys[] = {
-    {"SVLEN", kPerAlternate}, {"AD", kPerAllele}, {"ADF", kPerAllele}, {"ADR", kPerAllele}};
+constexpr Entry kReservedInfoKeys[] = {{"SVLEN", kPerAlternate},
+                                       {"AD", kPerAllele},
+                                       {"ADF", kPerAllele},
+                                       {"ADR", kPerAllele},
+                                       {"CIPOS", kPairPerAlternate},
+                                       {"CIEND", kPairPerAlternate},
+                                       {"CILEN", kPairPerAlternate},
+                                       {"CICN", kPairPerAlternate},
+                                       {"MEINFO", kQuadruplePerAlternate},
+                                       {"METRANS", kQuadruplePerAlternate},
+                                       {"RUS", kPerRepeat},
+                                       {"RUL", kPerRepeat},
+                                       {"RUC", kPerRepeat},
+                                       {"RB", kPerRepeat},
+                                       {"CIRUC", kPerRepeat},
+                                       {"CIRB", kPerRepeat},
+                                       {"RUB", kPerRepeat}};
 
 AlleleDependence find_dependence(std::span<const Entry> entries, std::string_view name) {
   const auto entry = std::ranges::find(entries, name, &Entry::first);
@@ -56,7 +72,9 @@ AlleleDependence get_format_dependence(const proto::KeyDefinition& key,
   for (const ScanBatch& batch : snapshot.batches) {
     for (const proto::KeyDefinition& other : batch.manifest->format_keys()) {
       if (dependence != kNone) return dependence;
-      if (other.name() == key.name()) dependence = find_dependence(kNumbers, other.number());
+      if (other.name() != key.name()) continue;
+      dependence = find_dependence(kNumbers, other.number());
+      if (dependence == kNone) dependence = get_local_dependence(other);
     }
   }
   return dependence;

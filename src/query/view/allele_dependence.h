@@ -15,6 +15,13 @@ enum class AlleleDependence : uint8_t {
   kPerAlternate,
   kPerAllele,
   kPerGenotype,
+  /// INFO keys such as CIPOS and MEINFO, with consecutive values for each ALT allele.
+  kPairPerAlternate,
+  kQuadruplePerAlternate,
+  /// INFO keys such as RUS, of which RN gives the number of values for each ALT allele.
+  kPerRepeat,
+  /// Number=M, whose values belong to the bases of the called alleles.
+  kPerBase,
   /// A key such as DS or GP with a fixed Number, which fits one allele list only.
   kFixedLength,
   /// LAA and LA, whose values are allele indexes.
@@ -42,7 +49,7 @@ AlleleDependence get_format_dependence(const proto::KeyDefinition& key,
                                        const proto::Manifest& manifest,
                                        const ScanSnapshot& snapshot);
 
-/// Returns kNone or the value for Number=A, R or G.
+/// With Number=., the name of the INFO `key` decides.
 AlleleDependence get_info_dependence(const proto::KeyDefinition& key);
 
 }  // namespace fidelis

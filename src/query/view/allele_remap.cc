@@ -17,31 +17,55 @@ struct VectorMap {
   uint32_t value_count = 0;
 };
 
-uint32_t get_genotype_index(uint32_t first_allele, uint32_t second_allele) {
-  const auto [low, high] = std::minmax(first_allele, second_allele);
-  if (high == kDroppedAllele) return kDroppedAllele;
-  return (high * (high + 1) / 2) + low;
+/// Bounds a remapped Number=G vector of a ploidy above 2.
+constexpr uint32_t kMaxPolyploidValueCount = 1 << 20;
+
+/// Returns the index of the call `alleles` in a Number=G vector, and sorts them.
+uint32_t get_genotype_index(std::span<uint32_t> alleles) {
+  if (std::ranges::count(alleles, kDroppedAllele) > 0) return kDroppedAllele;
+  std::ranges::sort(alleles);
+  uint32_t genotype_index = 0;
+  for (uint32_t index = 0; index < alleles.size(); ++index)
+    genotype_index += count_genotypes(alleles[index], index + 1);
+  return genotype_index;
+}
+
+VectorMap make_genotype_map(AlleleMap map, uint32_t ploidy) {
+  VectorMap result{std::vector<uint32_t>(count_genotypes(map.indexes.size(), ploidy)),
+                   count_genotypes(map.allele_count, ploidy)};
+  // Ascending, and the first allele varies fastest.
+  std::vector<uint32_t> call(ploidy);
+  std::vector<uint32_t> new_call(ploidy);
+  for (uint32_t& target : result.targets) {
+    for (uint32_t index = 0; index < ploidy; ++index) new_call[index] = map.indexes[call[index]];
+    target = get_genotype_index(new_call);
+    uint32_t index = 0;
+    for (; index + 1 < ploidy && call[index] == call[index + 1]; ++index) call[index] = 0;
+    ++call[index];
+  }
+  return result;
+}
+
+/// Each ALT allele has `group_size` consecutive values.
+VectorMap make_alternate_map(AlleleMap map, uint32_t group_size) {
+  VectorMap result{.value_count = (std::max<uint32_t>(map.allele_count, 2) - 1) * group_size};
+  for (const uint32_t index : map.indexes.subspan(1)) {
+    const uint32_t first = (std::max<uint32_t>(index, 1) - 1) * group_size;
+    for (uint32_t offset = 0; offset < group_size; ++offset)
+      result.targets.push_back(index == kDroppedAllele ? index : first + offset);
+  }
+  return result;
 }
 
 /// Returns one map per valid vector length, the longest first.
 std::vector<VectorMap> make_vector_maps(AlleleDependence dependence, AlleleMap map) {
+  using enum AlleleDependence;
+  if (dependence == kPerAlternate) return {make_alternate_map(map, 1)};
+  if (dependence == kPairPerAlternate) return {make_alternate_map(map, 2)};
+  if (dependence == kQuadruplePerAlternate) return {make_alternate_map(map, 4)};
   VectorMap per_allele{{map.indexes.begin(), map.indexes.end()}, map.allele_count};
-  if (dependence == AlleleDependence::kPerAllele) return {per_allele};
-  VectorMap other;
-  if (dependence == AlleleDependence::kPerAlternate) {
-    other.value_count = std::max<uint32_t>(map.allele_count, 2) - 1;
-    for (const uint32_t index : map.indexes.subspan(1)) {
-      other.targets.push_back(index == kDroppedAllele ? index : std::max<uint32_t>(index, 1) - 1);
-    }
-    return {other};
-  }
-  other.value_count = get_genotype_index(0, map.allele_count);
-  for (size_t second = 0; second < map.indexes.size(); ++second) {
-    for (size_t first = 0; first <= second; ++first) {
-      other.targets.push_back(get_genotype_index(map.indexes[first], map.indexes[second]));
-    }
-  }
-  return {other, per_allele};
+  if (dependence == kPerAllele) return {per_allele};
+  return {make_genotype_map(map, 2), per_allele};
 }
 
 Result<const VectorMap*> find_vector_map(const std::vector<VectorMap>& maps, size_t value_count) {
@@ -105,13 +129,18 @@ Result<ValueList> remap_list(const ValueList& values, const std::vector<VectorMa
   return remapped;
 }
 
-Result<FieldCells> remap_strings(const FieldCells& cells, uint32_t sample_count,
-                                 const std::vector<VectorMap>& maps, ScratchArena& arena) {
+/// Remaps cell by cell, which is slower than remap_numbers().
+Result<FieldCells> remap_lists(const FieldCells& cells, uint32_t sample_count,
+                               AlleleDependence dependence, AlleleMap map, ScratchArena& arena) {
+  const std::vector<VectorMap> maps = make_vector_maps(dependence, map);
   std::vector<ValueList> lists(sample_count);
   for (size_t sample = 0; sample < sample_count; ++sample) {
-    lists[sample] = FIDELIS_TRY(remap_list(read_value_list(cells.get_cell(sample)), maps));
+    const ValueList values = read_value_list(cells.get_cell(sample));
+    lists[sample] = FIDELIS_TRY(dependence == AlleleDependence::kPerGenotype
+                                    ? remap_value_list(values, sample, dependence, map)
+                                    : remap_list(values, maps));
   }
-  return write_value_lists(lists, ValueType::kChar, arena);
+  return write_value_lists(lists, cells.shape.type, arena);
 }
 
 FieldCells remap_genotypes(const FieldCells& cells, uint32_t sample_count, AlleleMap map,
@@ -140,8 +169,29 @@ FieldCells remap_genotypes(const FieldCells& cells, uint32_t sample_count, Allel
 
 }  // namespace
 
-Result<ValueList> remap_value_list(const ValueList& values, AlleleDependence dependence,
-                                   AlleleMap map) {
+uint32_t count_genotypes(uint32_t allele_count, uint32_t ploidy) {
+  uint64_t count = 1;
+  for (uint64_t index = 0; index < ploidy && count < UINT32_MAX; ++index)
+    count = count * (allele_count + index) / (index + 1);
+  return std::min<uint64_t>(count, UINT32_MAX);
+}
+
+bool has_only_missing_cells(const FieldCells& cells, uint32_t sample_count) {
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    if (!read_value_list(cells.get_cell(sample)).empty()) return false;
+  }
+  return true;
+}
+
+Result<ValueList> remap_value_list(const ValueList& values, size_t sample_index,
+                                   AlleleDependence dependence, AlleleMap map) {
+  if (dependence == AlleleDependence::kPerGenotype && map.genotypes.has_integers()) {
+    const auto ploidy = static_cast<uint32_t>(count_values(map.genotypes.get_cell(sample_index)));
+    if (ploidy > 0 && count_genotypes(map.indexes.size(), ploidy) == values.size() &&
+        count_genotypes(map.allele_count, ploidy) <= kMaxPolyploidValueCount) {
+      return remap_list(values, {make_genotype_map(map, ploidy)});
+    }
+  }
   return remap_list(values, make_vector_maps(dependence, map));
 }
 
@@ -151,13 +201,21 @@ Result<FieldCells> remap_cells(const FieldCells& cells, uint32_t sample_count,
     return make_error(ErrorCode::kFailedPrecondition,
                       "its values depend on the alleles, but its Number is not A, R or G");
   }
+  if (dependence == AlleleDependence::kPerRepeat || dependence == AlleleDependence::kPerBase) {
+    if (has_only_missing_cells(cells, sample_count)) return cells;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "its values belong to the bases of the stored alleles");
+  }
   if (dependence == AlleleDependence::kGenotype) {
     if (cells.has_integers()) return remap_genotypes(cells, sample_count, map, arena);
     return make_error(ErrorCode::kFailedPrecondition, "it is not stored as integers");
   }
-  const std::vector<VectorMap> maps = make_vector_maps(dependence, map);
-  return cells.shape.type == ValueType::kChar ? remap_strings(cells, sample_count, maps, arena)
-                                              : remap_numbers(cells, sample_count, maps, arena);
+  // With one allele, every ploidy has one genotype.
+  const bool needs_ploidy = dependence == AlleleDependence::kPerGenotype &&
+                            (map.genotypes.shape.value_count > 2 || map.indexes.size() == 1);
+  return cells.shape.type == ValueType::kChar || needs_ploidy
+             ? remap_lists(cells, sample_count, dependence, map, arena)
+             : remap_numbers(cells, sample_count, make_vector_maps(dependence, map), arena);
 }
 
 }  // namespace fidelis

@@ -4,6 +4,7 @@
 
 #include "codec/short_copy.h"
 #include "formats/vcf/output_buffer.h"
+#include "formats/vcf/typed_output.h"
 #include "matrix/shape_narrowing.h"
 #include "query/view/allele_remap.h"
 #include "query/view/cell_conversion.h"
@@ -71,7 +72,13 @@ Status CellMerger::merge_cells(const MatrixRow& row, std::span<const BatchField>
 Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource& source) {
   const BatchMapping& batch = plan_.batches[source.batch_index];
   const FieldColumn* const columns = block_.batches[source.batch_index].cells.columns.data();
-  for (const RecordField& field : get_sites(block_, source).get_format(source.site_index)) {
+  const SiteBlock& sites = get_sites(block_, source);
+  // Alleles are trimmed or extended together with REF.
+  const bool has_same_bases =
+      row.alleles.empty() ||
+      parse_typed_value(row.alleles).data.size() ==
+          parse_typed_value(sites.alleles.get_value(source.site_index)).data.size();
+  for (const RecordField& field : sites.get_format(source.site_index)) {
     const FieldMapping& mapping = batch.fields[field.field_id];
     if (mapping.column_index == kNoColumn) continue;
     // Filled in place: a copy of a struct that was just written member by member stalls.
@@ -84,8 +91,9 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
       prefetch_next_row(columns[mapping.column_index], source.site_index, batch.sample_count,
                         mapping.key_index == plan_.genotype_key_index);
     }
-    entry.is_temporary = !source.allele_map.empty() && field.shape.get_cell_size() > 0 &&
-                         mapping.dependence != AlleleDependence::kNone;
+    entry.is_temporary =
+        needs_remap(mapping.dependence, source.allele_map.empty(), has_same_bases) &&
+        field.shape.get_cell_size() > 0;
     if (!entry.is_temporary) continue;
     const auto remapped = remap_field(row, source, entry.cells, mapping.dependence);
     if (!remapped) {
@@ -112,7 +120,10 @@ Status CellMerger::collect_source_fields(const MatrixRow& row, const SiteSource&
 Result<FieldCells> CellMerger::remap_field(const MatrixRow& row, const SiteSource& source,
                                            const FieldCells& cells, AlleleDependence dependence) {
   const BatchMapping& batch = plan_.batches[source.batch_index];
-  const AlleleMap map{source.allele_map, row.allele_count};
+  const AlleleMap map{
+      source.allele_map, row.allele_count,
+      find_field_cells(block_.batches[source.batch_index].cells, source.site_index,
+                       plan_.matrix->batches[source.batch_index].schema.fields.genotype)};
   if (!lists_local_alleles(dependence) && !refers_to_local_alleles(dependence)) {
     return remap_cells(cells, batch.sample_count, dependence, map, arena_);
   }
@@ -123,6 +134,7 @@ Result<FieldCells> CellMerger::remap_field(const MatrixRow& row, const SiteSourc
       return lists_local_alleles(batch.fields[field.field_id].dependence);
     });
     if (list == format.end()) {
+      if (has_only_missing_cells(cells, batch.sample_count)) return cells;
       return make_error(ErrorCode::kFailedPrecondition, "the record has neither LAA nor LA");
     }
     // The local alleles keep their order.

@@ -57,8 +57,15 @@ void InfoMerger::add_pair(const MatrixRow& row, size_t source_index, const InfoP
   uint32_t& index = candidate_indexes_[key_index];
   if (index < candidates_.size() && candidates_[index].key_index == key_index) {
     Candidate& candidate = candidates_[index];
+    if (action == InfoAction::kCopy) {
+      // SVLEN gains the lengths of the alleles that the earlier sources lack.
+      if (source_index == 0 || plan_.matrix->row_form != RowForm::kMerged) return;
+      if (const auto value = remap_value(row, source, key_index, pair.value))
+        combine_values(candidate, *value);
+      return;
+    }
     // An earlier source disagreed, or this record repeats the key.
-    if (action == InfoAction::kCopy || candidate.source_count != source_index) return;
+    if (candidate.source_count != source_index) return;
     const std::optional<TypedValue> value = remap_value(row, source, key_index, pair.value);
     candidate.source_count = value && combine_values(candidate, *value) ? source_index + 1 : 0;
     --pending_count_;

@@ -45,9 +45,11 @@ Result<ValueList> remap_local_genotype(const std::string& text, const LocalMap& 
   return ValueList{result};
 }
 
-Result<ValueList> remap_local_cell(const TypedValue& cell, AlleleDependence dependence,
-                                   const LocalMap& map) {
+Result<ValueList> remap_local_cell(const FieldCells& cells, size_t sample_index,
+                                   AlleleDependence dependence, const LocalMap& map,
+                                   const FieldCells& genotypes) {
   using enum AlleleDependence;
+  const TypedValue cell = cells.get_cell(sample_index);
   ValueList values = read_value_list(cell);
   if (values.empty()) return values;
   if (dependence == kLocalGenotype) return remap_local_genotype(values[0], map);
@@ -62,8 +64,9 @@ Result<ValueList> remap_local_cell(const TypedValue& cell, AlleleDependence depe
   AlleleDependence number = kPerGenotype;
   if (dependence == kPerLocalAlternate) number = kPerAlternate;
   if (dependence == kPerLocalAllele) number = kPerAllele;
-  return remap_value_list(values, number,
-                          {map.local_indexes, static_cast<uint32_t>(map.row_indexes.size())});
+  return remap_value_list(
+      values, sample_index, number,
+      {map.local_indexes, static_cast<uint32_t>(map.row_indexes.size()), genotypes});
 }
 
 }  // namespace
@@ -74,7 +77,8 @@ Result<FieldCells> remap_local_cells(const FieldCells& cells, uint32_t sample_co
   std::vector<ValueList> lists(sample_count);
   for (size_t sample = 0; sample < sample_count; ++sample) {
     const LocalMap local_map = FIDELIS_TRY(make_local_map(local_alleles.read_indexes(sample), map));
-    lists[sample] = FIDELIS_TRY(remap_local_cell(cells.get_cell(sample), dependence, local_map));
+    lists[sample] =
+        FIDELIS_TRY(remap_local_cell(cells, sample, dependence, local_map, map.genotypes));
   }
   return write_value_lists(lists, cells.shape.type, arena);
 }

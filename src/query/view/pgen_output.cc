@@ -59,6 +59,21 @@ ViewPlan choose_genotype_form(const View& view) {
   return plan;
 }
 
+/// A space ends a column of a .pvar file, but VCF allows it in INFO.
+OutputBuffer encode_spaces(OutputBuffer lines) {
+  const std::vector<ByteSpan> spans = lines.list_spans();
+  const auto has_space = [](ByteSpan span) {
+    return view_as_text(span).find(' ') != std::string_view::npos;
+  };
+  if (std::ranges::none_of(spans, has_space)) return lines;
+  OutputBuffer result;
+  for (const ByteSpan span : spans) {
+    for (const char& character : view_as_text(span))
+      result.append_text(character == ' ' ? "%20" : std::string_view(&character, 1));
+  }
+  return result;
+}
+
 Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_header,
                                const RowBlock& block) {
   PgenBlock result;
@@ -70,6 +85,7 @@ Result<PgenBlock> encode_block(const ViewPlan& plan, const OutputHeader& pvar_he
     return status.get_error().add_context(fmt::format(
         "{}:{}", pvar_header.contig_names[record.site.contig_index], record.site.position + 1));
   }));
+  result.variant_lines = encode_spaces(std::move(result.variant_lines));
   return result;
 }
 
