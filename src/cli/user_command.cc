@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 #include <iostream>
 
 #include "base/files.h"
@@ -97,6 +98,14 @@ Status update_user(Session& session, const UserArguments& arguments) {
   return {};
 }
 
+/// Converts what `openssl x509 -text` prints, "0xee4c" or "0e:e4:c5", to the listed form.
+std::string normalize_serial_number(std::string text) {
+  if (text.starts_with("0x")) text.erase(0, 2);
+  std::erase(text, ':');
+  for (char& digit : text) digit = static_cast<char>(std::toupper(static_cast<uint8_t>(digit)));
+  return text.size() % 2 == 0 ? text : "0" + text;
+}
+
 Status revoke_user(Session& session, const UserArguments& arguments) {
   const std::array targets = {arguments.name, arguments.serial_number, arguments.machine,
                               arguments.certificate_file};
@@ -106,7 +115,8 @@ Status revoke_user(Session& session, const UserArguments& arguments) {
   }
   proto::RevokeUserRequest request;
   if (!arguments.name.empty()) request.set_name(arguments.name);
-  if (!arguments.serial_number.empty()) request.set_serial_number(arguments.serial_number);
+  if (!arguments.serial_number.empty())
+    request.set_serial_number(normalize_serial_number(arguments.serial_number));
   if (!arguments.machine.empty()) request.set_machine(arguments.machine);
   if (!arguments.certificate_file.empty()) {
     // The file may also hold a private key, which must not be sent.

@@ -90,6 +90,8 @@ def test_mistyped_revocations_are_refused(cluster, tmp_path):
     (tmp_path / "text").write_text("no certificate")
     for argument, expected_message in [
         ("--serial-number=0123456789ABCDEF", 'serial_number="0123456789ABCDEF"'),
+        ("--serial-number=0x123456789abcdef", 'serial_number="0123456789ABCDEF"'),
+        ("--serial-number=01:23:45:67:89:ab:cd:ef", 'serial_number="0123456789ABCDEF"'),
         ("--machine=machine-99", 'machine="machine-99"'),
         (f"--certificate={tmp_path}/text", "cannot parse"),
         (f"--certificate={cluster.directory}/ca.crt", "no user or host"),

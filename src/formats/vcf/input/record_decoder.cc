@@ -64,6 +64,11 @@ class BlockBuilder {
     if (!source_.sample_columns.empty()) reorder_samples();
     for (uint32_t site = 0; site < cells.site_count; ++site) append_digest(site);
     if (has_integer_sv_length_) extend_symbolic_spans(block_.sites);
+    // Afterwards, because SVLEN takes a span other than that of REF for an END.
+    for (const auto [site, length] : block_lengths_) {
+      uint32_t& span = block_.sites.reference_lengths[site];
+      span = std::max<int64_t>(span, length);
+    }
     return std::move(block_);
   }
 
@@ -196,9 +201,9 @@ class BlockBuilder {
     if (key.name == "GT") return convert_genotypes(key, shape, row);
     const TypedValue values{shape, row};
     if (key.name == "LEN" && allows_block_length_ && values.is_integer()) {
-      uint32_t& span = block_.sites.reference_lengths.back();
+      int32_t& length = block_lengths_.emplace_back(block_.cells.site_count - 1, 0).second;
       for (size_t index = 0; index < size_t{shape.value_count} * source_.sample_count; ++index) {
-        span = std::max<int64_t>(span, values.get_integer(index));
+        length = std::max(length, values.get_integer(index));
       }
     }
     return check_key_values(NameKind::kFormat, key, values);
@@ -265,6 +270,8 @@ class BlockBuilder {
   bool has_integer_sv_length_ = false;
   /// Whether the current record has the alleles of a reference block.
   bool allows_block_length_ = false;
+  /// The site index and the greatest FORMAT/LEN of each such record.
+  std::vector<std::pair<uint32_t, int32_t>> block_lengths_;
   // Reused between records.
   RecordFormat format_;
   std::vector<int32_t> filter_indexes_;
