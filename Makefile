@@ -11,7 +11,7 @@ PYTHON := build/venv/bin/python
 PYTEST := $(PYTHON) -m pytest --numprocesses $(TEST_JOBS) --dist worksteal --timeout 1500 -q
 
 .PHONY: build docs python demo test test-install lint build-asan build-tsan test-asan test-tsan fuzz bench
-.PHONY: run-ctest-asan run-ctest-tsan run-pytest-asan run-pytest-tsan
+.PHONY: check-promises run-ctest-asan run-ctest-tsan run-pytest-asan run-pytest-tsan
 
 build:
 	scripts/install-packages build
@@ -70,6 +70,11 @@ run-ctest-asan run-ctest-tsan: run-ctest-%:
 
 run-pytest-asan run-pytest-tsan: run-pytest-%:
 	nice $(PYTEST) $(or $(SANITIZED_TESTS),$($*_tests))
+
+# Needs root, and takes about 7 minutes. `ARGS=--help` lists the options.
+check-promises: python
+	rm -rf build/promise-record
+	PYTHONPATH=tests $(PYTHON) -m promises build/promise-record $(ARGS)
 
 fuzz:
 	scripts/install-packages build lint

@@ -1,0 +1,152 @@
+"""Shows that the checker can fail: each alteration of a correct record must be reported."""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+from promises.operations import Operation, RecordDirectory
+from promises.queries import Query
+from promises.record_check import check_record
+
+# A row of a view up to its first 0/0, and a row up to its last number.
+REFERENCE_CALL = r"(?m)^(chr.*?\t)0([/|]0)"
+LAST_NUMBER = r"(?m)^(chr.*)\d\b"
+# The name, the promise, the query's command and output, the pattern and its replacement.
+OUTPUT_ALTERATIONS = [
+    *(
+        (f"wrong call ({output})", "P4", "view", output, REFERENCE_CALL, r"\g<1>1\2")
+        for output in ("text", "vcf.gz", "bcf", "pgen", "read", "scan")
+    ),
+    ("wrong last value", "P4", "view", "text", r"(?m)^(chr.*:\d+)$", r"\g<1>7"),
+    ("wrong INFO value", "P4", "view", "text", r"(CSQ=gene)", r"\g<1>7"),
+    ("lost repeated INFO key", "P4", "view", "text", r";NOTE=second", ""),
+    ("wrong AN", "P4", "view", "text", r"([\t;]AN=)", r"\g<1>7"),
+    ("lost row", "P4", "view", "text", r"(?m)^chr.*\n", ""),
+    ("repeated row", "P4", "view", "text", r"(?m)^(chr.*\n)", r"\1\1"),
+    ("wrong count", "P4", "count", "text", LAST_NUMBER, r"\g<0>7"),
+    ("wrong count (arrow)", "P4", "count", "arrow", LAST_NUMBER, r"\g<0>7"),
+    ("lost carrier", "P4", "calls", "text", r"(?m)^chr.*\n", ""),
+    ("lost carrier (arrow)", "P4", "calls", "arrow", r"(?m)^chr.*\n", ""),
+    ("partial batch", "P4", "samples", "text", r".*\n", ""),
+    ("lost freeze", "freeze", "freeze list", "text", r"name-0\t.*\n(?=(.*\n){2})", ""),
+    ("no shard digest", "shards", "view", "text", r"##fidelis_snapshot_digest=.*\n", ""),
+]
+
+
+@dataclass(frozen=True)
+class Alteration:
+    name: str
+    promise: str
+    # Replaces the record's operations.
+    operations: list[Operation] | None
+
+
+class AlterationSource:
+    def __init__(self, record: RecordDirectory, operations: list[Operation]) -> None:
+        self.record = record
+        self.writes = [operation for operation in operations if operation.change]
+        self.reads = [o for o in operations if o.query and o.exit_code == 0 and not o.user]
+        self.listings = [read for read in self.reads if read.query == Query("samples")]
+        self.refused_reads = [o for o in operations if o.user and o.exit_code != 0]
+
+    def replace_text(
+        self, reads: list[Operation], pattern: str, replacement: str
+    ) -> list[Operation] | None:
+        for read in reads:
+            first_name, *other_names = read.output_names
+            text, count = re.subn(
+                pattern, replacement, self.record.read_output(first_name), count=1
+            )
+            if count:
+                output_names = [self.record.write_output(text), *other_names]
+                return [*self.writes, replace(read, output_names=output_names)]
+        return None
+
+    def move_listing(self, kinds: tuple[str, ...], is_stale: bool) -> list[Operation] | None:
+        """Moves a listing from before the first suitable write to after it, or the reverse."""
+        for write in self.writes:
+            if write.change and write.change.kind in kinds and write.exit_code == 0:
+                start = min(other.start for other in self.writes if other.change == write.change)
+                earlier = [listing for listing in self.listings if listing.end < start]
+                later = [listing for listing in self.listings if listing.start > write.end]
+                if earlier and later:
+                    source, time = (earlier[-1], write.end) if is_stale else (later[0], start)
+                    time += 1e-6 if is_stale else -1e-6
+                    return [*self.writes, replace(source, start=time, end=time)]
+        return None
+
+    def hide_shown_batch(self) -> list[Operation] | None:
+        """Without acknowledgments, only the earlier reads show that the last one is stale."""
+        listings = sorted(self.listings[:30], key=lambda listing: listing.end)
+        end = listings[-1].end
+        writes = [replace(write, end=end + 3) for write in self.writes]
+        return [*writes, *listings, replace(listings[0], start=end + 1, end=end + 2)]
+
+    def redefine_freeze(self) -> list[Operation] | None:
+        """Two listings with different batches become reads of a freeze that took the whole run."""
+        first, last = self.listings[0], self.listings[:30][-1]
+        for write in self.writes:
+            if write.change and write.change.kind == "freeze":
+                query = Query("samples", freeze=write.change.name)
+                freeze = replace(write, start=0, end=last.end)
+                base = [operation for operation in self.writes if operation.change != write.change]
+                return [*base, freeze, replace(first, query=query), replace(last, query=query)]
+        return None
+
+    def set_exit_code(self, candidates: list[Operation], exit_code: int) -> list[Operation] | None:
+        altered = [replace(o, exit_code=exit_code, stderr="timeout") for o in candidates[:1]]
+        return self.writes + altered if altered else None
+
+    def list_alterations(self) -> Iterator[Alteration]:
+        for name, promise, command, output, pattern, replacement in OUTPUT_ALTERATIONS:
+            # A withdrawal would excuse some of these alterations.
+            reads = [
+                read
+                for read in self.reads
+                if read.query
+                and (read.query.command, read.query.output) == (command, output)
+                and bool(read.query.shard_count) == (promise == "shards")
+                and "withdrawn" not in read.stderr
+            ]
+            yield Alteration(name, promise, self.replace_text(reads, pattern, replacement))
+        reads = [
+            read
+            for read in self.reads
+            if "withdrawn" in read.stderr
+            and read.query
+            and read.query.command == "view"
+            and not read.query.shard_count
+        ]
+        overtaken = self.replace_text(reads, REFERENCE_CALL, r"\g<1>7\2")
+        yield Alteration("wrong call beside a withdrawal", "P4", overtaken)
+        commits = ("ingest", "commit")
+        yield Alteration("stale read", "P1/P3", self.move_listing(commits, is_stale=True))
+        yield Alteration("uncommitted batch", "P2", self.move_listing(commits, is_stale=False))
+        for kind in ("withdraw-samples", "withdraw-batch"):
+            yield Alteration(f"undone {kind}", "withdrawal", self.move_listing((kind,), True))
+        yield Alteration("batch disappears", "P2", self.hide_shown_batch())
+        yield Alteration("freeze changes", "freeze", self.redefine_freeze())
+        yield Alteration("failed read", "P5", self.set_exit_code(self.reads, 1))
+        acknowledged_writes = [write for write in self.writes if write.exit_code == 0]
+        yield Alteration("failed write", "P5", self.set_exit_code(acknowledged_writes, 1))
+        refused_writes = [write for write in self.writes if write.change and write.change.must_fail]
+        yield Alteration(
+            "accepted incomplete commit", "refusal", self.set_exit_code(refused_writes, 0)
+        )
+        yield Alteration(
+            "revoked user served", "revocation", self.set_exit_code(self.refused_reads, 0)
+        )
+
+
+def check_alterations(record: RecordDirectory, operations: list[Operation]) -> dict[str, list[str]]:
+    """Returns the names of the alterations by outcome."""
+    outcomes: dict[str, list[str]] = {"reported": [], "inapplicable": [], "undetected": []}
+    source = AlterationSource(record, operations)
+    for alteration in source.list_alterations():
+        outcome = "inapplicable"
+        if alteration.operations:
+            violations = check_record(record, alteration.operations, 1, source.listings).violations
+            is_reported = any(text.startswith(f"{alteration.promise}:") for text in violations)
+            outcome = "reported" if is_reported else "undetected"
+        outcomes[outcome].append(alteration.name)
+    return outcomes

@@ -1,0 +1,128 @@
+"""Computes the answer that the documents promise for a query."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from promises.batches import split_call
+from promises.cells import Cell, list_cells
+from promises.queries import Query
+from promises.rows import MatrixRow, list_rows
+from promises.selection import Selection
+from promises.site_columns import compute_site_columns
+from promises.tables import (
+    CONSISTENT_AF,
+    COUNT_COLUMNS,
+    SITE_COLUMNS,
+    Table,
+    format_cell,
+    format_pgen_call,
+    has_site_columns,
+)
+
+
+class RowCells:
+    """A row's cells by sample name, in the order of batch and input, and their tallies."""
+
+    def __init__(self, row: MatrixRow, cells: dict[str, Cell]) -> None:
+        self.row, self.cells = row, cells
+        self.identity = f"{row.span.contig} {row.span.start} {row.ref} {','.join(row.alts)}"
+        self.call_counts = Counter((origin, fields["GT"]) for origin, fields in cells.values())
+        self.origin_counts: Counter[str] = Counter()
+        allele_counts: Counter[str] = Counter()
+        for (origin, genotype), count in self.call_counts.items():
+            self.origin_counts[origin] += count
+            for allele in split_call(genotype):
+                allele_counts[allele] += count
+        self.alt_counts = [allele_counts[str(index + 1)] for index in range(len(row.alts))]
+        self.allele_number = allele_counts.total() - allele_counts["."]
+        self.unlisted_count = self.origin_counts["unlisted"] + self.origin_counts["undefined"]
+
+    def is_selected(self, query: Query) -> bool:
+        alt_count = sum(self.alt_counts)
+        if query.max_af and not (
+            self.allele_number and alt_count / self.allele_number <= query.max_af
+        ):
+            return False
+        return alt_count > 0 or not query.non_reference
+
+    def get_tallies(self) -> dict[str, str]:
+        tallies = {"AC": ",".join(map(str, self.alt_counts)), "AN": str(self.allele_number)}
+        if self.allele_number and not self.origin_counts["undefined"]:
+            tallies["AF"] = CONSISTENT_AF
+        return {**tallies, "N_UNLISTED": str(self.unlisted_count)}
+
+    def list_carriers(self) -> list[str]:
+        return [name for name, (_, fields) in self.cells.items() if "1" in fields["GT"]]
+
+    def format_count_columns(self) -> list[str]:
+        counts: Counter[str] = Counter()
+        for (origin, genotype), count in self.call_counts.items():
+            called = "".join(sorted(split_call(genotype))).replace(".", "")
+            names = {"": "N_MISSING", "1": "N_HEMI", "01": "N_HET", "11": "N_HOM"}
+            is_unlisted = origin in ("unlisted", "undefined")
+            counts["N_UNLISTED" if is_unlisted else names.get(called, "N_NONCARRIER")] += count
+        counts["N_DERIVED"] = self.origin_counts["derived"]
+        counts["N_ASSUMED"] = self.origin_counts["assumed"]
+        values = {"AF": ".", "END": str(self.row.span.end), **self.get_tallies()}
+        values["CARRIERS"] = ",".join(self.list_carriers()) or "."
+        return [values.get(name, str(counts[name])) for name in COUNT_COLUMNS]
+
+
+def list_sample_names(selection: Selection) -> list[str]:
+    return [name for selected in selection for name in selected.list_sample_names()]
+
+
+def iterate_rows(query: Query, selection: Selection) -> Iterator[RowCells]:
+    names = list_sample_names(selection)
+    for row in list_rows(query, selection):
+        cells = [c for i, batch in enumerate(selection) for c in list_cells(row, i, batch, query)]
+        row_cells = RowCells(row, dict(zip(names, cells, strict=True)))
+        if row_cells.is_selected(query):
+            yield row_cells
+
+
+def list_view_columns(query: Query, selection: Selection) -> list[str]:
+    samples = query.samples or list_sample_names(selection)
+    return [*SITE_COLUMNS * has_site_columns(query), *samples]
+
+
+def compute_view(query: Query, selection: Selection) -> Table:
+    table = Table(list_view_columns(query, selection))
+    samples, field_names = query.samples or list_sample_names(selection), query.list_fields()
+    for row in iterate_rows(query, selection):
+        cells = [row.cells[name][1] for name in samples]
+        if query.output == "pgen":
+            values = [format_pgen_call(fields["GT"]) for fields in cells]
+        else:
+            values = [format_cell(fields, field_names) for fields in cells]
+        if has_site_columns(query):
+            values[:0] = compute_site_columns(row.row, selection, query, row.get_tallies())
+        table.rows.append((row.identity, values))
+    return table
+
+
+def compute_batch_listing(selection: Selection) -> Table:
+    table = Table(["samples", "sites", "withdrawn"])
+    for selected in selection:
+        site_count = sum(map(len, selected.batch.records.values()))
+        counts = (len(selected.sample_indexes), site_count, len(selected.state.withdrawn_samples))
+        table.rows.append((selected.state.name, list(map(str, counts))))
+    return table
+
+
+def compute_answer(query: Query, selection: Selection) -> Table:
+    if query.command == "samples":
+        return Table([], [(name, []) for name in list_sample_names(selection)])
+    if query.command == "batches":
+        return compute_batch_listing(selection)
+    if query.command == "view":
+        return compute_view(query, selection)
+    rows = iterate_rows(query, selection)
+    if query.command == "count":
+        return Table(list(COUNT_COLUMNS), [(r.identity, r.format_count_columns()) for r in rows])
+    table = Table(query.list_fields())
+    for row in rows:
+        for name in row.list_carriers():
+            values = [row.cells[name][1].get(field_name, ".") for field_name in table.columns]
+            table.rows.append((f"{row.identity} {name}", values))
+    return table

@@ -1,0 +1,154 @@
+"""The reference model of docs/matrix.md: absent cells, masks and remapped values."""
+
+import re
+from functools import cache
+
+from promises.batches import Record, split_call
+from promises.queries import Query
+from promises.rows import MatrixRow, normalize_allele, passes_filters
+from promises.selection import SelectedBatch
+
+# The origin and the FORMAT values. The origin is "stored", "derived", "assumed", "missing",
+# "unlisted", or "undefined" for an unlisted cell that leaves AF undefined.
+Cell = tuple[str, dict[str, str]]
+
+NO_CALL = {"GT": "./."}
+MISSING: Cell = ("missing", NO_CALL)
+UNLISTED: Cell = ("unlisted", NO_CALL)
+UNDEFINED: Cell = ("undefined", NO_CALL)
+
+
+def get_masked_fields(record: Record, sample_index: int, query: Query) -> dict[str, str]:
+    fields = record.get_fields(sample_index)
+    for name, minimum in (("GQ", query.min_gq), ("DP", query.min_dp)):
+        if minimum and (fields.get(name, ".") == "." or int(fields[name]) < minimum):
+            fields["GT"] = "/".join("." * len(split_call(fields["GT"])))
+    return fields
+
+
+@cache
+def remap_call(genotype: str, row_indexes: tuple[int, ...]) -> str:
+    return re.sub(r"\d+", lambda match: str(row_indexes[int(match[0])]), genotype)
+
+
+def remap_fields(fields: dict[str, str], row_indexes: list[int], row: MatrixRow) -> dict[str, str]:
+    if row_indexes == list(range(len(row.alts) + 1)):
+        return fields
+    fields["GT"] = remap_call(fields["GT"], tuple(row_indexes))
+    # The record's index of each allele of the row.
+    alleles = [row_indexes.index(i) if i in row_indexes else None for i in range(len(row.alts) + 1)]
+    pairs = [
+        None if a is None or b is None else max(a, b) * (max(a, b) + 1) // 2 + min(a, b)
+        for index, b in enumerate(alleles)
+        for a in alleles[: index + 1]
+    ]
+    is_haploid = len(split_call(fields["GT"])) == 1
+    for name, indexes in (("AD", alleles), ("PL", alleles if is_haploid else pairs)):
+        if fields.get(name, ".") != ".":
+            values = fields[name].split(",")
+            fields[name] = ",".join("." if index is None else values[index] for index in indexes)
+    return fields
+
+
+def derive_non_carrier(records: list[Record], sample_index: int, query: Query) -> Cell:
+    """Rule 2."""
+    calls = [split_call(get_masked_fields(r, sample_index, query)["GT"]) for r in records]
+    called_count = min(len(call) - call.count(".") for call in calls)
+    call = "0" * called_count + "." * (len(calls[0]) - called_count)
+    return ("derived", {"GT": "/".join(call)}) if called_count else MISSING
+
+
+def is_called_in(record: Record, sample_index: int, query: Query) -> bool:
+    genotype = get_masked_fields(record, sample_index, query)["GT"]
+    return "." not in genotype and passes_filters(record, query)
+
+
+def carries_overlapping_allele(records: list[Record], row: MatrixRow, sample_index: int) -> bool:
+    return any(
+        record.position + len(normalize_allele(record.ref, record.alts[int(allele) - 1])[0])
+        > row.span.start
+        for record in records
+        for allele in split_call(record.get_fields(sample_index)["GT"])
+        if allele not in ".0"
+    )
+
+
+def derive_from_blocks(
+    records: list[Record], row: MatrixRow, sample_index: int, query: Query
+) -> Cell:
+    """Rules 3 and 4."""
+    covered_end = row.span.start - 1
+    called_records = [record for record in records if is_called_in(record, sample_index, query)]
+    for record in called_records:
+        if record.position <= covered_end + 1:
+            covered_end = max(covered_end, record.end)
+    if covered_end < row.span.end or carries_overlapping_allele(records, row, sample_index):
+        return MISSING
+    sources = [record.get_fields(sample_index) for record in called_records]
+    fields = {"GT": "/".join("0" * len(split_call(sources[0]["GT"])))}
+    for name in ("GQ", "DP"):
+        values = [source[name] for source in sources if source.get(name, ".") != "."]
+        fields[name] = min(values, key=int, default=".")
+    return "derived", fields
+
+
+def list_unlisted_cells(
+    records: list[Record], row: MatrixRow, selected: SelectedBatch, query: Query
+) -> list[Cell]:
+    """Rule 5."""
+    batch, contig, indexes = selected.batch, row.span.contig, selected.sample_indexes
+    policy = query.unlisted or selected.state.unlisted
+    if policy != "reference":
+        return [UNLISTED if policy else UNDEFINED] * len(indexes)
+    if not batch.records[contig] or not batch.is_callable(row.span):
+        return [UNLISTED] * len(indexes)
+    cells: list[Cell] = []
+    for index in indexes:
+        ploidy = batch.get_ploidy(contig, index)
+        is_called = all(is_called_in(record, index, query) for record in records)
+        if ploidy and is_called and not carries_overlapping_allele(records, row, index):
+            cells.append(("assumed", {"GT": "/".join("0" * ploidy)}))
+        else:
+            cells.append(MISSING)
+    return cells
+
+
+def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> list[Cell]:
+    indexes = selected.sample_indexes
+    if row.is_block or selected.has_lost_sites:
+        return [UNDEFINED] * len(indexes)
+    records = selected.batch.find_records(row.span)
+    if variants := [r for r in records if r.position == row.span.start and not r.is_block]:
+        passing_variants = [record for record in variants if passes_filters(record, query)]
+        alleles = {normalize_allele(row.ref, alt) for alt in row.alts}
+        sources = [
+            r for r in variants if any(normalize_allele(r.ref, a) in alleles for a in r.alts)
+        ]
+        if not passing_variants or any(record not in passing_variants for record in sources):
+            return [MISSING] * len(indexes)
+        if query.form == "stored":
+            return [UNDEFINED] * len(indexes)
+        return [derive_non_carrier(passing_variants, index, query) for index in indexes]
+    if selected.batch.has_blocks:
+        return [derive_from_blocks(records, row, index, query) for index in indexes]
+    return list_unlisted_cells(records, row, selected, query)
+
+
+def list_cells(
+    row: MatrixRow, batch_index: int, selected: SelectedBatch, query: Query
+) -> list[Cell]:
+    """Returns the cells of the selected samples of one batch."""
+    if batch_index in row.sources:
+        record, row_indexes = row.sources[batch_index]
+        cells = [
+            ("stored", remap_fields(get_masked_fields(record, index, query), row_indexes, row))
+            for index in selected.sample_indexes
+        ]
+    else:
+        cells = list_absent_cells(row, selected, query)
+        if row.span.contig == "chrY":
+            cells = [(origin, {"GT": "."} if f is NO_CALL else f) for origin, f in cells]
+    if not selected.erased_samples:
+        return cells
+    pairs = zip(selected.list_sample_names(), cells, strict=True)
+    return [MISSING if name in selected.erased_samples else cell for name, cell in pairs]

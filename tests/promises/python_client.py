@@ -1,0 +1,95 @@
+"""Runs queries through one long-lived client of the Python package, and records them as text."""
+
+import itertools
+import time
+import warnings
+from collections.abc import Iterator
+from typing import Any
+
+import fidelis
+from promises.client import RecordingClient
+from promises.operations import Operation
+from promises.queries import Query
+
+
+def format_value(value: object) -> str:
+    if isinstance(value, list):
+        return ",".join(map(format_value, value)) or "."
+    return "." if value is None else str(value)
+
+
+def format_integers(values: int | list[int], separator: str = ",") -> str:
+    """-1 is a missing value, and -2 is padding."""
+    vector = values if isinstance(values, list) else [values]
+    return separator.join("." if value == -1 else str(value) for value in vector if value != -2)
+
+
+def format_arrays(arrays: Any, field_names: list[str]) -> Iterator[str]:
+    yield "\t".join(["#CHROM", *"." * 8, *arrays["sample_id"]])
+    names = [name for name in field_names[1:] if f"call_{name}" in arrays]
+    for index, position in enumerate(arrays["variant_position"]):
+        ref, *alts = (allele for allele in arrays["variant_allele"][index] if allele)
+        calls = arrays["call_genotype"][index].tolist()
+        separators = [
+            "/|"[is_phased] for is_phased in arrays["call_genotype_phased"][index].tolist()
+        ]
+        columns = [list(map(format_integers, calls, separators))]
+        columns += [list(map(format_integers, arrays[f"call_{n}"][index].tolist())) for n in names]
+        contig = arrays["contig_id"][arrays["variant_contig"][index]]
+        site = [contig, str(position), ".", ref, ",".join(alts), *"...", ":".join(["GT", *names])]
+        yield "\t".join([*site, *map(":".join, zip(*columns, strict=True))])
+
+
+def run_query(client: fidelis.Client, query: Query) -> Any:
+    """Returns a list of blocks of arrays, or an Arrow table."""
+    options: dict[str, Any] = {
+        "regions": query.regions,
+        "samples": query.samples,
+        "batches": query.batches,
+        "freeze": query.freeze,
+        "fields": query.fields,
+        "unlisted": query.unlisted,
+        "apply_filters": query.apply_filters,
+        "min_gq": query.min_gq,
+        "min_dp": query.min_dp,
+        "max_af": query.max_af,
+        "non_reference": query.non_reference,
+        "merge_alleles": query.form == "merge",
+        "split_alleles": query.form == "split" and query.command == "view",
+    }
+    options = {name: value for name, value in options.items() if value}
+    if query.command == "count":
+        return client.scan_counts(carriers=True, **options).read_all()
+    if query.command == "calls":
+        return client.calls(**options).read_all()
+    # A scan without rows has no block, and so names no samples.
+    return (query.output == "scan" and list(client.scan(**options))) or [client.read(**options)]
+
+
+def format_result(query: Query, result: Any) -> str:
+    if query.command == "view":
+        lines = [line for arrays in result for line in format_arrays(arrays, query.list_fields())]
+        return "\n".join(lines)
+    rows = ("\t".join(map(format_value, row.values())) for row in result.to_pylist())
+    return "\n".join(itertools.chain(["#" + "\t".join(result.column_names)], rows))
+
+
+class PythonClient:
+    def __init__(self, recorder: RecordingClient) -> None:
+        self.record = recorder.record
+        self.client = fidelis.connect(recorder.cluster.config_path, thread_count=2)
+
+    def run_read(self, query: Query) -> None:
+        arguments = ["python", query.output, *query.format_arguments()]
+        operation = Operation(time.monotonic(), 0, arguments, 0, "", query=query)
+        with warnings.catch_warnings(record=True) as caught_warnings:
+            warnings.simplefilter("always")
+            try:
+                result = run_query(self.client, query)
+            except fidelis.FidelisError as error:
+                operation.exit_code, operation.stderr = 1, f"{error!r}\n"
+            operation.end = time.monotonic()
+        operation.stderr += "".join(f"warning: {item.message}\n" for item in caught_warnings)
+        if operation.exit_code == 0:
+            operation.output_names = [self.record.write_output(format_result(query, result))]
+        self.record.append_operation(operation)

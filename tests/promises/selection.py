@@ -1,0 +1,53 @@
+"""Resolves a query's names in one state of the store."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from promises.batches import Batch, load_batch
+from promises.queries import Query
+from promises.timeline import BatchState
+
+
+@dataclass(frozen=True)
+class SelectedBatch:
+    state: BatchState
+    batch: Batch
+    sample_indexes: tuple[int, ...]
+    # These describe withdrawals that have overtaken a running read.
+    erased_samples: frozenset[str] = frozenset()
+    has_lost_sites: bool = False
+
+    def list_sample_names(self) -> list[str]:
+        return [self.batch.sample_names[index] for index in self.sample_indexes]
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """The documents require an error, whose message has one of `names`."""
+
+    names: tuple[str, ...]
+
+
+Selection = tuple[SelectedBatch, ...]
+
+
+def resolve_selection(
+    query: Query, states: list[BatchState], input_directory: Path
+) -> Selection | Refusal:
+    if unknown_batches := set(query.batches) - {state.name for state in states}:
+        return Refusal(tuple(sorted(unknown_batches)))
+    selection = []
+    requested_samples = set(query.samples)
+    for state in states:
+        batch = load_batch(input_directory / state.input_id)
+        indexes = tuple(
+            index
+            for index, name in enumerate(batch.sample_names)
+            if name not in state.withdrawn_samples
+            and (not query.samples or name in requested_samples)
+        )
+        if indexes and (not query.batches or state.name in query.batches):
+            selection.append(SelectedBatch(state, batch, indexes))
+    if unknown := requested_samples.difference(*(s.list_sample_names() for s in selection)):
+        return Refusal(tuple(sorted(unknown)))
+    return tuple(selection)
