@@ -19,14 +19,15 @@ struct PendingTask {
   std::tuple<size_t, uint32_t, uint32_t> tile_key;
   std::shared_ptr<const proto::TileTask> task;
   TileReadShape shape;
+  uint64_t estimated_result_bytes;
   std::promise<Result<std::optional<Buffer>>> promise;
 };
 
 /// Tallies take about 2 bytes a site, and other results grow with the cells.
-uint64_t estimate_result_size(const PendingTask& pending) {
-  const uint64_t site_count = pending.shape.selected_site_count;
-  if (pending.task->has_counts()) return 2 * site_count;
-  return site_count * pending.shape.selected_sample_count * pending.task->field_ids_size() / 16;
+uint64_t estimate_result_size(const proto::TileTask& task, const TileReadShape& shape) {
+  const uint64_t site_count = shape.selected_site_count;
+  if (task.has_counts()) return 2 * site_count;
+  return site_count * shape.selected_sample_count * task.field_ids_size() / 16;
 }
 
 }  // namespace
@@ -123,7 +124,7 @@ class TaskExecutor::State {
     auto read = SlotRead::start_read(
         fetch, std::make_shared<const SlotSources>(std::move(sources)),
         {.make_task = [task = pending->task] { return task; },
-         .estimated_result_bytes = estimate_result_size(*pending),
+         .estimated_result_bytes = pending->estimated_result_bytes,
          .end_callback =
              [this, &fetch, &reads, pending] {
                finish_task(fetch, pending, reads.extract(&*pending).mapped()->get_data().get());
@@ -181,16 +182,17 @@ TaskExecutor::TaskExecutor(ScanResources& resources, const ScanRequest& request,
 TaskExecutor::~TaskExecutor() { state_->stop_control_thread(); }
 
 TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_index,
-                                     const TileSamples& samples, proto::TileTask task) {
+                                     const TileSamples& samples, proto::TileTask task, std::optional<uint64_t> estimated_result_bytes) {
   set_task_samples(samples.sample_indexes, samples.tile_sample_count, task);
   TileReadShape shape =
       make_read_shape(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
                       std::vector<FieldId>(task.field_ids().begin(), task.field_ids().end()));
   shape.selected_site_count = std::reduce(task.site_counts().begin(), task.site_counts().end());
   shape.site_run_count = task.site_counts_size();
+  const uint64_t result_bytes = estimated_result_bytes.value_or(estimate_result_size(task, shape));
   return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
                              std::make_shared<const proto::TileTask>(std::move(task)),
-                             shape});
+                             shape, result_bytes});
 }
 
 const TaskStats& TaskExecutor::finish_tasks() { return state_->stop_control_thread(); }

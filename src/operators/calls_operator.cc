@@ -14,11 +14,6 @@
 namespace fidelis {
 namespace {
 
-constexpr size_t kAlleleStream = 0;
-constexpr size_t kSampleStream = 1;
-constexpr size_t kFirstFieldStream = 2;
-constexpr size_t kMaxStreamBytes = size_t{1} << 31;
-
 /// The alleles that a request asks for at each of its sites.
 class RequestedAlleles {
  public:
@@ -42,7 +37,7 @@ class CallsWriter {
   CallsWriter(const proto::CallsOperator& request, std::span<const uint32_t> site_indexes)
       : request_(request),
         call_fields_(decode_call_fields(request.call_fields())),
-        streams_(kFirstFieldStream + 1 + request.returned_field_ids_size()),
+        streams_(kFirstCallFieldStream + 1 + request.returned_field_ids_size()),
         remaining_sites_(site_indexes),
         alleles_(request) {}
 
@@ -85,7 +80,7 @@ class CallsWriter {
     Bytes result;
     for (size_t index = 0; index < streams_.size(); ++index) {
       // The other streams have few repeats, and the search would take a tenth of the task's time.
-      const bool has_repeats = index == kAlleleStream || index == kFirstFieldStream;
+      const bool has_repeats = index == kCallAlleleStream || index == kFirstCallFieldStream;
       const Bytes frame =
           has_repeats ? compress_zstd(streams_[index], 1) : compress_zstd_literals(streams_[index]);
       append_varint(result, frame.size());
@@ -96,15 +91,15 @@ class CallsWriter {
 
  private:
   void add_carriers(std::span<const uint32_t> carriers) {
-    append_varint(streams_[kAlleleStream], carriers.size());
+    append_varint(streams_[kCallAlleleStream], carriers.size());
     if (carriers.empty()) return;
     uint32_t previous = 0;
     for (const uint32_t carrier : carriers) {
-      append_varint(streams_[kSampleStream], carrier - std::exchange(previous, carrier));
+      append_varint(streams_[kCallSampleStream], carrier - std::exchange(previous, carrier));
     }
     for (size_t index = 0; index < fields_.size(); ++index) {
-      append_type_descriptor(streams_[kAlleleStream], fields_[index].shape);
-      append_bytes(streams_[kFirstFieldStream + index],
+      append_type_descriptor(streams_[kCallAlleleStream], fields_[index].shape);
+      append_bytes(streams_[kFirstCallFieldStream + index],
                    select_cells(fields_[index], carriers, arena_).get_cells(carriers.size()).data);
     }
   }
@@ -185,50 +180,6 @@ Result<Bytes> run_calls_operator(const proto::CallsOperator& request, const Sele
       }));
   writer.skip_sites(UINT32_MAX);
   return writer.finish_result();
-}
-
-Result<CallsReader> CallsReader::open_result(ByteSpan result, size_t field_count,
-                                             uint32_t sample_count) {
-  CallsReader reader;
-  reader.sample_count_ = sample_count;
-  reader.fields_.resize(field_count);
-  ByteReader frames(result);
-  for (size_t index = 0; index < kFirstFieldStream + field_count; ++index) {
-    const ByteSpan frame = frames.read_bytes(frames.read_varint());
-    reader.buffers_.push_back(FIDELIS_TRY(decompress_zstd(frame, kMaxStreamBytes)));
-    reader.streams_.emplace_back(reader.buffers_.back().get_span());
-  }
-  return reader;
-}
-
-Status CallsReader::read_allele(uint32_t first_sample_index,
-                                std::vector<uint32_t>& sample_indexes) {
-  const uint64_t carrier_count = streams_[kAlleleStream].read_varint();
-  const auto make_mismatch_error = [&] {
-    return make_error(ErrorCode::kCorruption,
-                      "a tile's calls do not fit the request: carrier_count={} sample_count={}",
-                      carrier_count, sample_count_);
-  };
-  if (streams_[kAlleleStream].has_failed() || carrier_count > sample_count_) {
-    return make_mismatch_error();
-  }
-  carrier_count_ = static_cast<uint32_t>(carrier_count);
-  if (carrier_count == 0) return {};
-  uint32_t carrier = 0;
-  for (uint32_t index = 0; index < carrier_count; ++index) {
-    const uint64_t gap = streams_[kSampleStream].read_varint();
-    if (gap >= sample_count_ - carrier) return make_mismatch_error();
-    carrier += gap;
-    sample_indexes.push_back(first_sample_index + carrier);
-  }
-  for (size_t index = 0; index < fields_.size(); ++index) {
-    const std::optional<FieldShape> shape = read_type_descriptor(streams_[kAlleleStream]);
-    if (!shape) return make_mismatch_error();
-    fields_[index] = {*shape, streams_[kFirstFieldStream + index].read_bytes(
-                                  carrier_count * shape->get_cell_size())};
-  }
-  if (std::ranges::any_of(streams_, &ByteReader::has_failed)) return make_mismatch_error();
-  return {};
 }
 
 }  // namespace fidelis

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <span>
-#include <vector>
-
-#include "base/byte_io.h"
-#include "matrix/field_cells.h"
 #include "operators/task_selection.h"
 
 namespace fidelis {
+
+inline constexpr size_t kCallAlleleStream = 0;
+inline constexpr size_t kCallSampleStream = 1;
+inline constexpr size_t kFirstCallFieldStream = 2;
 
 /// Returns these streams, each as its size in a varint and a zstd frame:
 /// 1. Per allele, its number of carriers as a varint, and unless that is 0, a BCF type descriptor
@@ -16,28 +15,5 @@ namespace fidelis {
 ///    carrier, as a varint.
 /// 3. For GT and for each returned field, the carriers' cells as in BCF.
 Result<Bytes> run_calls_operator(const proto::CallsOperator& request, const SelectedTile& tile);
-
-/// Reads a result of run_calls_operator(), allele by allele.
-class CallsReader {
- public:
-  /// `field_count` includes GT, and the task selected `sample_count` samples. Errors: kCorruption.
-  static Result<CallsReader> open_result(ByteSpan result, size_t field_count,
-                                         uint32_t sample_count);
-
-  /// Appends the next allele's carriers to `sample_indexes`, numbered from `first_sample_index`.
-  /// Errors: kCorruption.
-  Status read_allele(uint32_t first_sample_index, std::vector<uint32_t>& sample_indexes);
-
-  /// These two describe the latest allele. The cells are valid only if it has a carrier.
-  uint32_t get_carrier_count() const { return carrier_count_; }
-  TypedValue get_cells(size_t field_index) const { return fields_[field_index]; }
-
- private:
-  std::vector<Buffer> buffers_;
-  std::vector<ByteReader> streams_;
-  std::vector<TypedValue> fields_;
-  uint32_t sample_count_ = 0;
-  uint32_t carrier_count_ = 0;
-};
 
 }  // namespace fidelis

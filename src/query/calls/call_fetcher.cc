@@ -5,31 +5,13 @@
 #include <utility>
 
 #include "executor/scan_resources.h"
-#include "operators/calls_operator.h"
+#include "operators/calls_reader.h"
 #include "operators/count_request.h"
+#include "operators/task_selection.h"
 #include "query/view/local_allele_remap.h"
 
 namespace fidelis {
 namespace {
-
-/// Concatenates one field of the latest allele of `readers`, which have `carrier_count` carriers.
-Result<FieldCells> concatenate_cells(std::span<const CallsReader* const> readers,
-                                     size_t field_index, size_t carrier_count,
-                                     ScratchArena& arena) {
-  const FieldShape shape = readers[0]->get_cells(field_index).shape;
-  uint8_t* const start = arena.allocate_bytes(carrier_count * shape.get_cell_size());
-  uint8_t* end = start;
-  for (const CallsReader* reader : readers) {
-    const TypedValue cells = reader->get_cells(field_index);
-    if (cells.shape != shape) {
-      return make_error(ErrorCode::kCorruption,
-                        "the tiles of one record differ in the shape of field_index={}",
-                        field_index);
-    }
-    end = std::copy(cells.data.begin(), cells.data.end(), end);
-  }
-  return FieldCells{shape, start};
-}
 
 /// Returns fields[field_index] for the two alleles of a split row.
 Result<FieldCells> split_field(const BatchCalls& calls, const FetchedFields& fetched,
@@ -37,13 +19,6 @@ Result<FieldCells> split_field(const BatchCalls& calls, const FetchedFields& fet
                                ScratchArena& arena) {
   const FieldCells& cells = fields[field_index];
   const AlleleDependence dependence = fetched.dependences[field_index];
-  const NormalizedAllele& allele = calls.row->allele;
-  const bool has_same_bases = allele.kind != AlleleKind::kSequence ||
-                              allele.reference.size() == calls.record->reference_length;
-  if (!needs_remap(dependence, calls.record->allele_count == 2, has_same_bases) ||
-      cells.shape.get_cell_size() == 0) {
-    return cells;
-  }
   const auto indexes =
       make_split_allele_map(calls.record->allele_count, calls.record->allele_index);
   const AlleleMap map{indexes, 2, fields[0]};
@@ -75,30 +50,42 @@ Result<FieldCells> repeat_allele_end(const BatchCalls& calls, ScratchArena& aren
   return FieldCells{{ValueType::kInt32, 1}, cells};
 }
 
-Status set_columns(const CallSchema& schema, std::span<const CallsReader* const> readers,
-                   ScratchArena& arena, BatchCalls& calls) {
-  const FetchedFields& fetched = schema.batches[calls.record->batch_index];
-  std::vector<FieldCells> fields(fetched.dependences.size());
-  for (size_t index = 0; index < fields.size(); ++index) {
-    fields[index] =
-        FIDELIS_TRY(concatenate_cells(readers, index, calls.sample_indexes.size(), arena));
-  }
-  calls.columns.resize(schema.columns.size());
-  for (size_t column = 0; column < schema.columns.size(); ++column) {
+Status set_columns(const CallSchema& schema, const FetchedFields& fetched, const BatchCalls& calls,
+                   std::span<const FieldCells> fields, ScratchArena& arena,
+                   std::span<FieldCells> columns) {
+  const NormalizedAllele& allele = calls.row->allele;
+  const bool is_biallelic = calls.record->allele_count == 2;
+  const bool has_same_bases = allele.kind != AlleleKind::kSequence ||
+                              allele.reference.size() == calls.record->reference_length;
+  for (size_t column = 0; column < columns.size(); ++column) {
     if (schema.columns[column].is_end)
-      calls.columns[column] = FIDELIS_TRY(repeat_allele_end(calls, arena));
+      columns[column] = FIDELIS_TRY(repeat_allele_end(calls, arena));
     const std::optional<size_t> field_index = fetched.field_indexes[column];
     if (!field_index) continue;
+    columns[column] = fields[*field_index];
+    if (!needs_remap(fetched.dependences[*field_index], is_biallelic, has_same_bases) ||
+        columns[column].shape.get_cell_size() == 0) {
+      continue;
+    }
     const Result<FieldCells> cells = split_field(calls, fetched, fields, *field_index, arena);
     if (!cells) {
       return cells.get_error().add_context(fmt::format(
           "{}:{}: cannot remap FORMAT/{}, which --fields can leave out", calls.row->contig,
           calls.row->allele.position + 1, schema.columns[column].name));
     }
-    calls.columns[column] = *cells;
+    columns[column] = *cells;
   }
   return {};
 }
+
+/// Repeats the record's keys, because the records of one batch are far apart in memory.
+struct RequestedCalls {
+  uint32_t site_index;
+  uint32_t allele_index;
+  BatchCalls* calls;
+
+  auto operator<=>(const RequestedCalls&) const = default;
+};
 
 }  // namespace
 
@@ -107,7 +94,9 @@ struct CallFetcher::SiteGroupCalls {
   uint32_t batch_index = 0;
   uint32_t site_group_index = 0;
   /// Ascending by site and allele.
-  std::vector<BatchCalls*> calls;
+  std::vector<RequestedCalls> calls;
+  /// Of the cells in BCF's layout, which are about twice their compressed size.
+  uint64_t cell_bytes = 0;
   /// These two have one element per tile.
   std::vector<TaskFuture> futures;
   std::vector<std::optional<Buffer>> results;
@@ -124,6 +113,9 @@ CallFetcher::CallFetcher(ScanResources& resources, const CountScan& scan, const 
 
 Result<FetchedCalls> CallFetcher::fetch_calls(std::vector<AlleleCount> rows) {
   FetchedCalls fetched{std::move(rows)};
+  size_t record_count = 0;
+  for (const AlleleCount& row : fetched.rows) record_count += row.records.size();
+  fetched.calls.reserve(record_count);
   for (const AlleleCount& row : fetched.rows) {
     for (const CarrierRecord& record : row.records) {
       fetched.calls.push_back({&row, &record, &scan_.get_snapshot().batches[record.batch_index]});
@@ -136,15 +128,18 @@ Result<FetchedCalls> CallFetcher::fetch_calls(std::vector<AlleleCount> rows) {
                         static_cast<uint32_t>(calls.record->site_key >> 32));
     const auto [entry, is_new] = group_indexes.try_emplace(key, groups.size());
     if (is_new) groups.push_back({key.first, key.second});
-    groups[entry->second].calls.push_back(&calls);
+    SiteGroupCalls& group = groups[entry->second];
+    group.calls.push_back(
+        {static_cast<uint32_t>(calls.record->site_key), calls.record->allele_index, &calls});
+    group.cell_bytes += calls.record->carrier_count * calls.record->cell_size_bytes;
   }
   for (SiteGroupCalls& group : groups) FIDELIS_TRY(submit_tasks(group));
   for (SiteGroupCalls& group : groups) {
     for (TaskFuture& future : group.futures) group.results.push_back(FIDELIS_TRY(future.get()));
   }
-  fetched.arenas.resize(groups.size());
+  fetched.storage.resize(groups.size());
   FIDELIS_TRY(thread_pool_.run_parallel(groups.size(), [&](size_t index) {
-    return join_results(groups[index], fetched.arenas[index]);
+    return join_results(groups[index], fetched.storage[index]);
   }));
   return fetched;
 }
@@ -152,20 +147,17 @@ Result<FetchedCalls> CallFetcher::fetch_calls(std::vector<AlleleCount> rows) {
 Status CallFetcher::submit_tasks(SiteGroupCalls& group) {
   const Result<std::vector<TileSamples>>& tiles = tiles_[group.batch_index];
   if (!tiles) return tiles.get_error();
-  std::ranges::sort(group.calls, {}, [](const BatchCalls* calls) {
-    return std::pair(calls->record->site_key, calls->record->allele_index);
-  });
+  if (!std::ranges::is_sorted(group.calls)) std::ranges::sort(group.calls);
   proto::TileTask task;
   proto::CallsOperator& request = *task.mutable_calls();
   std::vector<uint32_t> site_indexes;
-  for (const BatchCalls* calls : group.calls) {
-    const auto site_index = static_cast<uint32_t>(calls->record->site_key);
+  for (const auto [site_index, allele_index, calls] : group.calls) {
     if (site_indexes.empty() || site_indexes.back() != site_index) {
       site_indexes.push_back(site_index);
       request.add_allele_counts(0);
     }
     ++*request.mutable_allele_counts()->rbegin();
-    request.add_allele_indexes(calls->record->allele_index);
+    request.add_allele_indexes(allele_index);
   }
   set_task_sites(site_indexes, task);
   const CallFields& call_fields = scan_.get_plan().batches[group.batch_index].schema.fields;
@@ -175,36 +167,47 @@ Status CallFetcher::submit_tasks(SiteGroupCalls& group) {
   std::vector<FieldId> field_ids;
   std::ranges::set_union(returned_ids, call_fields.list_field_ids(), std::back_inserter(field_ids));
   task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
+  const uint64_t result_bytes = (group.cell_bytes / 2 / tiles->size()) + group.calls.size();
   for (const TileSamples& samples : *tiles) {
     group.futures.push_back(
-        executor_.submit_task(group.batch_index, group.site_group_index, samples, task));
+        executor_.submit_task(group.batch_index, group.site_group_index, samples, task, result_bytes));
   }
   return {};
 }
 
-Status CallFetcher::join_results(const SiteGroupCalls& group, ScratchArena& arena) const {
+Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) const {
   const std::vector<TileSamples>& tiles = *tiles_[group.batch_index];
-  const size_t field_count = schema_.batches[group.batch_index].dependences.size();
-  // A tile of a withdrawn batch has no result.
-  std::vector<std::optional<CallsReader>> readers(tiles.size());
+  const FetchedFields& fetched = schema_.batches[group.batch_index];
+  const size_t field_count = fetched.dependences.size();
+  std::vector<TileCalls> tile_calls(tiles.size());
   FIDELIS_TRY(thread_pool_.run_parallel(tiles.size(), [&](size_t index) -> Status {
-    if (const std::optional<Buffer>& result = group.results[index]) {
-      readers[index] = FIDELIS_TRY(CallsReader::open_result(result->get_span(), field_count,
-                                                            tiles[index].sample_indexes.size()));
+    if (const std::optional<Buffer> result = std::exchange(group.results[index], {})) {
+      tile_calls[index] = FIDELIS_TRY(
+          TileCalls::open_result(result->get_span(), field_count, tiles[index].first_output_sample,
+                                 tiles[index].sample_indexes.size()));
     }
     return {};
   }));
-  std::vector<const CallsReader*> carrier_readers;
-  for (BatchCalls* calls : group.calls) {
-    carrier_readers.clear();
-    calls->sample_indexes.reserve(calls->record->carrier_count);
-    for (size_t index = 0; index < tiles.size(); ++index) {
-      std::optional<CallsReader>& reader = readers[index];
-      if (!reader) continue;
-      FIDELIS_TRY(reader->read_allele(tiles[index].first_output_sample, calls->sample_indexes));
-      if (reader->get_carrier_count() > 0) carrier_readers.push_back(&*reader);
+  // A tile of a withdrawn batch has no result.
+  std::erase_if(tile_calls, [](const TileCalls& calls) { return calls.streams.empty(); });
+  CallsReader reader(std::move(tile_calls), field_count);
+  storage.joined_cells = reader.get_storage();
+  const size_t column_count = schema_.columns.size();
+  storage.columns.resize(group.calls.size() * column_count);
+  for (size_t index = 0; index < group.calls.size(); ++index) {
+    constexpr size_t kPrefetchDistance = 8;
+    if (index + (2 * kPrefetchDistance) < group.calls.size()) {
+      __builtin_prefetch(group.calls[index + (2 * kPrefetchDistance)].calls);
+      const BatchCalls& later = *group.calls[index + kPrefetchDistance].calls;
+      __builtin_prefetch(&later.record->allele_count);
+      __builtin_prefetch(&later.row->allele);
     }
-    if (!carrier_readers.empty()) FIDELIS_TRY(set_columns(schema_, carrier_readers, arena, *calls));
+    BatchCalls& calls = *group.calls[index].calls;
+    calls.sample_indexes = FIDELIS_TRY(reader.read_allele());
+    if (calls.sample_indexes.empty()) continue;
+    const auto columns = std::span(storage.columns).subspan(index * column_count, column_count);
+    FIDELIS_TRY(set_columns(schema_, fetched, calls, reader.get_fields(), storage.split_cells, columns));
+    calls.columns = columns;
   }
   return {};
 }

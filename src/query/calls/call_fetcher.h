@@ -16,9 +16,16 @@ struct BatchCalls {
   const CarrierRecord* record = nullptr;
   const ScanBatch* batch = nullptr;
   /// Ascending indexes into ScanBatch::sample_names.
-  std::vector<uint32_t> sample_indexes;
+  std::span<const uint32_t> sample_indexes;
   /// Per CallColumn, one cell for each carrier, with the alleles of a split row. The cells have no
   /// bytes where the record lacks the field. Empty without a carrier.
+  std::span<const FieldCells> columns;
+};
+
+/// What the BatchCalls of one site group point to.
+struct CallStorage {
+  Buffer joined_cells;
+  ScratchArena split_cells;
   std::vector<FieldCells> columns;
 };
 
@@ -27,8 +34,7 @@ struct FetchedCalls {
   std::vector<AlleleCount> rows;
   /// By row, and then by batch.
   std::vector<BatchCalls> calls;
-  /// These hold the cells.
-  std::vector<ScratchArena> arenas;
+  std::vector<CallStorage> storage;
 };
 
 /// Fetches calls with one Calls task per tile, and joins the results. Thread-safe.
@@ -48,7 +54,7 @@ class CallFetcher {
   struct SiteGroupCalls;
 
   Status submit_tasks(SiteGroupCalls& group);
-  Status join_results(const SiteGroupCalls& group, ScratchArena& arena) const;
+  Status join_results(SiteGroupCalls& group, CallStorage& storage) const;
 
   const CountScan& scan_;
   const CallSchema& schema_;

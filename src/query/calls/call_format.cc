@@ -2,6 +2,8 @@
 
 #include <fmt/compile.h>
 
+#include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -14,12 +16,15 @@ namespace {
 /// Returns the name of each call, in `text`. With 500,000 samples a name takes two cache misses,
 /// which only loops as short as these overlap.
 std::vector<std::string_view> copy_carrier_names(std::span<const CallRun> runs, Bytes& text) {
-  std::vector<std::string_view> names;
+  size_t call_count = 0;
+  for (const CallRun& run : runs) call_count += run.end_index - run.first_index;
+  std::vector<std::string_view> names(call_count);
+  std::string_view* next_name = names.data();
   size_t size_bytes = 0;
   for (const auto& [calls, first_index, end_index] : runs) {
-    for (uint32_t index = first_index; index < end_index; ++index)
-      size_bytes +=
-          names.emplace_back(calls->batch->sample_names[calls->sample_indexes[index]]).size();
+    const auto batch_names = calls->batch->sample_names.begin();
+    for (const uint32_t index : calls->sample_indexes.first(end_index).subspan(first_index))
+      size_bytes += (*next_name++ = batch_names[index]).size();
   }
   text.resize(size_bytes);
   uint8_t* end = text.data();
@@ -28,6 +33,105 @@ std::vector<std::string_view> copy_carrier_names(std::span<const CallRun> runs, 
     name = view_as_text(ByteSpan(start, end));
   }
   return names;
+}
+
+/// Returns, by the two bytes of a diploid GT, a tab and its text; or 0, for other calls.
+const TextWord* get_genotype_words() {
+  // Only the pages that are written take memory.
+  static std::array<TextWord, 1 << 16> words;
+  static const TextWord* const filled_words = [] {
+    for (uint8_t first = 0; first <= kMaxOneDigitCode; first += 2) {
+      for (uint8_t second = 0; second <= kMaxOneDigitCode; ++second)
+        words[first | (second << 8)] = make_text_word(get_diploid_text(first, second), 4);
+    }
+    return words.data();
+  }();
+  return filled_words;
+}
+
+/// Writes the usual cells of a record with one table lookup per value, and no branch on their
+/// shapes or contents.
+class CellTextProgram {
+ public:
+  /// Returns false if a column has no table.
+  bool compile_columns(std::span<const CallColumn> columns, std::span<const FieldCells> cells) {
+    static constexpr TextWord kAbsentWord = make_text_word('\t' | ('.' << 8), 2);
+    static constexpr std::array<uint8_t, 2> kAbsentValue{};
+    steps_.clear();
+    for (size_t column = 0; column < columns.size(); ++column) {
+      const auto [shape, data] = cells[column];
+      const size_t cell_size = shape.get_cell_size();
+      if (cell_size == 0) {
+        steps_.push_back({kAbsentValue.data(), 0, &kAbsentWord});
+      } else if (columns[column].is_genotype) {
+        if (shape != kDiploidShape) return false;
+        steps_.push_back({data, cell_size, genotype_words_, UINT16_MAX});
+      } else if (has_integer_words(shape)) {
+        const bool is_int8 = shape.type == ValueType::kInt8;
+        for (size_t offset = 0; offset < cell_size; offset += is_int8 ? 1 : 2) {
+          steps_.push_back({data + offset, cell_size, is_int8 ? int8_words_ : int16_words_,
+                            is_int8 ? uint32_t{UINT8_MAX} : UINT16_MAX,
+                            offset == 0 ? uint32_t{',' ^ '\t'} : 0});
+        }
+      } else {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /// Returns the end of the text, or nullptr if a value has no word, as the end of a vector.
+  uint8_t* write_cells(size_t call_index, uint8_t* output) const {
+    TextWord min_word = UINT64_MAX;
+#pragma clang loop unroll(disable) vectorize(disable)
+    for (const Step& step : std::span(steps_)) {
+      const TextWord word =
+          step.words[load_unaligned<uint16_t>(step.values + (call_index * step.stride)) &
+                     step.value_mask];
+      min_word = std::min(min_word, word);
+      store_unaligned(output, word ^ step.separator_mask);
+      output += get_text_size(word);
+    }
+    return min_word == 0 ? nullptr : output;
+  }
+
+ private:
+  struct Step {
+    const uint8_t* values;
+    size_t stride;
+    const TextWord* words;
+    uint32_t value_mask = 0;
+    /// Turns the comma of a word into a tab.
+    uint32_t separator_mask = 0;
+  };
+
+  const TextWord* genotype_words_ = get_genotype_words();
+  const TextWord* int8_words_ = get_integer_words<uint8_t>();
+  const TextWord* int16_words_ = get_integer_words<uint16_t>();
+  std::vector<Step> steps_;
+};
+
+/// Consecutive runs are of different batches, whose cells are far apart.
+void prefetch_cells(std::span<const CallRun> runs) {
+  constexpr size_t kRunDistance = 3;
+  constexpr size_t kMaxSizeBytes = 256;
+  if (runs.size() <= kRunDistance) return;
+  const auto& [calls, first_index, end_index] = runs[kRunDistance];
+  for (const FieldCells& cells : calls->columns) {
+    const size_t size_bytes = std::min(kMaxSizeBytes, cells.get_cells(end_index).data.size());
+    for (size_t offset = 0; offset < size_bytes; offset += 64)
+      __builtin_prefetch(cells.data + offset);
+  }
+}
+
+uint8_t* write_call_cells(std::span<const CallColumn> columns, const BatchCalls& calls,
+                          size_t call_index, uint8_t* output) {
+  static const ValueTextWriter writer;
+  for (size_t column = 0; column < columns.size(); ++column) {
+    [[clang::always_inline]] output = write_call_cell(
+        writer, columns[column], calls.columns[column].get_cell(call_index), output);
+  }
+  return output;
 }
 
 }  // namespace
@@ -54,29 +158,33 @@ OutputBuffer format_calls(std::span<const CallColumn> columns, std::span<const C
   OutputBuffer output;
   // Saves the copies of a growing buffer.
   output.reserve_bytes(2 * kCallBlockBytes);
-  const ValueTextWriter writer;
+  CellTextProgram program;
+  const AlleleCount* prefix_row = nullptr;
   fmt::memory_buffer prefix;
   Bytes name_text;
   const std::vector<std::string_view> names = copy_carrier_names(runs, name_text);
   auto next_name = names.begin();
-  for (const auto& [calls, first_index, end_index] : runs) {
-    const NormalizedAllele& allele = calls->row->allele;
-    prefix.clear();
-    fmt::format_to(fmt::appender(prefix), FMT_COMPILE("{}\t{}\t{}\t{}\t"), calls->row->contig,
-                   allele.position + 1, allele.reference, allele.alternate);
+  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    prefetch_cells(runs.subspan(run_index));
+    const auto& [calls, first_index, end_index] = runs[run_index];
+    if (std::exchange(prefix_row, calls->row) != calls->row) {
+      const NormalizedAllele& allele = calls->row->allele;
+      prefix.clear();
+      fmt::format_to(fmt::appender(prefix), FMT_COMPILE("{}\t{}\t{}\t{}\t"), calls->row->contig,
+                     allele.position + 1, allele.reference, allele.alternate);
+    }
+    const ByteSpan prefix_bytes = view_as_bytes(std::string_view(prefix.data(), prefix.size()));
     size_t max_size_bytes = prefix.size() + kMaxNumberTextBytes + 1;
     for (const FieldCells& cells : calls->columns) max_size_bytes += get_max_text_size(cells.shape);
-    for (uint32_t index = first_index; index < end_index; ++index) {
+    const bool has_program = program.compile_columns(columns, calls->columns);
+    for (size_t index = first_index, end = end_index; index < end; ++index) {
       const std::string_view name = *next_name++;
-      uint8_t* end = output.reserve_bytes(max_size_bytes + name.size());
-      end = copy_bytes(view_as_bytes(std::string_view(prefix.data(), prefix.size())), end);
-      end = copy_bytes(view_as_bytes(name), end);
-      for (size_t column = 0; column < columns.size(); ++column) {
-        [[clang::always_inline]] end =
-            write_call_cell(writer, columns[column], calls->columns[column].get_cell(index), end);
-      }
-      *end = '\n';
-      output.commit_bytes(end + 1);
+      uint8_t* const start = output.reserve_bytes(max_size_bytes + name.size());
+      uint8_t* const cells = copy_bytes(view_as_bytes(name), copy_bytes(prefix_bytes, start));
+      uint8_t* line_end = has_program ? program.write_cells(index, cells) : nullptr;
+      if (line_end == nullptr) line_end = write_call_cells(columns, *calls, index, cells);
+      *line_end = '\n';
+      output.commit_bytes(line_end + 1);
     }
   }
   return output;

@@ -15,14 +15,14 @@ constexpr unsigned kMaxPendingFetchCount = 4;
 /// A fetch holds its cells up to four times: compressed, by tile, joined and remapped. Together the
 /// fetches get half of the memory limit.
 constexpr uint64_t kFetchLimitDivisor = uint64_t{2} * 4 * kMaxPendingFetchCount;
-/// The client formats one fetch while the nodes decode the next, so a gene should take several.
-/// But each has a task per tile, and decodes the codec units at its ends again.
-constexpr uint64_t kFetchBytesPerTile = 32 << 10;
-constexpr uint64_t kMinFetchBytes = 6 << 20;
+/// The client formats one fetch while the next arrives, so a gene's cells should take several. But
+/// each has a task per tile, and decodes the codec units at its ends again.
+constexpr uint64_t kFetchCellBytesPerTile = 64 << 10;
+constexpr uint64_t kMinFetchCellBytes = 6 << 20;
 constexpr uint64_t kMaxFetchBytes = 64 << 20;
 /// About the size of a row's or a record's structures, and of each of its columns.
-constexpr uint64_t kRecordOverheadBytes = 256;
-constexpr uint64_t kColumnOverheadBytes = 32;
+constexpr uint64_t kRecordOverheadBytes = 192;
+constexpr uint64_t kColumnOverheadBytes = 16;
 
 /// Returns about the size of one call's line.
 uint64_t estimate_output_bytes(const BatchCalls& calls) {
@@ -33,12 +33,11 @@ uint64_t estimate_output_bytes(const BatchCalls& calls) {
   return size_bytes;
 }
 
-uint64_t choose_fetch_size(const ScanSnapshot& snapshot, uint64_t memory_limit_bytes) {
+uint64_t choose_fetch_cell_size(const ScanSnapshot& snapshot) {
   uint64_t tile_count = 0;
   for (const ScanBatch& batch : snapshot.batches)
     tile_count += batch.manifest->sample_group_starts_size() - 1;
-  return std::min(memory_limit_bytes / kFetchLimitDivisor,
-                  std::clamp(tile_count * kFetchBytesPerTile, kMinFetchBytes, kMaxFetchBytes));
+  return std::max(tile_count * kFetchCellBytesPerTile, kMinFetchCellBytes);
 }
 
 /// Cuts the alleles into fetches, and their calls into blocks, both of a bounded size.
@@ -49,7 +48,8 @@ class CallPipeline {
       : fetcher_(fetcher),
         record_overhead_bytes_(kRecordOverheadBytes + (column_count * kColumnOverheadBytes)),
         max_fetch_bytes_(
-            choose_fetch_size(scan.get_snapshot(), scan.get_request().memory_limit_bytes)),
+            std::min(scan.get_request().memory_limit_bytes / kFetchLimitDivisor, kMaxFetchBytes)),
+        max_fetch_cell_bytes_(choose_fetch_cell_size(scan.get_snapshot())),
         process_(process),
         blocks_(thread_pool,
                 std::min(scan.get_request().memory_limit_bytes / 8 / kCallBlockBytes,
@@ -59,11 +59,13 @@ class CallPipeline {
   Status add_alleles(std::span<const AlleleCount> alleles) {
     for (const AlleleCount& allele : alleles) {
       open_rows_.push_back(allele);
-      for (const CarrierRecord& record : allele.records) {
-        open_fetch_bytes_ += record_overhead_bytes_ +
-                             (record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes));
+      open_record_bytes_ += allele.records.size() * record_overhead_bytes_;
+      for (const CarrierRecord& record : allele.records)
+        open_cell_bytes_ += record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes);
+      if (open_cell_bytes_ >= max_fetch_cell_bytes_ ||
+          open_cell_bytes_ + open_record_bytes_ >= max_fetch_bytes_) {
+        FIDELIS_TRY(start_fetch());
       }
-      if (open_fetch_bytes_ >= max_fetch_bytes_) FIDELIS_TRY(start_fetch());
     }
     return {};
   }
@@ -78,7 +80,7 @@ class CallPipeline {
 
  private:
   Status start_fetch() {
-    open_fetch_bytes_ = 0;
+    open_cell_bytes_ = open_record_bytes_ = 0;
     return fetches_.submit_task(1, [this, rows = std::exchange(open_rows_, {})]() mutable {
       return fetcher_.fetch_calls(std::move(rows));
     });
@@ -112,9 +114,11 @@ class CallPipeline {
   CallFetcher& fetcher_;
   const uint64_t record_overhead_bytes_;
   const uint64_t max_fetch_bytes_;
+  const uint64_t max_fetch_cell_bytes_;
   const CallScan::ProcessFunction& process_;
   std::vector<AlleleCount> open_rows_;
-  uint64_t open_fetch_bytes_ = 0;
+  uint64_t open_cell_bytes_ = 0;
+  uint64_t open_record_bytes_ = 0;
   uint64_t call_count_ = 0;
   TaskWindow<Scan::ConsumeFunction> blocks_;
   /// Its threads mostly wait for the nodes.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "executor/scan_resources.h"
 #include "operators/cells_operator.h"
 #include "operators/count_request.h"
 #include "operators/counts_operator.h"
@@ -41,18 +42,35 @@ Status add_task_counts(const CountTask& task, const proto::TileCounts& encoded,
 }  // namespace
 
 struct NodeCounter::TileCall {
-  size_t batch_index = 0;
   const CountTask* task = nullptr;
   CountedRectangle rectangle;
-  TaskFuture result;
+  TaskFuture future;
   /// The index and the rectangle of each group of the task.
   std::vector<std::pair<uint32_t, CountedRectangle>> groups;
+  std::optional<Buffer> result;
+
+  Status add_result(BatchCounts& counts) const {
+    // The samples of a withdrawn batch count as missing.
+    if (!result) return {};
+    const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result->get_span()));
+    FIDELIS_TRY(add_task_counts(*task, encoded, rectangle, counts));
+    if (encoded.groups_size() != std::ssize(groups)) {
+      return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
+                        encoded.groups_size(), groups.size());
+    }
+    for (int index = 0; index < encoded.groups_size(); ++index) {
+      const auto [group_index, group_rectangle] = groups[index];
+      FIDELIS_TRY(add_task_counts(*task, encoded.groups(index), group_rectangle,
+                                  counts.groups[group_index]));
+    }
+    return {};
+  }
 };
 
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
                          const ScanSnapshot& snapshot, bool lists_carriers, const CallMask& mask,
                          const CountedGroups& groups)
-    : lists_carriers_(lists_carriers), executor_(scan_client.get_resources(), request, snapshot) {
+    : lists_carriers_(lists_carriers), thread_pool_(*scan_client.get_resources().options.thread_pool), executor_(scan_client.get_resources(), request, snapshot) {
   for (const ScanBatch& batch : snapshot.batches) {
     const CallFields fields = make_record_schema(*batch.manifest, mask).fields;
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
@@ -63,7 +81,7 @@ NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
 Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const BatchQuery> queries) {
   std::vector<BatchCounts> counts;
   std::vector<CountTasks> tasks(queries.size());
-  std::vector<TileCall> calls;
+  std::vector<std::vector<TileCall>> calls(queries.size());
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     const BatchQuery& query = queries[batch_index];
     std::vector<uint16_t> allele_counts(query.sites.size());
@@ -76,30 +94,20 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     if (!tiles.fields.has_genotypes()) continue;
     tasks[batch_index] = divide_query(query);
     for (const CountTask& task : tasks[batch_index].tile_tasks) {
-      add_tile_calls(batch_index, task, calls);
+      add_tile_calls(batch_index, task, calls[batch_index]);
     }
   }
   for (size_t batch_index = 0; batch_index < queries.size(); ++batch_index) {
     FIDELIS_TRY(
         count_spanning_task(batch_index, tasks[batch_index].spanning_task, counts[batch_index]));
   }
-  for (TileCall& call : calls) {
-    const std::optional<Buffer> result = FIDELIS_TRY(call.result.get());
-    // The samples of a withdrawn batch count as missing.
-    if (!result) continue;
-    const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result->get_span()));
-    BatchCounts& batch = counts[call.batch_index];
-    FIDELIS_TRY(add_task_counts(*call.task, encoded, call.rectangle, batch));
-    if (encoded.groups_size() != std::ssize(call.groups)) {
-      return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
-                        encoded.groups_size(), call.groups.size());
-    }
-    for (int index = 0; index < encoded.groups_size(); ++index) {
-      const auto [group_index, rectangle] = call.groups[index];
-      FIDELIS_TRY(
-          add_task_counts(*call.task, encoded.groups(index), rectangle, batch.groups[group_index]));
-    }
+  for (std::vector<TileCall>& batch_calls : calls) {
+    for (TileCall& call : batch_calls) call.result = FIDELIS_TRY(call.future.get());
   }
+  FIDELIS_TRY(thread_pool_.run_parallel(calls.size(), [&](size_t batch_index) -> Status {
+    for (const TileCall& call : calls[batch_index]) FIDELIS_TRY(call.add_result(counts[batch_index]));
+    return {};
+  }));
   return counts;
 }
 
@@ -142,8 +150,7 @@ void NodeCounter::add_tile_calls(size_t batch_index, const CountTask& task,
     const TileGroups groups = slice_groups(tiles.groups, samples.first_output_sample, sample_count);
     encode_groups(groups.samples, *tile_task.mutable_counts());
     calls.push_back(
-        {batch_index,
-         &task,
+        {&task,
          {group_sites.first_output_index, site_count, samples.first_output_sample, sample_count},
          executor_.submit_task(batch_index, group_sites.site_group_index, samples,
                                std::move(tile_task))});

@@ -40,6 +40,7 @@ class NodeCounter {
   Status count_spanning_task(size_t batch_index, const CountTask& task, BatchCounts& counts);
 
   const bool lists_carriers_;
+  ThreadPool& thread_pool_;
   std::vector<BatchTiles> batches_;
   std::atomic<uint64_t> boundary_bytes_ = 0;
   TaskExecutor executor_;

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "matrix/genotype_code.h"
-#include "operators/calls_operator.h"
+#include "operators/calls_reader.h"
 #include "operators/cells_operator.h"
 #include "operators/count_request.h"
 #include "operators/tile_task.h"
@@ -124,8 +124,10 @@ TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
   EXPECT_EQ(bytes, expect_value(stored.run_task(task, 1)));
 
   const CellBlock cells = select_cells(stored.tile.cells, selection);
-  CallsReader reader = expect_value(
-      CallsReader::open_result(view_as_bytes(bytes), 1 + cells.columns.size(), cells.sample_count));
+  const size_t field_count = 1 + cells.columns.size();
+  CallsReader reader({expect_value(TileCalls::open_result(view_as_bytes(bytes), field_count, 0,
+                                                          cells.sample_count))},
+                     field_count);
   size_t carrier_count = 0;
   for (uint32_t site = 0; site < cells.site_count; ++site) {
     const FieldCells genotypes = find_field_cells(cells, site, stored.find_genotype_field());
@@ -137,23 +139,21 @@ TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
         break;
       }
     }
-    std::vector<uint32_t> carriers;
-    expect_value(reader.read_allele(0, carriers));
-    ASSERT_EQ(carriers, expected) << site;
+    const std::span<const uint32_t> carriers = expect_value(reader.read_allele());
+    ASSERT_EQ(std::vector(carriers.begin(), carriers.end()), expected) << site;
     carrier_count += carriers.size();
     for (size_t column = 0; column < cells.columns.size() && !carriers.empty(); ++column) {
       const FieldCells field = find_field_cells(cells, site, selection.field_ids[column]);
       std::string expected_bytes;
       for (const uint32_t sample : carriers)
         expected_bytes += view_as_text(field.get_cell(sample).data);
-      ASSERT_EQ(view_as_text(reader.get_cells(1 + column).data), expected_bytes) << site;
+      ASSERT_EQ(view_as_text(reader.get_fields()[1 + column].get_cells(carriers.size()).data), expected_bytes) << site;
     }
   }
   EXPECT_GT(carrier_count, 50U);
-  std::vector<uint32_t> carriers;
-  EXPECT_TRUE(reader.read_allele(0, carriers).has_code(ErrorCode::kCorruption));
-  EXPECT_TRUE(CallsReader::open_result(view_as_bytes(bytes).first(bytes.size() - 1),
-                                       1 + cells.columns.size(), cells.sample_count)
+  EXPECT_TRUE(reader.read_allele().has_code(ErrorCode::kCorruption));
+  EXPECT_TRUE(TileCalls::open_result(view_as_bytes(bytes).first(bytes.size() - 1), field_count, 0,
+                                     cells.sample_count)
                   .has_code(ErrorCode::kCorruption));
 }
 
