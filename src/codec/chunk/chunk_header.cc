@@ -96,11 +96,7 @@ Result<ChunkHeader> ChunkHeader::parse_header(ByteReader& reader) {
     field.max_cell_size = read_count(reader, 0, kMaxCellSize, is_valid);
     field.site_record_block_count = read_count(reader, 1, kMaxRecordBlockCount, is_valid);
     field.cell_record_block_count = read_count(reader, 1, kMaxRecordBlockCount, is_valid);
-    const ByteSpan model_bytes = reader.read_bytes(reader.read_varint());
-    if (reader.has_failed()) break;
-    BitReader model_reader(model_bytes);
-    field.model = FieldModel::parse_model(model_reader);
-    is_valid &= !model_reader.has_failed();
+    field.model = StoredModel(reader.read_bytes(reader.read_varint()));
   }
   if (!is_valid || reader.has_failed() || !has_valid_first_field(header)) {
     return make_error(ErrorCode::kCorruption, "invalid tile chunk header: parsed_field_count={}",
@@ -117,15 +113,13 @@ void ChunkHeader::append_header(Bytes& output) const {
     append_varint(output, value);
   }
   for (const ChunkField& field : fields) {
-    BitWriter model_writer;
-    field.model.write_model(model_writer);
     for (const uint64_t value : std::initializer_list<uint64_t>{
              field.id, static_cast<uint8_t>(field.role), field.is_position_major,
              field.max_cell_size, field.site_record_block_count, field.cell_record_block_count,
-             model_writer.get_bytes().size()}) {
+             field.model.get_bytes().size()}) {
       append_varint(output, value);
     }
-    append_bytes(output, model_writer.get_bytes());
+    append_bytes(output, field.model.get_bytes());
   }
 }
 

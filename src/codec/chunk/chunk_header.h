@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "codec/entropy/symbol_model.h"
+#include "codec/chunk/stored_model.h"
 #include "codec/field/field_role.h"
 #include "codec/tile_reader.h"
 
@@ -25,7 +25,7 @@ struct ChunkField {
   /// Blocks per record in the field's extent of site columns, and in its extents of cells.
   uint32_t site_record_block_count = 1;
   uint32_t cell_record_block_count = 1;
-  FieldModel model;
+  StoredModel model;
 };
 
 /// Describes a chunk, and numbers its extents in the order in which they are stored.

@@ -43,8 +43,10 @@ Bytes encode_segment(const ChunkHeader& header, const CellBlock& cells) {
                                         cell_writers,
                                         is_sample_major ? header.unit_sample_count : 0};
   visit_field_encoders(header, cells, &hashes, [&](size_t field, const auto& encode) {
-    PlaneEncoder encoder(Grid(header.sample_count), header.needs_minimal_site_columns(),
-                         header.fields[field].model, streams);
+    const FieldModel* const model = header.fields[field].model.load_model();
+    FIDELIS_CHECK(model != nullptr);
+    PlaneEncoder encoder(Grid(header.sample_count), header.needs_minimal_site_columns(), *model,
+                         streams);
     encode(encoder);
     if (is_sample_major) move_stream(field, site_writer);
     for (uint32_t group = 0; group < cell_writers.size(); ++group)
@@ -67,7 +69,7 @@ void ModelFitter::add_cells(const CellBlock& cells) {
 
 void ModelFitter::fit_models(FitEffort effort) {
   for (size_t field = 0; field < histograms_.size(); ++field) {
-    header_.fields[field].model = histograms_[field].fit_model(effort);
+    header_.fields[field].model = StoredModel(histograms_[field].fit_model(effort));
   }
 }
 

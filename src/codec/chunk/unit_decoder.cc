@@ -67,7 +67,9 @@ Result<const FieldPlanes*> UnitDecoder::decode_field(size_t field_index) {
     cell_readers = FIDELIS_TRY(open_cell_streams(field_index));
     streams = {&site_reader, cell_readers, header_.unit_sample_count};
   }
-  PlaneDecoder decoder(grid_, field.model, streams);
+  const FieldModel* const model = field.model.load_model();
+  if (model == nullptr) return make_record_error(field_index);
+  PlaneDecoder decoder(grid_, *model, streams);
   codec_.decode_shapes(field_index, field.max_cell_size, decoder);
   const FieldPlanes& planes = codec_.decode_cells(field_index, decoder);
   if (decoder.has_failed()) return make_record_error(field_index);
@@ -77,7 +79,9 @@ Result<const FieldPlanes*> UnitDecoder::decode_field(size_t field_index) {
 Result<const FieldPlanes*> UnitDecoder::decode_shapes(size_t field_index) {
   const ChunkField& field = header_.fields[field_index];
   BitReader reader = FIDELIS_TRY(open_site_stream(field_index));
-  PlaneDecoder decoder(grid_, field.model, {&reader});
+  // Site columns use no model.
+  const FieldModel no_model;
+  PlaneDecoder decoder(grid_, no_model, {&reader});
   const FieldPlanes& planes = codec_.decode_shapes(field_index, field.max_cell_size, decoder);
   if (decoder.has_failed()) return make_record_error(field_index);
   return &planes;

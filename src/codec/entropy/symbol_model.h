@@ -74,12 +74,15 @@ class FieldModel {
 
   /// Sets `reader`'s failure flag if the bits are invalid.
   static FieldModel parse_model(BitReader& reader);
+  /// Returns the bytes that parse_model() would allocate.
+  static size_t measure_tables(BitReader reader) {
+    return std::popcount(reader.read_bits(kStreamCount)) * sizeof(SymbolModel);
+  }
   void write_model(BitWriter& writer) const;
 
   void set_code(unsigned stream, const SymbolCode& code);
   /// A stream without a code has the default one.
   const SymbolModel& get_model(unsigned stream) const;
-  size_t get_memory_size() const { return models_.size() * sizeof(SymbolModel); }
 
  private:
   /// 1 + the index into models_, or 0.
