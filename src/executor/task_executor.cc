@@ -182,7 +182,8 @@ TaskExecutor::TaskExecutor(ScanResources& resources, const ScanRequest& request,
 TaskExecutor::~TaskExecutor() { state_->stop_control_thread(); }
 
 TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_index,
-                                     const TileSamples& samples, proto::TileTask task, std::optional<uint64_t> estimated_result_bytes) {
+                                     const TileSamples& samples, proto::TileTask task,
+                                     std::optional<uint64_t> estimated_result_bytes) {
   set_task_samples(samples.sample_indexes, samples.tile_sample_count, task);
   TileReadShape shape =
       make_read_shape(*state_->snapshot.batches[batch_index].manifest, site_group_index, samples,
@@ -192,7 +193,8 @@ TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_ind
   const uint64_t result_bytes = estimated_result_bytes.value_or(estimate_result_size(task, shape));
   return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
                              std::make_shared<const proto::TileTask>(std::move(task)),
-                             shape, result_bytes});
+                             shape,
+                             result_bytes});
 }
 
 const TaskStats& TaskExecutor::finish_tasks() { return state_->stop_control_thread(); }

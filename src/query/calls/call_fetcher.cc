@@ -169,8 +169,8 @@ Status CallFetcher::submit_tasks(SiteGroupCalls& group) {
   task.mutable_field_ids()->Assign(field_ids.begin(), field_ids.end());
   const uint64_t result_bytes = (group.cell_bytes / 2 / tiles->size()) + group.calls.size();
   for (const TileSamples& samples : *tiles) {
-    group.futures.push_back(
-        executor_.submit_task(group.batch_index, group.site_group_index, samples, task, result_bytes));
+    group.futures.push_back(executor_.submit_task(group.batch_index, group.site_group_index,
+                                                  samples, task, result_bytes));
   }
   return {};
 }
@@ -182,9 +182,9 @@ Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) co
   std::vector<TileCalls> tile_calls(tiles.size());
   FIDELIS_TRY(thread_pool_.run_parallel(tiles.size(), [&](size_t index) -> Status {
     if (const std::optional<Buffer> result = std::exchange(group.results[index], {})) {
-      tile_calls[index] = FIDELIS_TRY(
-          TileCalls::open_result(result->get_span(), field_count, tiles[index].first_output_sample,
-                                 tiles[index].sample_indexes.size()));
+      tile_calls[index] = FIDELIS_TRY(TileCalls::open_result(result->get_span(), field_count,
+                                                             tiles[index].first_output_sample,
+                                                             tiles[index].sample_indexes.size()));
     }
     return {};
   }));
@@ -206,7 +206,8 @@ Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) co
     calls.sample_indexes = FIDELIS_TRY(reader.read_allele());
     if (calls.sample_indexes.empty()) continue;
     const auto columns = std::span(storage.columns).subspan(index * column_count, column_count);
-    FIDELIS_TRY(set_columns(schema_, fetched, calls, reader.get_fields(), storage.split_cells, columns));
+    FIDELIS_TRY(
+        set_columns(schema_, fetched, calls, reader.get_fields(), storage.split_cells, columns));
     calls.columns = columns;
   }
   return {};

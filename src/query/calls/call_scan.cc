@@ -21,8 +21,8 @@ constexpr uint64_t kFetchCellBytesPerTile = 64 << 10;
 constexpr uint64_t kMinFetchCellBytes = 6 << 20;
 constexpr uint64_t kMaxFetchBytes = 64 << 20;
 /// About the size of a row's or a record's structures, and of each of its columns.
-constexpr uint64_t kRecordOverheadBytes = 192;
-constexpr uint64_t kColumnOverheadBytes = 16;
+constexpr uint64_t kRecordOverheadBytes = 256;
+constexpr uint64_t kColumnOverheadBytes = 32;
 
 /// Returns about the size of one call's line.
 uint64_t estimate_output_bytes(const BatchCalls& calls) {

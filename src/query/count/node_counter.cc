@@ -70,7 +70,9 @@ struct NodeCounter::TileCall {
 NodeCounter::NodeCounter(ScanClient& scan_client, const ScanRequest& request,
                          const ScanSnapshot& snapshot, bool lists_carriers, const CallMask& mask,
                          const CountedGroups& groups)
-    : lists_carriers_(lists_carriers), thread_pool_(*scan_client.get_resources().options.thread_pool), executor_(scan_client.get_resources(), request, snapshot) {
+    : lists_carriers_(lists_carriers),
+      thread_pool_(*scan_client.get_resources().options.thread_pool),
+      executor_(scan_client.get_resources(), request, snapshot) {
   for (const ScanBatch& batch : snapshot.batches) {
     const CallFields fields = make_record_schema(*batch.manifest, mask).fields;
     batches_.push_back({fields, fields.list_field_ids(), list_tile_samples(batch)});
@@ -105,7 +107,8 @@ Result<std::vector<BatchCounts>> NodeCounter::count_batches(std::span<const Batc
     for (TileCall& call : batch_calls) call.result = FIDELIS_TRY(call.future.get());
   }
   FIDELIS_TRY(thread_pool_.run_parallel(calls.size(), [&](size_t batch_index) -> Status {
-    for (const TileCall& call : calls[batch_index]) FIDELIS_TRY(call.add_result(counts[batch_index]));
+    for (const TileCall& call : calls[batch_index])
+      FIDELIS_TRY(call.add_result(counts[batch_index]));
     return {};
   }));
   return counts;

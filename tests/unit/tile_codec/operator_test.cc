@@ -147,7 +147,9 @@ TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
       std::string expected_bytes;
       for (const uint32_t sample : carriers)
         expected_bytes += view_as_text(field.get_cell(sample).data);
-      ASSERT_EQ(view_as_text(reader.get_fields()[1 + column].get_cells(carriers.size()).data), expected_bytes) << site;
+      ASSERT_EQ(view_as_text(reader.get_fields()[1 + column].get_cells(carriers.size()).data),
+                expected_bytes)
+          << site;
     }
   }
   EXPECT_GT(carrier_count, 50U);
