@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <bit>
-#include <mutex>
 #include <numeric>
 #include <utility>
 
 #include "base/byte_io.h"
 #include "base/digest.h"
+#include "base/mutex.h"
 
 namespace fidelis::bench {
 namespace {
@@ -200,10 +200,10 @@ std::map<Query, Answer> compute_expected_answers(const Cohort& cohort, uint32_t 
     const QueryGroup group(cohort, batch_count, members);
     const std::vector<SiteTask> tasks = split_into_tasks(cohort, key.first);
     std::vector<Answer> totals(members.size());
-    std::mutex mutex;
+    Mutex mutex;
     const Status status = pool.run_parallel(tasks.size(), [&](size_t task_index) -> Status {
       const std::vector<Answer> parts = group.compute_answers(tasks[task_index]);
-      const std::lock_guard lock(mutex);
+      const MutexLock lock(mutex);
       for (size_t index = 0; index < parts.size(); ++index) totals[index].add_answer(parts[index]);
       return {};
     });

@@ -16,7 +16,7 @@ BlockStream::BlockStream(std::function<Status(const Consumer&)> run_scan,
     Status status = catch_allocation_failure([this] {
       return run_scan_([&](ArraySet arrays) { return add_block(std::move(arrays)); });
     });
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     status_ = std::move(status);
     condition_.notify_all();
   });
@@ -25,7 +25,7 @@ BlockStream::BlockStream(std::function<Status(const Consumer&)> run_scan,
 BlockStream::~BlockStream() {
   cancel_scan_();
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     status_ = make_error(ErrorCode::kCancelled, "the iterator was closed");
     condition_.notify_all();
   }
@@ -33,12 +33,13 @@ BlockStream::~BlockStream() {
 }
 
 bool BlockStream::wait_for_block(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  return condition_.wait_for(lock, timeout, [&] { return !blocks_.empty() || status_; });
+  const MutexLock lock(mutex_);
+  return condition_.wait_for(
+      mutex_, timeout, [&]() FIDELIS_REQUIRES(mutex_) { return !blocks_.empty() || status_; });
 }
 
 Result<std::optional<ArraySet>> BlockStream::take_block() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (blocks_.empty()) {
     FIDELIS_TRY(*status_);
     return std::nullopt;
@@ -51,8 +52,10 @@ Result<std::optional<ArraySet>> BlockStream::take_block() {
 
 Status BlockStream::add_block(ArraySet arrays) {
   constexpr size_t kMaxBlockCount = 4;
-  std::unique_lock lock(mutex_);
-  condition_.wait(lock, [&] { return blocks_.size() < kMaxBlockCount || status_; });
+  const MutexLock lock(mutex_);
+  condition_.wait(mutex_, [&]() FIDELIS_REQUIRES(mutex_) {
+    return blocks_.size() < kMaxBlockCount || status_;
+  });
   if (status_) return *status_;
   blocks_.push_back(std::move(arrays));
   condition_.notify_all();

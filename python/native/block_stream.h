@@ -1,12 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <thread>
 
+#include "base/mutex.h"
 #include "query/arrays/array_scan.h"
 
 namespace fidelis::python {
@@ -33,11 +32,11 @@ class BlockStream {
 
   const std::function<Status(const Consumer&)> run_scan_;
   const std::function<void()> cancel_scan_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::deque<ArraySet> blocks_;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  std::deque<ArraySet> blocks_ FIDELIS_GUARDED_BY(mutex_);
   /// Set when the scan has ended or is to end.
-  std::optional<Status> status_;
+  std::optional<Status> status_ FIDELIS_GUARDED_BY(mutex_);
   std::thread thread_;
 };
 

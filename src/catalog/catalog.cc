@@ -109,13 +109,13 @@ Result<SnapshotPointer> Catalog::synchronize_load(uint64_t load_id) {
 
 void Catalog::admit_load(uint64_t load_id, uint64_t cold_start_id) {
   mark_verified(load_id);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   admitted_load_id_ = load_id;
   admitted_cold_start_id_ = cold_start_id;
 }
 
 std::optional<uint64_t> Catalog::find_admission(uint64_t load_id) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (admitted_load_id_ != load_id) return std::nullopt;
   return admitted_cold_start_id_;
 }

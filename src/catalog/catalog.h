@@ -2,11 +2,11 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
 
+#include "base/mutex.h"
 #include "catalog/catalog_snapshot.h"
 #include "catalog/catalog_watcher.h"
 #include "catalog/revision_reader.h"
@@ -92,9 +92,9 @@ class Catalog {
   EtcdClient& etcd_;
   RevisionReader revision_reader_;
   CatalogWatcher watcher_;
-  mutable std::mutex mutex_;
-  uint64_t admitted_load_id_ = 0;
-  uint64_t admitted_cold_start_id_ = 0;
+  mutable Mutex mutex_;
+  uint64_t admitted_load_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  uint64_t admitted_cold_start_id_ FIDELIS_GUARDED_BY(mutex_) = 0;
   PeriodicTask refresh_task_;
 };
 

@@ -33,19 +33,24 @@ void CatalogWatcher::set_active(bool is_active, uint64_t epoch) {
   if (is_active_.exchange(is_active) != is_active) watch_task_.trigger_run();
 }
 
+SnapshotPointer CatalogWatcher::get_latest_snapshot() const {
+  const MutexLock lock(mutex_);
+  return snapshot_;
+}
+
 SnapshotPointer CatalogWatcher::get_snapshot() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return published_snapshot_;
 }
 
 Result<uint64_t> CatalogWatcher::get_load_id() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return load_id_;
 }
 
 void CatalogWatcher::mark_verified(uint64_t load_id) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!load_id_ || *load_id_ != load_id) return;
     if (verified_load_id_.exchange(load_id) == load_id) return;
   }
@@ -53,7 +58,7 @@ void CatalogWatcher::mark_verified(uint64_t load_id) {
 }
 
 std::optional<uint64_t> CatalogWatcher::find_digest(uint64_t load_id, int64_t revision) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const int64_t age = snapshot_->get_revision() - revision;
   if (!load_id_ || *load_id_ != load_id || age < 0 || age >= std::ssize(digests_)) {
     return std::nullopt;
@@ -63,10 +68,12 @@ std::optional<uint64_t> CatalogWatcher::find_digest(uint64_t load_id, int64_t re
 
 Result<SnapshotPointer> CatalogWatcher::wait_for_revision(uint64_t load_id, int64_t revision,
                                                           Duration timeout) {
-  std::unique_lock lock(mutex_);
-  const auto has_ended = [&] { return !load_id_ || *load_id_ != load_id; };
-  condition_.wait_for(lock, timeout,
-                      [&] { return has_ended() || snapshot_->get_revision() >= revision; });
+  const MutexLock lock(mutex_);
+  const auto has_ended = [&]()
+                             FIDELIS_REQUIRES(mutex_) { return !load_id_ || *load_id_ != load_id; };
+  condition_.wait_for(mutex_, timeout, [&]() FIDELIS_REQUIRES(mutex_) {
+    return has_ended() || snapshot_->get_revision() >= revision;
+  });
   if (has_ended()) return make_unavailable_error("the watch of the etcd member has ended");
   if (snapshot_->get_revision() < revision) {
     return make_unavailable_error(
@@ -76,11 +83,11 @@ Result<SnapshotPointer> CatalogWatcher::wait_for_revision(uint64_t load_id, int6
 }
 
 std::shared_ptr<void> CatalogWatcher::add_listener(Listener listener) {
-  const std::lock_guard lock(listeners_->mutex);
+  const MutexLock lock(listeners_->mutex);
   const auto position =
       listeners_->listeners.insert(listeners_->listeners.end(), std::move(listener));
   return {&*position, [list = listeners_, position](void*) {
-            const std::lock_guard removal_lock(list->mutex);
+            const MutexLock removal_lock(list->mutex);
             list->listeners.erase(position);
           }};
 }
@@ -89,7 +96,7 @@ void CatalogWatcher::run_load() {
   const Status status = is_active_ ? follow_changes() : Status();
   const std::string& reason = status ? kStandbyReason : status.get_error().message;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (load_id_) log_info("catalog watch ended: {}", reason);
     load_id_ = make_unavailable_error(reason);
     digests_.clear();
@@ -98,7 +105,8 @@ void CatalogWatcher::run_load() {
   if (is_active_) return;
   is_member_corrupt_ = false;
   content_digest_ = {};
-  if (snapshot_->get_revision() != 0) store_snapshot(std::make_shared<CatalogSnapshot>(), {});
+  if (get_latest_snapshot()->get_revision() != 0)
+    store_snapshot(std::make_shared<CatalogSnapshot>(), {});
 }
 
 Status CatalogWatcher::follow_changes() {
@@ -116,7 +124,7 @@ Status CatalogWatcher::follow_changes() {
   store_snapshot(loaded.take_value(), {digest});
   log_info("loaded the catalog: revision={} seconds={:.3f}", revision, get_elapsed_seconds(start));
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     load_id_ = ++load_count_;
   }
   return etcd_.watch_keys(
@@ -149,7 +157,7 @@ Result<SnapshotPointer> CatalogWatcher::load_snapshot(uint64_t epoch) {
 }
 
 Status CatalogWatcher::apply_changes(std::vector<WatchEvent> changes) {
-  const SnapshotPointer base = snapshot_;
+  const SnapshotPointer base = get_latest_snapshot();
   std::vector<uint64_t> digests;
   int64_t revision = base->get_revision();
   SnapshotBuilder builder(*base);
@@ -176,7 +184,7 @@ void CatalogWatcher::store_snapshot(SnapshotPointer snapshot,
                                     const std::vector<uint64_t>& digests) {
   // Freeing the previous snapshot can take long, so it happens outside the lock.
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     snapshot_.swap(snapshot);
     if (load_id_ && is_verified(*load_id_)) published_snapshot_ = snapshot_;
     digests_.insert(digests_.end(), digests.begin(), digests.end());
@@ -187,8 +195,8 @@ void CatalogWatcher::store_snapshot(SnapshotPointer snapshot,
 }
 
 void CatalogWatcher::publish_snapshot() {
-  const std::lock_guard listener_lock(listeners_->mutex);
-  std::unique_lock lock(mutex_);
+  const MutexLock listener_lock(listeners_->mutex);
+  MutexLock lock(mutex_);
   const SnapshotPointer snapshot = snapshot_;
   if (snapshot->get_revision() != 0 && !(load_id_ && is_verified(*load_id_))) return;
   const SnapshotPointer previous = std::exchange(published_snapshot_, snapshot);

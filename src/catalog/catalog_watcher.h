@@ -1,12 +1,11 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <list>
-#include <mutex>
 #include <optional>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "catalog/catalog_snapshot.h"
 #include "catalog/content_digest.h"
@@ -49,10 +48,12 @@ class CatalogWatcher {
  private:
   /// Shared with the subscriptions, which may outlive the watcher.
   struct ListenerList {
-    std::mutex mutex;
-    std::list<Listener> listeners;
+    Mutex mutex;
+    std::list<Listener> listeners FIDELIS_GUARDED_BY(mutex);
   };
 
+  /// Returns `snapshot_`, which may be unverified.
+  SnapshotPointer get_latest_snapshot() const;
   void run_load();
   Status follow_changes();
   Result<SnapshotPointer> load_snapshot(uint64_t epoch);
@@ -70,16 +71,15 @@ class CatalogWatcher {
   /// Only `watch_task_` uses it.
   ContentDigest content_digest_;
   const std::shared_ptr<ListenerList> listeners_ = std::make_shared<ListenerList>();
-  mutable std::mutex mutex_;
-  std::condition_variable condition_;
-  /// Only `watch_task_` writes it.
-  SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
-  SnapshotPointer published_snapshot_ = snapshot_;
+  mutable Mutex mutex_;
+  ConditionVariable condition_;
+  SnapshotPointer snapshot_ FIDELIS_GUARDED_BY(mutex_) = std::make_shared<CatalogSnapshot>();
+  SnapshotPointer published_snapshot_ FIDELIS_GUARDED_BY(mutex_) = snapshot_;
   /// Of consecutive revisions; the last is that of `snapshot_`.
-  std::deque<uint64_t> digests_;
+  std::deque<uint64_t> digests_ FIDELIS_GUARDED_BY(mutex_);
   /// Without a running watch, the reason.
-  Result<uint64_t> load_id_;
-  uint64_t load_count_ = 0;
+  Result<uint64_t> load_id_ FIDELIS_GUARDED_BY(mutex_);
+  uint64_t load_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   PeriodicTask watch_task_;
 };
 

@@ -61,7 +61,7 @@ Status EpochLease::check_lease(uint32_t epoch_number) {
 }
 
 FenceProbe EpochLease::get_latest_probe() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return latest_probe_;
 }
 
@@ -76,7 +76,7 @@ FenceProbe EpochLease::probe_fences() {
     ++probe.machine_count;
     probe.highest_epoch_number = std::max(probe.highest_epoch_number, fence.epoch_number());
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return latest_probe_ = probe;
 }
 

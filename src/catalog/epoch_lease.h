@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "base/shared_request.h"
 #include "catalog/epoch_policy.h"
@@ -31,8 +30,8 @@ class EpochLease {
 
   const NodeRegistry& registry_;
   RpcClient& rpc_client_;
-  mutable std::mutex mutex_;
-  FenceProbe latest_probe_;
+  mutable Mutex mutex_;
+  FenceProbe latest_probe_ FIDELIS_GUARDED_BY(mutex_);
   SharedRequest<FenceProbe> renewal_{[this] { return probe_fences(); }};
   PeriodicTask renewal_task_;
 };

@@ -51,13 +51,13 @@ Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) 
                       "node_id={} belongs to machine={}, not to machine={}; use a new node_id",
                       heartbeat.node_id(), record->machine(), heartbeat.machine());
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   store_contact(heartbeat);
   return {};
 }
 
 void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heartbeat) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto known = contacts_.find(heartbeat.node_id());
   if (known == contacts_.end() ||
       known->second.heartbeat.incarnation_id() == heartbeat.incarnation_id() ||
@@ -78,7 +78,7 @@ void NodeRegistry::store_contact(const proto::HeartbeatRequest& heartbeat) {
 }
 
 size_t NodeRegistry::count_contacts() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return contacts_.size();
 }
 
@@ -86,7 +86,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
   const SnapshotPointer snapshot = catalog_.get_snapshot();
   std::vector<NodeStatus> nodes;
   nodes.reserve(snapshot->get_nodes().size());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = get_time_();
   for (const auto& [node_id, node] : snapshot->get_nodes()) {
     NodeStatus& status = nodes.emplace_back();
@@ -102,7 +102,7 @@ std::vector<NodeStatus> NodeRegistry::list_nodes() const {
 
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = get_time_();
   for (const auto& [node_id, contact] : contacts_) {
     if (now - contact.time < liveness_timeout_) nodes.push_back(contact.heartbeat);
@@ -111,13 +111,13 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_live_nodes() const {
 }
 
 Status NodeRegistry::check_first_contact() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (first_contact_time_ && get_time_() >= *first_contact_time_ + kFirstContactDuration) return {};
   return make_error(ErrorCode::kUnavailable, "waiting for the nodes' first heartbeats");
 }
 
 bool NodeRegistry::has_recent_node_start() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return get_time_() < last_node_start_time_ + kRecentStartDuration;
 }
 
@@ -128,7 +128,7 @@ bool NodeRegistry::is_overdue(const Contact& contact, TimePoint now) const {
 
 std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
   std::vector<proto::HeartbeatRequest> nodes;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = get_time_();
   for (const auto& [node_id, contact] : contacts_) {
     if (!contact.has_failed_probe && is_overdue(contact, now)) nodes.push_back(contact.heartbeat);
@@ -137,7 +137,7 @@ std::vector<proto::HeartbeatRequest> NodeRegistry::list_overdue_nodes() const {
 }
 
 void NodeRegistry::record_failed_probe(uint32_t node_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto contact = contacts_.find(node_id);
   if (contact != contacts_.end() && is_overdue(contact->second, get_time_())) {
     contact->second.has_failed_probe = true;
@@ -155,7 +155,7 @@ void NodeRegistry::add_endpoints(
   }
   // A coordinator that has just started reports every node as live, so that its clients do not
   // read from parity for no reason.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const TimePoint now = get_time_();
   for (proto::NodeEndpoint& endpoint : endpoints) {
     endpoint.set_is_live(get_inactivity_duration(endpoint.node_id(), now) < liveness_timeout_);
@@ -177,7 +177,7 @@ void NodeRegistry::register_nodes() {
   if (snapshot->get_revision() == 0) return;
   Transaction transaction;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const TimePoint now = get_time_();
     for (const auto& [node_id, contact] : contacts_) {
       const auto node = snapshot->get_nodes().find(node_id);

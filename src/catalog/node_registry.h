@@ -4,10 +4,10 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "catalog/catalog.h"
 #include "proto/coordinator.pb.h"
@@ -70,19 +70,19 @@ class NodeRegistry {
   };
 
   bool is_overdue(const Contact& contact, TimePoint now) const;
-  void store_contact(const proto::HeartbeatRequest& heartbeat);
-  Duration get_inactivity_duration(uint32_t node_id, TimePoint now) const;
+  void store_contact(const proto::HeartbeatRequest& heartbeat) FIDELIS_REQUIRES(mutex_);
+  Duration get_inactivity_duration(uint32_t node_id, TimePoint now) const FIDELIS_REQUIRES(mutex_);
   void register_nodes();
 
   Catalog& catalog_;
   const std::string cluster_id_;
   const Duration liveness_timeout_;
   const std::function<TimePoint()> get_time_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   /// When the first heartbeat arrived. A standby coordinator gets none until it becomes a voter.
-  std::optional<TimePoint> first_contact_time_;
-  TimePoint last_node_start_time_ = TimePoint::min();
-  std::map<uint32_t, Contact> contacts_;
+  std::optional<TimePoint> first_contact_time_ FIDELIS_GUARDED_BY(mutex_);
+  TimePoint last_node_start_time_ FIDELIS_GUARDED_BY(mutex_) = TimePoint::min();
+  std::map<uint32_t, Contact> contacts_ FIDELIS_GUARDED_BY(mutex_);
   PeriodicTask registration_task_;
 };
 

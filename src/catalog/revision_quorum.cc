@@ -100,7 +100,7 @@ Status RevisionQuorum::confirm_revision(int64_t revision) {
 }
 
 RevisionQuorum::State RevisionQuorum::get_state() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return state_;
 }
 
@@ -116,7 +116,7 @@ bool RevisionQuorum::is_confirmed(int64_t revision) const {
 
 Result<ContentVersion> RevisionQuorum::require_version(uint64_t voter_set_id,
                                                        ContentVersion version) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (state_.voter_set_id == voter_set_id) {
     state_.required_version =
         cast_vote(state_.required_version, version, make_digest_lookup(state_.load_id));
@@ -185,7 +185,7 @@ Result<SnapshotPointer> RevisionQuorum::apply_votes(uint64_t load_id,
                         vote.revision);
     }
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (state_.load_id == load_id) {
     state_.confirmed_revision = std::max(state_.confirmed_revision, lowest.revision);
   }
@@ -215,7 +215,7 @@ void RevisionQuorum::refresh_state() {
     if (!load) return;
     recent_revisions_.clear();
     agreement_time_ = Clock::now();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     state_ = {
         .load_id = load->load_id,
         .voter_set_id = voter_set_id,

@@ -2,9 +2,9 @@
 
 #include <deque>
 #include <functional>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/shared_request.h"
 #include "catalog/catalog.h"
 #include "catalog/voter_check.h"
@@ -67,8 +67,8 @@ class RevisionQuorum {
   RpcClient& rpc_client_;
   const std::function<Status(uint32_t)> check_lease_;
   const Duration timeout_;
-  mutable std::mutex mutex_;
-  State state_;
+  mutable Mutex mutex_;
+  State state_ FIDELIS_GUARDED_BY(mutex_);
   SharedRequest<SnapshotPointer> read_{[this] { return read_confirmed_snapshot(); }};
 
   // Only `refresh_task_` uses these.

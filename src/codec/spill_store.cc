@@ -109,7 +109,7 @@ StoredBytes SpillStore::keep_in_memory(Buffer bytes) {
 
 Result<StoredBytes> SpillStore::reserve_file_range(uint64_t size_bytes) {
   OpenFile& open_file = open_files_[write_count_++ % open_files_.size()];
-  const std::lock_guard lock(open_file.mutex);
+  const MutexLock lock(open_file.mutex);
   if (open_file.file == nullptr || open_file.size_bytes >= kFileSizeBytes) {
     Result<File> file = File::create_temporary(directory_);
     if (!file) return name_directory(file.get_error(), directory_);

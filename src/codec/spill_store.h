@@ -3,9 +3,9 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 
 #include "base/files.h"
+#include "base/mutex.h"
 #include "codec/byte_source.h"
 
 namespace fidelis {
@@ -83,9 +83,9 @@ class SpillStore {
 
   /// A file system serializes the writes to one file, so threads spread over several.
   struct OpenFile {
-    std::mutex mutex;
-    std::shared_ptr<const File> file;
-    uint64_t size_bytes = 0;
+    Mutex mutex;
+    std::shared_ptr<const File> file FIDELIS_GUARDED_BY(mutex);
+    uint64_t size_bytes FIDELIS_GUARDED_BY(mutex) = 0;
   };
   std::array<OpenFile, 4> open_files_;
   std::atomic<size_t> write_count_ = 0;

@@ -94,7 +94,7 @@ Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
                       "the store has no gene annotation; run `fidelis genes import FILE`");
   }
   const auto reference = snapshot.parse_value<proto::PagedValue>(kAnnotationKey);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (reference.digest() == table_digest_) return table_;
   const std::string frame = FIDELIS_TRY(snapshot.read_paged_value(reference));
   const Buffer bytes = FIDELIS_TRY(decompress_zstd(view_as_bytes(frame), kMaxMessageBytes));

@@ -2,8 +2,8 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "coordinator/planning/matrix_index.h"
 #include "proto/genes.pb.h"
@@ -26,10 +26,10 @@ class GeneService {
 
   const CoordinatorContext& context_;
   MatrixIndexCache& indexes_;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The table of the annotation with this digest.
-  std::string table_digest_;
-  std::shared_ptr<const GeneTable> table_;
+  std::string table_digest_ FIDELIS_GUARDED_BY(mutex_);
+  std::shared_ptr<const GeneTable> table_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -62,7 +62,7 @@ Result<proto::HeartbeatResponse> HeartbeatService::answer_heartbeat(
     response.add_coordinator_addresses(std::move(address));
   }
   response.set_access_list_digest(access_.get_confirmed_digest());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   response.set_is_relaying(is_relaying_);
   if (request.needs_relay()) *batch_.add_heartbeats() = std::move(request);
   return response;
@@ -87,11 +87,12 @@ void HeartbeatService::relay_heartbeats() {
   const bool offers_relay = is_voter && context_.registry.count_contacts() >= kMinRelayedNodeCount;
   std::erase(peers, "");
 
-  std::unique_lock lock(mutex_);
-  const size_t reached_count = std::ranges::count_if(peers, [&](const std::string& address) {
-    const auto delivery = delivery_times_.find(address);
-    return delivery != delivery_times_.end() && Clock::now() < delivery->second + kRelayTimeout;
-  });
+  MutexLock lock(mutex_);
+  const size_t reached_count =
+      std::ranges::count_if(peers, [&](const std::string& address) FIDELIS_REQUIRES(mutex_) {
+        const auto delivery = delivery_times_.find(address);
+        return delivery != delivery_times_.end() && Clock::now() < delivery->second + kRelayTimeout;
+      });
   is_relaying_ = offers_relay && reached_count + 1 >= quorum_count;
   const proto::RelayHeartbeatsRequest batch = std::exchange(batch_, {});
   lock.unlock();
@@ -100,7 +101,7 @@ void HeartbeatService::relay_heartbeats() {
   if (!offers_relay && batch.heartbeats().empty()) return;
   for (const std::string& address : peers) {
     calls_.start_call<proto::Empty>(address, batch, kRelayTimeout, [this, address](auto response) {
-      const std::lock_guard callback_lock(mutex_);
+      const MutexLock callback_lock(mutex_);
       if (response) delivery_times_[address] = Clock::now();
     });
   }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "coordinator/operations/access_service.h"
 #include "etcd/etcd_supervisor.h"
@@ -27,12 +27,12 @@ class HeartbeatService {
   const CoordinatorContext& context_;
   const EtcdSupervisor& supervisor_;
   const AccessService& access_;
-  std::mutex mutex_;
-  proto::RelayHeartbeatsRequest batch_;
+  Mutex mutex_;
+  proto::RelayHeartbeatsRequest batch_ FIDELIS_GUARDED_BY(mutex_);
   /// When each other voter last accepted a batch, by address.
-  std::map<std::string, TimePoint> delivery_times_;
+  std::map<std::string, TimePoint> delivery_times_ FIDELIS_GUARDED_BY(mutex_);
   /// Whether the cluster is large, and batches reach a majority of the voters.
-  bool is_relaying_ = false;
+  bool is_relaying_ FIDELIS_GUARDED_BY(mutex_) = false;
   CallGroup calls_;
   PeriodicTask relay_task_;
 };

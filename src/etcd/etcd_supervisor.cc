@@ -7,6 +7,7 @@
 
 #include "base/files.h"
 #include "base/log.h"
+#include "base/mutex.h"
 #include "base/random.h"
 #include "etcd/local_member.h"
 #include "etcd/voter_replacer.h"
@@ -25,16 +26,15 @@ constexpr Duration kUrgencyDuration = 3s;
 }  // namespace
 
 struct EtcdSupervisor::State {
-  void run_supervisor(MemberStateListener report_member_state) {
+  void run_supervisor(const std::stop_token& stop_token, MemberStateListener report_member_state) {
     EtcdAdmin admin(config.tls);
     LocalMember member(config, *directory, admin, std::move(report_member_state));
-    std::unique_lock lock(mutex);
-    while (!is_stopping) {
-      lock.unlock();
-      const bool is_steady = run_round(member, admin);
-      lock.lock();
-      condition.wait_for(lock, is_steady ? kSteadyInterval : kTransitionInterval,
-                         [this] { return is_stopping; });
+    Mutex mutex;
+    std::condition_variable_any condition;
+    while (!stop_token.stop_requested()) {
+      const Duration interval = run_round(member, admin) ? kSteadyInterval : kTransitionInterval;
+      const MutexLock lock(mutex);
+      condition.wait_for(mutex, stop_token, interval, [] { return false; });
     }
   }
 
@@ -95,10 +95,7 @@ struct EtcdSupervisor::State {
   std::atomic<TimePoint> urgency_deadline;
   std::atomic<bool> is_database_damaged = false;
 
-  std::mutex mutex;
-  std::condition_variable condition;
-  bool is_stopping = false;
-  std::thread thread;
+  std::jthread thread;
 };
 
 Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
@@ -108,18 +105,15 @@ Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start_supervisor(
   state->config = std::move(config);
   state->directory = FIDELIS_TRY(PeerDirectory::start_directory(state->config));
   state->replacer = std::make_unique<VoterReplacer>(state->config, *state->directory);
-  state->thread = std::thread(&State::run_supervisor, state.get(), std::move(report_member_state));
+  state->thread = std::jthread(std::bind_front(&State::run_supervisor, state.get()),
+                               std::move(report_member_state));
   return std::unique_ptr<EtcdSupervisor>(new EtcdSupervisor(std::move(state)));
 }
 
 EtcdSupervisor::EtcdSupervisor(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 EtcdSupervisor::~EtcdSupervisor() {
-  {
-    const std::lock_guard lock(state_->mutex);
-    state_->is_stopping = true;
-  }
-  state_->condition.notify_one();
+  state_->thread.request_stop();
   state_->thread.join();
 }
 

@@ -140,7 +140,7 @@ Result<std::string> HttpsClient::post_request(std::string_view path, std::string
   Connection::ResponseParser parser;
   parser.body_limit(std::numeric_limits<uint64_t>::max());
   FIDELIS_TRY(connection->read_response(parser, deadline));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (parser.keep_alive() && idle_connections_.size() < kMaxIdleConnectionCount) {
     idle_connections_.push_back(std::move(connection));
   }
@@ -181,7 +181,7 @@ Result<std::unique_ptr<HttpsClient::Connection>> HttpsClient::open_connection(
 
 Result<std::unique_ptr<HttpsClient::Connection>> HttpsClient::take_connection(TimePoint deadline) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     while (!idle_connections_.empty()) {
       std::unique_ptr<Connection> connection = std::move(idle_connections_.back());
       idle_connections_.pop_back();

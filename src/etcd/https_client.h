@@ -2,10 +2,10 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/running_clock.h"
 #include "base/time.h"
@@ -40,8 +40,8 @@ class HttpsClient {
   const TlsFiles tls_;
   /// A request that times out has an unknown outcome, so a stall of this process does not count.
   RunningClock clock_;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Connection>> idle_connections_;
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Connection>> idle_connections_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

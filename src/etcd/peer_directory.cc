@@ -89,12 +89,12 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
 }
 
 Report PeerDirectory::get_own_report() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return own_report_;
 }
 
 VoterSet PeerDirectory::get_voter_set() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   VoterSet voters{.id = mix_bits(own_report_.cold_start_id()) ^ membership_hash_,
                   .epoch = own_report_.membership().epoch()};
   for (const auto& member : own_report_.membership().members()) {
@@ -106,8 +106,8 @@ VoterSet PeerDirectory::get_voter_set() const {
 
 bool PeerDirectory::is_membership_adopted() const {
   const size_t quorum_count = get_voter_set().get_quorum_count();
-  const std::lock_guard lock(mutex_);
-  const auto has_adopted = [&](const proto::EtcdMember& member) {
+  const MutexLock lock(mutex_);
+  const auto has_adopted = [&](const proto::EtcdMember& member) FIDELIS_REQUIRES(mutex_) {
     const auto peer = peers_.find(member.candidate().supervisor_address());
     return !member.is_learner() && peer != peers_.end() &&
            !is_newer_membership(own_report_.membership(), peer->second.report.membership());
@@ -118,14 +118,14 @@ bool PeerDirectory::is_membership_adopted() const {
 
 void PeerDirectory::update_own_report(const std::function<void(Report&)>& update) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     update(own_report_);
   }
   record_report(get_own_report());
 }
 
 void PeerDirectory::offer_membership(const proto::Membership& membership) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!is_newer_membership(membership, own_report_.membership())) return;
   if (membership.epoch() != own_report_.membership().epoch()) {
     // What the report says about the local member belongs to the former etcd cluster.
@@ -141,13 +141,13 @@ void PeerDirectory::offer_membership(const proto::Membership& membership) {
 }
 
 std::map<std::string, PeerState> PeerDirectory::list_peers() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return peers_;
 }
 
 void PeerDirectory::record_report(const Report& report) {
   offer_membership(report.membership());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   merge_cold_start(report, own_report_);
   PeerState& peer = peers_[report.candidate().supervisor_address()];
   peer.report = report;
@@ -159,7 +159,7 @@ void PeerDirectory::record_report(const Report& report) {
 }
 
 void PeerDirectory::record_inactivity(const std::string& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto peer = peers_.find(address);
   if (peer == peers_.end()) return;
   peer->second.report.set_has_leader(false);
@@ -167,7 +167,7 @@ void PeerDirectory::record_inactivity(const std::string& address) {
 }
 
 void PeerDirectory::save_membership() {
-  const std::lock_guard lock(file_mutex_);
+  const MutexLock lock(file_mutex_);
   const proto::Membership membership = get_membership();
   std::string content = membership.SerializeAsString();
   if (content == saved_membership_) return;

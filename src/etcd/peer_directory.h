@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/running_clock.h"
 #include "etcd/etcd_config.h"
 #include "etcd/voter_set.h"
@@ -61,14 +62,14 @@ class PeerDirectory {
 
   const EtcdConfig& config_;
   RunningClock clock_;
-  mutable std::mutex mutex_;
-  proto::SupervisorReport own_report_;
+  mutable Mutex mutex_;
+  proto::SupervisorReport own_report_ FIDELIS_GUARDED_BY(mutex_);
   /// Zero for the initial membership.
-  uint64_t membership_hash_ = 0;
-  std::map<std::string, PeerState> peers_;
+  uint64_t membership_hash_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  std::map<std::string, PeerState> peers_ FIDELIS_GUARDED_BY(mutex_);
   std::once_flag serving_flag_;
-  std::mutex file_mutex_;
-  std::string saved_membership_;
+  Mutex file_mutex_;
+  std::string saved_membership_ FIDELIS_GUARDED_BY(file_mutex_);
   std::unique_ptr<RpcClient> client_;
   std::unique_ptr<RpcServer> server_;
 };

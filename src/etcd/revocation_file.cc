@@ -3,10 +3,10 @@
 #include <openssl/pem.h>
 
 #include <map>
-#include <mutex>
 #include <set>
 
 #include "base/files.h"
+#include "base/mutex.h"
 #include "rpc/pem.h"
 #include "rpc/server_trust.h"
 
@@ -50,9 +50,9 @@ std::filesystem::path get_revocation_file_path(const EtcdConfig& config) {
 }
 
 Status update_revocation_file(const EtcdConfig& config) {
-  static std::mutex mutex;
-  static std::map<std::filesystem::path, RevocationFile> files;
-  const std::lock_guard lock(mutex);
+  static Mutex mutex;
+  static std::map<std::filesystem::path, RevocationFile> files FIDELIS_GUARDED_BY(mutex);
+  const MutexLock lock(mutex);
   const std::filesystem::path path = get_revocation_file_path(config);
   RevocationFile& expected = files[path];
   const auto trust = get_server_trust();

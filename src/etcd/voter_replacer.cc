@@ -17,7 +17,7 @@ constexpr Duration kLearnerTimeout = 10min;
 Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   const proto::SupervisorReport own_report = directory_.get_own_report();
   if (!own_report.has_leader()) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     observation_start_ = directory_.get_time();
   }
   if (!own_report.is_leader()) {
@@ -36,7 +36,7 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
 }
 
 void VoterReplacer::set_drained_machines(std::set<std::string> machines) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   drained_machines_ = std::move(machines);
 }
 
@@ -83,7 +83,7 @@ bool VoterReplacer::is_recent(TimePoint time) const {
 VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
   const proto::Membership membership = directory_.get_membership();
   auto peers = directory_.list_peers();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Assessment assessment;
   Duration timeout = config_.replacement_timeout;
   for (const auto& [address, peer] : peers) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <mutex>
 #include <set>
 
+#include "base/mutex.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/membership_policy.h"
 #include "etcd/peer_directory.h"
@@ -41,10 +41,10 @@ class VoterReplacer {
   PeerDirectory& directory_;
   /// When this supervisor last had no reason to take the leadership.
   TimePoint supervised_time_ = directory_.get_time();
-  mutable std::mutex mutex_;
-  std::set<std::string> drained_machines_;
+  mutable Mutex mutex_;
+  std::set<std::string> drained_machines_ FIDELIS_GUARDED_BY(mutex_);
   /// No member counts as unhealthy from before this: an outage of the quorum is not its fault.
-  TimePoint observation_start_ = directory_.get_time();
+  TimePoint observation_start_ FIDELIS_GUARDED_BY(mutex_) = directory_.get_time();
 };
 
 }  // namespace fidelis

@@ -21,7 +21,7 @@ constexpr Duration kQueuedPollInterval = 500ms;
 struct Attempts {
   struct PendingCall {
     size_t call_index;
-    CancelFunction cancel;
+    std::stop_source stop_source;
     TimePoint start_time = Clock::now();
   };
 
@@ -77,7 +77,8 @@ struct Attempts {
   }
 
   void cancel_calls() {
-    for (const auto& [address, call] : std::exchange(pending_calls, {})) call.cancel();
+    for (const auto& [address, call] : std::exchange(pending_calls, {}))
+      call.stop_source.request_stop();
   }
 };
 
@@ -136,11 +137,13 @@ class CoordinatorCall {
 
   void start_call(const std::string& address) {
     const size_t call_index = call_count_++;
-    attempts_->pending_calls[address] = {
-        call_index, rpc_client_.start_raw_call(
-                        address, request_.message,
-                        {.timeout = get_remaining_time(), .request_id = request_.request_id},
-                        std::bind_front(&Attempts::record_reply, attempts_, address, call_index))};
+    Attempts::PendingCall& call = attempts_->pending_calls[address] = {call_index};
+    rpc_client_.start_raw_call(
+        address, request_.message,
+        {.timeout = get_remaining_time(),
+         .request_id = request_.request_id,
+         .stop_token = call.stop_source.get_token()},
+        std::bind_front(&Attempts::record_reply, attempts_, address, call_index));
   }
 
   /// Returns when the request has ended or the next coordinator is to be called.
@@ -188,7 +191,7 @@ class CoordinatorCall {
   void cancel_later_calls(size_t queued_call_index) {
     std::erase_if(attempts_->pending_calls, [&](const auto& entry) {
       const bool is_redundant = entry.second.call_index > queued_call_index;
-      if (is_redundant) entry.second.cancel();
+      if (is_redundant) entry.second.stop_source.request_stop();
       return is_redundant;
     });
   }

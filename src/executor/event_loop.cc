@@ -8,7 +8,7 @@ namespace fidelis {
 
 void EventLoop::post_event(std::function<void()> event) {
   try {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (is_closed_) return;
     events_.push_back(std::move(event));
   } catch (const std::bad_alloc&) {
@@ -19,7 +19,7 @@ void EventLoop::post_event(std::function<void()> event) {
 
 void EventLoop::wake_thread() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     is_woken_ = true;
   }
   condition_.notify_one();
@@ -31,19 +31,20 @@ void EventLoop::record_failed_allocation() {
 }
 
 void EventLoop::wait_for_event(std::optional<TimePoint> deadline) {
-  std::unique_lock lock(mutex_);
-  const auto has_event = [this] { return is_woken_ || !events_.empty(); };
+  const MutexLock lock(mutex_);
+  const auto has_event = [this]()
+                             FIDELIS_REQUIRES(mutex_) { return is_woken_ || !events_.empty(); };
   if (deadline) {
-    condition_.wait_until(lock, *deadline, has_event);
+    condition_.wait_until(mutex_, *deadline, has_event);
   } else {
-    condition_.wait(lock, has_event);
+    condition_.wait(mutex_, has_event);
   }
 }
 
 void EventLoop::run_events() {
   std::vector<std::function<void()>> events;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     events.swap(events_);
     is_woken_ = false;
   }
@@ -73,7 +74,7 @@ void EventLoop::submit_task(ThreadPool& thread_pool, std::function<void()> task)
 
 void EventLoop::close_queue() {
   std::vector<std::function<void()>> dropped_events;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   is_closed_ = true;
   dropped_events.swap(events_);
 }

@@ -1,13 +1,12 @@
 #pragma once
 
 #include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "base/time.h"
 
@@ -56,11 +55,11 @@ class EventLoop : public std::enable_shared_from_this<EventLoop> {
  private:
   void record_failed_allocation();
 
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::vector<std::function<void()>> events_;
-  bool is_closed_ = false;
-  bool is_woken_ = false;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  std::vector<std::function<void()>> events_ FIDELIS_GUARDED_BY(mutex_);
+  bool is_closed_ FIDELIS_GUARDED_BY(mutex_) = false;
+  bool is_woken_ FIDELIS_GUARDED_BY(mutex_) = false;
   std::atomic<bool> has_failed_allocation_ = false;
   std::atomic<double> progress_fraction_ = 0;
   std::atomic<Duration::rep> task_ticks_ = 0;

@@ -2,8 +2,8 @@
 
 #include <array>
 #include <cstdint>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -41,11 +41,11 @@ class HedgePolicy {
   /// Returns a guess before the first response.
   Duration get_percentile(Duration ResponseTimes::* member, size_t percent) const;
 
-  mutable std::mutex mutex_;
-  std::array<ResponseTimes, 128> recent_times_{};
-  size_t response_count_ = 0;
+  mutable Mutex mutex_;
+  std::array<ResponseTimes, 128> recent_times_ FIDELIS_GUARDED_BY(mutex_){};
+  size_t response_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   /// Negative after a hedge that cost more than had been earned.
-  double budget_bytes_ = 0;
+  double budget_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace fidelis

@@ -17,7 +17,7 @@ ClientLink& ClientLink::get_process_link() {
 }
 
 Duration ClientLink::get_queue_delay(TimePoint now) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return now - response_time_ <= queue_delay_ ? queue_delay_ : Duration::zero();
 }
 
@@ -31,7 +31,9 @@ LinkShare* ClientLink::find_first_waiter() const {
 
 void ClientLink::wake_first_waiter() const {
   const LinkShare* const first = find_first_waiter();
-  if (first != nullptr && has_room(first->refused_bytes_)) first->wake_scan_();
+  if (first == nullptr) return;
+  first->link_.mutex_.assume_held();
+  if (has_room(first->refused_bytes_)) first->wake_scan_();
 }
 
 uint64_t LinkShare::get_scan_limit(Duration longest_wait) const {
@@ -49,12 +51,14 @@ uint64_t LinkShare::get_rank() const {
 }
 
 bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
-  const std::lock_guard lock(link_.mutex_);
+  const MutexLock lock(link_.mutex_);
   const bool was_waiting = std::erase(link_.waiters_, this) > 0;
   if (pending_bytes_ < get_scan_limit(longest_wait)) {
-    const LinkShare* const first = link_.find_first_waiter();
-    const bool is_first =
-        first == nullptr || get_rank() <= first->get_rank() + tuning::kRankToleranceBytes;
+    bool is_first = true;
+    if (const LinkShare* const first = link_.find_first_waiter()) {
+      first->link_.mutex_.assume_held();
+      is_first = get_rank() <= first->get_rank() + tuning::kRankToleranceBytes;
+    }
     if (pending_bytes_ < tuning::kReservedScanBytes || (is_first && link_.has_room(size_bytes))) {
       pending_bytes_ += size_bytes;
       unsent_bytes_ -= std::min(unsent_bytes_, size_bytes);
@@ -70,7 +74,7 @@ bool LinkShare::admit_request(uint64_t size_bytes, Duration longest_wait) {
 }
 
 void LinkShare::update_state(uint64_t pending_bytes, uint64_t unsent_bytes) {
-  const std::lock_guard lock(link_.mutex_);
+  const MutexLock lock(link_.mutex_);
   unsent_bytes_ = unsent_bytes;
   const bool stops_waiting = unsent_bytes == 0 && std::erase(link_.waiters_, this) > 0;
   if (pending_bytes == pending_bytes_ && !stops_waiting) return;
@@ -80,7 +84,7 @@ void LinkShare::update_state(uint64_t pending_bytes, uint64_t unsent_bytes) {
 }
 
 void LinkShare::record_response(uint64_t size_bytes, Duration link_delay, TimePoint now) {
-  const std::lock_guard lock(link_.mutex_);
+  const MutexLock lock(link_.mutex_);
   received_bytes_ += size_bytes;
   link_.min_link_delay_ = std::min(link_.min_link_delay_, link_delay);
   const Duration queue_delay = link_delay - link_.min_link_delay_;

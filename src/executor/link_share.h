@@ -2,9 +2,9 @@
 
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "executor/tuning.h"
 
 namespace fidelis {
@@ -27,18 +27,17 @@ class ClientLink {
  private:
   friend class LinkShare;
 
-  /// These need the lock.
-  bool has_room(uint64_t size_bytes) const;
-  LinkShare* find_first_waiter() const;
-  void wake_first_waiter() const;
+  bool has_room(uint64_t size_bytes) const FIDELIS_REQUIRES(mutex_);
+  LinkShare* find_first_waiter() const FIDELIS_REQUIRES(mutex_);
+  void wake_first_waiter() const FIDELIS_REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
-  uint64_t limit_bytes_ = tuning::kInitialLinkLimitBytes;
-  uint64_t pending_bytes_ = 0;
-  std::vector<LinkShare*> waiters_;
-  Duration min_link_delay_ = Duration::max();
-  Duration queue_delay_{};
-  TimePoint response_time_;
+  mutable Mutex mutex_;
+  uint64_t limit_bytes_ FIDELIS_GUARDED_BY(mutex_) = tuning::kInitialLinkLimitBytes;
+  uint64_t pending_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  std::vector<LinkShare*> waiters_ FIDELIS_GUARDED_BY(mutex_);
+  Duration min_link_delay_ FIDELIS_GUARDED_BY(mutex_) = Duration::max();
+  Duration queue_delay_ FIDELIS_GUARDED_BY(mutex_){};
+  TimePoint response_time_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 /// One scan's use of a ClientLink. The scan with the fewest remaining bytes goes first, so it ends
@@ -68,17 +67,16 @@ class LinkShare {
   /// Requests that share a bottleneck finish together, so a short scan that sent all of them at
   /// once would decode nothing until the end (journal/single-scan.md). A scan therefore starts with
   /// little, and takes more as it gets longer or when its nodes prove slow.
-  uint64_t get_scan_limit(Duration longest_wait) const;
+  uint64_t get_scan_limit(Duration longest_wait) const FIDELIS_REQUIRES(link_.mutex_);
   /// The lowest is admitted first.
-  uint64_t get_rank() const;
+  uint64_t get_rank() const FIDELIS_REQUIRES(link_.mutex_);
 
   ClientLink& link_;
   const std::function<void()> wake_scan_;
-  /// The link's mutex guards these.
-  uint64_t pending_bytes_ = 0;
-  uint64_t unsent_bytes_ = 0;
-  uint64_t received_bytes_ = 0;
-  uint64_t refused_bytes_ = 0;
+  uint64_t pending_bytes_ FIDELIS_GUARDED_BY(link_.mutex_) = 0;
+  uint64_t unsent_bytes_ FIDELIS_GUARDED_BY(link_.mutex_) = 0;
+  uint64_t received_bytes_ FIDELIS_GUARDED_BY(link_.mutex_) = 0;
+  uint64_t refused_bytes_ FIDELIS_GUARDED_BY(link_.mutex_) = 0;
 };
 
 }  // namespace fidelis

@@ -120,12 +120,12 @@ uint32_t ManifestCache::choose_max_description_bytes(bool names_samples) const {
 }
 
 std::shared_ptr<const ContigList> ManifestCache::get_contigs() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return contigs_;
 }
 
 void ManifestCache::set_contigs(std::shared_ptr<const ContigList> contigs) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   contigs_ = std::move(contigs);
 }
 

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,6 +9,7 @@
 #include <vector>
 
 #include "base/lru_cache.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "executor/sample_names.h"
 #include "proto/manifest.pb.h"
@@ -75,8 +75,9 @@ class ManifestCache {
   std::atomic<bool> is_empty_ = true;
   /// The calls of load_manifests() since a description was missing.
   std::atomic<uint64_t> consecutive_hit_count_ = 0;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const ContigList> contigs_ = std::make_shared<ContigList>();
+  mutable Mutex mutex_;
+  std::shared_ptr<const ContigList> contigs_ FIDELIS_GUARDED_BY(mutex_) =
+      std::make_shared<ContigList>();
 };
 
 }  // namespace fidelis

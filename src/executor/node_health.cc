@@ -27,7 +27,7 @@ void NodeHealth::probe_node(Transport& transport, const TimeSource& get_time,
 }
 
 std::shared_ptr<NodeHealth> NodeHealthTable::get_health(uint32_t node_id) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::shared_ptr<NodeHealth>& health = nodes_[node_id];
   if (!health) health = std::make_shared<NodeHealth>();
   return health;

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "executor/transport.h"
 
 namespace fidelis {
@@ -40,8 +40,8 @@ class NodeHealthTable {
   std::shared_ptr<NodeHealth> get_health(uint32_t node_id);
 
  private:
-  std::mutex mutex_;
-  std::map<uint32_t, std::shared_ptr<NodeHealth>> nodes_;
+  Mutex mutex_;
+  std::map<uint32_t, std::shared_ptr<NodeHealth>> nodes_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -45,10 +45,7 @@ RangeFetcher::RangeFetcher(ScanResources& resources, std::shared_ptr<EventLoop> 
       link_share_(resources.link, [this] { loop_->wake_thread(); }) {}
 
 RangeFetcher::~RangeFetcher() {
-  // A call has no cancel function if an allocation failed while it was sent.
-  for (const Call& call : calls_) {
-    if (call.cancel) call.cancel();
-  }
+  for (const Call& call : calls_) call.stop_source.request_stop();
 }
 
 void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
@@ -129,14 +126,15 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
 }
 
 template <typename Response, typename Request, typename Verify, typename Deliver>
-CancelFunction RangeFetcher::send_message(CallIterator call, Request message, Verify verify,
-                                          Deliver deliver) {
+void RangeFetcher::send_message(CallIterator call, Request message, Verify verify,
+                                Deliver deliver) {
   message.set_traffic_class(traffic_class_);
   message.set_scan_id(scan_id_);
   const bool is_small = traffic_class_ == proto::TRAFFIC_CLASS_SCAN && !call->reads_tile_pages &&
                         call->size_bytes <= Transport::kMaxSmallCallBytes;
-  return (transport_.*(is_small ? &Transport::start_small_call : &Transport::start_call))(
-      call->node->endpoint.address(), message, {.timeout = tuning::kRequestTimeout},
+  (transport_.*(is_small ? &Transport::start_small_call : &Transport::start_call))(
+      call->node->endpoint.address(), message,
+      {.timeout = tuning::kRequestTimeout, .stop_token = call->stop_source.get_token()},
       [this, call, verify, deliver, loop = loop_, get_time = resources_.get_time,
        start_time = call->start_time](Result<Reply<Buffer>> raw_reply) {
         const auto reply = RpcClient::parse_reply<Response>(std::move(raw_reply));
@@ -237,8 +235,7 @@ void RangeFetcher::close_page_request(Node& node) {
     deliver_pages(call, *request, std::move(reply->parts));
   };
   Call& queued = queue_call(node, node.open_reads, [=, this](CallIterator call) {
-    return send_message<proto::ReadChunksResponse>(call, make_read_message(*request), verify,
-                                                   deliver);
+    send_message<proto::ReadChunksResponse>(call, make_read_message(*request), verify, deliver);
   });
   queued.reads_tile_pages = std::ranges::any_of(
       request->parts, [](const RequestPart& part) { return part.kind != ChunkKind::kSite; });
@@ -255,12 +252,12 @@ void RangeFetcher::close_task_request(Node& node) {
     deliver_tasks(call, *parts, std::move(replies));
   };
   queue_call(node, node.open_tasks, [=, this](CallIterator call) {
-    return send_message<proto::RunTasksResponse>(call, make_tasks_message(*parts), verify, deliver);
+    send_message<proto::RunTasksResponse>(call, make_tasks_message(*parts), verify, deliver);
   });
 }
 
-RangeFetcher::Call& RangeFetcher::queue_call(
-    Node& node, OpenRequest& request, std::function<CancelFunction(CallIterator)> send_request) {
+RangeFetcher::Call& RangeFetcher::queue_call(Node& node, OpenRequest& request,
+                                             std::function<void(CallIterator)> send_request) {
   OpenRequest closed = std::exchange(request, {});
   return unsent_calls_
       .emplace(closed.output_fraction,
@@ -277,7 +274,7 @@ void RangeFetcher::send_call(Call unsent_call) {
   call->node->pending_bytes += call->size_bytes;
   pending_bytes_ += call->size_bytes;
   unsent_bytes_ -= call->size_bytes;
-  call->cancel = std::exchange(call->send_request, {})(call);
+  std::exchange(call->send_request, {})(call);
 }
 
 RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duration latency,
@@ -360,7 +357,7 @@ void RangeFetcher::check_requests(Duration inactivity_timeout) {
     call.longest_inactivity = std::max(call.longest_inactivity, call.node->inactivity);
     if (!call.reads.empty() && !call.has_waiting_read()) {
       call.reads.clear();
-      call.cancel();
+      call.stop_source.request_stop();
     }
   }
 }

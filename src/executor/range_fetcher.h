@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <stop_token>
 #include <vector>
 
 #include "executor/chunk_transfer.h"
@@ -115,12 +116,12 @@ class RangeFetcher {
     std::vector<std::weak_ptr<NodeRead>> reads;
     /// Of the response; an estimate for a task.
     uint64_t size_bytes = 0;
-    std::function<CancelFunction(CallIterator)> send_request;
+    std::function<void(CallIterator)> send_request;
     /// Larger reads from the node are then likely to follow.
     bool reads_tile_pages = false;
     /// These are set when the call is sent.
     TimePoint start_time;
-    CancelFunction cancel;
+    std::stop_source stop_source;
     /// Of the node while this call was pending, as far as the checks saw it.
     Duration longest_inactivity{};
 
@@ -134,12 +135,12 @@ class RangeFetcher {
   void close_page_request(Node& node);
   void close_task_request(Node& node);
   Call& queue_call(Node& node, OpenRequest& request,
-                   std::function<CancelFunction(CallIterator)> send_request);
+                   std::function<void(CallIterator)> send_request);
   void send_call(Call unsent_call);
   /// Sends `message`. Runs `verify` on the reply on an I/O thread, and then `deliver` with the call
   /// and the result of `verify` as an event.
   template <typename Response, typename Request, typename Verify, typename Deliver>
-  CancelFunction send_message(CallIterator call, Request message, Verify verify, Deliver deliver);
+  void send_message(CallIterator call, Request message, Verify verify, Deliver deliver);
   /// Removes `call`, and records its outcome in the node's health and statistics.
   Call finish_call(CallIterator call, Duration latency, Duration node_time, const Status& status);
   void deliver_pages(const Call& call, const PageRequest& request, Result<PartResults> results);

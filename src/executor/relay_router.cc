@@ -24,18 +24,12 @@ class RelayRouter::RelayedCall : public std::enable_shared_from_this<RelayedCall
   }
 
   void start_call(const RelayOptions& options) {
-    const std::lock_guard lock(mutex_);
-    cancel_ = rpc_client_.start_call<proto::RelayCallResponse>(
+    rpc_client_.start_call<proto::RelayCallResponse>(
         relay_->address, relay_request_,
         {.timeout = std::min(options.timeout, direct_options_.timeout),
-         .inactivity_timeout = options.inactivity_timeout},
+         .inactivity_timeout = options.inactivity_timeout,
+         .stop_token = direct_options_.stop_token},
         std::bind_front(&RelayedCall::handle_reply, shared_from_this()));
-  }
-
-  void cancel_call() {
-    const std::lock_guard lock(mutex_);
-    is_cancelled_ = true;
-    cancel_();
   }
 
  private:
@@ -44,22 +38,14 @@ class RelayRouter::RelayedCall : public std::enable_shared_from_this<RelayedCall
       return callback_(Reply<Buffer>{Buffer::copy_from(view_as_bytes(reply->message.response())),
                                      std::move(reply->attachment)});
     }
-    if (!repeat_directly(/*has_relay_failed=*/!reply)) {
-      callback_(Error{ErrorCode::kCancelled, "the call was cancelled"});
-    }
-  }
-
-  /// Returns false if the call has been cancelled.
-  bool repeat_directly(bool has_relay_failed) {
-    const std::lock_guard lock(mutex_);
-    if (is_cancelled_) return false;
-    if (has_relay_failed) relay_->has_failed = true;
+    if (direct_options_.stop_token.stop_requested())
+      return callback_(Error{ErrorCode::kCancelled, "the call was cancelled"});
+    if (!reply) relay_->has_failed = true;
     FIDELIS_CHECK(direct_request_->ParseFromString(relay_request_.request()));
     direct_options_.timeout -= Clock::now() - start_time_;
-    cancel_ = rpc_client_.start_raw_call(
+    rpc_client_.start_raw_call(
         relay_request_.address(), *direct_request_, direct_options_,
         [self = shared_from_this()](auto reply) { self->callback_(std::move(reply)); });
-    return true;
   }
 
   RpcClient& rpc_client_;
@@ -69,13 +55,10 @@ class RelayRouter::RelayedCall : public std::enable_shared_from_this<RelayedCall
   const Callback callback_;
   const TimePoint start_time_ = Clock::now();
   proto::RelayCallRequest relay_request_;
-  std::mutex mutex_;
-  CancelFunction cancel_;
-  bool is_cancelled_ = false;
 };
 
 void RelayRouter::assign_relays(const NodeEndpoints& nodes, size_t slot_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(has_assigned_relays_, true) ||
       static_cast<size_t>(nodes.size()) < options_.min_node_count) {
     return;
@@ -103,7 +86,7 @@ void RelayRouter::assign_relays(const NodeEndpoints& nodes, size_t slot_count) {
 }
 
 std::shared_ptr<RelayRouter::Relay> RelayRouter::choose_relay(const std::string& address) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = routes_.find(address);
   if (found == routes_.end()) return nullptr;
   Route& route = found->second;
@@ -115,9 +98,9 @@ std::shared_ptr<RelayRouter::Relay> RelayRouter::choose_relay(const std::string&
   return nullptr;
 }
 
-CancelFunction RelayRouter::start_call(const std::string& address,
-                                       const google::protobuf::MessageLite& request,
-                                       CallOptions options, Callback callback) {
+void RelayRouter::start_call(const std::string& address,
+                             const google::protobuf::MessageLite& request, CallOptions options,
+                             Callback callback) {
   std::shared_ptr<Relay> relay = choose_relay(address);
   if (!relay) {
     return rpc_client_.start_raw_call(address, request, std::move(options), std::move(callback));
@@ -125,9 +108,6 @@ CancelFunction RelayRouter::start_call(const std::string& address,
   const auto call = std::make_shared<RelayedCall>(rpc_client_, std::move(relay), address, request,
                                                   std::move(options), std::move(callback));
   call->start_call(options_);
-  return [weak_call = std::weak_ptr(call)] {
-    if (const auto pending_call = weak_call.lock()) pending_call->cancel_call();
-  };
 }
 
 }  // namespace fidelis

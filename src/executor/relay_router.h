@@ -3,10 +3,10 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "executor/chunk_transfer.h"
 #include "rpc/rpc_client.h"
 
@@ -43,9 +43,8 @@ class RelayRouter {
   void assign_relays(const NodeEndpoints& nodes, size_t slot_count = 0);
 
   /// As RpcClient::start_raw_call(), for a read without an attachment.
-  CancelFunction start_call(const std::string& address,
-                            const google::protobuf::MessageLite& request, CallOptions options,
-                            Callback callback);
+  void start_call(const std::string& address, const google::protobuf::MessageLite& request,
+                  CallOptions options, Callback callback);
 
  private:
   class RelayedCall;
@@ -63,10 +62,10 @@ class RelayRouter {
 
   RpcClient& rpc_client_;
   const RelayOptions options_;
-  std::mutex mutex_;
-  bool has_assigned_relays_ = false;
+  Mutex mutex_;
+  bool has_assigned_relays_ FIDELIS_GUARDED_BY(mutex_) = false;
   /// By the node's address.
-  std::unordered_map<std::string, Route> routes_;
+  std::unordered_map<std::string, Route> routes_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -53,17 +53,17 @@ Session::Session(SessionConfig config, std::unique_ptr<RpcClient> rpc_client)
       rpc_client_(std::move(rpc_client)) {}
 
 std::vector<std::string> Session::get_coordinator_addresses() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return coordinator_addresses_;
 }
 
 void Session::set_coordinator_addresses(std::vector<std::string> addresses) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!addresses.empty()) coordinator_addresses_ = std::move(addresses);
 }
 
 CoordinatorList Session::get_call_order() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<std::string> addresses = coordinator_addresses_;
   if (std::ranges::find(addresses, preferred_address_) == addresses.end()) {
     addresses.push_back(preferred_address_);
@@ -92,7 +92,7 @@ Result<Reply<Buffer>> Session::call_raw(CoordinatorRequest request) {
   if (!reply.address.empty() && reply.address != first_address) {
     revocation_poller_.poll_server(*rpc_client_, reply.address);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!reply.address.empty()) preferred_address_ = reply.address;
   return std::move(reply.result);
 }

@@ -2,11 +2,11 @@
 
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "base/config_file.h"
+#include "base/mutex.h"
 #include "executor/coordinator_call.h"
 #include "rpc/revocation_poller.h"
 #include "rpc/rpc_client.h"
@@ -63,9 +63,9 @@ class Session {
   CoordinatorList get_call_order() const;
 
   const SessionConfig config_;
-  mutable std::mutex mutex_;
-  std::vector<std::string> coordinator_addresses_;
-  std::string preferred_address_;
+  mutable Mutex mutex_;
+  std::vector<std::string> coordinator_addresses_ FIDELIS_GUARDED_BY(mutex_);
+  std::string preferred_address_ FIDELIS_GUARDED_BY(mutex_);
   RetryBudget retry_budget_;
   RevocationPoller revocation_poller_;
   std::unique_ptr<RpcClient> rpc_client_;

@@ -12,19 +12,17 @@ class SessionTransport final : public Transport {
  public:
   explicit SessionTransport(std::shared_ptr<Session> session) : session_(std::move(session)) {}
 
-  CancelFunction start_call(const std::string& address,
-                            const google::protobuf::MessageLite& request, CallOptions options,
-                            ReplyCallback callback) override {
-    return session_->get_rpc_client().start_raw_call(address, request, std::move(options),
-                                                     std::move(callback));
+  void start_call(const std::string& address, const google::protobuf::MessageLite& request,
+                  CallOptions options, ReplyCallback callback) override {
+    session_->get_rpc_client().start_raw_call(address, request, std::move(options),
+                                              std::move(callback));
   }
   void update_nodes(const NodeEndpoints& nodes, size_t slot_count) override {
     relay_router_.assign_relays(nodes, slot_count);
   }
-  CancelFunction start_small_call(const std::string& address,
-                                  const google::protobuf::MessageLite& request, CallOptions options,
-                                  ReplyCallback callback) override {
-    return relay_router_.start_call(address, request, std::move(options), std::move(callback));
+  void start_small_call(const std::string& address, const google::protobuf::MessageLite& request,
+                        CallOptions options, ReplyCallback callback) override {
+    relay_router_.start_call(address, request, std::move(options), std::move(callback));
   }
   Duration get_inactivity_duration(const std::string& address) override {
     return session_->get_rpc_client().get_inactivity_duration(address);

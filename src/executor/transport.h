@@ -25,9 +25,8 @@ class Transport {
   virtual ~Transport() = default;
 
   /// These two are as in RpcClient.
-  virtual CancelFunction start_call(const std::string& address,
-                                    const google::protobuf::MessageLite& request,
-                                    CallOptions options, ReplyCallback callback) = 0;
+  virtual void start_call(const std::string& address, const google::protobuf::MessageLite& request,
+                          CallOptions options, ReplyCallback callback) = 0;
   virtual Duration get_inactivity_duration(const std::string& address) = 0;
   virtual void report_corruption(const std::string& address, const ChunkKey& chunk) = 0;
 
@@ -36,10 +35,10 @@ class Transport {
   virtual void update_nodes(const NodeEndpoints&, size_t /*slot_count*/) {}
   /// As start_call(), for a user's read with a response of about kMaxSmallCallBytes or less that no
   /// large read from the node is likely to follow. It may pass through another node.
-  virtual CancelFunction start_small_call(const std::string& address,
-                                          const google::protobuf::MessageLite& request,
-                                          CallOptions options, ReplyCallback callback) {
-    return start_call(address, request, std::move(options), std::move(callback));
+  virtual void start_small_call(const std::string& address,
+                                const google::protobuf::MessageLite& request, CallOptions options,
+                                ReplyCallback callback) {
+    start_call(address, request, std::move(options), std::move(callback));
   }
 
   /// These block. The first three call a coordinator, and the last is recover_chunk().

@@ -96,7 +96,7 @@ void BatchWriter::describe_part(proto::PartDescription& part) const {
   for (size_t index = 0; index < site_groups_.size(); ++index) {
     (*part.mutable_site_groups())[allocator_.get_site_group_indexes()[index]] = site_groups_[index];
   }
-  const std::vector<uint32_t>& stripe_indexes = allocator_.get_stripe_indexes();
+  const std::vector<uint32_t> stripe_indexes = allocator_.get_stripe_indexes();
   part.mutable_stripe_indexes()->Assign(stripe_indexes.begin(), stripe_indexes.end());
 }
 

@@ -64,14 +64,14 @@ void IngestAttempt::abort_attempt(const Error& reason) {
 
 void IngestAttempt::record_failure(const Error& reason) {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!failure_) failure_ = reason;
   }
   stop_source_.request_stop();
 }
 
 Status IngestAttempt::check_active() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return failure_ ? Status(*failure_) : Status();
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <atomic>
-#include <mutex>
 #include <optional>
 #include <stop_token>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "executor/session.h"
 #include "proto/coordinator.pb.h"
@@ -57,8 +57,8 @@ class IngestAttempt {
   std::atomic<uint64_t> attempt_id_;
   const uint64_t writer_id_;
   const TimePoint start_time_ = Clock::now();
-  mutable std::mutex mutex_;
-  std::optional<Error> failure_;
+  mutable Mutex mutex_;
+  std::optional<Error> failure_ FIDELIS_GUARDED_BY(mutex_);
   std::stop_source stop_source_;
   std::atomic<bool> may_hold_reservation_ = false;
   std::optional<PeriodicTask> renewal_task_;

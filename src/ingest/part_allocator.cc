@@ -47,14 +47,15 @@ Result<uint32_t> PartAllocator::allocate_site_group() {
 }
 
 Result<uint32_t> PartAllocator::allocate_stripe() {
-  const std::lock_guard lock(stripe_mutex_);
+  const MutexLock lock(stripe_mutex_);
   const auto count = static_cast<int>(stripe_indexes_.size());
   if (!attempt_.is_part()) return stripe_indexes_.emplace_back(count);
   proto::AllocateIndexesRequest request;
   request.set_stripe_count(count + 1);
   request.set_write_window(write_window_);
-  std::unique_lock wait_lock(wait_mutex_);
-  for (Backoff backoff(10ms, 500ms);; stripe_recorded_.wait_for(wait_lock, backoff.take_delay())) {
+  const MutexLock wait_lock(wait_mutex_);
+  for (Backoff backoff(10ms, 500ms);;
+       stripe_recorded_.wait_for(wait_mutex_, backoff.take_delay())) {
     FIDELIS_TRY(attempt_.check_active());
     const auto response =
         FIDELIS_TRY(attempt_.call_as_writer<proto::AllocateIndexesResponse>(request));

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <condition_variable>
 #include <cstdint>
 #include <functional>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "formats/vcf/input/batch_header.h"
 #include "ingest/ingest_attempt.h"
 #include "proto/ingest_part.pb.h"
@@ -35,18 +34,20 @@ class PartAllocator {
   Result<uint32_t> allocate_stripe();
   /// Makes a blocked allocate_stripe() ask again at once.
   void notify_stripe_recorded() { stripe_recorded_.notify_all(); }
-  /// Not concurrently with allocate_stripe().
-  const std::vector<uint32_t>& get_stripe_indexes() const { return stripe_indexes_; }
+  std::vector<uint32_t> get_stripe_indexes() const {
+    const MutexLock lock(stripe_mutex_);
+    return stripe_indexes_;
+  }
 
  private:
   IngestAttempt& attempt_;
   const unsigned write_window_;
   uint32_t dictionary_version_ = 0;
   std::vector<uint32_t> site_group_indexes_;
-  std::mutex stripe_mutex_;
-  std::vector<uint32_t> stripe_indexes_;
-  std::mutex wait_mutex_;
-  std::condition_variable stripe_recorded_;
+  mutable Mutex stripe_mutex_;
+  std::vector<uint32_t> stripe_indexes_ FIDELIS_GUARDED_BY(stripe_mutex_);
+  Mutex wait_mutex_;
+  ConditionVariable stripe_recorded_;
 };
 
 }  // namespace fidelis

@@ -1,11 +1,8 @@
 #pragma once
 
-#include <condition_variable>
-#include <map>
-#include <mutex>
-#include <optional>
 #include <stop_token>
 
+#include "base/mutex.h"
 #include "rpc/rpc_client.h"
 
 namespace fidelis {
@@ -47,11 +44,9 @@ class CallGroup {
                       Duration timeout, std::function<void(Result<Reply<Buffer>>)> callback);
 
   RpcClient& rpc_client_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  /// Each cancels its call at a stop; empty until the call has started.
-  std::map<uint64_t, std::optional<std::stop_callback<CancelFunction>>> pending_calls_;
-  uint64_t call_count_ = 0;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  size_t pending_call_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
   std::stop_source stop_source_;
 };
 

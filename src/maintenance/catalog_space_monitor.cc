@@ -49,12 +49,12 @@ CatalogSpaceMonitor::CatalogSpaceMonitor(const CoordinatorContext& context, Etcd
 }
 
 proto::CatalogSpace CatalogSpaceMonitor::get_own_space() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return own_space_;
 }
 
 std::vector<proto::CatalogSpace> CatalogSpaceMonitor::list_voter_spaces() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return voter_spaces_;
 }
 
@@ -75,7 +75,7 @@ void CatalogSpaceMonitor::measure_own_space() {
     space.set_disk_capacity_bytes(disk.capacity);
   }
   export_metrics(space);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   own_space_ = std::move(space);
 }
 
@@ -94,7 +94,7 @@ void CatalogSpaceMonitor::collect_voter_spaces() {
     if (reply && !reply->message.machine().empty()) spaces.push_back(std::move(reply->message));
   }
   std::ranges::sort(spaces, {}, &proto::CatalogSpace::machine);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   voter_spaces_ = std::move(spaces);
 }
 

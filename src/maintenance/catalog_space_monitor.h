@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "catalog/coordinator_context.h"
 #include "etcd/etcd_admin.h"
@@ -33,9 +33,9 @@ class CatalogSpaceMonitor {
   const EtcdSupervisor& supervisor_;
   /// For the thread of `task_`.
   EtcdAdmin admin_;
-  mutable std::mutex mutex_;
-  proto::CatalogSpace own_space_;
-  std::vector<proto::CatalogSpace> voter_spaces_;
+  mutable Mutex mutex_;
+  proto::CatalogSpace own_space_ FIDELIS_GUARDED_BY(mutex_);
+  std::vector<proto::CatalogSpace> voter_spaces_ FIDELIS_GUARDED_BY(mutex_);
   PeriodicTask task_;
 };
 

@@ -53,7 +53,7 @@ Status ChunkDeleter::send_requests(const std::map<uint32_t, Request>& requests) 
 
 Status ChunkDeleter::confirm_record(const proto::BatchRecord& record) {
   std::string serialized_record = record.SerializeAsString();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (calls_.is_cancelled()) return make_error(ErrorCode::kCancelled, "the term has ended");
   std::string& confirmed_record = confirmed_records_[record.attempt_id()];
   if (confirmed_record != serialized_record) FIDELIS_TRY(check_record_(record));

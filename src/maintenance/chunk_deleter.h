@@ -3,12 +3,12 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <set>
 #include <span>
 #include <string>
 #include <utility>
 
+#include "base/mutex.h"
 #include "maintenance/call_group.h"
 #include "proto/catalog.pb.h"
 #include "proto/stripe.pb.h"
@@ -61,9 +61,9 @@ class ChunkDeleter {
   const AddressLookup find_address_;
   const RecordCheck check_record_;
   /// Held during `check_record_`, so that the jobs of one erasure share one check.
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The last serialized record that passed, by attempt ID.
-  std::map<uint64_t, std::string> confirmed_records_;
+  std::map<uint64_t, std::string> confirmed_records_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

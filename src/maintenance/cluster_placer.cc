@@ -39,14 +39,15 @@ std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorCon
 
 Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
                                       std::span<const uint32_t> failed_node_ids) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const SnapshotPointer previous = std::exchange(snapshot_, catalog_.get_snapshot());
   visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
     const proto::Stripe old_stripe = before != nullptr ? before->parse_stripe() : proto::Stripe();
     const proto::Stripe new_stripe = after != nullptr ? after->parse_stripe() : proto::Stripe();
+    mutex_.assume_held();
     placer_.update_stripe(old_stripe, new_stripe);
   });
-  placer_.forget_unrecorded_stripes([&](uint64_t attempt_id) {
+  placer_.forget_unrecorded_stripes([&](uint64_t attempt_id) FIDELIS_REQUIRES(mutex_) {
     const Batch* batch = snapshot_->find_batch(attempt_id);
     return batch != nullptr && !batch->is_ingesting();
   });

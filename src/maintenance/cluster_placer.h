@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <span>
 
+#include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "maintenance/placement/stripe_placer.h"
 #include "proto/maintenance.pb.h"
@@ -41,10 +41,10 @@ class ClusterPlacer {
 
   Catalog& catalog_;
   const NodeRegistry& registry_;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The catalog as `placer_` knows it.
-  SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
-  StripePlacer placer_;
+  SnapshotPointer snapshot_ FIDELIS_GUARDED_BY(mutex_) = std::make_shared<CatalogSnapshot>();
+  StripePlacer placer_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
-#include <mutex>
 #include <utility>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -17,22 +16,23 @@ class EventQueue {
 
   /// The default event only wakes the consumer.
   void post_event(Event event = [] {}) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     events_.push_back(std::move(event));
     condition_.notify_one();
   }
 
   /// Returns all events, once there is one or after `timeout`.
   std::vector<Event> take_events(Duration timeout) {
-    std::unique_lock lock(mutex_);
-    condition_.wait_for(lock, timeout, [&] { return !events_.empty(); });
+    const MutexLock lock(mutex_);
+    condition_.wait_for(mutex_, timeout,
+                        [&]() FIDELIS_REQUIRES(mutex_) { return !events_.empty(); });
     return std::exchange(events_, {});
   }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::vector<Event> events_;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  std::vector<Event> events_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -136,13 +136,13 @@ void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
   std::shared_ptr<Leader> leader =
       term ? std::make_shared<Leader>(context_, supervisor_, space_monitor_, *term, config_)
            : nullptr;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // The former leader's threads are joined after the unlock.
   std::swap(leader_, leader);
 }
 
 std::shared_ptr<MaintenanceService::Leader> MaintenanceService::get_leader() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return leader_;
 }
 

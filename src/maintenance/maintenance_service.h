@@ -1,8 +1,8 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "etcd/etcd_supervisor.h"
 #include "maintenance/catalog_space_monitor.h"
 #include "maintenance/leader_election.h"
@@ -33,9 +33,9 @@ class MaintenanceService {
   EtcdSupervisor& supervisor_;
   CatalogSpaceMonitor space_monitor_;
   const MaintenanceConfig config_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   /// Null unless this coordinator leads.
-  std::shared_ptr<Leader> leader_;
+  std::shared_ptr<Leader> leader_ FIDELIS_GUARDED_BY(mutex_);
   /// Handlers wait for up to seconds, which must delay neither scan plans nor leader probes.
   ThreadPool pool_;
   LeaderElection election_;

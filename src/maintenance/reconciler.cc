@@ -1,5 +1,6 @@
 #include "maintenance/reconciler.h"
 
+#include "base/mutex.h"
 #include "catalog/attempt_evidence.h"
 #include "maintenance/chunk_demand.h"
 #include "maintenance/cluster_placer.h"
@@ -72,20 +73,22 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
       return make_error(ErrorCode::kUnavailable, "the maintenance leader has changed");
     }
   }
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (request.waits_until_settled()) grace_suspension_.record_request(request, Clock::now());
   bool is_refreshed = poller_.get_completed_refresh() != 0;
   if (request.is_fresh() || !is_refreshed) {
     const uint64_t refresh = poller_.request_refresh();
     events_.post_event();
-    is_refreshed = wait_for_rounds(lock, kRefreshTimeout,
-                                   [&] { return poller_.get_completed_refresh() >= refresh; });
+    is_refreshed = wait_for_rounds(kRefreshTimeout, [&]() FIDELIS_REQUIRES(mutex_) {
+      return poller_.get_completed_refresh() >= refresh;
+    });
   }
   if (poller_.get_completed_refresh() == 0) {
     return make_error(ErrorCode::kUnavailable, "the maintenance leader is reading the inventories");
   }
   if (request.waits_until_settled() && is_refreshed &&
-      round_condition_.wait_for(lock, kSettleTimeout, [&] { return is_settled(); })) {
+      round_condition_.wait_for(mutex_, kSettleTimeout,
+                                [&]() FIDELIS_REQUIRES(mutex_) { return is_settled(); })) {
     grace_suspension_.record_settled_response(request);
   }
   if (snapshot_->get_revision() < min_revision) {
@@ -108,19 +111,18 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   return status;
 }
 
-bool Reconciler::wait_for_rounds(std::unique_lock<std::mutex>& lock, Duration timeout,
-                                 const std::function<bool()>& condition) {
+bool Reconciler::wait_for_rounds(Duration timeout, const std::function<bool()>& condition) {
   // In steps, so that a stall of this process uses up one step and not the whole timeout.
   for (Duration remainder = timeout; remainder > Duration::zero();
        remainder -= kIdleRoundInterval) {
-    if (round_condition_.wait_for(lock, kIdleRoundInterval, condition)) return true;
+    if (round_condition_.wait_for(mutex_, kIdleRoundInterval, condition)) return true;
   }
   return false;
 }
 
 Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {
-  std::unique_lock lock(mutex_);
-  if (round_condition_.wait_for(lock, timeout, [&] {
+  const MutexLock lock(mutex_);
+  if (round_condition_.wait_for(mutex_, timeout, [&]() FIDELIS_REQUIRES(mutex_) {
         return snapshot_->get_revision() >= revision && scheduler_.get_job_count() == 0;
       })) {
     return {};
@@ -130,13 +132,13 @@ Status Reconciler::wait_until_idle(int64_t revision, Duration timeout) {
 }
 
 bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   events_.post_event();
   return scheduler_.get_table().mark_corrupt(node_id, key, generation);
 }
 
 void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // The snapshot is taken after the events, so it has the records that finished jobs wrote.
   apply_catalog_changes();
   const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot_);
@@ -221,9 +223,10 @@ void Reconciler::start_due_work(bool is_paused) {
 
 void Reconciler::start_job(StripeJob job) {
   job_pool_.submit_task([this, job = std::make_shared<const StripeJob>(std::move(job))] {
-    events_.post_event([this, job,
-                        report = execute_job(context_, term_, job_calls_, deleter_, write_budget_,
-                                             *job)] { finish_job(*job, report); });
+    events_.post_event(
+        [this, job,
+         report = execute_job(context_, term_, job_calls_, deleter_, write_budget_, *job)]()
+            FIDELIS_REQUIRES(mutex_) { finish_job(*job, report); });
   });
 }
 

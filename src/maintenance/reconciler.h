@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/mutex.h"
 #include "catalog/node_list.h"
 #include "maintenance/attempt_collector.h"
 #include "maintenance/grace_suspension.h"
@@ -31,16 +32,18 @@ class Reconciler {
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
  private:
-  bool wait_for_rounds(std::unique_lock<std::mutex>& lock, Duration timeout,
-                       const std::function<bool()>& condition);
+  bool wait_for_rounds(Duration timeout, const std::function<bool()>& condition)
+      FIDELIS_REQUIRES(mutex_);
   void run_round(const std::vector<EventQueue::Event>& events);
-  void apply_catalog_changes();
-  void apply_node_changes(const proto::MaintenanceSettings& settings);
-  void request_missing_inventories();
-  void start_due_work(bool is_paused);
+  void apply_catalog_changes() FIDELIS_REQUIRES(mutex_);
+  void apply_node_changes(const proto::MaintenanceSettings& settings) FIDELIS_REQUIRES(mutex_);
+  void request_missing_inventories() FIDELIS_REQUIRES(mutex_);
+  void start_due_work(bool is_paused) FIDELIS_REQUIRES(mutex_);
   void start_job(StripeJob job);
-  void finish_job(const StripeJob& job, const JobReport& report);
-  bool is_settled() const { return scheduler_.is_settled() && !collector_.has_due_deletion(); }
+  void finish_job(const StripeJob& job, const JobReport& report) FIDELIS_REQUIRES(mutex_);
+  bool is_settled() const FIDELIS_REQUIRES(mutex_) {
+    return scheduler_.is_settled() && !collector_.has_due_deletion();
+  }
 
   const CoordinatorContext& context_;
   const LeaderTerm term_;
@@ -50,17 +53,17 @@ class Reconciler {
   ChunkDeleter deleter_;
 
   /// Held for a whole round.
-  std::mutex mutex_;
-  std::condition_variable round_condition_;
-  SnapshotPointer snapshot_ = std::make_shared<CatalogSnapshot>();
-  std::vector<NodeStatus> nodes_;
-  RepairScheduler scheduler_;
-  InventoryPoller poller_;
-  AttemptCollector collector_;
-  proto::RepairStatus repair_totals_;
-  GraceSuspension grace_suspension_;
-  int64_t withdrawal_revision_ = 0;
-  TimePoint erasure_start_time_;
+  Mutex mutex_;
+  ConditionVariable round_condition_;
+  SnapshotPointer snapshot_ FIDELIS_GUARDED_BY(mutex_) = std::make_shared<CatalogSnapshot>();
+  std::vector<NodeStatus> nodes_ FIDELIS_GUARDED_BY(mutex_);
+  RepairScheduler scheduler_ FIDELIS_GUARDED_BY(mutex_);
+  InventoryPoller poller_ FIDELIS_GUARDED_BY(mutex_);
+  AttemptCollector collector_ FIDELIS_GUARDED_BY(mutex_);
+  proto::RepairStatus repair_totals_ FIDELIS_GUARDED_BY(mutex_);
+  GraceSuspension grace_suspension_ FIDELIS_GUARDED_BY(mutex_);
+  int64_t withdrawal_revision_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  TimePoint erasure_start_time_ FIDELIS_GUARDED_BY(mutex_);
 
   NodeListWriter node_list_writer_;
   ByteBudget write_budget_;

@@ -25,13 +25,14 @@ Scrubber::Scrubber(const CoordinatorContext& context, LeaderTerm term, Reconcile
       task_(kCheckInterval, [this] { run_due_pass(); }) {}
 
 proto::ScrubClusterResponse Scrubber::scrub_cluster(uint64_t request_id) {
-  std::unique_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint64_t pass =
       passes_by_request_id_.try_emplace(request_id, started_pass_ + 1).first->second;
   requested_pass_ = std::max(requested_pass_, pass);
   task_.trigger_run();
   proto::ScrubClusterResponse response;
-  response.set_is_complete(condition_.wait_for(lock, 1s, [&] { return completed_pass_ >= pass; }));
+  response.set_is_complete(condition_.wait_for(
+      mutex_, 1s, [&]() FIDELIS_REQUIRES(mutex_) { return completed_pass_ >= pass; }));
   *response.mutable_status() = response.is_complete() ? completed_status_ : status_;
   if (started_pass_ >= pass && step_count_ != 0) {
     response.set_completed_fraction(static_cast<double>(completed_step_count_) /
@@ -41,12 +42,12 @@ proto::ScrubClusterResponse Scrubber::scrub_cluster(uint64_t request_id) {
 }
 
 proto::ScrubStatus Scrubber::get_status() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return status_;
 }
 
 void Scrubber::run_due_pass() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const bool is_requested = requested_pass_ > completed_pass_;
   lock.unlock();
   if (!is_requested && !is_period_over()) return;
@@ -90,7 +91,7 @@ Status Scrubber::run_pass(bool is_requested) {
   std::vector<proto::NodeRecord> nodes;
   std::vector<StripeId> stripe_ids;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     ++started_pass_;
     status_.Clear();
     status_.set_completed_pass_count(completed_status_.completed_pass_count());
@@ -113,7 +114,7 @@ Status Scrubber::run_pass(bool is_requested) {
           !is_requested && parse_maintenance_settings(*context_.catalog.get_snapshot()).is_paused();
       if (!is_paused) (this->*run_step)(items[index]);
       if (is_paused || calls_.is_cancelled()) return Error{ErrorCode::kCancelled, "scrub stopped"};
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       step_count_ = nodes.size() + stripe_ids.size();
       ++completed_step_count_;
       return {};
@@ -132,7 +133,7 @@ void Scrubber::scrub_node(const proto::NodeRecord& node) {
                             .submit_call<proto::ScrubNodeResponse>(
                                 node.address(), proto::ScrubNodeRequest(), kNodeScrubTimeout)
                             .get();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!response) return status_.set_skipped_node_count(status_.skipped_node_count() + 1);
   status_.set_chunk_count(status_.chunk_count() + response->chunk_count());
   status_.set_size_bytes(status_.size_bytes() + response->size_bytes());
@@ -160,7 +161,7 @@ void Scrubber::verify_stripe(StripeId stripe_id) {
           .get();
   const size_t corrupt_count = response ? mark_mismatched_chunks(stripe, *response) : 0;
   if (response) replace_parity_digests(stripe, stored->mod_revision, *response);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!response) return status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
   status_.set_stripe_count(status_.stripe_count() + 1);
   status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + corrupt_count);

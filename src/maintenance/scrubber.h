@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "maintenance/reconciler.h"
 
@@ -41,17 +42,17 @@ class Scrubber {
   /// When the stored proto::ScrubClock was right.
   TimePoint clock_time_ = Clock::now();
 
-  mutable std::mutex mutex_;
-  std::condition_variable condition_;
-  proto::ScrubStatus status_;
-  proto::ScrubStatus completed_status_;
+  mutable Mutex mutex_;
+  ConditionVariable condition_;
+  proto::ScrubStatus status_ FIDELIS_GUARDED_BY(mutex_);
+  proto::ScrubStatus completed_status_ FIDELIS_GUARDED_BY(mutex_);
   /// Passes are numbered from 1.
-  uint64_t started_pass_ = 0;
-  uint64_t completed_pass_ = 0;
-  uint64_t requested_pass_ = 0;
-  std::map<uint64_t, uint64_t> passes_by_request_id_;
-  size_t step_count_ = 0;
-  size_t completed_step_count_ = 0;
+  uint64_t started_pass_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  uint64_t completed_pass_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  uint64_t requested_pass_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  std::map<uint64_t, uint64_t> passes_by_request_id_ FIDELIS_GUARDED_BY(mutex_);
+  size_t step_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  size_t completed_step_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
 
   CallGroup calls_;
   PeriodicTask task_;

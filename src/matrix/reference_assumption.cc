@@ -72,7 +72,7 @@ ReferenceAssumption::CallRange ReferenceAssumption::find_calls(const Contig& con
     if (contig.zones.get_default_ploidy(range) != kUnknownPloidy) return {range, diploid_calls_};
     return {range, nullptr};
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (latest_zone_ != recorded->second || position < latest_calls_.range.start ||
       position >= latest_calls_.range.end) {
     latest_zone_ = recorded->second;

@@ -2,9 +2,9 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "matrix/derivation.h"
 #include "matrix/ploidy_zones.h"
 #include "proto/manifest.pb.h"
@@ -58,9 +58,9 @@ class ReferenceAssumption {
   std::map<std::string_view, Contig> contigs_;
 
   /// The workers of a scan are at nearby positions, so they share the latest result.
-  mutable std::mutex mutex_;
-  mutable const proto::PloidyZone* latest_zone_ = nullptr;
-  mutable CallRange latest_calls_;
+  mutable Mutex mutex_;
+  mutable const proto::PloidyZone* latest_zone_ FIDELIS_GUARDED_BY(mutex_) = nullptr;
+  mutable CallRange latest_calls_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

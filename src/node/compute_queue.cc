@@ -24,7 +24,7 @@ constexpr int kMaxSlowdown = 32;
 }  // namespace
 
 bool ComputeQueue::is_congested(const std::string& user_name, Duration cpu_time) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto user = users_.find(user_name);
   const Duration own_time = cpu_time + (user == users_.end() ? 0s : user->second.queued_time);
   // With equal shares, no user runs for longer than this one before the work has ended.
@@ -39,7 +39,7 @@ void ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
                                std::function<void()> work) {
   cpu_time += kOverheadTime;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     User& user = users_[user_name];
     user.virtual_time = std::max(user.virtual_time, virtual_time_);
     user.queued_time += cpu_time;
@@ -50,7 +50,7 @@ void ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
 }
 
 void ComputeQueue::run_next_work() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   User& user = std::ranges::min_element(users_, {}, [](const auto& entry) {
                  const User& candidate = entry.second;
                  if (candidate.queue.empty()) return Duration::max();
@@ -60,7 +60,7 @@ void ComputeQueue::run_next_work() {
   virtual_time_ = std::max(virtual_time_, user.virtual_time);
   user.virtual_time += work.cpu_time;
   user.queued_time -= work.cpu_time;
-  std::erase_if(users_, [this](const auto& entry) {
+  std::erase_if(users_, [this](const auto& entry) FIDELIS_REQUIRES(mutex_) {
     return entry.second.queue.empty() && entry.second.virtual_time <= virtual_time_;
   });
   lock.unlock();
@@ -68,7 +68,7 @@ void ComputeQueue::run_next_work() {
   work.function();
   const Duration elapsed_time =
       std::clamp(Clock::now() - start_time, work.cpu_time, kMaxSlowdown * work.cpu_time);
-  const std::lock_guard update_lock(mutex_);
+  const MutexLock update_lock(mutex_);
   estimated_time_ += work.cpu_time - (estimated_time_ / kSlowdownWindow);
   elapsed_time_ += elapsed_time - (elapsed_time_ / kSlowdownWindow);
 }

@@ -2,9 +2,9 @@
 
 #include <functional>
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 
 namespace fidelis {
@@ -35,13 +35,13 @@ class ComputeQueue {
 
   void run_next_work();
 
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   /// Those with queued work, or ahead of `virtual_time_`.
-  std::map<std::string, User> users_;
-  Duration virtual_time_{};
+  std::map<std::string, User> users_ FIDELIS_GUARDED_BY(mutex_);
+  Duration virtual_time_ FIDELIS_GUARDED_BY(mutex_){};
   /// Decaying sums over recent work. Their ratio is high on a slow or shared core.
-  Duration estimated_time_ = 1ms;
-  Duration elapsed_time_ = 1ms;
+  Duration estimated_time_ FIDELIS_GUARDED_BY(mutex_) = 1ms;
+  Duration elapsed_time_ FIDELIS_GUARDED_BY(mutex_) = 1ms;
   ThreadPool pool_;
 };
 

@@ -4,7 +4,7 @@ namespace fidelis {
 
 Result<std::shared_ptr<void>> ConnectionQuota::reserve_bytes(uint64_t connection_id,
                                                              uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t& reserved_bytes = reserved_bytes_[connection_id];
   if (reserved_bytes + size_bytes > limit_bytes_) {
     return make_error(ErrorCode::kUnavailable,
@@ -19,7 +19,7 @@ Result<std::shared_ptr<void>> ConnectionQuota::reserve_bytes(uint64_t connection
 }
 
 void ConnectionQuota::release_bytes(uint64_t connection_id, uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   reserved_bytes_[connection_id] -= size_bytes;
   if (reserved_bytes_[connection_id] == 0) reserved_bytes_.erase(connection_id);
 }

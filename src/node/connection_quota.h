@@ -2,8 +2,8 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/result.h"
 
 namespace fidelis {
@@ -20,8 +20,8 @@ class ConnectionQuota : public std::enable_shared_from_this<ConnectionQuota> {
   void release_bytes(uint64_t connection_id, uint64_t size_bytes);
 
   const uint64_t limit_bytes_;
-  std::mutex mutex_;
-  std::map<uint64_t, uint64_t> reserved_bytes_;
+  Mutex mutex_;
+  std::map<uint64_t, uint64_t> reserved_bytes_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -7,13 +7,13 @@
 namespace fidelis {
 
 void DegradedReadLog::record_read(const ChunkKey& key, uint64_t size_bytes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   bytes_read_[key] += size_bytes;
 }
 
 bool DegradedReadLog::record_reconstruction(ChunkKey key, uint64_t size_bytes) {
   key.is_secondary = true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   bytes_read_[key] += size_bytes * kMaxDataSlotCount;
   if (Clock::now() < next_prompt_time_) return false;
   next_prompt_time_ = Clock::now() + 1s;
@@ -22,7 +22,7 @@ bool DegradedReadLog::record_reconstruction(ChunkKey key, uint64_t size_bytes) {
 
 google::protobuf::RepeatedPtrField<proto::DegradedChunk> DegradedReadLog::take_report() {
   using Entry = std::pair<ChunkKey, uint64_t>;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto bytes_read = std::exchange(bytes_read_, {});
   lock.unlock();
   std::vector<Entry> entries(std::min(bytes_read.size(), kMaxReportedChunkCount));

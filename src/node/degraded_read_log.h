@@ -1,8 +1,8 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/time.h"
 #include "model/stripe_record.h"
 #include "proto/coordinator.pb.h"
@@ -25,9 +25,9 @@ class DegradedReadLog {
   google::protobuf::RepeatedPtrField<proto::DegradedChunk> take_report();
 
  private:
-  std::mutex mutex_;
-  std::map<ChunkKey, uint64_t> bytes_read_;
-  TimePoint next_prompt_time_;
+  Mutex mutex_;
+  std::map<ChunkKey, uint64_t> bytes_read_ FIDELIS_GUARDED_BY(mutex_);
+  TimePoint next_prompt_time_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

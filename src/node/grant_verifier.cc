@@ -36,7 +36,7 @@ Result<std::vector<uint32_t>> apply_grant(const proto::Grant& grant, const Chunk
 
 void GrantVerifier::update_keys(const proto::GetAccessListResponse& response) {
   auto keys = std::make_shared<Keys>(Keys{response.grant_keys(), response.withdrawal_revision()});
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   keys_ = std::move(keys);
 }
 
@@ -44,7 +44,7 @@ Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
     const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access) const {
   if (peer.role == Role::kServer) return std::vector<uint32_t>();
   const proto::Grant grant = FIDELIS_TRY(parse_signed_grant(access.grant()));
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::shared_ptr<const Keys> state = keys_;
   lock.unlock();
   const auto& keys = state->grant_keys.keys();

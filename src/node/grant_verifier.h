@@ -2,9 +2,9 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "model/stripe_record.h"
 #include "proto/access.pb.h"
 #include "proto/chunk_access.pb.h"
@@ -39,8 +39,8 @@ class GrantVerifier {
   };
 
   const std::function<void()> request_refresh_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const Keys> keys_ = std::make_shared<Keys>();
+  mutable Mutex mutex_;
+  std::shared_ptr<const Keys> keys_ FIDELIS_GUARDED_BY(mutex_) = std::make_shared<Keys>();
 };
 
 }  // namespace fidelis

@@ -19,31 +19,23 @@ HeartbeatSender::HeartbeatSender(Session& session, AccessControl& access,
       standby_addresses_(std::move(standby_addresses)),
       interval_(interval),
       make_request_(std::move(make_request)),
-      thread_([this] { run_loop(); }) {}
-
-HeartbeatSender::~HeartbeatSender() {
-  {
-    const std::lock_guard lock(state_->mutex);
-    state_->is_stopping = true;
-  }
-  state_->condition.notify_all();
-  thread_.join();
-}
+      thread_([this](const std::stop_token& stop_token) { run_loop(stop_token); }) {}
 
 void HeartbeatSender::trigger_heartbeat() {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   state_->is_triggered = true;
   state_->condition.notify_all();
 }
 
-void HeartbeatSender::run_loop() {
+void HeartbeatSender::run_loop(const std::stop_token& stop_token) {
   TimePoint next_send_time = Clock::now();
   while (true) {
-    std::unique_lock lock(state_->mutex);
-    state_->condition.wait_until(lock, next_send_time, [&] {
-      return state_->is_stopping || state_->is_triggered || !state_->responses.empty();
-    });
-    if (state_->is_stopping) return;
+    MutexLock lock(state_->mutex);
+    state_->condition.wait_until(state_->mutex, stop_token, next_send_time,
+                                 [&]() FIDELIS_REQUIRES(state_->mutex) {
+                                   return state_->is_triggered || !state_->responses.empty();
+                                 });
+    if (stop_token.stop_requested()) return;
     const bool is_due =
         std::exchange(state_->is_triggered, false) || Clock::now() >= next_send_time;
     const auto responses = std::exchange(state_->responses, {});
@@ -73,14 +65,14 @@ void HeartbeatSender::send_heartbeats() {
 }
 
 std::string HeartbeatSender::select_relay(std::vector<std::string>& addresses) {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   std::set<std::string>& relaying_addresses = state_->relaying_addresses;
   // The last heartbeat may have reached nobody, and the next relay may have failed with that one.
   if (!relay_address_.empty() && !relaying_addresses.contains(relay_address_)) {
     relaying_addresses.clear();
   }
   std::vector<std::string> relays;
-  std::erase_if(addresses, [&](const std::string& address) {
+  std::erase_if(addresses, [&](const std::string& address) FIDELIS_REQUIRES(state_->mutex) {
     if (relaying_addresses.contains(address)) relays.push_back(address);
     return relaying_addresses.contains(address);
   });
@@ -90,13 +82,13 @@ std::string HeartbeatSender::select_relay(std::vector<std::string>& addresses) {
 void HeartbeatSender::send_heartbeat(const std::string& address,
                                      const proto::HeartbeatRequest& request) {
   {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     if (!state_->pending_addresses.insert(address).second) return;
     state_->relaying_addresses.erase(address);
   }
   session_.get_rpc_client().start_call<proto::HeartbeatResponse>(
       address, request, {.timeout = kCallTimeout}, [state = state_, address](auto reply) {
-        const std::lock_guard lock(state->mutex);
+        const MutexLock lock(state->mutex);
         state->pending_addresses.erase(address);
         if (!reply) return;
         if (reply->message.is_relaying()) state->relaying_addresses.insert(address);

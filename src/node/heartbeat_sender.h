@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/random.h"
 #include "executor/session.h"
 #include "proto/coordinator.pb.h"
@@ -21,7 +22,6 @@ class HeartbeatSender {
   HeartbeatSender(Session& session, AccessControl& access,
                   std::vector<std::string> standby_addresses, Duration interval,
                   std::function<proto::HeartbeatRequest()> make_request);
-  ~HeartbeatSender();
 
   /// Sends the next heartbeat without waiting for the interval.
   void trigger_heartbeat();
@@ -29,16 +29,15 @@ class HeartbeatSender {
  private:
   /// Shared with the callbacks of calls, which may outlive the sender.
   struct State {
-    std::mutex mutex;
-    std::condition_variable condition;
-    std::set<std::string> pending_addresses;
-    std::set<std::string> relaying_addresses;
-    std::vector<proto::HeartbeatResponse> responses;
-    bool is_triggered = false;
-    bool is_stopping = false;
+    Mutex mutex;
+    std::condition_variable_any condition;
+    std::set<std::string> pending_addresses FIDELIS_GUARDED_BY(mutex);
+    std::set<std::string> relaying_addresses FIDELIS_GUARDED_BY(mutex);
+    std::vector<proto::HeartbeatResponse> responses FIDELIS_GUARDED_BY(mutex);
+    bool is_triggered FIDELIS_GUARDED_BY(mutex) = false;
   };
 
-  void run_loop();
+  void run_loop(const std::stop_token& stop_token);
   void send_heartbeats();
   /// Removes the relaying ones from `addresses`, and returns the one whose turn it is, or "".
   std::string select_relay(std::vector<std::string>& addresses);
@@ -56,7 +55,7 @@ class HeartbeatSender {
   uint64_t applied_revision_ = 0;
   uint64_t relay_turn_ = generate_random_id();
   std::string relay_address_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace fidelis

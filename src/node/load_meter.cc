@@ -10,20 +10,20 @@ constexpr double kTimeConstantSeconds = 0.5;
 }  // namespace
 
 std::shared_ptr<void> LoadMeter::begin_request(const std::string& user_name) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   update_mean();
   const auto entry = request_counts_.try_emplace(user_name).first;
   ++entry->second;
   lock.unlock();
   return {nullptr, [meter = shared_from_this(), entry](void*) {
-            const std::lock_guard end_lock(meter->mutex_);
+            const MutexLock end_lock(meter->mutex_);
             meter->update_mean();
             if (--entry->second == 0) meter->request_counts_.erase(entry);
           }};
 }
 
 double LoadMeter::get_active_user_count() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   update_mean();
   return mean_user_count_;
 }

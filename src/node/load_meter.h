@@ -2,9 +2,9 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -20,14 +20,13 @@ class LoadMeter : public std::enable_shared_from_this<LoadMeter> {
   double get_active_user_count();
 
  private:
-  /// Needs the lock.
-  void update_mean();
+  void update_mean() FIDELIS_REQUIRES(mutex_);
 
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The unanswered requests of each active user.
-  std::map<std::string, size_t> request_counts_;
-  double mean_user_count_ = 0;
-  TimePoint update_time_ = Clock::now();
+  std::map<std::string, size_t> request_counts_ FIDELIS_GUARDED_BY(mutex_);
+  double mean_user_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  TimePoint update_time_ FIDELIS_GUARDED_BY(mutex_) = Clock::now();
 };
 
 }  // namespace fidelis

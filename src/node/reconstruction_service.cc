@@ -292,7 +292,7 @@ ReconstructionService::~ReconstructionService() { stop_service(); }
 void ReconstructionService::start_read(const ChunkKey& key, proto::Reconstruction reconstruction,
                                        PageReadRequest request) {
   const auto read = std::make_shared<Read>(key, reconstruction, std::move(request));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (is_stopping_) return;
   arrived_reads_.push_back(read);
   if (loop_) loop_->wake_thread();
@@ -303,7 +303,7 @@ void ReconstructionService::start_read(const ChunkKey& key, proto::Reconstructio
 void ReconstructionService::clear_cache() { pages_.clear_entries(); }
 
 void ReconstructionService::stop_service() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   is_stopping_ = true;
   const auto dropped_reads = std::exchange(arrived_reads_, {});
   if (loop_) loop_->wake_thread();
@@ -313,14 +313,16 @@ void ReconstructionService::stop_service() {
 }
 
 bool ReconstructionService::wait_for_read() {
-  std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] { return is_stopping_ || !arrived_reads_.empty(); });
+  const MutexLock lock(mutex_);
+  condition_.wait(mutex_, [this]() FIDELIS_REQUIRES(mutex_) {
+    return is_stopping_ || !arrived_reads_.empty();
+  });
   return !is_stopping_;
 }
 
 Status ReconstructionService::run_decoder() {
   Decoder decoder(*this);
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   loop_ = decoder.get_loop();
   while (!is_stopping_ && !decoder.has_expired()) {
     auto reads = std::exchange(arrived_reads_, {});

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <condition_variable>
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "base/lru_cache.h"
+#include "base/mutex.h"
 #include "executor/event_loop.h"
 #include "executor/transport.h"
 #include "proto/chunk_access.pb.h"
@@ -64,12 +63,12 @@ class ReconstructionService {
   const ReconstructionOptions options_;
   /// With their checksums.
   LruCache<PageKey, Buffer> pages_;
-  std::mutex mutex_;
-  std::condition_variable condition_;
+  Mutex mutex_;
+  ConditionVariable condition_;
   /// Of the control thread, once that runs.
-  std::shared_ptr<EventLoop> loop_;
-  std::vector<std::shared_ptr<Read>> arrived_reads_;
-  bool is_stopping_ = false;
+  std::shared_ptr<EventLoop> loop_ FIDELIS_GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<Read>> arrived_reads_ FIDELIS_GUARDED_BY(mutex_);
+  bool is_stopping_ FIDELIS_GUARDED_BY(mutex_) = false;
   /// Starts with the first read.
   std::thread thread_;
 };

@@ -130,7 +130,7 @@ void RelayService::forward_call(proto::RelayCallRequest request, std::shared_ptr
 }
 
 bool RelayService::is_node_address(const std::string& address) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return node_addresses_.contains(address);
 }
 
@@ -140,7 +140,7 @@ void RelayService::refresh_addresses() {
       proto::ListNodesRequest(), kRefreshTimeout);
   next_refresh_time_ = Clock::now() + kRefreshInterval;
   if (!response) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   node_addresses_.clear();
   for (const proto::NodeEndpoint& node : response->nodes()) node_addresses_.insert(node.address());
 }

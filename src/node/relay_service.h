@@ -1,10 +1,10 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 
+#include "base/mutex.h"
 #include "executor/session.h"
 #include "rpc/rpc_server.h"
 
@@ -44,8 +44,8 @@ class RelayService {
   /// Its connections are apart from the session's, on which chunk transfers would delay the calls.
   const std::unique_ptr<RpcClient> rpc_client_;
   const Duration inactivity_timeout_;
-  mutable std::mutex mutex_;
-  std::set<std::string> node_addresses_;
+  mutable Mutex mutex_;
+  std::set<std::string> node_addresses_ FIDELIS_GUARDED_BY(mutex_);
   /// Only the thread of `refresh_pool_` uses it.
   TimePoint next_refresh_time_;
   ThreadPool refresh_pool_{1};

@@ -65,7 +65,7 @@ Status AccessControl::refresh_list(const AccessListSource& fetch_list) {
   request.set_known_digest(get_confirmation().digest);
   const proto::GetAccessListResponse response = FIDELIS_TRY(fetch_list(request));
 
-  const std::lock_guard refresh_lock(refresh_mutex_);
+  const MutexLock refresh_lock(refresh_mutex_);
   const Confirmation former = get_confirmation();
   if (former.fetch_time > start_time) return {};
   const bool is_new = response.digest() != former.digest;
@@ -77,7 +77,7 @@ Status AccessControl::refresh_list(const AccessListSource& fetch_list) {
     *state.mutable_catalog_list() = response.list();
   });
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     confirmation_ = {response.digest(), start_time, start_time};
   }
   if (has_changed) enforce_policy();
@@ -94,7 +94,7 @@ std::string AccessControl::get_confirmed_digest(Duration max_age) const {
 }
 
 void AccessControl::compare_digest(const std::string& digest) {
-  if (const std::lock_guard lock(mutex_); digest == confirmation_.digest) {
+  if (const MutexLock lock(mutex_); digest == confirmation_.digest) {
     confirmation_.lease_time = Clock::now();
     return;
   }
@@ -102,7 +102,7 @@ void AccessControl::compare_digest(const std::string& digest) {
 }
 
 AccessControl::Confirmation AccessControl::get_confirmation() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return confirmation_;
 }
 

@@ -3,10 +3,10 @@
 #include <atomic>
 #include <functional>
 #include <limits>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "rpc/access_store.h"
 #include "rpc/rpc_server.h"
@@ -73,9 +73,9 @@ class AccessControl {
   const AccessControlOptions options_;
   AccessStore store_;
   /// Orders the application of fetched lists.
-  std::mutex refresh_mutex_;
-  mutable std::mutex mutex_;
-  Confirmation confirmation_;
+  Mutex refresh_mutex_;
+  mutable Mutex mutex_;
+  Confirmation confirmation_ FIDELIS_GUARDED_BY(mutex_);
   std::atomic<bool> is_refresh_requested_ = false;
   /// The earliest end of access among the connected users.
   std::atomic<int64_t> next_end_unix_seconds_ = std::numeric_limits<int64_t>::max();

@@ -33,12 +33,12 @@ AccessStore::AccessStore(std::string cluster_id, const std::filesystem::path& da
 }
 
 std::shared_ptr<const AccessPolicy> AccessStore::get_policy() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return policy_;
 }
 
 bool AccessStore::update_state(const std::function<void(proto::AccessState&)>& change_state) {
-  const std::lock_guard lock(update_mutex_);
+  const MutexLock lock(update_mutex_);
   proto::AccessState state = get_policy()->get_state();
   const std::string former_content = state.SerializeAsString();
   change_state(state);
@@ -60,7 +60,7 @@ bool AccessStore::update_state(const std::function<void(proto::AccessState&)>& c
 bool AccessStore::reload_setup_list() {
   std::error_code ignored;
   const auto file_time = std::filesystem::last_write_time(setup_file_, ignored);
-  if (const std::lock_guard lock(update_mutex_);
+  if (const MutexLock lock(update_mutex_);
       std::exchange(setup_file_time_, file_time) == file_time) {
     return false;
   }
@@ -75,7 +75,7 @@ bool AccessStore::reload_setup_list() {
 
 void AccessStore::publish_policy(std::shared_ptr<const AccessPolicy> policy) {
   add_server_trust(policy->make_server_trust());
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   policy_ = std::move(policy);
 }
 

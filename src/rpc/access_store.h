@@ -3,10 +3,10 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "rpc/access_policy.h"
 
 namespace fidelis {
@@ -34,11 +34,11 @@ class AccessStore {
   /// Format 1 kept one revoked serial number per line in it.
   const std::filesystem::path serial_number_file_;
   /// Orders the updates without blocking get_policy().
-  std::mutex update_mutex_;
-  std::optional<std::filesystem::file_time_type> setup_file_time_;
-  bool is_saved_ = false;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const AccessPolicy> policy_;
+  Mutex update_mutex_;
+  std::optional<std::filesystem::file_time_type> setup_file_time_ FIDELIS_GUARDED_BY(update_mutex_);
+  bool is_saved_ FIDELIS_GUARDED_BY(update_mutex_) = false;
+  mutable Mutex mutex_;
+  std::shared_ptr<const AccessPolicy> policy_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

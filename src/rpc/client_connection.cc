@@ -30,6 +30,8 @@ Error make_inactivity_error(Duration timeout) {
                     convert_to_seconds(timeout));
 }
 
+Error make_cancellation_error() { return {ErrorCode::kCancelled, "the call was cancelled"}; }
+
 }  // namespace
 
 ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
@@ -43,11 +45,13 @@ ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<Tl
       inactivity_timer_(context) {}
 
 void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                                  Duration inactivity_timeout, Callback& callback) {
+                                  Duration inactivity_timeout, const std::stop_token& stop_token,
+                                  Callback& callback) {
   if (is_stopped_) {
     callback(Error{ErrorCode::kCancelled, "the client is closing"});
     return;
   }
+  if (stop_token.stop_requested()) return callback(make_cancellation_error());
   if (pending_calls_.empty()) restart_inactivity();
   PendingCall& call =
       pending_calls_
@@ -59,9 +63,23 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
     if (error) return;
     self->cancel_call(call_id, make_error(ErrorCode::kTimeout, "{}: timed out", self->address_));
   });
+  if (stop_token.stop_possible()) {
+    call.cancellation = std::make_unique<std::stop_callback<std::function<void()>>>(
+        stop_token, [this, call_id] { post_cancellation(call_id); });
+  }
   if (stall_start_.load() == TimePoint::max()) watch_inactivity();
   if (!channel_) open_channel();
   if (channel_) channel_->send_frame(std::move(request));
+}
+
+void ClientConnection::post_cancellation(uint64_t call_id) {
+  // Destructors request stops. Without memory for this, the call runs to its end.
+  std::ignore = catch_allocation_failure([&] {
+    asio::post(context_, [weak_self = weak_from_this(), call_id] {
+      if (const auto self = weak_self.lock()) self->cancel_call(call_id, make_cancellation_error());
+    });
+    return Status();
+  });
 }
 
 void ClientConnection::cancel_call(uint64_t call_id, const Error& error) {

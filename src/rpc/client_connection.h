@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <optional>
+#include <stop_token>
 
 #include "base/time.h"
 #include "rpc/channel.h"
@@ -23,9 +24,8 @@ class ClientConnection : public Channel::Listener,
 
   /// Empties `callback` once the call is pending, which a failed allocation may prevent.
   void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
-                  Duration inactivity_timeout, Callback& callback);
-  /// Fails a pending call with `error` and tells the server.
-  void cancel_call(uint64_t call_id, const Error& error);
+                  Duration inactivity_timeout, const std::stop_token& stop_token,
+                  Callback& callback);
   /// Closes the channel and fails the pending calls.
   void fail_connection(const Error& error);
   /// Fails the pending calls and all later ones.
@@ -43,8 +43,13 @@ class ClientConnection : public Channel::Listener,
     Callback callback;
     boost::asio::steady_timer timer;
     Duration inactivity_timeout;
+    std::unique_ptr<std::stop_callback<std::function<void()>>> cancellation;
   };
 
+  /// Fails a pending call with `error` and tells the server.
+  void cancel_call(uint64_t call_id, const Error& error);
+  /// Thread-safe.
+  void post_cancellation(uint64_t call_id);
   void open_channel();
   /// Tries `endpoints` in order, and waits for a free descriptor until `descriptor_deadline`.
   void connect_to_endpoints(std::vector<boost::asio::ip::tcp::endpoint> endpoints,

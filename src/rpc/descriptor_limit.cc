@@ -3,9 +3,9 @@
 #include <sys/resource.h>
 
 #include <list>
-#include <mutex>
 
 #include "base/files.h"
+#include "base/mutex.h"
 
 namespace fidelis {
 namespace {
@@ -14,9 +14,9 @@ namespace {
 constexpr size_t kClosedConnectionCount = 2;
 
 struct ConnectionList {
-  std::mutex mutex;
+  Mutex mutex;
   /// The next candidate is first.
-  std::list<std::function<bool()>> close_functions;
+  std::list<std::function<bool()>> close_functions FIDELIS_GUARDED_BY(mutex);
 };
 
 ConnectionList& get_connection_list() {
@@ -33,7 +33,7 @@ rlimit get_descriptor_limit() {
 
 void close_idle_connections() {
   ConnectionList& list = get_connection_list();
-  const std::lock_guard lock(list.mutex);
+  const MutexLock lock(list.mutex);
   auto& functions = list.close_functions;
   size_t closed_count = 0;
   for (size_t index = 0; index < functions.size() && closed_count < kClosedConnectionCount;
@@ -47,13 +47,13 @@ void close_idle_connections() {
 
 std::shared_ptr<void> register_connection(std::function<bool()> close_if_idle) {
   ConnectionList& list = get_connection_list();
-  std::unique_lock lock(list.mutex);
+  MutexLock lock(list.mutex);
   const auto position =
       list.close_functions.insert(list.close_functions.end(), std::move(close_if_idle));
   // If the pointer fails to allocate, it calls the deleter.
   lock.unlock();
   return {&*position, [&list, position](void*) {
-            const std::lock_guard removal_lock(list.mutex);
+            const MutexLock removal_lock(list.mutex);
             list.close_functions.erase(position);
           }};
 }

@@ -1,8 +1,8 @@
 #include "rpc/expired_servers.h"
 
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/time.h"
 
 namespace fidelis {
@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kReportLifetime = 10s;
 
 struct Reports {
-  std::mutex mutex;
-  std::map<std::string, TimePoint> times;
+  Mutex mutex;
+  std::map<std::string, TimePoint> times FIDELIS_GUARDED_BY(mutex);
 };
 
 /// Never destroyed, because I/O threads may handshake while the process exits.
@@ -24,12 +24,12 @@ Reports& get_reports() {
 }  // namespace
 
 void report_expired_server(const std::string& machine) {
-  const std::lock_guard lock(get_reports().mutex);
+  const MutexLock lock(get_reports().mutex);
   get_reports().times[machine] = Clock::now();
 }
 
 bool has_expired_certificate(const std::string& machine) {
-  const std::lock_guard lock(get_reports().mutex);
+  const MutexLock lock(get_reports().mutex);
   const auto report = get_reports().times.find(machine);
   return report != get_reports().times.end() && Clock::now() < report->second + kReportLifetime;
 }

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cstdlib>
 #include <map>
-#include <mutex>
 #include <typeindex>
 
 #include "base/byte_io.h"
+#include "base/mutex.h"
 
 namespace fidelis {
 namespace {
@@ -86,12 +86,12 @@ Result<EncodedFrame> encode_message_frame(FrameHeader header, std::string_view m
 
 const std::string& get_method_name(const google::protobuf::MessageLite& request) {
   struct NameCache {
-    std::mutex mutex;
-    std::map<std::type_index, std::string> names;
+    Mutex mutex;
+    std::map<std::type_index, std::string> names FIDELIS_GUARDED_BY(mutex);
   };
   // Never destroyed, because I/O threads may send while the process exits.
   static auto* const cache = new NameCache;
-  const std::lock_guard lock(cache->mutex);
+  const MutexLock lock(cache->mutex);
   std::string& name = cache->names[typeid(request)];
   if (name.empty()) name = demangle_type_name(request);
   return name;

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <boost/asio/steady_timer.hpp>
 #include <exception>
+#include <span>
 
 #include "base/time.h"
 
@@ -36,7 +37,7 @@ IoThreads::IoThreads(unsigned max_thread_count, RecoverFunction recover)
       spare_context_(create_context()) {}
 
 std::shared_ptr<boost::asio::io_context> IoThreads::get_next_context() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (loops_.size() < max_thread_count_ && (!is_joining_ || loops_.empty())) {
     // An exception from push_back() would destroy a running thread.
     loops_.reserve(max_thread_count_);
@@ -72,16 +73,17 @@ void IoThreads::run_loop(const std::shared_ptr<boost::asio::io_context>& context
 }
 
 void IoThreads::join_threads() {
-  {
-    const std::lock_guard lock(mutex_);
-    if (std::exchange(is_joining_, true)) return;
-  }
-  for (Loop& loop : loops_) loop.work_guard.reset();
-  for (Loop& loop : loops_) loop.thread.join();
+  MutexLock lock(mutex_);
+  if (std::exchange(is_joining_, true)) return;
+  // No loop is added beside these from now on, and the handlers need the lock.
+  const std::span<Loop> loops = loops_;
+  lock.unlock();
+  for (Loop& loop : loops) loop.work_guard.reset();
+  for (Loop& loop : loops) loop.thread.join();
   // A handler may have posted to a loop that had already ended.
   for (size_t handler_count = 1; handler_count > 0;) {
     handler_count = 0;
-    for (Loop& loop : loops_) {
+    for (Loop& loop : loops) {
       loop.context->restart();
       handler_count += loop.context->poll();
     }

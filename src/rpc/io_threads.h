@@ -4,9 +4,10 @@
 #include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <thread>
 #include <vector>
+
+#include "base/mutex.h"
 
 namespace fidelis {
 
@@ -44,11 +45,11 @@ class IoThreads {
   const unsigned max_thread_count_;
   const RecoverFunction recover_;
   /// For the next loop; null when it has yet to be created.
-  std::shared_ptr<boost::asio::io_context> spare_context_;
-  std::mutex mutex_;
-  std::vector<Loop> loops_;
-  size_t next_index_ = 0;
-  bool is_joining_ = false;
+  std::shared_ptr<boost::asio::io_context> spare_context_ FIDELIS_GUARDED_BY(mutex_);
+  Mutex mutex_;
+  std::vector<Loop> loops_ FIDELIS_GUARDED_BY(mutex_);
+  size_t next_index_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  bool is_joining_ FIDELIS_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace fidelis

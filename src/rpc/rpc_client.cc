@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/allocation_failure.h"
+#include "base/mutex.h"
 #include "rpc/client_connection.h"
 #include "rpc/io_threads.h"
 
@@ -21,9 +22,9 @@ struct RpcClient::State {
   const std::shared_ptr<TlsContext> tls;
   IoThreads io_threads;
   std::atomic<uint64_t> next_call_id = 1;
-  std::mutex mutex;
-  std::unordered_map<std::string, Peer> peers;
-  bool is_stopping = false;
+  Mutex mutex;
+  std::unordered_map<std::string, Peer> peers FIDELIS_GUARDED_BY(mutex);
+  bool is_stopping FIDELIS_GUARDED_BY(mutex) = false;
 
   State(const RpcClientOptions& options, std::shared_ptr<TlsContext> tls_context)
       : inactivity_timeout(options.inactivity_timeout),
@@ -34,7 +35,7 @@ struct RpcClient::State {
   /// A handler that ended early may have left any connection of its loop inconsistent.
   void fail_connections(const boost::asio::io_context& context) {
     std::vector<std::shared_ptr<ClientConnection>> connections;
-    std::unique_lock lock(mutex);
+    MutexLock lock(mutex);
     for (const auto& [address, peer] : peers) {
       if (peer.context.get() == &context) connections.push_back(peer.connection);
     }
@@ -44,7 +45,7 @@ struct RpcClient::State {
 
   /// The reference stays valid: peers are never removed.
   const Peer& get_peer(const std::string& address) {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (const auto found = peers.find(address); found != peers.end()) return found->second;
     // Inserted last, because starting a thread can throw.
     Peer peer{.context = io_threads.get_next_context()};
@@ -65,7 +66,7 @@ RpcClient::RpcClient(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 RpcClient::~RpcClient() {
   {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     state_->is_stopping = true;
     for (const auto& [address, peer] : state_->peers) {
       boost::asio::post(*peer.context,
@@ -75,53 +76,39 @@ RpcClient::~RpcClient() {
   state_->io_threads.join_threads();
 }
 
-CancelFunction RpcClient::start_raw_call(const std::string& address,
-                                         const google::protobuf::MessageLite& request,
-                                         CallOptions options,
-                                         std::function<void(Result<Reply<Buffer>>)> callback) {
+void RpcClient::start_raw_call(const std::string& address,
+                               const google::protobuf::MessageLite& request, CallOptions options,
+                               std::function<void(Result<Reply<Buffer>>)> callback) {
   const State::Peer& peer = state_->get_peer(address);
   const uint64_t call_id = state_->next_call_id++;
   const Duration timeout = std::clamp(options.timeout, Duration::zero(), kMaxCallTimeout);
   const RequestHeader header{std::chrono::ceil<std::chrono::milliseconds>(timeout).count(),
                              options.request_id};
-  // Made first, so that a call which throws has not started.
-  CancelFunction cancel = [context = peer.context, weak_connection = std::weak_ptr(peer.connection),
-                           call_id] {
-    // Destructors cancel. Without memory for that, the call runs to its end.
-    std::ignore = catch_allocation_failure([&] {
-      boost::asio::post(*context, [weak_connection, call_id] {
-        if (const auto connection = weak_connection.lock()) {
-          connection->cancel_call(call_id, {ErrorCode::kCancelled, "the call was cancelled"});
-        }
-      });
-      return Status();
-    });
-  };
   boost::asio::post(
       *peer.context,
       [connection = peer.connection, call_id, callback = std::move(callback),
        deadline = Clock::now() + timeout, inactivity_timeout = options.inactivity_timeout,
+       stop_token = std::move(options.stop_token),
        frame = encode_request_frame(call_id, header, request,
                                     std::move(options.attachment))]() mutable {
         try {
           if (!frame) return callback(frame.get_error());
           connection->start_call(call_id, frame.take_value(), deadline, inactivity_timeout,
-                                 callback);
+                                 stop_token, callback);
         } catch (const std::bad_alloc&) {
           if (callback && is_io_thread_recovery_enabled()) callback(make_allocation_error());
           throw;
         }
       });
-  return cancel;
 }
 
 bool RpcClient::has_called(const std::string& address) const {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   return state_->peers.contains(address);
 }
 
 Duration RpcClient::get_inactivity_duration(const std::string& address) const {
-  const std::lock_guard lock(state_->mutex);
+  const MutexLock lock(state_->mutex);
   const auto found = state_->peers.find(address);
   return found == state_->peers.end() ? Duration::zero()
                                       : found->second.connection->get_inactivity_duration();

@@ -3,6 +3,7 @@
 #include <functional>
 #include <future>
 #include <memory>
+#include <stop_token>
 #include <string>
 
 #include "base/result.h"
@@ -31,11 +32,10 @@ struct CallOptions {
   RequestId request_id;
   /// Fails this call earlier than RpcClientOptions::inactivity_timeout, and keeps the connection.
   Duration inactivity_timeout = Duration::max();
+  /// A stop cancels the call: its callback gets kCancelled unless it has completed, and the server
+  /// is told. It may be requested on any thread, also after the client is destroyed.
+  std::stop_token stop_token;
 };
-
-/// Cancels a call: its callback gets kCancelled unless it has completed, and the server is told.
-/// Thread-safe, and may be called after the client is destroyed.
-using CancelFunction = std::function<void()>;
 
 /// Calls servers over mutual TLS, with one multiplexed connection per address ("host:port"),
 /// opened on first use. Only a peer with the server role is accepted. Calls are never retried.
@@ -49,13 +49,12 @@ class RpcClient {
   /// `callback` runs exactly once, on an I/O thread, never inside this call; it must not block.
   /// Errors: the server's; kUnavailable; kTimeout; kCancelled; kPermissionDenied from TLS.
   template <typename Response>
-  CancelFunction start_call(const std::string& address,
-                            const google::protobuf::MessageLite& request, CallOptions options,
-                            std::function<void(Result<Reply<Response>>)> callback) {
-    return start_raw_call(address, request, std::move(options),
-                          [callback = std::move(callback)](Result<Reply<Buffer>> raw) {
-                            callback(parse_reply<Response>(std::move(raw)));
-                          });
+  void start_call(const std::string& address, const google::protobuf::MessageLite& request,
+                  CallOptions options, std::function<void(Result<Reply<Response>>)> callback) {
+    start_raw_call(address, request, std::move(options),
+                   [callback = std::move(callback)](Result<Reply<Buffer>> raw) {
+                     callback(parse_reply<Response>(std::move(raw)));
+                   });
   }
 
   /// As start_call(), for a caller that starts several calls and then waits.
@@ -78,9 +77,8 @@ class RpcClient {
     return FIDELIS_TRY(submit_call<Response>(address, request, std::move(options)).get()).message;
   }
 
-  CancelFunction start_raw_call(const std::string& address,
-                                const google::protobuf::MessageLite& request, CallOptions options,
-                                std::function<void(Result<Reply<Buffer>>)> callback);
+  void start_raw_call(const std::string& address, const google::protobuf::MessageLite& request,
+                      CallOptions options, std::function<void(Result<Reply<Buffer>>)> callback);
 
   /// Returns for how long `address` has sent nothing although calls are pending, else zero. A
   /// live peer sends keepalives even while its disk is busy, so this tells paused from slow.

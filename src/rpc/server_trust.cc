@@ -1,14 +1,16 @@
 #include "rpc/server_trust.h"
 
 #include <ctime>
-#include <mutex>
+
+#include "base/mutex.h"
 
 namespace fidelis {
 namespace {
 
 struct SharedTrust {
-  std::mutex mutex;
-  std::shared_ptr<const ServerTrust> trust = std::make_shared<ServerTrust>();
+  Mutex mutex;
+  std::shared_ptr<const ServerTrust> trust FIDELIS_GUARDED_BY(mutex) =
+      std::make_shared<ServerTrust>();
 };
 
 /// Never destroyed, because I/O threads may use it while the process exits.
@@ -36,7 +38,7 @@ std::string_view find_refusal_reason(const PeerIdentity& peer) {
 
 void add_server_trust(ServerTrust trust) {
   SharedTrust& shared = get_shared_trust();
-  const std::lock_guard lock(shared.mutex);
+  const MutexLock lock(shared.mutex);
   for (const auto member :
        {&ServerTrust::revoked_fingerprints, &ServerTrust::revoked_serial_numbers,
         &ServerTrust::listed_fingerprints}) {
@@ -47,7 +49,7 @@ void add_server_trust(ServerTrust trust) {
 }
 
 std::shared_ptr<const ServerTrust> get_server_trust() {
-  const std::lock_guard lock(get_shared_trust().mutex);
+  const MutexLock lock(get_shared_trust().mutex);
   return get_shared_trust().trust;
 }
 

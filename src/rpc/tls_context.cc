@@ -97,12 +97,13 @@ Result<std::shared_ptr<TlsContext>> TlsContext::create_context(TlsFiles files) {
   initialize_openssl();
   get_reload_failure_counter();
   std::shared_ptr<TlsContext> context(new TlsContext(std::move(files)));
+  const MutexLock lock(context->mutex_);
   FIDELIS_TRY(context->reload_if_changed());
   return context;
 }
 
 SslPointer TlsContext::create_connection() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const Status status = reload_if_changed();
   const std::string error = status ? "" : status.get_error().message;
   if (!status) get_reload_failure_counter().add_value();

@@ -4,8 +4,8 @@
 
 #include <array>
 #include <memory>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/result.h"
 #include "rpc/identity.h"
 #include "rpc/pem.h"
@@ -28,13 +28,13 @@ class TlsContext {
   using FileTimes = std::array<std::filesystem::file_time_type, 3>;
 
   explicit TlsContext(TlsFiles files) : files_(std::move(files)) {}
-  Status reload_if_changed();
+  Status reload_if_changed() FIDELIS_REQUIRES(mutex_);
 
   const TlsFiles files_;
-  std::mutex mutex_;
-  FileTimes file_times_{};
-  std::string logged_error_;
-  ContextPointer context_{nullptr, SSL_CTX_free};
+  Mutex mutex_;
+  FileTimes file_times_ FIDELIS_GUARDED_BY(mutex_){};
+  std::string logged_error_ FIDELIS_GUARDED_BY(mutex_);
+  ContextPointer context_ FIDELIS_GUARDED_BY(mutex_){nullptr, SSL_CTX_free};
 };
 
 /// Returns the identity in the certificate of a completed handshake.

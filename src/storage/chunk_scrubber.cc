@@ -64,7 +64,7 @@ bool ChunkScrubber::record_failure(StoredChunk& chunk, const Error& error, Chunk
 }
 
 void ChunkScrubber::schedule_verification(const StoredChunkPointer& chunk) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (chunk->health != ChunkHealth::kIntact || !scheduled_file_ids_.insert(chunk->file_id).second) {
     return;
   }
@@ -72,7 +72,7 @@ void ChunkScrubber::schedule_verification(const StoredChunkPointer& chunk) {
     // The reader may have seen a bad copy in RAM of pages that are intact on the disk.
     store_.get_reader().evict_file(chunk->file_id);
     static_cast<void>(verify_chunk(*chunk, stop_source_.get_token()));
-    const std::lock_guard task_lock(mutex_);
+    const MutexLock task_lock(mutex_);
     scheduled_file_ids_.erase(chunk->file_id);
   });
 }

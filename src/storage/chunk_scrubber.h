@@ -3,6 +3,7 @@
 #include <set>
 #include <stop_token>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "base/thread_pool.h"
 #include "storage/chunk_store.h"
@@ -40,8 +41,8 @@ class ChunkScrubber {
   const std::function<void()> on_damage_;
   std::stop_source stop_source_;
   std::atomic<std::filesystem::file_time_type> checked_directory_time_{};
-  std::mutex mutex_;
-  std::set<uint64_t> scheduled_file_ids_;
+  Mutex mutex_;
+  std::set<uint64_t> scheduled_file_ids_ FIDELIS_GUARDED_BY(mutex_);
   ThreadPool verification_pool_{1};
   PeriodicTask file_check_task_;
 };

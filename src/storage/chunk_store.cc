@@ -31,6 +31,7 @@ Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem
   TombstoneLog tombstones =
       FIDELIS_TRY(TombstoneLog::load_log(directory / "tombstones.log", owner));
   std::unique_ptr<ChunkStore> store(new ChunkStore(directory, options, std::move(tombstones)));
+  const MutexLock lock(store->mutation_mutex_);
   FIDELIS_TRY(store->load_inventory());
   // The previous process may have ended between a rename and the directory's fsync.
   FIDELIS_TRY(sync_directory(directory));
@@ -55,13 +56,13 @@ Status ChunkStore::load_inventory() {
 }
 
 Result<StoredChunkPointer> ChunkStore::find_chunk(const ChunkKey& key) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto found = chunks_.find(key); found != chunks_.end()) return found->second;
   return make_error(ErrorCode::kNotFound, "no such chunk: {}", format_chunk_key(key));
 }
 
 std::vector<StoredChunkPointer> ChunkStore::list_chunks() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::vector<StoredChunkPointer> chunks;
   chunks.reserve(chunks_.size());
   for (const auto& [key, chunk] : chunks_) chunks.push_back(chunk);
@@ -69,7 +70,7 @@ std::vector<StoredChunkPointer> ChunkStore::list_chunks() const {
 }
 
 ChunkStoreSummary ChunkStore::get_summary() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return summary_;
 }
 
@@ -137,7 +138,7 @@ Status ChunkStore::publish_chunk(ChunkFileWriter& writer, ByteSpan last_pages,
   FIDELIS_TRY(writer.finish_file(last_pages, descriptor));
   ChunkFileName name{make_chunk_key(descriptor.chunk_id()), descriptor.generation()};
 
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   if (tombstones_.is_deleted(name.key, name.generation)) {
     return make_error(ErrorCode::kFailedPrecondition, "chunk was deleted: {} generation={}",
                       format_chunk_key(name.key), name.generation);
@@ -194,7 +195,7 @@ Status ChunkStore::add_to_inventory(const ChunkFileName& name) {
 }
 
 void ChunkStore::set_inventory_entry(const ChunkKey& key, const StoredChunkPointer& chunk) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const StoredChunkPointer previous = std::exchange(chunks_[key], chunk);
   if (chunk) {
     summary_.used_bytes += chunk->file_size_bytes;
@@ -222,14 +223,14 @@ std::vector<StoredChunkPointer> ChunkStore::find_covered_chunks(
 }
 
 void ChunkStore::mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   for (const StoredChunkPointer& chunk : find_covered_chunks(tombstones)) {
     chunk->deletion_id = deletion_id;
   }
 }
 
 Result<StoredChunkPointer> ChunkStore::retain_chunk(const ChunkKey& key) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   StoredChunkPointer chunk = FIDELIS_TRY(find_chunk(key));
   if (chunk->health != ChunkHealth::kIntact) {
     return make_error(ErrorCode::kCorruption, "damaged chunk: {}", format_chunk_key(key));
@@ -240,7 +241,7 @@ Result<StoredChunkPointer> ChunkStore::retain_chunk(const ChunkKey& key) {
 
 Status ChunkStore::delete_marked_chunks(std::span<const ChunkFileName> tombstones,
                                         uint64_t deletion_id) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   const std::vector<StoredChunkPointer> chunks = find_covered_chunks(tombstones);
   for (const StoredChunkPointer& chunk : chunks) {
     if (chunk->deletion_id == deletion_id) continue;
@@ -252,7 +253,7 @@ Status ChunkStore::delete_marked_chunks(std::span<const ChunkFileName> tombstone
 }
 
 Status ChunkStore::delete_attempt(uint64_t attempt_id) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   tombstones_.add_removed_attempt(attempt_id);
   std::vector<StoredChunkPointer> chunks = list_chunks();
   std::erase_if(chunks, [&](const auto& chunk) { return chunk->key.attempt_id != attempt_id; });
@@ -260,13 +261,13 @@ Status ChunkStore::delete_attempt(uint64_t attempt_id) {
 }
 
 Status ChunkStore::record_abort(uint64_t attempt_id) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   tombstones_.add_abort(attempt_id);
   return tombstones_.sync_entries();
 }
 
 bool ChunkStore::has_abort(uint64_t attempt_id) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   return tombstones_.has_abort(attempt_id);
 }
 
@@ -291,7 +292,8 @@ Result<proto::ChunkDescriptor> ChunkStore::read_descriptor(const StoredChunk& ch
 
 void ChunkStore::set_chunk_health(StoredChunk& chunk, ChunkHealth health) {
   // With this lock, no replacement is between its rename and its inventory entry.
-  const std::scoped_lock lock(mutation_mutex_, mutex_);
+  const MutexLock mutation_lock(mutation_mutex_);
+  const MutexLock lock(mutex_);
   if (chunk.is_removed || chunk.health == health) return;
   if (chunk.health == ChunkHealth::kIntact) ++summary_.corrupt_chunk_count;
   if (health == ChunkHealth::kIntact) --summary_.corrupt_chunk_count;
@@ -300,7 +302,7 @@ void ChunkStore::set_chunk_health(StoredChunk& chunk, ChunkHealth health) {
 }
 
 void ChunkStore::forget_missing_chunk(StoredChunk& chunk) {
-  const std::lock_guard lock(mutation_mutex_);
+  const MutexLock lock(mutation_mutex_);
   std::error_code ignored;
   if (chunk.is_removed || std::filesystem::exists(chunk.path, ignored)) return;
   set_inventory_entry(chunk.key, nullptr);

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <span>
 
+#include "base/mutex.h"
 #include "storage/chunk_file.h"
 #include "storage/chunk_reader.h"
 #include "storage/tombstone_log.h"
@@ -95,17 +95,19 @@ class ChunkStore {
   ChunkStore(std::filesystem::path directory, const ChunkStoreOptions& options,
              TombstoneLog tombstones);
 
-  /// These need `mutation_mutex_`.
-  Status load_inventory();
-  Status check_same_content(const StoredChunk& existing, const proto::ChunkDescriptor& descriptor);
+  Status load_inventory() FIDELIS_REQUIRES(mutation_mutex_);
+  Status check_same_content(const StoredChunk& existing, const proto::ChunkDescriptor& descriptor)
+      FIDELIS_REQUIRES(mutation_mutex_);
   Status install_file(const std::filesystem::path& source, const ChunkFileName& name,
-                      const StoredChunkPointer& existing);
-  Status add_to_inventory(const ChunkFileName& name);
+                      const StoredChunkPointer& existing) FIDELIS_REQUIRES(mutation_mutex_);
+  Status add_to_inventory(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
   std::vector<StoredChunkPointer> find_covered_chunks(
-      std::span<const ChunkFileName> tombstones) const;
-  Status remove_chunks(std::span<const StoredChunkPointer> chunks);
+      std::span<const ChunkFileName> tombstones) const FIDELIS_REQUIRES(mutation_mutex_);
+  Status remove_chunks(std::span<const StoredChunkPointer> chunks)
+      FIDELIS_REQUIRES(mutation_mutex_);
   /// A null `chunk` removes the entry.
-  void set_inventory_entry(const ChunkKey& key, const StoredChunkPointer& chunk);
+  void set_inventory_entry(const ChunkKey& key, const StoredChunkPointer& chunk)
+      FIDELIS_REQUIRES(mutation_mutex_);
 
   const std::filesystem::path directory_;
   const uint64_t reserved_bytes_;
@@ -114,13 +116,13 @@ class ChunkStore {
   std::atomic<TimePoint> unwritable_until_{};
 
   /// Held while the directory or the tombstones change, fsync included. Taken before `mutex_`.
-  std::mutex mutation_mutex_;
-  TombstoneLog tombstones_;
-  uint64_t last_file_id_ = 0;
+  Mutex mutation_mutex_;
+  TombstoneLog tombstones_ FIDELIS_GUARDED_BY(mutation_mutex_);
+  uint64_t last_file_id_ FIDELIS_GUARDED_BY(mutation_mutex_) = 0;
 
-  mutable std::mutex mutex_;
-  std::map<ChunkKey, StoredChunkPointer> chunks_;
-  ChunkStoreSummary summary_;
+  mutable Mutex mutex_;
+  std::map<ChunkKey, StoredChunkPointer> chunks_ FIDELIS_GUARDED_BY(mutex_);
+  ChunkStoreSummary summary_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -52,7 +52,7 @@ TimePoint Disk::reserve_emulated_time(uint64_t size_bytes, TimePoint start_time)
     emulated_seconds += 1 / options_.emulated_requests_per_second;
   }
   if (emulated_seconds == 0) return start_time;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   emulated_busy_until_ =
       std::max(emulated_busy_until_, start_time) + convert_from_seconds(emulated_seconds);
   return emulated_busy_until_;

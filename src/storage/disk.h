@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "base/metrics.h"
+#include "base/mutex.h"
 #include "model/page_format.h"
 #include "storage/disk_scheduler.h"
 
@@ -57,8 +58,8 @@ class Disk {
                       const std::function<Status()>& transfer);
 
   const DiskOptions options_;
-  std::mutex mutex_;
-  TimePoint emulated_busy_until_;
+  Mutex mutex_;
+  TimePoint emulated_busy_until_ FIDELIS_GUARDED_BY(mutex_);
   DiskScheduler scheduler_;
 };
 

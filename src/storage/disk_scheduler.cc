@@ -39,7 +39,7 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
   // A background request counts as a full-size one, so that small ones cannot fill the queue.
   Request request{cost, is_scan ? size_bytes : options_.request_size_bytes, std::move(perform_io)};
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   queue_.get_flow_queue(flow.traffic_class, weight)
       .set_idle_credit(kIdleCreditRequestCount * options_.request_size_bytes)
       .get_flow_queue(flow.user_name)
@@ -49,12 +49,12 @@ void DiskScheduler::submit_request(const DiskFlow& flow, uint64_t size_bytes,
 }
 
 void DiskScheduler::record_transfer(uint64_t size_bytes, TimePoint start_time, TimePoint end_time) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   rate_.record_transfer(size_bytes + options_.request_cost_bytes, start_time, end_time);
 }
 
 double DiskScheduler::get_bytes_per_second() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return static_cast<double>(rate_.estimate_bytes(1s).value_or(0));
 }
 
@@ -64,7 +64,7 @@ uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class
     size_bytes /= kBackgroundSizeDivisor;
     const uint64_t min_bytes =
         std::max(kMinBackgroundRequestBytes, 2 * options_.request_cost_bytes);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     size_bytes = std::clamp(rate_.estimate_bytes(kMaxBackgroundRequestTime).value_or(size_bytes),
                             std::min(min_bytes, size_bytes), size_bytes);
   }
@@ -97,7 +97,7 @@ void DiskScheduler::run_worker(Request request) {
   while (true) {
     // The function and what it holds are released before the lock is taken.
     std::exchange(request.perform_io, nullptr)();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     --active_request_count_;
     occupied_bytes_ -= request.occupied_bytes;
     auto next_request = admit_request();

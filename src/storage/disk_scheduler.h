@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "base/time.h"
 #include "proto/stripe.pb.h"
@@ -68,18 +68,17 @@ class DiskScheduler {
   using ScanQueues = FairQueue<std::pair<uint64_t, uint32_t>, FifoQueue<Request>>;
   using UserQueues = FairQueue<std::string, ScanQueues>;
 
-  /// These two need `mutex_`.
-  std::optional<Request> admit_request();
-  void start_workers();
+  std::optional<Request> admit_request() FIDELIS_REQUIRES(mutex_);
+  void start_workers() FIDELIS_REQUIRES(mutex_);
   void run_worker(Request request);
 
   const DiskSchedulerOptions options_;
   std::atomic<TimePoint> scans_active_until_{};
-  mutable std::mutex mutex_;
-  RateEstimator rate_;
-  FairQueue<proto::TrafficClass, UserQueues> queue_;
-  uint64_t active_request_count_ = 0;
-  uint64_t occupied_bytes_ = 0;
+  mutable Mutex mutex_;
+  RateEstimator rate_ FIDELIS_GUARDED_BY(mutex_);
+  FairQueue<proto::TrafficClass, UserQueues> queue_ FIDELIS_GUARDED_BY(mutex_);
+  uint64_t active_request_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  uint64_t occupied_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
   ThreadPool workers_;
 };
 

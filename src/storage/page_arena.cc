@@ -29,7 +29,7 @@ Buffer PageArena::allocate_pages(uint64_t page_count) {
 }
 
 std::optional<uint64_t> PageArena::take_run(uint64_t page_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   // The smallest run that fits, so that memory which has never been touched is used last.
   const auto best = free_runs_by_size_.lower_bound({page_count, 0});
   if (best == free_runs_by_size_.end()) return std::nullopt;
@@ -40,7 +40,7 @@ std::optional<uint64_t> PageArena::take_run(uint64_t page_count) {
 }
 
 void PageArena::release_run(uint64_t first_page, uint64_t page_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t end_page = first_page + page_count;
   if (const auto next = free_runs_.find(end_page); next != free_runs_.end()) {
     end_page += next->second;

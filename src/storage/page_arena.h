@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 
 #include "base/bytes.h"
+#include "base/mutex.h"
 
 namespace fidelis {
 
@@ -27,18 +27,17 @@ class PageArena : public std::enable_shared_from_this<PageArena> {
  private:
   std::optional<uint64_t> take_run(uint64_t page_count);
   void release_run(uint64_t first_page, uint64_t page_count);
-  /// These two need `mutex_`.
-  void add_free_run(uint64_t first_page, uint64_t page_count);
-  void remove_free_run(std::map<uint64_t, uint64_t>::iterator run);
+  void add_free_run(uint64_t first_page, uint64_t page_count) FIDELIS_REQUIRES(mutex_);
+  void remove_free_run(std::map<uint64_t, uint64_t>::iterator run) FIDELIS_REQUIRES(mutex_);
 
   const uint64_t mapping_size_bytes_;
   /// Null when the mapping has failed.
   uint8_t* memory_ = nullptr;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The page counts of the free runs, by their first pages. No two runs are adjacent.
-  std::map<uint64_t, uint64_t> free_runs_;
+  std::map<uint64_t, uint64_t> free_runs_ FIDELIS_GUARDED_BY(mutex_);
   /// The page count and the first page of each.
-  std::set<std::pair<uint64_t, uint64_t>> free_runs_by_size_;
+  std::set<std::pair<uint64_t, uint64_t>> free_runs_by_size_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -28,7 +28,8 @@ Status RecordStore::load_records() {
   FIDELIS_TRY(remove_corrupt_records());
   if (const Result<Buffer> content = get_record(kFenceName)) {
     ByteReader reader(content->get_span());
-    const std::scoped_lock lock(write_mutex_, mutex_);
+    const MutexLock write_lock(write_mutex_);
+    const MutexLock lock(mutex_);
     fence_ = stored_fence_ = {reader.read_fixed<uint32_t>(), reader.read_fixed<uint8_t>() != 0};
   }
   return {};
@@ -38,7 +39,7 @@ Status RecordStore::migrate_records() {
   const std::filesystem::path marker_path = directory_.string() + ".migrated";
   if (std::error_code error; std::filesystem::exists(marker_path, error)) return {};
   accepts_former_checksums_ = true;
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   for (const std::string& name : FIDELIS_TRY(list_files())) {
     if (const Result<Buffer> content = read_record(name)) {
       FIDELIS_TRY(write_record(name, content->get_span()));
@@ -49,14 +50,14 @@ Status RecordStore::migrate_records() {
 }
 
 Status RecordStore::put_record(const std::string& name, ByteSpan content, uint32_t epoch_number) {
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   FIDELIS_TRY(raise_fence(apply_record_write(get_fence(), epoch_number), epoch_number));
   return write_record(name, content);
 }
 
 Result<Buffer> RecordStore::get_record(const std::string& name) const {
   Result<Buffer> content = read_record(name);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (content) {
     verified_names_.insert(name);
   } else {
@@ -67,7 +68,7 @@ Result<Buffer> RecordStore::get_record(const std::string& name) const {
 
 Result<std::vector<std::string>> RecordStore::list_records() const {
   const auto is_verified = [this](const std::string& name) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return verified_names_.contains(name);
   };
   std::vector<std::string> names;
@@ -84,7 +85,7 @@ Result<std::vector<std::string>> RecordStore::list_records() const {
 
 Status RecordStore::remove_corrupt_records() {
   for (const std::string& name : FIDELIS_TRY(list_files())) {
-    const std::lock_guard lock(write_mutex_);
+    const MutexLock lock(write_mutex_);
     const Result<Buffer> content = get_record(name);
     if (!content.has_code(ErrorCode::kCorruption)) continue;
     log_error("removing a corrupt record: {}", content.get_error().message);
@@ -95,12 +96,12 @@ Status RecordStore::remove_corrupt_records() {
 }
 
 EpochFence RecordStore::get_fence() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return fence_;
 }
 
 Status RecordStore::claim_epoch(uint32_t epoch_number) {
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   return raise_fence(apply_epoch_claim(get_fence(), epoch_number), epoch_number);
 }
 
@@ -111,7 +112,7 @@ Status RecordStore::raise_fence(std::optional<EpochFence> fence, uint32_t epoch_
   }
   {
     // First in memory, so that a node with a full disk refuses the former epoch too.
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     fence_ = *fence;
   }
   if (*fence == stored_fence_) return {};

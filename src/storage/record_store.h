@@ -2,12 +2,12 @@
 
 #include <atomic>
 #include <filesystem>
-#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/mutex.h"
 #include "base/result.h"
 #include "model/epoch_fence.h"
 
@@ -44,21 +44,21 @@ class RecordStore {
   Result<std::vector<std::string>> list_files() const;
   Result<Buffer> read_record(const std::string& name) const;
   Status migrate_records();
-  // These two require `write_mutex_`.
-  Status write_record(const std::string& name, ByteSpan content);
-  Status raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number);
+  Status write_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);
+  Status raise_fence(std::optional<EpochFence> fence, uint32_t epoch_number)
+      FIDELIS_REQUIRES(write_mutex_);
 
   const std::filesystem::path directory_;
   const std::string cluster_id_;
   /// True only until the migration has finished, which a full disk can delay.
   std::atomic<bool> accepts_former_checksums_ = false;
 
-  std::mutex write_mutex_;
-  EpochFence stored_fence_;
+  Mutex write_mutex_;
+  EpochFence stored_fence_ FIDELIS_GUARDED_BY(write_mutex_);
 
-  mutable std::mutex mutex_;
-  EpochFence fence_;
-  mutable std::set<std::string> verified_names_;
+  mutable Mutex mutex_;
+  EpochFence fence_ FIDELIS_GUARDED_BY(mutex_);
+  mutable std::set<std::string> verified_names_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <tuple>
 
 #include "base/cluster_file.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "cli/standard_streams.h"
 #include "rpc/certificate_authority.h"
@@ -48,7 +48,7 @@ std::vector<Credential> list_credentials(const DeploymentDirectory& directory,
 class KeyHistory {
  public:
   void add_key(const proto::ListedKey& key) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     merge_key(key, keys_[{key.name(), key.role(), key.fingerprint()}]);
   }
 
@@ -58,15 +58,16 @@ class KeyHistory {
   }
 
   std::string serialize_list() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     proto::AccessList list;
     for (const auto& [order, key] : keys_) *list.add_keys() = key;
     return list.SerializeAsString();
   }
 
  private:
-  std::mutex mutex_;
-  std::map<std::tuple<std::string, std::string, std::string>, proto::ListedKey> keys_;
+  Mutex mutex_;
+  std::map<std::tuple<std::string, std::string, std::string>, proto::ListedKey> keys_
+      FIDELIS_GUARDED_BY(mutex_);
 };
 
 Result<CertificateAuthority> open_root(const std::filesystem::path& path, CredentialChange change) {

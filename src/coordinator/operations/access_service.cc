@@ -68,14 +68,14 @@ void AccessService::announce_change() {
         address, request, {.timeout = kAnnouncementTimeout}));
   }
   for (const auto& call : calls) call.wait();
-  const std::lock_guard lock(cache_mutex_);
+  const MutexLock lock(cache_mutex_);
   announced_digest_ = compute_access_digest(*snapshot).serialize_bytes();
 }
 
 void AccessService::ensure_announcement() {
   const std::string digest =
       compute_access_digest(*context_.catalog.get_snapshot()).serialize_bytes();
-  if (const std::lock_guard lock(cache_mutex_); digest == announced_digest_) return;
+  if (const MutexLock lock(cache_mutex_); digest == announced_digest_) return;
   announce_change();
 }
 
@@ -90,7 +90,7 @@ Result<proto::GetAccessListResponse> AccessService::read_list(
   proto::GetAccessListResponse response;
   response.set_digest(compute_access_digest(*snapshot).serialize_bytes());
   if (response.digest() == request.known_digest()) return response;
-  const std::lock_guard lock(cache_mutex_);
+  const MutexLock lock(cache_mutex_);
   if (cached_response_.digest() != response.digest()) {
     *response.mutable_list() = build_access_list(*snapshot);
     *response.mutable_grant_keys() = snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey);

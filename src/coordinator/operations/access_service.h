@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "etcd/etcd_config.h"
 #include "rpc/access_control.h"
@@ -40,9 +40,9 @@ class AccessService {
 
   const CoordinatorContext& context_;
   const EtcdConfig etcd_;
-  std::mutex cache_mutex_;
-  proto::GetAccessListResponse cached_response_;
-  std::string announced_digest_;
+  Mutex cache_mutex_;
+  proto::GetAccessListResponse cached_response_ FIDELIS_GUARDED_BY(cache_mutex_);
+  std::string announced_digest_ FIDELIS_GUARDED_BY(cache_mutex_);
   /// The list has the events up to this revision.
   std::atomic<int64_t> applied_head_revision_ = 0;
   AccessControl control_;

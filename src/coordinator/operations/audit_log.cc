@@ -59,7 +59,7 @@ Status AuditLog::record_request(const PeerIdentity& peer,
 
 void AuditLog::record_refusal(const PeerIdentity& peer, std::string_view method_name,
                               const Error& error) {
-  const std::lock_guard lock(refusal_mutex_);
+  const MutexLock lock(refusal_mutex_);
   const std::time_t time = std::time(nullptr);
   if (std::exchange(refusal_minute_, time / 60) != time / 60) recorded_refusals_.clear();
   if (recorded_refusals_.size() >= kMaxRefusalsPerMinute ||
@@ -92,7 +92,7 @@ Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry) {
     FIDELIS_TRY(write_file_atomically(request_file, view_as_text(frame)));
   }
   const std::string date = format_audit_date(time);
-  const std::lock_guard lock(file_mutex_);
+  const MutexLock lock(file_mutex_);
   if (std::exchange(retention_date_, date) != date || adds_file) delete_old_files(time);
   return append_line(config_.directory / (date + ".jsonl"), entry.line);
 }

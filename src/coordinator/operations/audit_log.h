@@ -1,12 +1,12 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <set>
 #include <string>
 
 #include "base/config_file.h"
 #include "base/metrics.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "coordinator/operations/audit_entry.h"
 
@@ -42,11 +42,12 @@ class AuditLog {
 
   const AuditConfig config_;
   Metric& failure_count_;
-  std::mutex file_mutex_;
-  std::string retention_date_;
-  std::mutex refusal_mutex_;
-  std::time_t refusal_minute_ = 0;
-  std::set<std::pair<std::string, std::string>> recorded_refusals_;
+  Mutex file_mutex_;
+  std::string retention_date_ FIDELIS_GUARDED_BY(file_mutex_);
+  Mutex refusal_mutex_;
+  std::time_t refusal_minute_ FIDELIS_GUARDED_BY(refusal_mutex_) = 0;
+  std::set<std::pair<std::string, std::string>> recorded_refusals_
+      FIDELIS_GUARDED_BY(refusal_mutex_);
   ThreadPool refusal_pool_{1};
 };
 

@@ -11,7 +11,7 @@ constexpr Duration kMaxAge = 50ms;
 }  // namespace
 
 std::string EndpointCache::serialize_nodes(int64_t min_revision) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const TimePoint now = Clock::now(); min_revision != revision_ || now >= expiry_time_) {
     proto::PlanScanResponse response;
     registry_.add_endpoints(*response.mutable_nodes());

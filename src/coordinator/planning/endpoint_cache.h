@@ -1,9 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "base/time.h"
 #include "catalog/node_registry.h"
 
@@ -21,10 +21,10 @@ class EndpointCache {
 
  private:
   const NodeRegistry& registry_;
-  std::mutex mutex_;
-  int64_t revision_ = 0;
-  TimePoint expiry_time_;
-  std::string serialized_nodes_;
+  Mutex mutex_;
+  int64_t revision_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  TimePoint expiry_time_ FIDELIS_GUARDED_BY(mutex_);
+  std::string serialized_nodes_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

@@ -90,7 +90,7 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndex::build_index(const Catalo
   }
   std::ranges::sort(index->freezes_, {}, &proto::FreezeRecord::sequence);
   if (previous != nullptr) {
-    const std::lock_guard lock(previous->mutex_);
+    const MutexLock lock(previous->mutex_);
     index->sample_table_ = previous->sample_table_;
   }
   return index;
@@ -123,14 +123,14 @@ const SampleTable& MatrixIndex::get_sample_table() const {
     SampleTable::Manifests manifests;
     std::ranges::transform(batches_, std::back_inserter(manifests), &IndexedBatch::manifest);
     auto table = SampleTable::build_table(manifests, sample_table_);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     sample_table_.swap(table);
   });
   return *sample_table_;
 }
 
 Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_name) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (const auto set = batch_sets_.find(freeze_name); set != batch_sets_.end()) return &set->second;
   const auto freeze = std::ranges::find(freezes_, freeze_name, &proto::FreezeRecord::name);
   if (!freeze_name.empty() && freeze == freezes_.end()) {
@@ -195,7 +195,7 @@ Result<std::shared_ptr<const MatrixIndex>> MatrixIndexCache::get_index(
   // recovered catalog may reuse a sequence.
   const KeyValue* entry = snapshot.find_value(make_event_key(snapshot.get_last_sequence()));
   const std::string_view last_event = entry != nullptr ? std::string_view(entry->value) : "";
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Entry* cached : {&latest_, &previous_}) {
     if (cached->index && cached->last_event == last_event) return cached->index;
   }

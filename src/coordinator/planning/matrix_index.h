@@ -8,6 +8,7 @@
 #include <unordered_set>
 #include <vector>
 
+#include "base/mutex.h"
 #include "coordinator/planning/batch_index.h"
 #include "coordinator/planning/sample_table.h"
 
@@ -82,8 +83,8 @@ class MatrixIndex {
   /// use, under `mutex_`, so that plans of all samples do not wait for it.
   mutable std::shared_ptr<const SampleTable> sample_table_;
   mutable std::once_flag sample_table_flag_;
-  mutable std::mutex mutex_;
-  mutable std::map<std::string, BatchSet> batch_sets_;
+  mutable Mutex mutex_;
+  mutable std::map<std::string, BatchSet> batch_sets_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 /// Keeps the indexes of the last two events, since requests with the older snapshot may still be
@@ -99,9 +100,9 @@ class MatrixIndexCache {
     std::shared_ptr<const MatrixIndex> index;
   };
 
-  std::mutex mutex_;
-  Entry latest_;
-  Entry previous_;
+  Mutex mutex_;
+  Entry latest_ FIDELIS_GUARDED_BY(mutex_);
+  Entry previous_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

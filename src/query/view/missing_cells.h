@@ -1,9 +1,9 @@
 #pragma once
 
 #include <map>
-#include <mutex>
 #include <tuple>
 
+#include "base/mutex.h"
 #include "codec/cell_block.h"
 
 namespace fidelis {
@@ -22,9 +22,9 @@ class MissingCells {
 
  private:
   const uint32_t sample_count_;
-  std::mutex mutex_;
-  std::map<std::tuple<ValueType, uint32_t, bool>, Buffer> rows_;
-  size_t size_bytes_ = 0;
+  Mutex mutex_;
+  std::map<std::tuple<ValueType, uint32_t, bool>, Buffer> rows_ FIDELIS_GUARDED_BY(mutex_);
+  size_t size_bytes_ FIDELIS_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace fidelis

@@ -9,6 +9,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/mutex.h"
 #include "catalog/catalog_keys.h"
 #include "proto/quorum.pb.h"
 #include "tests/support/local_etcd.h"
@@ -54,7 +55,7 @@ class RevisionQuorumTest : public ::testing::Test {
                       const std::shared_ptr<ServerCall>& call) {
     const int64_t peer_revision = peer_revision_;
     if (peer_revision == kRefusal) return;
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     requested_revision_ = std::max(requested_revision_.load(), request.revision());
     proto::RequireVersionResponse response;
     response.set_revision(std::max(peer_revision, request.revision()));
@@ -107,7 +108,7 @@ class RevisionQuorumTest : public ::testing::Test {
   std::vector<std::string> addresses_;
   std::atomic<uint64_t> voter_set_id_ = 1;
   std::atomic<int64_t> peer_revision_ = 1;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// The highest that a scripted voter was asked to require.
   std::atomic<int64_t> requested_revision_ = 0;
   /// How the scripted voters' content differs from the real one's.

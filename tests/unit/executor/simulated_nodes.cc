@@ -147,9 +147,9 @@ Reply<Buffer> SimulatedNodes::run_tasks(const proto::RunTasksRequest& request, N
   return {serialize_response(response), Buffer::copy_from(attachment)};
 }
 
-CancelFunction SimulatedNodes::start_call(const std::string& address,
-                                          const google::protobuf::MessageLite& request, CallOptions,
-                                          ReplyCallback callback) {
+void SimulatedNodes::start_call(const std::string& address,
+                                const google::protobuf::MessageLite& request, CallOptions options,
+                                ReplyCallback callback) {
   const auto finish_call = [this, pending = std::make_shared<ReplyCallback>(std::move(callback))](
                                TimePoint time, const Result<Reply<Buffer>>& reply) {
     events_.emplace(time, [pending, reply] {
@@ -176,7 +176,9 @@ CancelFunction SimulatedNodes::start_call(const std::string& address,
       finish_call(link_free_time_, reply);
     });
   }
-  return [this, finish_call] { finish_call(now, Error{ErrorCode::kCancelled, "cancelled"}); };
+  cancellations_.emplace_back(options.stop_token, [this, finish_call] {
+    finish_call(now, Error{ErrorCode::kCancelled, "cancelled"});
+  });
 }
 
 Duration SimulatedNodes::get_inactivity_duration(const std::string& address) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <random>
 #include <vector>
@@ -33,9 +34,8 @@ class SimulatedNodes final : public Transport {
  public:
   SimulatedNodes(uint64_t seed, uint32_t node_count, uint32_t stripe_count);
 
-  CancelFunction start_call(const std::string& address,
-                            const google::protobuf::MessageLite& request, CallOptions options,
-                            ReplyCallback callback) override;
+  void start_call(const std::string& address, const google::protobuf::MessageLite& request,
+                  CallOptions options, ReplyCallback callback) override;
   Duration get_inactivity_duration(const std::string& address) override;
   void report_corruption(const std::string&, const ChunkKey&) override {}
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override;
@@ -69,6 +69,7 @@ class SimulatedNodes final : public Transport {
   std::multimap<TimePoint, std::function<void()>> events_;
   /// When each paused node got its first request.
   std::map<std::string, TimePoint> inactivity_starts_;
+  std::list<std::stop_callback<std::function<void()>>> cancellations_;
   TimePoint link_free_time_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/mutex.h"
 #include "coordinator/operations/grant_keys.h"
 #include "executor/chunk_transfer.h"
 #include "node/storage_node.h"
@@ -28,14 +29,14 @@ class NodeFixture : public testing::Test {
     }
     coordinator_->add_async_method<proto::GetAccessListRequest>(
         Access::kServerOnly, [this](const auto&, const auto& call) {
-          const std::lock_guard lock(catalog_mutex_);
+          const MutexLock lock(catalog_mutex_);
           call->send_response(access_list_);
         });
-    coordinator_->add_async_method<proto::GetStripesRequest>(
-        Access::kAnyRole, [this](const auto&, const auto& call) {
-          const std::lock_guard lock(catalog_mutex_);
-          call->send_response(catalog_);
-        });
+    coordinator_->add_async_method<proto::GetStripesRequest>(Access::kAnyRole,
+                                                             [this](const auto&, const auto& call) {
+                                                               const MutexLock lock(catalog_mutex_);
+                                                               call->send_response(catalog_);
+                                                             });
     coordinator_->start_serving();
   }
 
@@ -101,7 +102,7 @@ class NodeFixture : public testing::Test {
 
   /// Returns once every node has applied the change.
   void change_access_list(const std::function<void(proto::GetAccessListResponse&)>& change) {
-    std::unique_lock lock(catalog_mutex_);
+    MutexLock lock(catalog_mutex_);
     change(access_list_);
     access_list_.mutable_digest()->push_back('+');
     lock.unlock();
@@ -123,13 +124,13 @@ class NodeFixture : public testing::Test {
 
   std::shared_ptr<const std::string> sign_grant(proto::Grant grant, Role role = Role::kReader) {
     const auto certificate = read_certificate(get_tls_files(role).certificate_file).take_value();
-    const std::lock_guard lock(catalog_mutex_);
+    const MutexLock lock(catalog_mutex_);
     return std::make_shared<std::string>(GrantSigner(access_list_.grant_keys().keys(1))
                                              .sign_grant(grant, certificate.key_fingerprint));
   }
 
   void publish_stripe(const proto::Stripe& stripe) {
-    const std::lock_guard lock(catalog_mutex_);
+    const MutexLock lock(catalog_mutex_);
     catalog_.Clear();
     *catalog_.add_stripes() = stripe;
     *catalog_.mutable_nodes() = endpoints_;
@@ -154,9 +155,9 @@ class NodeFixture : public testing::Test {
   ScratchDirectory directory_;
   CertificateAuthority authority_ =
       CertificateAuthority::open_directory(directory_.get_path() / "authority").take_value();
-  std::mutex catalog_mutex_;
-  proto::GetStripesResponse catalog_;
-  proto::GetAccessListResponse access_list_;
+  Mutex catalog_mutex_;
+  proto::GetStripesResponse catalog_ FIDELIS_GUARDED_BY(catalog_mutex_);
+  proto::GetAccessListResponse access_list_ FIDELIS_GUARDED_BY(catalog_mutex_);
   std::unique_ptr<RpcServer> coordinator_;
   std::vector<std::unique_ptr<StorageNode>> nodes_;
   NodeEndpoints endpoints_;

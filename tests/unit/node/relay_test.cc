@@ -91,15 +91,17 @@ class RelayTest : public testing::Test {
     router_.emplace(*client_, options).assign_relays(endpoints_);
   }
 
-  std::pair<std::future<Result<Reply<Buffer>>>, CancelFunction> start_read(int node_id,
-                                                                           uint32_t size_bytes) {
+  std::pair<std::future<Result<Reply<Buffer>>>, std::stop_source> start_read(int node_id,
+                                                                             uint32_t size_bytes) {
     proto::ReadChunksRequest request;
     request.set_scan_id(size_bytes);
     const auto promise = std::make_shared<std::promise<Result<Reply<Buffer>>>>();
     auto future = promise->get_future();
-    return {std::move(future),
-            router_->start_call(get_address(node_id), request, {.timeout = 120s},
-                                [promise](auto reply) { promise->set_value(std::move(reply)); })};
+    const std::stop_source stop_source;
+    router_->start_call(get_address(node_id), request,
+                        {.timeout = 120s, .stop_token = stop_source.get_token()},
+                        [promise](auto reply) { promise->set_value(std::move(reply)); });
+    return {std::move(future), stop_source};
   }
 
   /// Checks the answer, and returns whether the client has a connection to the node.
@@ -186,14 +188,14 @@ TEST_F(RelayTest, PausedRelayIsBypassedAndNotUsedAgain) {
   start_nodes(options, 1);
   EXPECT_TRUE(is_read_direct(1));
   nodes_[0].server->start_serving();
-  const auto [reply, cancel_read] = start_read(2, 1);
+  const auto [reply, stop_source] = start_read(2, 1);
   EXPECT_TRUE(client_->has_called(get_address(2)));
 }
 
 TEST_F(RelayTest, CancelledCallIsNotRepeated) {
   start_nodes(kOptions, 1);
-  auto [reply, cancel_read] = start_read(1, 1);
-  cancel_read();
+  auto [reply, stop_source] = start_read(1, 1);
+  stop_source.request_stop();
   EXPECT_TRUE(reply.get().has_code(ErrorCode::kCancelled));
   EXPECT_FALSE(client_->has_called(get_address(1)));
 }

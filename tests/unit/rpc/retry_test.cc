@@ -184,10 +184,12 @@ TEST_F(RetryTest, ScanOutlastsItsTimeoutWhileItsHandshakeIsQueued) {
 
 TEST_F(RetryTest, CancelledCallClosesItsConnectionBeforeTheHandshake) {
   add_paused_server();
-  const CancelFunction cancel_call =
-      client_->start_raw_call(addresses_[0], ReadRequest(), {1h}, [](const auto&) {});
+  const std::stop_source stop_source;
+  client_->start_raw_call(addresses_[0], ReadRequest(),
+                          {.timeout = 1h, .stop_token = stop_source.get_token()},
+                          [](const auto&) {});
   auto socket = listeners_.front().accept();
-  cancel_call();
+  stop_source.request_stop();
   pollfd request{socket.native_handle(), POLLRDHUP, 0};
   EXPECT_EQ(poll(&request, 1, 60'000), 1);
 }

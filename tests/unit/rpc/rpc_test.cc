@@ -5,6 +5,7 @@
 #include <latch>
 
 #include "base/digest.h"
+#include "base/mutex.h"
 #include "base/random.h"
 #include "proto/node.pb.h"
 #include "rpc/certificate_authority.h"
@@ -58,7 +59,7 @@ class RpcTest : public ::testing::Test {
       call->send_response(request, {call->get_attachment()});
     });
     server_->add_async_method<HoldRequest>(Access::kAnyRole, [this](const auto&, auto call) {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       held_call_ = std::move(call);
     });
     server_->add_method<AdminRequest>(Access::kAdminOrServer, pool_,
@@ -75,7 +76,7 @@ class RpcTest : public ::testing::Test {
   std::shared_ptr<ServerCall> wait_for_held_call() {
     std::shared_ptr<ServerCall> call;
     EXPECT_TRUE(wait_until([&] {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       return (call = held_call_) != nullptr;
     }));
     return call;
@@ -83,8 +84,8 @@ class RpcTest : public ::testing::Test {
 
   const std::filesystem::path directory_ =
       std::filesystem::temp_directory_path() / fmt::format("rpc-test-{:x}", generate_random_id());
-  std::mutex mutex_;
-  std::shared_ptr<ServerCall> held_call_;
+  Mutex mutex_;
+  std::shared_ptr<ServerCall> held_call_ FIDELIS_GUARDED_BY(mutex_);
   ThreadPool pool_{2};
   std::unique_ptr<RpcServer> server_;
   std::string address_;
@@ -150,14 +151,15 @@ TEST_F(RpcTest, OversizedAttachmentIsRefusedAndConnectionStaysUsable) {
 TEST_F(RpcTest, CancellationReachesBothSides) {
   const auto client = create_client();
   std::latch done(1);
-  const CancelFunction cancel_call =
-      client->start_call<proto::Empty>(address_, HoldRequest(), {}, [&](const auto& reply) {
-        EXPECT_TRUE(reply.has_code(ErrorCode::kCancelled));
-        done.count_down();
-      });
+  const std::stop_source stop_source;
+  client->start_call<proto::Empty>(address_, HoldRequest(), {.stop_token = stop_source.get_token()},
+                                   [&](const auto& reply) {
+                                     EXPECT_TRUE(reply.has_code(ErrorCode::kCancelled));
+                                     done.count_down();
+                                   });
   const auto call = wait_for_held_call();
   EXPECT_FALSE(call->is_cancelled());
-  cancel_call();
+  stop_source.request_stop();
   done.wait();
   EXPECT_TRUE(wait_until([&] { return call->is_cancelled(); }));
 }

@@ -175,7 +175,7 @@ TextParser::TextParser(std::string header_text, size_t sample_count)
 TextParser::~TextParser() = default;
 
 Result<std::unique_ptr<TextParser::Context>> TextParser::acquire_context() {
-  if (const std::lock_guard lock(mutex_); !idle_contexts_.empty()) {
+  if (const MutexLock lock(mutex_); !idle_contexts_.empty()) {
     std::unique_ptr<Context> context = std::move(idle_contexts_.back());
     idle_contexts_.pop_back();
     return context;
@@ -206,7 +206,7 @@ Result<RawRecords> TextParser::parse_lines(std::span<const RawRecord> lines) {
     result.records.push_back(
         {{start + offsets[index], start + offsets[index + 1]}, lines[index].number});
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const std::string& key : context->underflow_keys) {
     if (underflow_keys_.insert(key).second)
       log_warning("{} has values below 1e-45, which a 32-bit Float rounds to 0", key);

@@ -1,12 +1,12 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/mutex.h"
 #include "formats/vcf/input/input_file.h"
 
 namespace fidelis {
@@ -28,10 +28,10 @@ class TextParser {
 
   const std::string header_text_;
   const size_t sample_count_;
-  std::mutex mutex_;
-  std::vector<std::unique_ptr<Context>> idle_contexts_;
+  Mutex mutex_;
+  std::vector<std::unique_ptr<Context>> idle_contexts_ FIDELIS_GUARDED_BY(mutex_);
   /// The keys about which a warning has been printed.
-  std::set<std::string> underflow_keys_;
+  std::set<std::string> underflow_keys_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis
