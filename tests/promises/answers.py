@@ -20,6 +20,10 @@ from promises.tables import (
 )
 
 
+class UndefinedFrequencyError(Exception):
+    """`--max-af` must fail, and name the position that is this error's message."""
+
+
 class RowCells:
     """A row's cells by sample name, in the order of batch and input, and their tallies."""
 
@@ -38,12 +42,15 @@ class RowCells:
         self.unlisted_count = self.origin_counts["unlisted"] + self.origin_counts["undefined"]
 
     def is_selected(self, query: Query) -> bool:
+        """Raises UndefinedFrequencyError."""
         alt_count = sum(self.alt_counts)
-        if query.max_af and not (
-            self.allele_number and alt_count / self.allele_number <= query.max_af
-        ):
+        if alt_count == 0 and (query.non_reference or query.command == "calls"):
             return False
-        return alt_count > 0 or not query.non_reference
+        if not query.max_af:
+            return True
+        if self.origin_counts["undefined"]:
+            raise UndefinedFrequencyError(f"{self.row.span.contig}:{self.row.span.start}")
+        return self.allele_number > 0 and alt_count / self.allele_number <= query.max_af
 
     def get_tallies(self) -> dict[str, str]:
         tallies = {"AC": ",".join(map(str, self.alt_counts)), "AN": str(self.allele_number)}

@@ -102,6 +102,8 @@ def list_unlisted_cells(
         return [UNLISTED if policy else UNDEFINED] * len(indexes)
     if not batch.records[contig] or not batch.is_callable(row.span):
         return [UNLISTED] * len(indexes)
+    if contig == "chrY" and not any(batch.y_ploidies):
+        return [UNDEFINED] * len(indexes)
     cells: list[Cell] = []
     for index in indexes:
         ploidy = batch.get_ploidy(contig, index)

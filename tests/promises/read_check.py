@@ -4,7 +4,7 @@ import itertools
 import re
 from dataclasses import dataclass, field, replace
 
-from promises.answers import compute_answer, list_view_columns
+from promises.answers import UndefinedFrequencyError, compute_answer, list_view_columns
 from promises.comparison import find_difference, find_value_outside, sort_within_positions
 from promises.operations import Operation, RecordDirectory
 from promises.queries import Query
@@ -90,7 +90,7 @@ class ReadCheck:
                 return ReadResult("refused")
             if self.query.shard_count and len(self.candidates) > 1 and "run all shards" in stderr:
                 return ReadResult("mismatched-shards")
-            if self.is_field_refusal():
+            if self.is_field_refusal() or self.is_frequency_refusal():
                 return ReadResult("refused")
         return ReadResult("P5", f"exit_code={self.operation.exit_code} stderr={stderr[-400:]!r}")
 
@@ -104,6 +104,16 @@ class ReadCheck:
             if not isinstance(candidate, Refusal)
             for name in required.difference(*(s.batch.field_names for s in candidate))
         )
+
+    def is_frequency_refusal(self) -> bool:
+        for candidate in self.candidates:
+            try:
+                if self.query.max_af and not isinstance(candidate, Refusal):
+                    compute_answer(self.query, candidate)
+            except UndefinedFrequencyError as error:
+                if f"{error}," in self.operation.stderr:
+                    return True
+        return False
 
     def check_freeze_listing(self, names: set[str]) -> ReadResult:
         freezes = self.timeline.freezes
@@ -127,7 +137,11 @@ class ReadCheck:
                 continue
             effects = self.list_running_withdrawals(states[0][1]) if is_overtaken else []
             selections = apply_running_withdrawals(candidate, effects)
-            answers = [compute_answer(self.query, selection) for selection in selections]
+            try:
+                answers = [compute_answer(self.query, selection) for selection in selections]
+            except UndefinedFrequencyError as error:
+                differences.append(f"state={states[0]}: no refusal of the undefined AF at {error}")
+                continue
             if self.query.form == "merge" or self.query.apply_filters:
                 for table in (actual, *answers):
                     sort_within_positions(table)
