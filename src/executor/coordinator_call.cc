@@ -29,6 +29,8 @@ struct Attempts {
   std::condition_variable condition;
   std::map<std::string, PendingCall> pending_calls;
   std::optional<CoordinatorReply> final_reply;
+  /// Of the latest call that has ended.
+  Duration latency{};
   /// The latest error of each coordinator.
   std::map<std::string, Error> errors;
   TimePoint last_busy_time = TimePoint::min();
@@ -37,6 +39,7 @@ struct Attempts {
     const std::lock_guard lock(mutex);
     const auto call = pending_calls.find(address);
     if (final_reply || call == pending_calls.end() || call->second.call_index != call_index) return;
+    latency = Clock::now() - call->second.start_time;
     pending_calls.erase(call);
     if (reply || !may_be_server_fault(reply.get_error())) {
       final_reply = {address, std::move(reply)};
@@ -98,7 +101,10 @@ class CoordinatorCall {
         return {"", attempts_->select_error(list)};
       }
       wait_for_final_reply(backoff.take_delay());
-      if (attempts_->final_reply) return *attempts_->final_reply;
+      if (attempts_->final_reply) {
+        if (is_scan_) budget_.record_latency(attempts_->latency);
+        return *attempts_->final_reply;
+      }
       if (has_ended()) {
         return {"", attempts_->select_error(list).add_context(
                         fmt::format("no coordinator completed the request within {:.0f} s",
@@ -153,7 +159,7 @@ class CoordinatorCall {
     const Duration delay = is_scan_ ? kScanHedgeDelay : kHedgeDelay;
     const Duration hedge_delay = attempts_->pending_calls.size() == kParitySlotCount
                                      ? Duration::zero()
-                                     : draw_duration(delay, delay * 5 / 4);
+                                     : std::max(recent_latency_, draw_duration(delay, delay * 5 / 4));
     while (!has_ended() && !attempts_->pending_calls.empty()) {
       const std::optional<size_t> queued_call_index = find_queued_call(delay);
       if (queued_call_index) cancel_later_calls(*queued_call_index);
@@ -166,6 +172,7 @@ class CoordinatorCall {
         return;
       }
       Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
+      if (attempts_->pending_calls.size() > 1) timeout = std::min(timeout, delay);
       if (queued_call_index && attempts_->pending_calls.size() == 1) timeout = kQueuedPollInterval;
       // The inactivity does not grow while the I/O thread is stalled.
       const TimePoint wait_start_time = Clock::now();
@@ -227,7 +234,9 @@ class CoordinatorCall {
   TimePoint start_time_ = Clock::now();
   const std::shared_ptr<Attempts> attempts_ = std::make_shared<Attempts>();
   std::unique_lock<std::mutex> lock_{attempts_->mutex};
-  Duration inactivity_timeout_ = request_.inactivity_timeout;
+  /// A needless hedge costs an overloaded cluster a handshake, which is as much as 8 plans.
+  const Duration recent_latency_ = budget_.get_recent_latency();
+  Duration inactivity_timeout_ = std::max(request_.inactivity_timeout, recent_latency_);
   size_t call_count_ = 0;
 };
 

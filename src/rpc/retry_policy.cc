@@ -1,6 +1,7 @@
 #include "rpc/retry_policy.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/random.h"
 
@@ -41,6 +42,23 @@ bool RetryBudget::take_tokens(int token_count) {
 void RetryBudget::record_success() {
   const std::lock_guard lock(mutex_);
   token_count_ = std::min(token_count_ + 1, kCapacity);
+}
+
+void RetryBudget::record_latency(Duration latency, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  peak_latency_ = std::max(latency, decay_latency(now));
+  peak_time_ = now;
+}
+
+Duration RetryBudget::get_recent_latency(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return decay_latency(now);
+}
+
+Duration RetryBudget::decay_latency(TimePoint now) const {
+  const double half_life_count =
+      convert_to_seconds(now - peak_time_) / convert_to_seconds(kLatencyHalfLife);
+  return convert_from_seconds(convert_to_seconds(peak_latency_) * std::exp2(-half_life_count));
 }
 
 }  // namespace fidelis

@@ -38,15 +38,26 @@ class RetryBudget {
   static constexpr int kRetryCost = 3;
   /// A full bucket passes 3 paused servers.
   static constexpr int kCapacity = (3 * kHedgeCost) + kRetryCost;
+  static constexpr Duration kLatencyHalfLife = 4s;
 
   /// Takes nothing and returns false when the bucket has fewer than `token_count`.
   bool take_tokens(int token_count);
   /// Adds one token.
   void record_success();
 
+  /// Records how long a server took to answer, including its queues.
+  void record_latency(Duration latency, TimePoint now = Clock::now());
+  /// Returns the maximum of the recorded latencies, each halved per kLatencyHalfLife of its age.
+  /// A server that has been silent for less is more likely short of CPU than paused.
+  Duration get_recent_latency(TimePoint now = Clock::now());
+
  private:
+  Duration decay_latency(TimePoint now) const;
+
   std::mutex mutex_;
   int token_count_ = kCapacity;
+  Duration peak_latency_{};
+  TimePoint peak_time_;
 };
 
 }  // namespace fidelis
