@@ -259,7 +259,8 @@ void Channel::wait_for_socket(asio::socket_base::wait_type type, bool Channel::*
   if (std::exchange(this->*is_waiting, true)) return;
   socket_.async_wait(type, [self = shared_from_this(), is_waiting](boost::system::error_code) {
     self.get()->*is_waiting = false;
-    self->transfer_bytes();
+    if (self->is_established_ || !self->listener_) return self->transfer_bytes();
+    self->listener_->schedule_handshake_step([self] { self->transfer_bytes(); });
   });
 }
 

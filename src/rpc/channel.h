@@ -2,6 +2,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
+#include <functional>
 #include <memory>
 
 #include "rpc/frame.h"
@@ -23,6 +24,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
     virtual Status handle_handshake(const PeerIdentity& peer) = 0;
     /// The server has queued this client's handshake. An error closes the channel.
     virtual Status handle_handshake_keepalive() { return {}; }
+    /// `step` continues the handshake now that the socket is ready. It may run later.
+    virtual void schedule_handshake_step(const std::function<void()>& step) { step(); }
     /// The peer has sent bytes.
     virtual void handle_input() = 0;
     virtual void handle_frame(Frame frame) = 0;

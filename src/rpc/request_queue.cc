@@ -43,6 +43,7 @@ void RequestQueue::submit_call(MethodPriority priority, std::shared_ptr<ServerCa
   const std::lock_guard lock(mutex_);
   Level& level = levels_[static_cast<size_t>(priority)];
   UserQueue& queue = level.users[call->get_peer().name];
+  if (queue.entries.empty()) queue.turn_number = level.next_turn_number++;
   queue.entries.push_back({std::move(call), size_bytes, refusal_time, std::move(task)});
   queue.size_bytes += size_bytes;
   level.size_bytes += size_bytes;
@@ -64,9 +65,9 @@ void RequestQueue::start_calls() {
   for (size_t level_index = 0; level_index < levels_.size(); ++level_index) {
     Level& level = levels_[level_index];
     while (!level.users.empty() && has_free_thread(static_cast<MethodPriority>(level_index))) {
-      auto user = level.users.upper_bound(level.last_user_name);
-      if (user == level.users.end()) user = level.users.begin();
-      level.last_user_name = user->first;
+      const auto user = std::ranges::min_element(
+          level.users, {}, [](const auto& candidate) { return candidate.second.turn_number; });
+      user->second.turn_number = level.next_turn_number++;
       Entry entry = level.remove_entry(user, 0);
       if (entry.call->is_cancelled()) continue;
       entry.call->set_queued(false);

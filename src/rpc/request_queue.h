@@ -12,7 +12,8 @@
 
 namespace fidelis {
 
-/// Admits calls to one thread pool: by priority, and within a priority to each user in turn. Only
+/// Admits calls to one thread pool: by priority, and within a priority to each user in turn. A new
+/// user's turn comes last, so one quorum check serves a whole rotation (journal/overload.md). Only
 /// a few scan calls per CPU run at once, so that the I/O threads, which answer heartbeats and
 /// votes, do not compete with hundreds of handlers. Thread-safe.
 ///
@@ -41,6 +42,8 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
   struct UserQueue {
     std::deque<Entry> entries;
     size_t size_bytes = 0;
+    /// The user with the lowest is served next.
+    uint64_t turn_number = 0;
   };
   /// The calls of one priority.
   struct Level {
@@ -50,7 +53,7 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
 
     /// No queue is empty.
     UserMap users;
-    std::string last_user_name;
+    uint64_t next_turn_number = 0;
     size_t size_bytes = 0;
     unsigned running_count = 0;
   };

@@ -100,10 +100,11 @@ class ServerConnection::Call : public ServerCall {
 
 ServerConnection::ServerConnection(const std::shared_ptr<asio::io_context>& context,
                                    std::shared_ptr<Channel> channel,
-                                   const HandlerTable& handler_table, uint64_t connection_id,
+                                   HandshakeQueue& handshake_queue, const HandlerTable& handler_table, uint64_t connection_id,
                                    std::function<void()> on_close)
     : context_(context),
       channel_(std::move(channel)),
+      handshake_queue_(handshake_queue),
       handler_table_(handler_table),
       connection_id_(connection_id),
       on_close_(std::move(on_close)),

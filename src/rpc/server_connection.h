@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "rpc/channel.h"
+#include "rpc/handshake_queue.h"
 #include "rpc/rpc_server.h"
 
 namespace fidelis {
@@ -32,7 +33,7 @@ class ServerConnection : public Channel::Listener,
                          public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(const std::shared_ptr<boost::asio::io_context>& context,
-                   std::shared_ptr<Channel> channel, const HandlerTable& handler_table,
+                   std::shared_ptr<Channel> channel, HandshakeQueue& handshake_queue, const HandlerTable& handler_table,
                    uint64_t connection_id, std::function<void()> on_close);
 
   void start_connection();
@@ -41,6 +42,7 @@ class ServerConnection : public Channel::Listener,
   const PeerIdentity* get_peer() const { return peer_.get(); }
 
   Status handle_handshake(const PeerIdentity& peer) override;
+  void schedule_handshake_step(const std::function<void()>& step) override { handshake_queue_.submit_step(step); }
   void handle_input() override { schedule_keepalive(); }
   void handle_frame(Frame frame) override;
   void handle_close(const Error& error) override;
@@ -64,6 +66,7 @@ class ServerConnection : public Channel::Listener,
 
   const std::weak_ptr<boost::asio::io_context> context_;
   const std::shared_ptr<Channel> channel_;
+  HandshakeQueue& handshake_queue_;
   const HandlerTable& handler_table_;
   const uint64_t connection_id_;
   const std::function<void()> on_close_;

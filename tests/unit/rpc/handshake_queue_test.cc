@@ -28,7 +28,7 @@ class HandshakeQueueTest : public ::testing::Test {
   tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
   std::vector<tcp::socket> clients_;
   std::vector<int> started_hosts_;
-  HandshakeQueue queue_{[this](tcp::socket socket) {
+  HandshakeQueue queue_{context_, [this](HandshakeQueue&, tcp::socket socket) {
     started_hosts_.push_back(socket.remote_endpoint().address().to_v4().to_bytes().back());
   }};
 };
@@ -38,6 +38,18 @@ TEST_F(HandshakeQueueTest, AddressesTakeTurnsAndOtherWorkWaitsForOneHandshake) {
   asio::post(context_, [this] { EXPECT_THAT(started_hosts_, ElementsAre(1)); });
   context_.run();
   EXPECT_THAT(started_hosts_, ElementsAre(1, 2, 1, 1));
+}
+
+TEST_F(HandshakeQueueTest, BegunHandshakesGoFirstAndARequestWaitsForOneStep) {
+  queue_.submit_socket(connect_client(3));
+  for (const int number : {1, 2}) queue_.submit_step([=, this] { started_hosts_.push_back(number); });
+  const std::function<void(int)> run_stage = [&](int remaining_count) {
+    EXPECT_THAT(started_hosts_, ElementsAre(1));
+    if (remaining_count > 0) asio::post(context_, std::bind_front(run_stage, remaining_count - 1));
+  };
+  asio::post(context_, std::bind_front(run_stage, 2));
+  context_.run();
+  EXPECT_THAT(started_hosts_, ElementsAre(1, 2, 3));
 }
 
 TEST_F(HandshakeQueueTest, ClosedConnectionGetsNoHandshake) {

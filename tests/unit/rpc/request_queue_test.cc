@@ -76,7 +76,13 @@ TEST_F(RequestQueueTest, CallsStartByPriorityAndThenByUserInTurn) {
   for (const char* name : {"a", "a", "a", "a", "b", "b", "c"}) submit_call(name);
   submit_call("ingester", MethodPriority::kNormal);
   submit_call("server", MethodPriority::kControl);
-  EXPECT_THAT(finish_calls(), ElementsAre("a", "server", "ingester", "b", "c", "a", "b", "a", "a"));
+  EXPECT_THAT(finish_calls(), ElementsAre("a", "server", "ingester", "a", "b", "c", "a", "b", "a"));
+}
+
+TEST_F(RequestQueueTest, UsersWithOneCallEachAreServedInOrderOfArrival) {
+  start_pool(1);
+  for (const char* name : {"b", "d", "a", "c"}) submit_call(name);
+  EXPECT_THAT(finish_calls(), ElementsAre("b", "d", "a", "c"));
 }
 
 TEST_F(RequestQueueTest, EachPriorityLeavesThreadsToHigherOnes) {
