@@ -50,6 +50,10 @@ struct Attempts {
   }
 
   void record_error(const std::string& address, const Error& error) {
+    // The last call of a request times out whatever its coordinator would have answered.
+    if (error.code == ErrorCode::kTimeout && errors.contains(address) &&
+        errors.at(address).is_retryable())
+      return;
     errors.insert_or_assign(address, error);
     if (error.code == ErrorCode::kBusy) last_busy_time = Clock::now();
     const size_t agreeing_count = std::ranges::count_if(
@@ -64,14 +68,19 @@ struct Attempts {
     });
   }
 
-  /// Transport errors name their address, so the message that most voters share is the reason.
+  /// Returns the reply that most voters share, or else a transport error.
   Error select_error(const CoordinatorList& list) const {
     Error selected_error{ErrorCode::kTimeout, "no reply"};
+    int max_count = -1;
     std::map<std::string, int> counts;
     for (const std::string& address : std::span(list.addresses).first(list.voter_count)) {
       const auto error = errors.find(address);
       if (error == errors.end()) continue;
-      if (++counts[error->second.message] > counts[selected_error.message]) {
+      const std::string& message = error->second.message;
+      // RpcClient puts the address before its own errors.
+      const int count = message.starts_with(address + ":") ? 0 : ++counts[message];
+      if (count > max_count) {
+        max_count = count;
         selected_error = error->second;
       }
     }
@@ -157,9 +166,10 @@ class CoordinatorCall {
     const bool is_read = request_.method.kind == MethodKind::kRead;
     // The second and third hedges start together, so 3 paused coordinators cost two delays.
     const Duration delay = is_scan_ ? kScanHedgeDelay : kHedgeDelay;
-    const Duration hedge_delay = attempts_->pending_calls.size() == kParitySlotCount
-                                     ? Duration::zero()
-                                     : std::max(recent_latency_, draw_duration(delay, delay * 5 / 4));
+    const Duration hedge_delay =
+        attempts_->pending_calls.size() == kParitySlotCount
+            ? Duration::zero()
+            : std::max(recent_latency_, draw_duration(delay, delay * 5 / 4));
     while (!has_ended() && !attempts_->pending_calls.empty()) {
       const std::optional<size_t> queued_call_index = find_queued_call(delay);
       if (queued_call_index) cancel_later_calls(*queued_call_index);
@@ -172,6 +182,7 @@ class CoordinatorCall {
         return;
       }
       Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
+      // A redundant hedge is to be cancelled before its handshake.
       if (attempts_->pending_calls.size() > 1) timeout = std::min(timeout, delay);
       if (queued_call_index && attempts_->pending_calls.size() == 1) timeout = kQueuedPollInterval;
       // The inactivity does not grow while the I/O thread is stalled.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "proto/access.pb.h"
 #include "proto/relay.pb.h"
 #include "rpc/frame.h"
 
@@ -78,11 +77,7 @@ void RelayRouter::assign_relays(const NodeEndpoints& nodes, size_t slot_count) {
   }
   constexpr size_t kMinSlotsPerRelay = 4;
   if (slot_count < kMinSlotsPerRelay * group_relays.size()) return;
-  for (const auto& [group_index, relay] : group_relays) {
-    // The cheapest request without an effect.
-    rpc_client_.start_raw_call(relay->address, proto::ListRevokedServersRequest(),
-                               {.timeout = options_.timeout}, [](const auto&) {});
-  }
+  for (const auto& [group_index, relay] : group_relays) rpc_client_.open_connection(relay->address);
 }
 
 std::shared_ptr<RelayRouter::Relay> RelayRouter::choose_relay(const std::string& address) {

@@ -68,7 +68,7 @@ void ClientConnection::start_call(uint64_t call_id, EncodedFrame request, TimePo
         stop_token, [this, call_id] { post_cancellation(call_id); });
   }
   if (stall_start_.load() == TimePoint::max()) watch_inactivity();
-  if (!channel_) open_channel();
+  open_channel();
   if (channel_) channel_->send_frame(std::move(request));
 }
 
@@ -161,6 +161,7 @@ void ClientConnection::handle_close(const Error& error) {
 }
 
 void ClientConnection::open_channel() {
+  if (channel_ || is_stopped_) return;
   const Result<HostPort> target = parse_host_port(address_);
   if (!target) return handle_close(target.get_error());
   channel_ = std::make_shared<Channel>(tcp::socket(context_), tls_->create_connection());

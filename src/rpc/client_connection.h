@@ -26,6 +26,8 @@ class ClientConnection : public Channel::Listener,
   void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
                   Duration inactivity_timeout, const std::stop_token& stop_token,
                   Callback& callback);
+  /// Starts connecting, unless there is a channel or the connection is stopped.
+  void open_channel();
   /// Closes the channel and fails the pending calls.
   void fail_connection(const Error& error);
   /// Fails the pending calls and all later ones.
@@ -50,7 +52,6 @@ class ClientConnection : public Channel::Listener,
   void cancel_call(uint64_t call_id, const Error& error);
   /// Thread-safe.
   void post_cancellation(uint64_t call_id);
-  void open_channel();
   /// Tries `endpoints` in order, and waits for a free descriptor until `descriptor_deadline`.
   void connect_to_endpoints(std::vector<boost::asio::ip::tcp::endpoint> endpoints,
                             TimePoint descriptor_deadline);

@@ -102,6 +102,11 @@ void RpcClient::start_raw_call(const std::string& address,
       });
 }
 
+void RpcClient::open_connection(const std::string& address) {
+  const State::Peer& peer = state_->get_peer(address);
+  boost::asio::post(*peer.context, [connection = peer.connection] { connection->open_channel(); });
+}
+
 bool RpcClient::has_called(const std::string& address) const {
   const MutexLock lock(state_->mutex);
   return state_->peers.contains(address);

@@ -85,7 +85,10 @@ class RpcClient {
   /// A stall of this process adds at most 150 ms.
   Duration get_inactivity_duration(const std::string& address) const;
 
-  /// Whether a call to `address` has ever been started.
+  /// Starts connecting to `address`, for calls that will follow. A failure is not reported.
+  void open_connection(const std::string& address);
+
+  /// Whether a call or a connection to `address` has ever been started.
   bool has_called(const std::string& address) const;
 
   template <typename Response>

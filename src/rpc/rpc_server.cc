@@ -92,22 +92,23 @@ struct RpcServer::State {
   }
 
   void queue_handshake(const std::shared_ptr<asio::io_context>& context, tcp::socket socket) {
-    HandshakeQueue& queue =
-        handshake_queues
-            .try_emplace(context.get(), *context, std::bind_front(&State::add_connection, this, context))
-            .first->second;
+    HandshakeQueue& queue = handshake_queues
+                                .try_emplace(context.get(), *context,
+                                             std::bind_front(&State::add_connection, this, context))
+                                .first->second;
     asio::post(*context, [&queue, socket = std::move(socket)]() mutable {
       queue.submit_socket(std::move(socket));
     });
   }
 
-  void add_connection(const std::shared_ptr<asio::io_context>& context, HandshakeQueue& queue, tcp::socket socket) {
+  void add_connection(const std::shared_ptr<asio::io_context>& context, HandshakeQueue& queue,
+                      tcp::socket socket) {
     auto channel = std::make_shared<Channel>(std::move(socket), tls->create_connection());
     const std::lock_guard lock(mutex);
     if (is_stopping) return;
     const uint64_t id = next_connection_id++;
-    auto connection = std::make_shared<ServerConnection>(context, std::move(channel), queue, handler_table,
-                                                         id, [this, id] {
+    auto connection = std::make_shared<ServerConnection>(context, std::move(channel), queue,
+                                                         handler_table, id, [this, id] {
                                                            const std::lock_guard lock(mutex);
                                                            connections.erase(id);
                                                          });

@@ -100,7 +100,8 @@ class ServerConnection::Call : public ServerCall {
 
 ServerConnection::ServerConnection(const std::shared_ptr<asio::io_context>& context,
                                    std::shared_ptr<Channel> channel,
-                                   HandshakeQueue& handshake_queue, const HandlerTable& handler_table, uint64_t connection_id,
+                                   HandshakeQueue& handshake_queue,
+                                   const HandlerTable& handler_table, uint64_t connection_id,
                                    std::function<void()> on_close)
     : context_(context),
       channel_(std::move(channel)),

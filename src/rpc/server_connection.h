@@ -33,8 +33,9 @@ class ServerConnection : public Channel::Listener,
                          public std::enable_shared_from_this<ServerConnection> {
  public:
   ServerConnection(const std::shared_ptr<boost::asio::io_context>& context,
-                   std::shared_ptr<Channel> channel, HandshakeQueue& handshake_queue, const HandlerTable& handler_table,
-                   uint64_t connection_id, std::function<void()> on_close);
+                   std::shared_ptr<Channel> channel, HandshakeQueue& handshake_queue,
+                   const HandlerTable& handler_table, uint64_t connection_id,
+                   std::function<void()> on_close);
 
   void start_connection();
   void close_connection(const Error& error) { channel_->close_channel(error); }
@@ -42,7 +43,9 @@ class ServerConnection : public Channel::Listener,
   const PeerIdentity* get_peer() const { return peer_.get(); }
 
   Status handle_handshake(const PeerIdentity& peer) override;
-  void schedule_handshake_step(const std::function<void()>& step) override { handshake_queue_.submit_step(step); }
+  void schedule_handshake_step(const std::function<void()>& step) override {
+    handshake_queue_.submit_step(step);
+  }
   void handle_input() override { schedule_keepalive(); }
   void handle_frame(Frame frame) override;
   void handle_close(const Error& error) override;

@@ -55,13 +55,7 @@ struct OperationsService::State {
   }
 
   std::string render_page() {
-    Result<proto::ClusterStatus> status = fetch_status();
-    if (!status) {
-      // The session's error may be a dead coordinator's. This one's names the cause.
-      status = context.session.get_rpc_client().call_method<proto::ClusterStatus>(
-          context.config.advertise_address, proto::GetStatusRequest(), {.timeout = kStatusTimeout});
-    }
-    return status_page.render_page(status, supervisor.get_voter_machines());
+    return status_page.render_page(fetch_status(), supervisor.get_voter_machines());
   }
 
   const CoordinatorContext& context;

@@ -28,9 +28,10 @@ class HandshakeQueueTest : public ::testing::Test {
   tcp::acceptor acceptor_{context_, {asio::ip::address_v4::loopback(), 0}};
   std::vector<tcp::socket> clients_;
   std::vector<int> started_hosts_;
-  HandshakeQueue queue_{context_, [this](HandshakeQueue&, tcp::socket socket) {
-    started_hosts_.push_back(socket.remote_endpoint().address().to_v4().to_bytes().back());
-  }};
+  HandshakeQueue queue_{
+      context_, [this](HandshakeQueue&, tcp::socket socket) {
+        started_hosts_.push_back(socket.remote_endpoint().address().to_v4().to_bytes().back());
+      }};
 };
 
 TEST_F(HandshakeQueueTest, AddressesTakeTurnsAndOtherWorkWaitsForOneHandshake) {
@@ -42,7 +43,8 @@ TEST_F(HandshakeQueueTest, AddressesTakeTurnsAndOtherWorkWaitsForOneHandshake) {
 
 TEST_F(HandshakeQueueTest, BegunHandshakesGoFirstAndARequestWaitsForOneStep) {
   queue_.submit_socket(connect_client(3));
-  for (const int number : {1, 2}) queue_.submit_step([=, this] { started_hosts_.push_back(number); });
+  for (const int number : {1, 2})
+    queue_.submit_step([=, this] { started_hosts_.push_back(number); });
   const std::function<void(int)> run_stage = [&](int remaining_count) {
     EXPECT_THAT(started_hosts_, ElementsAre(1));
     if (remaining_count > 0) asio::post(context_, std::bind_front(run_stage, remaining_count - 1));

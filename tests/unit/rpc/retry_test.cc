@@ -95,6 +95,42 @@ TEST_F(RetryTest, ReadIsHedgedOnlyWhileTheBudgetLasts) {
   EXPECT_TRUE(send_request<ReadRequest>(60s, 100ms));
 }
 
+TEST_F(RetryTest, ReadIsNotHedgedSoonerThanRecentCallsWereAnswered) {
+  add_paused_server();
+  add_servers(1, {});
+  budget_.record_latency(1h);
+  EXPECT_TRUE(send_request<ReadRequest>(300ms, 100ms).has_code(ErrorCode::kTimeout));
+  EXPECT_EQ(call_count_, 0);
+}
+
+TEST_F(RetryTest, OnlyAScanRecordsItsLatency) {
+  add_servers(1, {});
+  EXPECT_TRUE(send_request<WriteRequest>());
+  EXPECT_EQ(budget_.get_recent_latency(), 0s);
+  EXPECT_TRUE(send_request<ReadRequest>());
+  EXPECT_GT(budget_.get_recent_latency(), 0s);
+}
+
+TEST_F(RetryTest, ReplyOfAServerIsPreferredToATransportError) {
+  add_paused_server();
+  listeners_.front().close();
+  add_servers(1, Error{ErrorCode::kUnavailable, "no quorum"});
+  // The timeout doubles until a loaded machine has had time for the handshake.
+  std::string message;
+  for (Duration timeout = 100ms; timeout < 20s && !message.ends_with("no quorum"); timeout *= 2) {
+    message = send_request<ReadRequest>(timeout).get_error().message;
+  }
+  EXPECT_THAT(message, ::testing::EndsWith("no quorum"));
+}
+
+TEST_F(RetryTest, ConnectionOpensWithoutACall) {
+  add_paused_server();
+  client_->open_connection(addresses_[0]);
+  auto socket = listeners_.front().accept();
+  pollfd request{socket.native_handle(), POLLIN, 0};
+  EXPECT_EQ(poll(&request, 1, 60'000), 1);
+}
+
 TEST_F(RetryTest, WriteIsNotHedgedButMovesOnAfterTheInactivityTimeout) {
   add_paused_server();
   add_servers(1, {});
@@ -192,6 +228,14 @@ TEST_F(RetryTest, CancelledCallClosesItsConnectionBeforeTheHandshake) {
   stop_source.request_stop();
   pollfd request{socket.native_handle(), POLLRDHUP, 0};
   EXPECT_EQ(poll(&request, 1, 60'000), 1);
+}
+
+TEST(RetryBudget, RecentLatencyIsAMaximumThatDecays) {
+  RetryBudget budget;
+  const TimePoint now = Clock::now();
+  budget.record_latency(8s, now);
+  budget.record_latency(1s, now + RetryBudget::kLatencyHalfLife);
+  EXPECT_EQ(budget.get_recent_latency(now + (2 * RetryBudget::kLatencyHalfLife)), 2s);
 }
 
 TEST(Backoff, DelaysDoubleUpToTheLimitAndHaveJitter) {
