@@ -36,7 +36,7 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   const std::shared_ptr<const SlotData>& get_data() const { return data_; }
 
   /// Allows a hedged read on slowness. A prefetch that nothing waits for yet is not worth one.
-  void mark_urgent() { is_blocking_output_ = true; }
+  void mark_blocking_output() { is_blocking_output_ = true; }
 
   bool check_progress(TimePoint now) override;
 

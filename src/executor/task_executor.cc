@@ -129,7 +129,7 @@ class TaskExecutor::State {
              [this, &fetch, &reads, pending] {
                finish_task(fetch, pending, reads.extract(&*pending).mapped()->get_data().get());
              }});
-    read->mark_urgent();
+    read->mark_blocking_output();
     reads.emplace(&*pending, std::move(read));
     return {};
   }

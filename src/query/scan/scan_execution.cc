@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "base/allocation_failure.h"
-#include "query/scan/pipeline/batch_stream.h"
+#include "query/scan/pipeline/batch_prefetcher.h"
 #include "query/scan/pipeline/block_builder.h"
 #include "query/scan/pipeline/merged_rows.h"
 
@@ -149,7 +149,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   if (plans_.size() == 1 && !includes_context_)
     limits_.batches[0].may_defer_site_columns =
         limits_.row_model.sample_count <= kMaxDeferringSampleCount;
-  std::deque<BatchStream> streams;
+  std::deque<BatchPrefetcher> streams;
   std::vector<RowQueue*> queues;
   for (size_t i = 0; i < plans_.size(); ++i) {
     streams.emplace_back(fetch, request_, plans_[i], limits_.batches[i], limits_);
@@ -183,7 +183,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
 }
 
 void ScanExecution::advance_batch(FetchContext& fetch, const ScanBatch& batch,
-                                  BatchStream& stream) {
+                                  BatchPrefetcher& stream) {
   if (!fetch.directory.is_batch_withdrawn(batch)) return stream.advance_stream();
   const bool is_tolerated = request_.tolerates_batch_withdrawal(snapshot_.batches.size());
   if (fetch.accept_batch_withdrawal(batch, is_tolerated)) stream.truncate_stream();

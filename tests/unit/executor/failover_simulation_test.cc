@@ -83,7 +83,7 @@ class FailoverSimulation {
     auto read = SlotRead::start_read(
         context, std::make_shared<SlotSources>(std::move(sources)),
         {.make_task = [this] { return task_; }, .estimated_result_bytes = 100'000});
-    read->mark_urgent();
+    read->mark_blocking_output();
     return read;
   }
 

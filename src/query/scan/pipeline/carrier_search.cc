@@ -101,7 +101,7 @@ void CarrierSearch::start_tasks(const proto::TileTask& sites) {
 
 bool CarrierSearch::advance_search(bool is_blocking_output) {
   std::erase_if(reads_, [&](const std::shared_ptr<SlotRead>& read) {
-    if (is_blocking_output) read->mark_urgent();
+    if (is_blocking_output) read->mark_blocking_output();
     if (!read->get_data()) return false;
     const Status status =
         mark_carrier_sites(read->get_data()->task_result->bytes.get_span(), site_bits_);

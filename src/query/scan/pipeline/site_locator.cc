@@ -127,7 +127,7 @@ void SiteLocator::start_node_search() {
 
 bool SiteLocator::advance_search(bool is_blocking_output) {
   if (!read_->get_data()) {
-    if (is_blocking_output) read_->mark_urgent();
+    if (is_blocking_output) read_->mark_blocking_output();
     return false;
   }
   if (!std::exchange(has_used_read_, true)) {
@@ -141,7 +141,7 @@ bool SiteLocator::advance_search(bool is_blocking_output) {
          started_filter_count_ - finished_filter_count_ < context_.limits.decoded_page_count) {
     const EdgePage& edge = edge_pages_[started_filter_count_];
     if (!edge.load->has_arrived()) {
-      if (is_blocking_output) edge.load->read->mark_urgent();
+      if (is_blocking_output) edge.load->read->mark_blocking_output();
       break;
     }
     ++started_filter_count_;

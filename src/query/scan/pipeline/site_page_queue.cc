@@ -82,7 +82,7 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
                                               started_site_count_ < min_site_count || cost > 0)) {
     Entry& entry = entries_[started_count_];
     if (!entry.load.has_arrived()) {
-      if (cost == 0) entry.load.read->mark_urgent();
+      if (cost == 0) entry.load.read->mark_blocking_output();
       break;
     }
     ++started_count_;

@@ -16,9 +16,9 @@ TileStream::TileStream(BatchContext& context, SlotSources sources, const TileSam
       index_read_(context.start_index_read(sources_)),
       result_site_bytes_(result_site_bytes) {}
 
-bool TileStream::is_open(bool is_blocking_output) {
+bool TileStream::advance_opening(bool is_blocking_output) {
   if (!index_read_) return true;
-  if (is_blocking_output) index_read_->mark_urgent();
+  if (is_blocking_output) index_read_->mark_blocking_output();
   if (!index_read_->get_data()) return false;
   record_source(*std::exchange(index_read_, {})->get_data());
   return true;
@@ -65,8 +65,8 @@ uint64_t TileStream::measure_selection() const {
   return ranges ? sum_range_sizes(*ranges) : 0;
 }
 
-std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks, double output_fraction) {
-  if (ranks.end <= get_requested_end()) return latest_read_;
+void TileStream::request_window(RankRange ranks, double output_fraction) {
+  if (ranks.end <= requested_end_rank_) return;
   const uint32_t node_unit_site_count =
       reader_ ? 0 : estimate_unit_site_count(source_, samples_.tile_sample_count);
   ranks.end = selection_.find_unit_end(ranks.end - 1,
@@ -74,21 +74,22 @@ std::shared_ptr<TileRead> TileStream::request_sites(RankRange ranks, double outp
   const uint32_t site_count = ranks.end - ranks.first;
   ReadPlan plan{[this, ranks](const OpenedIndex& index) { return plan_ranges(*index.tile, ranks); },
                 output_fraction};
-  plan.trim = {!latest_read_, ranks.end == selection_.get_site_count()};
+  plan.trim = {ranks.first == 0, ranks.end == selection_.get_site_count()};
   if (site_count <= kMaxTaskSiteCount) {
     plan.make_task = [this, ranks] { return make_task(ranks); };
     plan.estimated_result_bytes = std::llround(result_site_bytes_ * site_count);
   }
-  latest_read_ = std::make_shared<TileRead>(
-      TileRead{SlotRead::start_read(context_.fetch, sources_, std::move(plan)), ranks});
-  return latest_read_;
+  latest_read_ = SlotRead::start_read(context_.fetch, sources_, std::move(plan));
+  reads_.push_back({latest_read_, ranks});
+  requested_end_rank_ = ranks.end;
 }
 
-bool TileStream::check_arrival(TileRead& read) {
+bool TileStream::check_arrival() {
+  TileRead& read = reads_.front();
   if (read.has_arrived) return true;
   const std::shared_ptr<const SlotData>& data = read.slot_read->get_data();
   if (!data) {
-    read.slot_read->mark_urgent();
+    read.slot_read->mark_blocking_output();
     return false;
   }
   record_source(*data);
@@ -116,8 +117,8 @@ uint64_t TileStream::count_useful_bytes() const {
                                      site_count, get_unit_site_count());
 }
 
-SlabTile TileStream::make_slab_tile(const TileRead& read, RankRange ranks,
-                                    uint32_t max_stage_site_count) {
+SlabTile TileStream::make_slab(RankRange ranks) {
+  const TileRead& read = reads_.front();
   SlabTile tile{{read.slot_read->get_data(), &samples_, field_ids_,
                  context_.plan.batch->has_alternate_counts, read.cells}};
   if (ranks.end > stage_end_rank_) {
@@ -126,13 +127,17 @@ SlabTile TileStream::make_slab_tile(const TileRead& read, RankRange ranks,
     const uint32_t slab_site_count = ranks.end - ranks.first;
     const uint32_t end_rank = std::min<uint64_t>(
         {selection_.find_unit_end(ranks.end - 1, get_unit_site_count()), read.ranks.end,
-         uint64_t{ranks.first} + max_stage_site_count / slab_site_count * slab_site_count});
+         uint64_t{ranks.first} + max_stage_site_count_ / slab_site_count * slab_site_count});
     if (end_rank <= ranks.end) return tile;
     stage_ = std::make_shared<StagedTile>(tile.input, selection_.list_sites(ranks.first, end_rank));
     stage_end_rank_ = end_rank;
   }
   tile.stage = stage_;
   return tile;
+}
+
+void TileStream::release_window(uint32_t end_rank) {
+  if (reads_.front().ranks.end <= end_rank) reads_.pop_front();
 }
 
 }  // namespace fidelis

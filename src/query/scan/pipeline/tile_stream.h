@@ -1,42 +1,33 @@
 #pragma once
 
+#include <list>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "query/scan/pipeline/batch_context.h"
 #include "query/scan/pipeline/batch_slab.h"
+#include "query/scan/pipeline/site_stream.h"
 
 namespace fidelis {
 
-/// Ranks [first, end) of a SiteSelection.
-struct RankRange {
-  uint32_t first = 0;
-  uint32_t end = 0;
-};
-
-/// One read of a tile, which may serve several windows.
-struct TileRead {
-  std::shared_ptr<SlotRead> slot_read;
-  RankRange ranks;
-  /// Set on arrival, if the node has run the Cells operator.
-  std::shared_ptr<const CellsResult> cells;
-  bool has_arrived = false;
-};
-
 /// Reads some fields of one tile along one GroupPlan. Its reads follow the units of the layout that
 /// serves it, so that a long unit is fetched and decoded once however short the windows are.
-class TileStream {
+class TileStream final : public SiteStream<SlabTile> {
  public:
-  /// Starts reading the index, unless the node decodes. Before any other method than is_open(),
+  /// Starts reading the index, unless the node decodes. Before any method but advance_opening(),
   /// `selection` is filled in and choose_frame_size() is called. `result_site_bytes` is
   /// estimate_result_site_bytes().
   TileStream(BatchContext& context, SlotSources sources, const TileSamples& samples,
              std::span<const FieldId> field_ids, const SiteSelection& selection,
              double result_site_bytes);
 
-  /// Whether the index has arrived, or is not needed.
-  bool is_open(bool is_blocking_output);
+  bool advance_opening(bool is_blocking_output) override;
+  void request_window(RankRange ranks, double output_fraction) override;
+  bool check_arrival() override;
+  SlabTile make_slab(RankRange ranks) override;
+  void release_window(uint32_t end_rank) override;
+
   void choose_frame_size();
   /// These two describe the layout or the Cells result that last served the tile.
   uint32_t get_unit_site_count() const {
@@ -49,21 +40,23 @@ class TileStream {
   /// Returns the share of those bytes that belongs to the selected cells.
   uint64_t count_useful_bytes() const;
 
-  /// Returns the end of the ranks that the reads so far cover.
-  uint32_t get_requested_end() const { return latest_read_ ? latest_read_->ranks.end : 0; }
-  /// Returns a read that covers `ranks`, which follow those of the previous call.
-  std::shared_ptr<TileRead> request_sites(RankRange ranks, double output_fraction);
-
-  /// Returns whether `read` has arrived; if not, the scan is waiting for it.
-  bool check_arrival(TileRead& read);
-
-  /// Returns the tile's part of a slab of `ranks`, which `read` covers. A unit that continues
-  /// past them is staged, up to `max_stage_site_count` sites.
-  SlabTile make_slab_tile(const TileRead& read, RankRange ranks, uint32_t max_stage_site_count);
+  /// Returns the end of the ranks that the reads so far cover. No window may cross it.
+  uint32_t get_requested_end() const { return requested_end_rank_; }
+  /// make_slab() stages up to `site_count` sites of a unit that continues past its slab.
+  void set_max_stage_site_count(uint32_t site_count) { max_stage_site_count_ = site_count; }
 
   size_t get_sample_count() const { return samples_.sample_indexes.size(); }
 
  private:
+  /// One read, which may serve several windows.
+  struct TileRead {
+    std::shared_ptr<SlotRead> slot_read;
+    RankRange ranks;
+    /// Set on arrival, if the node has run the Cells operator.
+    std::shared_ptr<const CellsResult> cells;
+    bool has_arrived = false;
+  };
+
   uint32_t get_unit_site_count(const TileReader& reader) const {
     return reads_only_genotypes_ ? reader.get_aligned_site_count() : reader.get_unit_site_count();
   }
@@ -86,7 +79,12 @@ class TileStream {
   /// Of the Cells results so far.
   uint64_t result_useful_bytes_ = 0;
   uint32_t result_site_count_ = 0;
-  std::shared_ptr<TileRead> latest_read_;
+  /// The first covers the oldest window.
+  std::list<TileRead> reads_;
+  /// Outlives its windows, because the next read reuses its boundary pages.
+  std::shared_ptr<SlotRead> latest_read_;
+  uint32_t requested_end_rank_ = 0;
+  uint32_t max_stage_site_count_ = 0;
   std::shared_ptr<StagedTile> stage_;
   uint32_t stage_end_rank_ = 0;
 };

@@ -1,4 +1,4 @@
-#include "query/scan/pipeline/group_reader.h"
+#include "query/scan/pipeline/group_stream.h"
 
 #include <algorithm>
 #include <cmath>
@@ -30,7 +30,7 @@ std::shared_ptr<const std::string> describe_group(const proto::Manifest& manifes
 
 }  // namespace
 
-GroupReader::GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages)
+GroupStream::GroupStream(BatchContext& context, const GroupPlan& group, SitePageQueue& pages)
     : context_(context),
       group_(group),
       pages_(pages),
@@ -39,13 +39,13 @@ GroupReader::GroupReader(BatchContext& context, const GroupPlan& group, SitePage
   if (!searches_carriers_) open_tiles(group.estimated_site_count, group.region_count);
 }
 
-void GroupReader::open_tiles(uint32_t site_count, uint32_t run_count) {
+void GroupStream::open_tiles(uint32_t site_count, uint32_t run_count) {
   for (size_t i = 0; i < group_.tile_slots.size(); ++i) {
     open_tile(context_.plan.tiles[i], *group_.tile_slots[i], site_count, run_count);
   }
 }
 
-void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot& located,
+void GroupStream::open_tile(const TileSamples& samples, const proto::LocatedSlot& located,
                             uint32_t site_count, uint32_t run_count) {
   const BatchPlan& plan = context_.plan;
   const auto make_shape = [&](std::span<const FieldId> field_ids) {
@@ -79,15 +79,15 @@ void GroupReader::open_tile(const TileSamples& samples, const proto::LocatedSlot
   add_stream(plan.sample_major_field_ids);
 }
 
-bool GroupReader::advance_opening(bool is_blocking_output) {
+bool GroupStream::advance_opening(bool is_blocking_output) {
   if (is_open_) return true;
   bool has_inputs = has_selection_ || advance_selection(is_blocking_output);
-  for (TileStream& tile : tiles_) has_inputs &= tile.is_open(is_blocking_output);
+  for (TileStream& tile : tiles_) has_inputs &= tile.advance_opening(is_blocking_output);
   if (has_inputs) finish_opening();
   return is_open_;
 }
 
-bool GroupReader::advance_selection(bool is_blocking_output) {
+bool GroupStream::advance_selection(bool is_blocking_output) {
   if (!carrier_search_) {
     if (!locator_->advance_search(is_blocking_output)) return false;
     page_loads_ = locator_->take_pages();
@@ -109,7 +109,7 @@ bool GroupReader::advance_selection(bool is_blocking_output) {
   return true;
 }
 
-void GroupReader::finish_opening() {
+void GroupStream::finish_opening() {
   is_open_ = true;
   if (get_site_count() == 0) return;
   for (TileStream& tile : tiles_) tile.choose_frame_size();
@@ -117,7 +117,7 @@ void GroupReader::finish_opening() {
   site_size_bytes_ = estimate_site_size();
 }
 
-void GroupReader::update_unit_site_count() {
+void GroupStream::update_unit_site_count() {
   if (tiles_.empty()) return;
   unit_site_count_ = std::numeric_limits<uint32_t>::max();
   for (const TileStream& tile : tiles_) {
@@ -125,7 +125,7 @@ void GroupReader::update_unit_site_count() {
   }
 }
 
-double GroupReader::estimate_site_size() const {
+double GroupStream::estimate_site_size() const {
   double measured_bytes = 0;
   double measured_cost = 0;
   double total_cost = 0;
@@ -143,7 +143,7 @@ double GroupReader::estimate_site_size() const {
   return (cell_bytes + site_column_bytes + 1) / get_site_count();
 }
 
-uint32_t GroupReader::choose_window_end(uint64_t max_size_bytes) const {
+WindowChoice GroupStream::choose_window(uint64_t max_size_bytes) const {
   // The remaining sites are divided evenly, so that the last window is not a sliver.
   const double remaining_count = get_site_count() - requested_rank_;
   const double window_count = std::clamp(
@@ -157,22 +157,18 @@ uint32_t GroupReader::choose_window_end(uint64_t max_size_bytes) const {
       end_rank = std::min(end_rank, tile.get_requested_end());
     }
   }
-  return end_rank;
+  return {{requested_rank_, end_rank},
+          static_cast<uint64_t>((end_rank - requested_rank_) * site_size_bytes_) + 1};
 }
 
-uint64_t GroupReader::request_window(uint64_t max_size_bytes, double output_fraction) {
-  const RankRange ranks{requested_rank_, choose_window_end(max_size_bytes)};
+void GroupStream::request_window(RankRange ranks, double output_fraction) {
   requested_rank_ = ranks.end;
   request_pages(ranks.end, output_fraction);
-  Window& window = windows_.emplace_back(
-      Window{ranks.end, static_cast<uint64_t>((ranks.end - ranks.first) * site_size_bytes_) + 1});
-  for (TileStream& tile : tiles_) {
-    window.tile_reads.push_back(tile.request_sites(ranks, output_fraction));
-  }
-  return window.size_bytes;
+  windows_.push_back({ranks.end});
+  for (TileStream& tile : tiles_) tile.request_window(ranks, output_fraction);
 }
 
-void GroupReader::request_pages(uint32_t end_rank, double output_fraction) {
+void GroupStream::request_pages(uint32_t end_rank, double output_fraction) {
   std::vector<SitePageLoad*> loads;
   while (requested_page_rank_ < end_rank) {
     loads.push_back(&page_loads_[requested_page_count_++]);
@@ -183,12 +179,13 @@ void GroupReader::request_pages(uint32_t end_rank, double output_fraction) {
   for (SitePageLoad* load : loads) pages_.push_page(std::move(*load), description_);
 }
 
-bool GroupReader::check_arrival(Window& window) {
+bool GroupStream::check_arrival() {
+  Window& window = windows_.front();
   if (window.arrived_count == tiles_.size()) return true;
   // The first pass marks every pending read as blocking the output. Later ones stop at the first.
   const bool visits_all_reads = !std::exchange(window.is_blocking_output, true);
   for (size_t i = window.arrived_count; i < tiles_.size(); ++i) {
-    const bool has_arrived = tiles_[i].check_arrival(*window.tile_reads[i]);
+    const bool has_arrived = tiles_[i].check_arrival();
     if (has_arrived && i == window.arrived_count) ++window.arrived_count;
     if (!has_arrived && !visits_all_reads) return false;
   }
@@ -197,7 +194,7 @@ bool GroupReader::check_arrival(Window& window) {
   return true;
 }
 
-uint32_t GroupReader::choose_slab_end(const Window& window) const {
+uint32_t GroupStream::choose_slab_end(const Window& window) const {
   const BatchLimits& limits = context_.limits;
   const uint32_t unit_end =
       std::min(window.end_rank, selection_.find_unit_end(produced_rank_, unit_site_count_));
@@ -218,7 +215,7 @@ uint32_t GroupReader::choose_slab_end(const Window& window) const {
   return produced_rank_ + unit_count / part_count;
 }
 
-std::shared_ptr<const SlabInput> GroupReader::make_slab_input(Window& window, RankRange ranks,
+std::shared_ptr<const SlabInput> GroupStream::make_slab_input(Window& window, RankRange ranks,
                                                               std::span<const SiteSlice> sites) {
   const uint32_t site_count = ranks.end - ranks.first;
   if (window.shared_input && window.shared_input->site_count == site_count)
@@ -235,43 +232,34 @@ std::shared_ptr<const SlabInput> GroupReader::make_slab_input(Window& window, Ra
 
   std::vector<SlabTile> tiles;
   tiles.reserve(tiles_.size());
-  for (size_t i = 0; i < tiles_.size(); ++i) {
-    const bool has_longer_unit = tiles_[i].get_unit_site_count() > unit_site_count_;
-    tiles.push_back(tiles_[i].make_slab_tile(*window.tile_reads[i], ranks,
-                                             has_longer_unit ? max_stage_site_count : 0));
+  for (TileStream& tile : tiles_) {
+    const bool has_longer_unit = tile.get_unit_site_count() > unit_site_count_;
+    tile.set_max_stage_site_count(has_longer_unit ? max_stage_site_count : 0);
+    tiles.push_back(tile.make_slab(ranks));
   }
   auto input = std::make_shared<const SlabInput>(std::move(tiles), site_count);
   if (stage_model.sample_count == 0 && input->stages.empty()) window.shared_input = input;
   return input;
 }
 
-bool GroupReader::produce_slab(RowQueue& rows, uint64_t& buffered_bytes) {
-  if (windows_.empty() || !check_arrival(windows_.front())) return false;
-  Window& window = windows_.front();
-  const RankRange ranks{produced_rank_, choose_slab_end(window)};
-  if (ranks.end == ranks.first) return false;
+SlabRows GroupStream::make_slab(RankRange ranks) {
   produced_rank_ = ranks.end;
+  SlabRows rows{pages_.take_sites(ranks.end - ranks.first)};
+  rows.slab = std::make_shared<BatchSlab>(context_.plan, rows.sites,
+                                          make_slab_input(windows_.front(), ranks, rows.sites),
+                                          description_);
+  return rows;
+}
 
-  std::vector<SiteSlice> sites = pages_.take_sites(ranks.end - ranks.first);
-  const auto slab = std::make_shared<BatchSlab>(
-      context_.plan, sites, make_slab_input(window, ranks, sites), description_);
-  uint32_t first_slab_site = 0;
-  for (SiteSlice& slice : sites) {
-    const uint32_t site_count = slice.range.count;
-    rows.push_rows({std::move(slice), slab, first_slab_site});
-    first_slab_site += site_count;
-  }
-  if (ranks.end == window.end_rank) {
-    buffered_bytes -= window.size_bytes;
-    windows_.pop_front();
-  }
+void GroupStream::release_window(uint32_t end_rank) {
+  windows_.pop_front();
+  for (TileStream& tile : tiles_) tile.release_window(end_rank);
   if (is_finished()) {
     // Not per window, because consecutive windows share records.
     for (const TileStream& tile : tiles_) {
       context_.fetch.stats.useful_bytes += tile.count_useful_bytes();
     }
   }
-  return true;
 }
 
 }  // namespace fidelis

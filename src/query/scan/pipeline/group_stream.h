@@ -12,41 +12,50 @@
 
 namespace fidelis {
 
-/// Reads one GroupPlan of a batch. It first locates the sites and reads the indexes, then requests
-/// windows of compressed bytes, and turns each window that has arrived into slabs.
-class GroupReader {
+/// The sites of a slab, in order, and its cells.
+struct SlabRows {
+  std::vector<SiteSlice> sites;
+  std::shared_ptr<BatchSlab> slab;
+};
+
+struct WindowChoice {
+  RankRange ranks;
+  /// An estimate of the compressed cells and site pages.
+  uint64_t size_bytes = 0;
+};
+
+/// The sites of one GroupPlan: its site pages joined with its TileStreams. Opening locates the
+/// sites and opens the tiles.
+class GroupStream final : public SiteStream<SlabRows> {
  public:
   /// Starts reading the site index and the tile indexes, in one round trip. With a CarrierSearch,
   /// the tiles are opened after it, because their sources depend on its result.
-  GroupReader(BatchContext& context, const GroupPlan& group, SitePageQueue& pages);
+  GroupStream(BatchContext& context, const GroupPlan& group, SitePageQueue& pages);
 
-  /// Advances the opening. Returns true once windows can be requested.
-  bool advance_opening(bool is_blocking_output);
+  bool advance_opening(bool is_blocking_output) override;
+  void request_window(RankRange ranks, double output_fraction) override;
+  bool check_arrival() override;
+  SlabRows make_slab(RankRange ranks) override;
+  void release_window(uint32_t end_rank) override;
 
   const GroupPlan& get_plan() const { return group_; }
-  /// The methods below need an open reader.
+  /// The methods below need an open stream.
   uint32_t get_site_count() const { return selection_.get_site_count(); }
   bool has_unrequested_sites() const { return requested_rank_ < get_site_count(); }
   bool is_finished() const { return !has_unrequested_sites() && windows_.empty(); }
   /// The shortest unit of the tiles.
   uint32_t get_unit_site_count() const { return unit_site_count_; }
 
-  uint32_t get_requested_site_count() const { return requested_rank_; }
-  /// Requests the cells and site pages of a window of up to about `max_size_bytes`. Returns its
-  /// estimated size in bytes. `output_fraction` is as in ReadOrder.
-  uint64_t request_window(uint64_t max_size_bytes, double output_fraction);
-
-  /// Appends the next slab's rows to `rows`; returns false when its input has not arrived.
-  /// Subtracts the size of a window that this finishes from `buffered_bytes`.
-  bool produce_slab(RowQueue& rows, uint64_t& buffered_bytes);
+  /// Returns the next window, of up to about `max_size_bytes`.
+  WindowChoice choose_window(uint64_t max_size_bytes) const;
+  /// Returns the next slab of the oldest window, which has arrived. It is empty until its site
+  /// pages are decoded.
+  RankRange choose_slab() const { return {produced_rank_, choose_slab_end(windows_.front())}; }
 
  private:
   struct Window {
     uint32_t end_rank;
-    uint64_t size_bytes;
-    /// One per element of `tiles_`.
-    std::vector<std::shared_ptr<TileRead>> tile_reads;
-    /// The leading reads that have arrived.
+    /// The leading tiles that have arrived.
     size_t arrived_count = 0;
     bool is_blocking_output = false;
     /// Of the latest slab, unless a tile is staged.
@@ -60,9 +69,7 @@ class GroupReader {
   void finish_opening();
   void update_unit_site_count();
   double estimate_site_size() const;
-  uint32_t choose_window_end(uint64_t max_size_bytes) const;
   void request_pages(uint32_t end_rank, double output_fraction);
-  bool check_arrival(Window& window);
   uint32_t choose_slab_end(const Window& window) const;
   std::shared_ptr<const SlabInput> make_slab_input(Window& window, RankRange ranks,
                                                    std::span<const SiteSlice> sites);
