@@ -11,13 +11,16 @@
 namespace fidelis {
 namespace {
 
+/// About the threads that wait for counts and calls, each with a heap of its own.
+constexpr unsigned kWaitingThreadCount = 8;
+
 struct CallsArguments : TableArguments {
   CallScanOptions options;
 };
 
 Status run_calls(const CommandLine& command_line, const CallsArguments& arguments) {
   FIDELIS_TRY(check_output_path(arguments.output_path, arguments.stats_path, arguments.selection));
-  configure_query_memory(arguments.memory_limit_bytes, get_cpu_count());
+  configure_query_memory(arguments.memory_limit_bytes, get_cpu_count() + kWaitingThreadCount);
   TextOutput output = FIDELIS_TRY(TextOutput::create_output(arguments.output_path));
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(get_cpu_count()));

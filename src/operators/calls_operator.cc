@@ -45,6 +45,8 @@ class CallsWriter {
   Status add_site(uint32_t site_index, const CellBlock& cells, uint32_t row) {
     skip_sites(site_index);
     remaining_sites_ = remaining_sites_.subspan(1);
+    const std::span<const uint32_t> alleles = alleles_.take_site_alleles();
+    if (alleles.empty()) return {};
     arena_.release_bytes();
     fields_.assign(1, read_genotypes(cells, row, call_fields_, arena_));
     for (const uint32_t field_id : request_.returned_field_ids()) {
@@ -54,7 +56,7 @@ class CallsWriter {
     const PackedRow genotypes = packer_.pack_row(fields_[0].get_cells(cells.sample_count),
                                                  cells.sample_count, allele_count);
     uint32_t previous_index = 0;
-    for (const uint32_t allele_index : alleles_.take_site_alleles()) {
+    for (const uint32_t allele_index : alleles) {
       if (allele_index <= std::exchange(previous_index, allele_index) ||
           allele_index >= allele_count) {
         return make_error(ErrorCode::kInvalidArgument,
@@ -134,12 +136,13 @@ Result<std::vector<uint32_t>> list_carrier_sites(const proto::CallsOperator& req
                                                     {words.data(), word_count, &listed_codes}));
     auto listed = listed_codes.begin();
     for (size_t site = 0; site < slice.site_indexes.size(); ++site) {
-      bool may_have_carrier = !std::ranges::equal(requested.take_site_alleles(), kFirstAlternate);
+      const std::span<const uint32_t> alleles = requested.take_site_alleles();
+      bool may_have_carrier = !std::ranges::equal(alleles, kFirstAlternate);
       for (const GenotypeWord& word : std::span(words).subspan(site * word_count, word_count))
         may_have_carrier |= (word.first_alternates | word.last_alternates) != 0;
       for (; listed != listed_codes.end() && listed->site_index == site; ++listed)
         may_have_carrier = true;
-      if (may_have_carrier) carrier_sites.push_back(slice.site_indexes[site]);
+      if (may_have_carrier && !alleles.empty()) carrier_sites.push_back(slice.site_indexes[site]);
     }
   }
   return carrier_sites;

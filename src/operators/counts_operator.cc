@@ -54,6 +54,7 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
     append_derived_counts(tallies.groups[index], groups[index].size(),
                           *encoded.mutable_groups(index));
   }
+  drop_zero_columns(encoded);
   return compress_zstd(view_as_bytes(encoded.SerializeAsString()), 1);
 }
 

@@ -1,5 +1,7 @@
 #include "operators/tile_counts.h"
 
+#include <algorithm>
+
 namespace fidelis {
 namespace {
 
@@ -44,6 +46,16 @@ void append_tile_counts(const GenotypeCounts& counts, uint32_t sample_count,
   }
 }
 
+void drop_zero_columns(proto::TileCounts& encoded) {
+  const auto drop_column = [](auto* column) {
+    if (std::ranges::count(*column, 0) == column->size()) column->Clear();
+  };
+  drop_column(encoded.mutable_extra_allele_counts());
+  drop_column(encoded.mutable_hemizygous_counts());
+  drop_column(encoded.mutable_extra_copy_counts());
+  for (proto::TileCounts& group : *encoded.mutable_groups()) drop_zero_columns(group);
+}
+
 void append_derived_counts(std::span<const SiteTally> tallies, uint32_t sample_count,
                            proto::TileCounts& encoded) {
   for (const SiteTally& tally : tallies) {
@@ -73,24 +85,31 @@ Status add_tile_counts(const proto::TileCounts& encoded, CountedRectangle rectan
   const uint32_t first_allele = counts.allele_offsets[rectangle.first_site_index];
   const auto allele_count = static_cast<int>(
       counts.allele_offsets[rectangle.first_site_index + rectangle.site_count] - first_allele);
+  const auto fits_column = [](const auto& column, int size) {
+    return column.empty() || column.size() == size;
+  };
+  const auto get_value = [](const auto& column, int index) {
+    return column.empty() ? 0 : column[index];
+  };
   if (encoded.missing_sample_counts_size() != site_count ||
-      encoded.extra_allele_counts_size() != site_count ||
+      !fits_column(encoded.extra_allele_counts(), site_count) ||
       encoded.heterozygous_counts_size() != allele_count ||
       encoded.homozygous_counts_size() != allele_count ||
-      encoded.hemizygous_counts_size() != allele_count ||
-      encoded.extra_copy_counts_size() != allele_count) {
+      !fits_column(encoded.hemizygous_counts(), allele_count) ||
+      !fits_column(encoded.extra_copy_counts(), allele_count)) {
     return make_mismatch_error(rectangle);
   }
   for (int index = 0; index < site_count; ++index) {
-    counts.sites[rectangle.first_site_index + index].add_tally(decode_tally(
-        rectangle, encoded.missing_sample_counts(index), encoded.extra_allele_counts(index)));
+    counts.sites[rectangle.first_site_index + index].add_tally(
+        decode_tally(rectangle, encoded.missing_sample_counts(index),
+                     get_value(encoded.extra_allele_counts(), index)));
   }
   int gap_index = 0;
   for (int index = 0; index < allele_count; ++index) {
     AlleleTally tally{.heterozygous_count = encoded.heterozygous_counts(index),
                       .homozygous_count = encoded.homozygous_counts(index),
-                      .hemizygous_count = encoded.hemizygous_counts(index)};
-    tally.copy_count = count_diploid_copies(tally) + encoded.extra_copy_counts(index);
+                      .hemizygous_count = get_value(encoded.hemizygous_counts(), index)};
+    tally.copy_count = count_diploid_copies(tally) + get_value(encoded.extra_copy_counts(), index);
     counts.alleles[first_allele + index].add_tally(tally);
     if (counts.carriers.empty()) continue;
     uint64_t carrier = 0;

@@ -35,4 +35,8 @@ Result<std::vector<SiteTally>> read_derived_counts(const proto::TileCounts& enco
                                                    CountedRectangle rectangle,
                                                    size_t derivation_count);
 
+/// Empties the columns that only calls other than diploid ones fill, if there is no such call. Call
+/// it after the last append_tile_counts().
+void drop_zero_columns(proto::TileCounts& encoded);
+
 }  // namespace fidelis

@@ -123,12 +123,17 @@ Result<FetchedCalls> CallFetcher::fetch_calls(std::vector<AlleleCount> rows) {
   }
   std::vector<SiteGroupCalls> groups;
   std::map<std::pair<uint32_t, uint32_t>, size_t> group_indexes;
+  // By batch, so that the map is searched only where the site group changes.
+  std::vector<size_t> latest_indexes(tiles_.size(), SIZE_MAX);
   for (BatchCalls& calls : fetched.calls) {
     const std::pair key(calls.record->batch_index,
                         static_cast<uint32_t>(calls.record->site_key >> 32));
-    const auto [entry, is_new] = group_indexes.try_emplace(key, groups.size());
-    if (is_new) groups.push_back({key.first, key.second});
-    SiteGroupCalls& group = groups[entry->second];
+    size_t& index = latest_indexes[key.first];
+    if (index == SIZE_MAX || groups[index].site_group_index != key.second) {
+      index = group_indexes.try_emplace(key, groups.size()).first->second;
+      if (index == groups.size()) groups.push_back({key.first, key.second});
+    }
+    SiteGroupCalls& group = groups[index];
     group.calls.push_back(
         {static_cast<uint32_t>(calls.record->site_key), calls.record->allele_index, &calls});
     group.cell_bytes += calls.record->carrier_count * calls.record->cell_size_bytes;
@@ -151,7 +156,17 @@ Status CallFetcher::submit_tasks(SiteGroupCalls& group) {
   proto::TileTask task;
   proto::CallsOperator& request = *task.mutable_calls();
   std::vector<uint32_t> site_indexes;
+  const bool may_fill_gaps =
+      group.calls.back().site_index - group.calls.front().site_index < kMaxTaskSiteCount;
   for (const auto [site_index, allele_index, calls] : group.calls) {
+    // A site without alleles takes less time than another run of sites, and none to decode.
+    constexpr uint32_t kMaxGapSiteCount = 8;
+    const bool fills_gap = may_fill_gaps && !site_indexes.empty() &&
+                           site_index - site_indexes.back() <= kMaxGapSiteCount;
+    while (fills_gap && site_indexes.back() + 1 < site_index) {
+      site_indexes.push_back(site_indexes.back() + 1);
+      request.add_allele_counts(0);
+    }
     if (site_indexes.empty() || site_indexes.back() != site_index) {
       site_indexes.push_back(site_index);
       request.add_allele_counts(0);

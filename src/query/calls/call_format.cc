@@ -21,7 +21,11 @@ std::vector<std::string_view> copy_carrier_names(std::span<const CallRun> runs, 
   std::vector<std::string_view> names(call_count);
   std::string_view* next_name = names.data();
   size_t size_bytes = 0;
-  for (const auto& [calls, first_index, end_index] : runs) {
+  for (size_t run_index = 0; run_index < runs.size(); ++run_index) {
+    constexpr size_t kRunDistance = 8;
+    if (run_index + kRunDistance < runs.size())
+      __builtin_prefetch(runs[run_index + kRunDistance].calls->sample_indexes.data());
+    const auto& [calls, first_index, end_index] = runs[run_index];
     const auto batch_names = calls->batch->sample_names.begin();
     for (const uint32_t index : calls->sample_indexes.first(end_index).subspan(first_index))
       size_bytes += (*next_name++ = batch_names[index]).size();
@@ -115,7 +119,10 @@ class CellTextProgram {
 void prefetch_cells(std::span<const CallRun> runs) {
   constexpr size_t kRunDistance = 3;
   constexpr size_t kMaxSizeBytes = 256;
-  if (runs.size() <= kRunDistance) return;
+  if (runs.size() <= 2 * kRunDistance) return;
+  const std::span<const FieldCells> later_columns = runs[2 * kRunDistance].calls->columns;
+  __builtin_prefetch(later_columns.data());
+  __builtin_prefetch(later_columns.data() + later_columns.size());
   const auto& [calls, first_index, end_index] = runs[kRunDistance];
   for (const FieldCells& cells : calls->columns) {
     const size_t size_bytes = std::min(kMaxSizeBytes, cells.get_cells(end_index).data.size());

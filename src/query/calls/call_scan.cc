@@ -19,6 +19,8 @@ constexpr uint64_t kFetchLimitDivisor = uint64_t{2} * 4 * kMaxPendingFetchCount;
 /// each has a task per tile, and decodes the codec units at its ends again.
 constexpr uint64_t kFetchCellBytesPerTile = 64 << 10;
 constexpr uint64_t kMinFetchCellBytes = 6 << 20;
+/// Writing the output takes the longest, so the first fetches are smaller and start it early.
+constexpr uint64_t kFirstFetchDivisor = 4;
 constexpr uint64_t kMaxFetchBytes = 64 << 20;
 /// About the size of a row's or a record's structures, and of each of its columns.
 constexpr uint64_t kRecordOverheadBytes = 256;
@@ -50,6 +52,7 @@ class CallPipeline {
         max_fetch_bytes_(
             std::min(scan.get_request().memory_limit_bytes / kFetchLimitDivisor, kMaxFetchBytes)),
         max_fetch_cell_bytes_(choose_fetch_cell_size(scan.get_snapshot())),
+        fetch_cell_bytes_(max_fetch_cell_bytes_ / kFirstFetchDivisor),
         process_(process),
         blocks_(thread_pool,
                 std::min(scan.get_request().memory_limit_bytes / 8 / kCallBlockBytes,
@@ -62,12 +65,12 @@ class CallPipeline {
       open_record_bytes_ += allele.records.size() * record_overhead_bytes_;
       for (const CarrierRecord& record : allele.records)
         open_cell_bytes_ += record.carrier_count * (sizeof(uint32_t) + record.cell_size_bytes);
-      if (open_cell_bytes_ >= max_fetch_cell_bytes_ ||
+      if (open_cell_bytes_ >= fetch_cell_bytes_ ||
           open_cell_bytes_ + open_record_bytes_ >= max_fetch_bytes_) {
         FIDELIS_TRY(start_fetch());
       }
     }
-    return {};
+    return fetches_.consume_finished();
   }
 
   /// Returns the number of calls delivered in all.
@@ -81,6 +84,7 @@ class CallPipeline {
  private:
   Status start_fetch() {
     open_cell_bytes_ = open_record_bytes_ = 0;
+    fetch_cell_bytes_ = std::min(2 * fetch_cell_bytes_, max_fetch_cell_bytes_);
     return fetches_.submit_task(1, [this, rows = std::exchange(open_rows_, {})]() mutable {
       return fetcher_.fetch_calls(std::move(rows));
     });
@@ -115,6 +119,7 @@ class CallPipeline {
   const uint64_t record_overhead_bytes_;
   const uint64_t max_fetch_bytes_;
   const uint64_t max_fetch_cell_bytes_;
+  uint64_t fetch_cell_bytes_;
   const CallScan::ProcessFunction& process_;
   std::vector<AlleleCount> open_rows_;
   uint64_t open_cell_bytes_ = 0;

@@ -18,16 +18,21 @@ std::vector<uint64_t> list_site_keys(const BatchRows& rows) {
 
 }  // namespace
 
-Result<AlleleGroup> AlleleGroup::count_alleles(const MatrixPlan& plan, const CountedGroups& groups,
-                                               NodeCounter& counter, bool counts_absent_samples,
-                                               std::vector<BlockAlleles> parts) {
+Result<AlleleGroup> AlleleGroup::count_alleles(const MatrixPlan& plan, const ScanSnapshot& snapshot,
+                                               const CountedGroups& groups, NodeCounter& counter,
+                                               Options options, std::vector<BlockAlleles> parts) {
   AlleleGroup group;
   group.groups_ = &groups;
-  group.counts_absent_samples_ = counts_absent_samples;
+  group.snapshot_ = &snapshot;
+  group.options_ = options;
   group.queries_.resize(plan.batches.size());
   group.derivation_indexes_.resize(plan.batches.size());
-  group.latest_site_indexes_.resize(plan.batches.size());
   group.parts_ = std::move(parts);
+  size_t source_count = 0;
+  for (const BlockAlleles& part : group.parts_) {
+    for (const AlleleRow& row : part.rows) source_count += row.sources.size();
+  }
+  group.sources_.reserve(source_count);
   for (BlockAlleles& part : group.parts_) {
     group.add_alleles(plan, part);
     part.block.reset();
@@ -45,6 +50,7 @@ Result<AlleleGroup> AlleleGroup::count_alleles(const MatrixPlan& plan, const Cou
                              plan.batches[term.batch_index].sample_count,
                              counts.derivations[*term.derivation_index], group_calls);
   }
+  group.sum_totals();
   return group;
 }
 
@@ -89,8 +95,9 @@ void AlleleGroup::add_alleles(const MatrixPlan& plan, BlockAlleles& part) {
       sources_.push_back({record});
     }
     group_absent_samples_.resize(group_absent_samples_.size() + groups_->names.size());
-    rows_.push_back({plan.contigs[block.contig_index].name(), &row});
-    if (!counts_absent_samples_ || row.sources.size() == plan.batches.size()) continue;
+    rows_.push_back(
+        {plan.contigs[block.contig_index].name(), &row, sources_.size() - row.sources.size()});
+    if (!options_.counts_absent_samples || row.sources.size() == plan.batches.size()) continue;
     resolver.start_row(row.sources, &row.allele);
     plan.visit_absent_batches(row.sources, add_absent_batch);
   }
@@ -133,20 +140,30 @@ std::span<const SiteTally> AlleleGroup::tally_reference_groups(
   return entry->second;
 }
 
-void AlleleGroup::advance_allele() {
-  const size_t source_count = rows_[next_allele_index_++].listed->sources.size();
-  current_sources_ = std::span(sources_).subspan(next_source_index_, source_count);
-  next_source_index_ += source_count;
-  for (auto& [record, site_index] : current_sources_) {
-    size_t& latest_index = latest_site_indexes_[record.batch_index];
+void AlleleGroup::sum_totals() {
+  std::vector<size_t> latest_site_indexes(queries_.size());
+  for (auto& [record, site_index] : sources_) {
+    size_t& latest_index = latest_site_indexes[record.batch_index];
     latest_index = queries_[record.batch_index].find_site_index(record.site_key, latest_index + 1);
     site_index = latest_index;
   }
+  totals_.reserve(rows_.size());
+  for (size_t row_index = 0; row_index < rows_.size(); ++row_index)
+    totals_.push_back(sum_counts(row_index, std::nullopt));
 }
 
-AlleleCount AlleleGroup::make_count(const ScanSnapshot& snapshot,
-                                    std::optional<size_t> group_index) const {
-  const size_t row_index = next_allele_index_ - 1;
+std::span<const AlleleGroup::Source> AlleleGroup::get_sources(size_t row_index) const {
+  const Row& row = rows_[row_index];
+  return std::span(sources_).subspan(row.first_source_index, row.listed->sources.size());
+}
+
+const GenotypeCounts& AlleleGroup::get_counts(uint32_t batch_index,
+                                              std::optional<size_t> group_index) const {
+  const BatchCounts& total = counts_[batch_index];
+  return group_index ? total.groups[*group_index].sites : total.sites;
+}
+
+AlleleCount AlleleGroup::sum_counts(size_t row_index, std::optional<size_t> group_index) const {
   const Row& row = rows_[row_index];
   const AbsentSamples& absent =
       group_index ? group_absent_samples_[(row_index * groups_->names.size()) + *group_index]
@@ -159,37 +176,50 @@ AlleleCount AlleleGroup::make_count(const ScanSnapshot& snapshot,
                     .unlisted_count = absent.unlisted_count,
                     .absent_samples = absent};
   if (group_index) count.group = groups_->names[*group_index];
-  for (const auto& [record, site_index] : current_sources_) {
-    const ScanBatch& batch = snapshot.batches[record.batch_index];
-    const BatchCounts& total = counts_[record.batch_index];
-    const GenotypeCounts& counts = group_index ? total.groups[*group_index].sites : total.sites;
-    const std::vector<uint32_t>& samples =
-        group_index ? groups_->batches[record.batch_index][*group_index] : batch.sample_indexes;
-    const uint32_t allele_offset = counts.allele_offsets[site_index] + record.allele_index - 1;
+  if (options_.locates_calls) count.records.reserve(row.listed->sources.size());
+  for (const auto& [record, site_index] : get_sources(row_index)) {
+    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
+    const size_t sample_count = group_index
+                                    ? groups_->batches[record.batch_index][*group_index].size()
+                                    : snapshot_->batches[record.batch_index].sample_indexes.size();
     const SiteTally& site = counts.sites[site_index];
-    const AlleleTally& tally = counts.alleles[allele_offset];
+    const AlleleTally& tally =
+        counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1];
     count.tally.add_tally(tally);
     count.called_allele_count += site.called_allele_count;
     count.non_carrier_count += site.called_sample_count - tally.count_carriers();
-    count.missing_count += samples.size() - site.called_sample_count;
-    if (counts.carriers.empty()) continue;
-    for (const uint32_t carrier : counts.carriers[allele_offset]) {
-      count.carriers.push_back(batch.sample_names[group_index ? samples[carrier] : carrier]);
-    }
+    count.missing_count += sample_count - site.called_sample_count;
+    if (options_.locates_calls && tally.count_carriers() > 0)
+      count.records.emplace_back(record).carrier_count = tally.count_carriers();
   }
   return count;
 }
 
-std::vector<CarrierRecord> AlleleGroup::list_carrier_records() const {
-  std::vector<CarrierRecord> records;
-  for (auto [record, site_index] : current_sources_) {
-    const GenotypeCounts& counts = counts_[record.batch_index].sites;
-    record.carrier_count =
-        counts.alleles[counts.allele_offsets[site_index] + record.allele_index - 1]
-            .count_carriers();
-    if (record.carrier_count > 0) records.push_back(record);
+void AlleleGroup::name_carriers(size_t row_index, std::optional<size_t> group_index,
+                                AlleleCount& count) const {
+  for (const auto& [record, site_index] : get_sources(row_index)) {
+    const GenotypeCounts& counts = get_counts(record.batch_index, group_index);
+    if (counts.carriers.empty()) return;
+    const SampleNames& names = snapshot_->batches[record.batch_index].sample_names;
+    for (const uint32_t carrier :
+         counts.carriers[counts.allele_offsets[site_index] + record.allele_index - 1]) {
+      count.carriers.push_back(
+          names[group_index ? groups_->batches[record.batch_index][*group_index][carrier]
+                            : carrier]);
+    }
   }
-  return records;
+}
+
+AlleleCount AlleleGroup::take_total_count() {
+  AlleleCount count = std::move(totals_[next_allele_index_ - 1]);
+  name_carriers(next_allele_index_ - 1, std::nullopt, count);
+  return count;
+}
+
+AlleleCount AlleleGroup::make_group_count(size_t group_index) const {
+  AlleleCount count = sum_counts(next_allele_index_ - 1, group_index);
+  name_carriers(next_allele_index_ - 1, group_index, count);
+  return count;
 }
 
 }  // namespace fidelis

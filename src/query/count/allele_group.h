@@ -20,30 +20,39 @@ struct BlockAlleles {
 /// Consecutive alleles that are counted with one request per tile. Not thread-safe.
 class AlleleGroup {
  public:
-  /// Errors: those of NodeCounter::count_batches().
-  static Result<AlleleGroup> count_alleles(const MatrixPlan& plan, const CountedGroups& groups,
-                                           NodeCounter& counter, bool counts_absent_samples,
-                                           std::vector<BlockAlleles> parts);
+  struct Options {
+    bool counts_absent_samples = true;
+    /// Sets AlleleCount::records.
+    bool locates_calls = false;
+  };
+
+  /// `snapshot` and `groups` must outlive the result. Errors: those of
+  /// NodeCounter::count_batches().
+  static Result<AlleleGroup> count_alleles(const MatrixPlan& plan, const ScanSnapshot& snapshot,
+                                           const CountedGroups& groups, NodeCounter& counter,
+                                           Options options, std::vector<BlockAlleles> parts);
 
   bool has_alleles() const { return next_allele_index_ < rows_.size(); }
   /// Advances to the next allele, which the following functions describe.
-  void advance_allele();
-  /// Returns the counts of one group, or of all samples. The carriers get their names only now,
-  /// since those are large.
-  AlleleCount make_count(const ScanSnapshot& snapshot, std::optional<size_t> group_index) const;
-  std::vector<CarrierRecord> list_carrier_records() const;
+  void advance_allele() { ++next_allele_index_; }
+  /// Returns the counts of all samples, once. The carriers get their names only now, since those
+  /// are large.
+  AlleleCount take_total_count();
+  AlleleCount make_group_count(size_t group_index) const;
 
  private:
   struct Row {
     std::string_view contig;
     /// In `parts_`.
     AlleleRow* listed;
+    /// Into `sources_`.
+    size_t first_source_index;
     AbsentSamples absent_samples;
   };
   struct Source {
     /// Without its carrier count.
     CarrierRecord record;
-    /// Into BatchQuery::sites; set by advance_allele().
+    /// Into BatchQuery::sites; set by sum_totals().
     size_t site_index = 0;
   };
   /// A batch whose calls of an allele come from a Derivation.
@@ -57,6 +66,13 @@ class AlleleGroup {
 
   void add_alleles(const MatrixPlan& plan, BlockAlleles& part);
   void finish_queries();
+  /// Fills `totals_` on the counting thread, so that the one that delivers has little to do.
+  void sum_totals();
+  std::span<const Source> get_sources(size_t row_index) const;
+  /// Returns the counts of one group, or of all samples, without the carriers.
+  AlleleCount sum_counts(size_t row_index, std::optional<size_t> group_index) const;
+  void name_carriers(size_t row_index, std::optional<size_t> group_index, AlleleCount& count) const;
+  const GenotypeCounts& get_counts(uint32_t batch_index, std::optional<size_t> group_index) const;
   /// `group_calls` has one element per group, or none if `absence` has no derivation.
   void add_absent_samples(size_t row_index, uint32_t batch_index, Absence absence,
                           uint32_t sample_count, SiteTally calls = {},
@@ -65,25 +81,23 @@ class AlleleGroup {
       uint32_t batch_index, const std::shared_ptr<const ReferenceCalls>& calls);
 
   const CountedGroups* groups_ = nullptr;
-  bool counts_absent_samples_ = true;
+  const ScanSnapshot* snapshot_ = nullptr;
+  Options options_;
   std::vector<BlockAlleles> parts_;
   std::vector<Row> rows_;
   /// One per source of each row.
   std::vector<Source> sources_;
-  /// Those of the current allele.
-  std::span<Source> current_sources_;
+  /// One per row.
+  std::vector<AlleleCount> totals_;
   /// One per group of each row.
   std::vector<AbsentSamples> group_absent_samples_;
   std::map<std::shared_ptr<const ReferenceCalls>, std::vector<SiteTally>> reference_group_tallies_;
   std::vector<DerivedTerm> derived_terms_;
-  /// These four are by batch.
+  /// These three are by batch.
   std::vector<BatchQuery> queries_;
   std::vector<std::map<Derivation, uint32_t>> derivation_indexes_;
   std::vector<BatchCounts> counts_;
-  /// Where the search for the next source in BatchQuery::sites starts.
-  std::vector<size_t> latest_site_indexes_;
   size_t next_allele_index_ = 0;
-  size_t next_source_index_ = 0;
 };
 
 }  // namespace fidelis

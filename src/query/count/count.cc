@@ -14,6 +14,8 @@ namespace {
 /// Several groups are in flight, so that the nodes work while this thread delivers.
 constexpr unsigned kMaxPendingGroupCount = 8;
 constexpr uint64_t kMaxGroupRowCount = 16384;
+/// The calls of a short first group are fetched while the next ones are counted.
+constexpr uint64_t kFirstCallGroupRowCount = 1024;
 /// This many alleles stay in the CPU's cache until they are formatted.
 constexpr size_t kMaxDeliveredRowCount = 1024;
 /// Bounds the memory of a group's counts.
@@ -65,8 +67,11 @@ class CountPipeline {
         counter_(counter),
         sample_groups_(sample_groups),
         options_(options),
-        group_row_count_(choose_group_row_count(snapshot_, sample_groups, options.lists_carriers,
-                                                memory_limit_bytes)),
+        max_group_row_count_(choose_group_row_count(snapshot_, sample_groups,
+                                                    options.lists_carriers, memory_limit_bytes)),
+        group_row_count_(options.locates_calls
+                             ? std::min(kFirstCallGroupRowCount, max_group_row_count_)
+                             : max_group_row_count_),
         max_delivered_carrier_count_(memory_limit_bytes / kDeliveredCarrierBytes),
         consume_(consume) {}
 
@@ -95,9 +100,11 @@ class CountPipeline {
  private:
   Status start_group() {
     open_row_count_ = 0;
+    group_row_count_ = std::min(2 * group_row_count_, max_group_row_count_);
     return groups_.submit_task(1, [this, parts = std::exchange(open_parts_, {})]() mutable {
-      return AlleleGroup::count_alleles(plan_, sample_groups_, counter_,
-                                        needs_exact_counts(options_), std::move(parts));
+      return AlleleGroup::count_alleles(plan_, snapshot_, sample_groups_, counter_,
+                                        {needs_exact_counts(options_), options_.locates_calls},
+                                        std::move(parts));
     });
   }
 
@@ -120,16 +127,15 @@ class CountPipeline {
 
   Status take_allele(AlleleGroup& group) {
     group.advance_allele();
-    AlleleCount total = group.make_count(snapshot_, std::nullopt);
+    AlleleCount total = group.take_total_count();
     if (options_.is_non_reference_only && total.tally.copy_count == 0) return {};
     const RowFrequency frequency{total.contig, total.allele.position, total.tally.copy_count,
                                  total.called_allele_count, total.absent_samples};
     if (!FIDELIS_TRY(passes_frequency_filter(plan_, frequency))) return {};
     ++allele_count_;
-    if (options_.locates_calls) total.records = group.list_carrier_records();
     if (sample_groups_.names.empty()) alleles_.push_back(std::move(total));
     for (size_t index = 0; index < sample_groups_.names.size(); ++index) {
-      alleles_.push_back(group.make_count(snapshot_, index));
+      alleles_.push_back(group.make_group_count(index));
     }
     return {};
   }
@@ -139,7 +145,8 @@ class CountPipeline {
   NodeCounter& counter_;
   const CountedGroups& sample_groups_;
   const CountOptions& options_;
-  const uint64_t group_row_count_;
+  const uint64_t max_group_row_count_;
+  uint64_t group_row_count_;
   const uint64_t max_delivered_carrier_count_;
   const AlleleConsumer& consume_;
   std::vector<BlockAlleles> open_parts_;
