@@ -7,46 +7,35 @@
 
 namespace fidelis {
 
-/// Consecutive rows of a ColumnJoiner, each followed by kCopySizeBytes of padding.
+/// Consecutive rows of a ColumnJoiner, each followed by ColumnJoiner::kMinGapBytes of padding.
 struct JoinedRows {
-  static constexpr size_t kMaxOverwriteBytes = 256;
-  static constexpr size_t kStepBytes = 32;
-
   const uint8_t* bytes;
-  const uint32_t* offsets;
-  /// Covers every row, or is 0 if that would exceed kMaxOverwriteBytes.
-  size_t copy_size_bytes;
+  const uint32_t* starts;
+  const uint32_t* ends;
 
-  ByteSpan get_row(size_t index) const {
-    return {bytes + offsets[index], offsets[index + 1] - offsets[index] - kCopySizeBytes};
-  }
-  /// Returns the end of the row. May overwrite kMaxOverwriteBytes at `output`.
-  [[gnu::always_inline]] uint8_t* write_row(size_t index, uint8_t* output) const {
-    const ByteSpan row = get_row(index);
-    if (copy_size_bytes == 0) [[unlikely]]
-      std::memcpy(output, row.data(), row.size());
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (size_t offset = 0; offset < copy_size_bytes; offset += kStepBytes)
-      __builtin_memcpy_inline(output + offset, row.data() + offset, kStepBytes);
-    return output + row.size();
-  }
+  ByteSpan get_row(size_t index) const { return {bytes + starts[index], bytes + ends[index]}; }
 };
 
-/// Concatenates the values that several columns have for each row. It copies one column at a time:
-/// the columns of a page are equally aligned, so reading 16 of them row by row overflows a set of
-/// the first-level cache.
+/// Concatenates the values that several columns have for each row. It copies a tile of rows one
+/// column at a time, with copies of a constant size, so it has no branch per value.
 class ColumnJoiner {
  public:
   static constexpr size_t kTileRowCount = 128;
+  /// So many bytes after a row may be overwritten.
+  static constexpr uint32_t kMinGapBytes = 32;
 
-  /// `column` must outlive the joiner.
-  void add_column(const ByteColumn& column);
+  /// Row i has value `entry_indexes[i]` of `column`, or value i if there are no indexes. Both must
+  /// outlive the joiner.
+  void add_column(const ByteColumn& column, std::span<const uint32_t> entry_indexes = {});
 
   /// Of all rows.
   size_t get_size_bytes() const { return size_bytes_; }
   size_t measure_row(size_t row_index) const;
 
-  /// Joins 1 to kTileRowCount rows. The result is valid until the next call.
+  /// Writes 1 to kTileRowCount rows from `output` on, and leaves gaps between them: those before
+  /// row `first_row + i` take `gap_sums[i]` bytes together. The result is valid until the next call.
+  JoinedRows write_tile(size_t first_row, std::span<const uint32_t> gap_sums, uint8_t* output);
+  /// The same, into memory of the joiner.
   JoinedRows join_tile(size_t first_row, size_t row_count);
   /// Returns all `row_count` rows.
   ByteColumn join_rows(size_t row_count);
@@ -54,17 +43,36 @@ class ColumnJoiner {
  private:
   struct Source {
     PaddedColumn column;
+    /// Without the padding.
+    size_t column_size_bytes = 0;
+    std::span<const uint32_t> entry_indexes;
+    /// With entry indexes: element i is the size of the rows before row i.
+    std::vector<uint32_t> size_sums;
     /// Of its values in the latest tile.
     uint32_t min_size_bytes = 0;
     uint32_t max_size_bytes = 0;
+
+    const uint32_t* get_size_sums() const {
+      return size_sums.empty() ? column.offsets : size_sums.data();
+    }
+    /// Whether the values of the tile have one size, lie back to back, and fit a word.
+    bool has_word_values() const {
+      return entry_indexes.empty() && min_size_bytes == max_size_bytes &&
+             max_size_bytes <= sizeof(uint64_t);
+    }
   };
 
-  /// Sets `offsets_` and the sizes of the sources, and returns the size of the longest row.
-  uint32_t measure_tile(size_t first_row, size_t row_count);
+  /// Sets `starts_` and the sizes of the sources.
+  void measure_tile(size_t first_row, std::span<const uint32_t> gap_sums);
+  /// These copy values to `output` + `ends_`, and advance `ends_`.
+  void scatter_words(std::span<const Source> sources, size_t first_row, size_t row_count,
+                     uint8_t* output);
+  void scatter_values(const Source& source, size_t first_row, size_t row_count, uint8_t* output);
 
   std::vector<Source> sources_;
   size_t size_bytes_ = 0;
-  std::array<uint32_t, kTileRowCount + 1> offsets_{};
+  alignas(64) std::array<uint32_t, kTileRowCount> starts_{};
+  alignas(64) std::array<uint32_t, kTileRowCount> ends_{};
   Buffer tile_;
 };
 

@@ -19,6 +19,14 @@ struct RecordField {
 /// The FORMAT keys of a record, in the record's order. No field_id occurs twice.
 using RecordFormat = std::vector<RecordField>;
 
+/// Returns an absent shape if `format` lacks the field.
+inline FieldShape find_field_shape(const RecordFormat& format, FieldId field_id) {
+  for (const RecordField& field : format) {
+    if (field.field_id == field_id) return field.shape;
+  }
+  return {};
+}
+
 /// Consecutive sites of one batch on one contig, ascending by position. Each column has one element
 /// per site, or none when it was not requested (SiteColumn in site_chunk.h). "Typed" is BCF's typed
 /// value encoding (typed_value.h). FILTER and INFO hold the dictionary indexes of the batch's

@@ -10,6 +10,7 @@
 namespace fidelis {
 
 struct PackedDestination;
+struct SiteCells;
 
 enum class Layout : uint8_t { kSampleMajor, kPositionMajor };
 
@@ -56,6 +57,12 @@ class TileReader {
   virtual Status decode_cells(const TileSelection& selection, const ChunkFragments& fragments,
                               const CellBlock& output, uint32_t first_output_site,
                               uint32_t first_output_sample) const = 0;
+
+  /// Whether each sample has units of its own, which decode_sample() needs.
+  virtual bool has_sample_units() const = 0;
+  /// As decode_cells(), for one sample and into all sites of `output`. It may write the whole slots.
+  virtual Status decode_sample(const TileSelection& selection, const ChunkFragments& fragments,
+                               const SiteCells& output) const = 0;
 
   /// As decode_cells(), for callers without the site chunk: returns a new block of exactly the
   /// selection, with the stored shapes and allele counts.

@@ -30,13 +30,42 @@ struct CachedEntry {
   return table.get_entry_count() - 1;
 }
 
+/// Returns how far a word of `sample_count` cells of `shape` is shifted to make a key; 0 if they do
+/// not fit one.
+uint32_t find_key_shift(FieldShape shape, size_t sample_count) {
+  const size_t code_count = shape.value_count * sample_count;
+  return shape.type == ValueType::kInt8 && code_count - 1 < kMaxKeyCodeCount ? 64 - (8 * code_count) : 0;
+}
+
+/// `find_codes(site)` returns the address of a site's GT and its find_key_shift(), and
+/// `get_cells(site)` its cells.
+AlleleCountTable count_stored_alleles(size_t sample_count, std::span<const uint16_t> allele_counts,
+                                      auto find_codes, auto get_cells) {
+  AlleleCountTable table{std::vector<uint32_t>(allele_counts.size())};
+  std::array<CachedEntry, size_t{1} << kCacheIndexBits> cache;
+  uint32_t* const entry_indexes = table.entry_indexes.data();
+  for (size_t site = 0; site < allele_counts.size(); ++site) {
+    const auto [codes, shift] = find_codes(site);
+    if (shift == 0) [[unlikely]] {
+      entry_indexes[site] = add_entry(table, get_cells(site), sample_count, allele_counts[site]);
+      continue;
+    }
+    const uint64_t key = (load_unaligned<uint64_t>(codes) << shift) | allele_counts[site];
+    CachedEntry& cached = cache[(key * kHashFactor) >> (64 - kCacheIndexBits)];
+    if (cached.key != key) [[unlikely]]
+      cached = {key, add_entry(table, get_cells(site), sample_count, allele_counts[site])};
+    entry_indexes[site] = cached.entry_index;
+  }
+  return table;
+}
+
 }  // namespace
 
 AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields) {
-  AlleleCountTable table{std::vector<uint32_t>(cells.site_count)};
   const size_t sample_count = cells.sample_count;
   const auto column = std::ranges::find(cells.columns, fields.genotype, &FieldColumn::field_id);
   if (column == cells.columns.end()) {
+    AlleleCountTable table{std::vector<uint32_t>(cells.site_count)};
     ScratchArena arena;
     for (uint32_t site = 0; site < cells.site_count; ++site) {
       arena.release_bytes();
@@ -45,26 +74,28 @@ AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fi
     }
     return table;
   }
-  std::array<CachedEntry, size_t{1} << kCacheIndexBits> cache;
   const FieldShape* const shapes = column->shapes.data();
   uint8_t* const* const rows = column->rows.data();
-  const uint16_t* const allele_counts = cells.allele_counts.data();
-  uint32_t* const entry_indexes = table.entry_indexes.data();
-  for (size_t site = 0, site_count = cells.site_count; site < site_count; ++site) {
-    const FieldCells genotypes{shapes[site], rows[site]};
-    const size_t code_count = genotypes.shape.value_count * sample_count;
-    if (genotypes.shape.type != ValueType::kInt8 || code_count - 1 >= kMaxKeyCodeCount) {
-      entry_indexes[site] = add_entry(table, genotypes, sample_count, allele_counts[site]);
-      continue;
-    }
-    const uint64_t key =
-        (load_unaligned<uint64_t>(genotypes.data) << (64 - (8 * code_count))) | allele_counts[site];
-    CachedEntry& cached = cache[(key * kHashFactor) >> (64 - kCacheIndexBits)];
-    if (cached.key != key) [[unlikely]]
-      cached = {key, add_entry(table, genotypes, sample_count, allele_counts[site])};
-    entry_indexes[site] = cached.entry_index;
-  }
-  return table;
+  return count_stored_alleles(
+      sample_count, cells.allele_counts,
+      [=](size_t site) { return std::pair(rows[site], find_key_shift(shapes[site], sample_count)); },
+      [=](size_t site) { return FieldCells{shapes[site], rows[site]}; });
+}
+
+AlleleCountTable count_site_alleles(const FormatColumn& genotypes, size_t sample_count,
+                                    std::span<const uint16_t> allele_counts) {
+  std::vector<std::pair<size_t, size_t>> offsets_and_shifts;
+  offsets_and_shifts.reserve(genotypes.layouts.size());
+  for (const auto& [shape, offset] : genotypes.layouts)
+    offsets_and_shifts.emplace_back(offset, find_key_shift(shape, sample_count));
+  return count_stored_alleles(
+      sample_count, allele_counts,
+      [formats = offsets_and_shifts.data(), format_indexes = genotypes.format_indexes.data(),
+       rows = genotypes.rows](size_t site) {
+        const auto [offset, shift] = formats[format_indexes[site]];
+        return std::pair(rows[site] + offset, shift);
+      },
+      [&](size_t site) { return genotypes.get_cells(site); });
 }
 
 AlleleCountTable count_site_alleles(std::span<const PackedRow> rows,

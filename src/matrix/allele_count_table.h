@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/packed_genotypes.h"
+#include "matrix/format_column.h"
 #include "matrix/record_schema.h"
 
 namespace fidelis {
@@ -26,6 +27,9 @@ struct AlleleCountTable {
 
 /// Buffer::kPaddingBytes after each row of `cells` must be readable.
 AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fields);
+/// The same for a stored GT. `allele_counts` has one element per site.
+AlleleCountTable count_site_alleles(const FormatColumn& genotypes, size_t sample_count,
+                                    std::span<const uint16_t> allele_counts);
 /// Both arguments have one element per site.
 AlleleCountTable count_site_alleles(std::span<const PackedRow> rows,
                                     std::span<const uint16_t> allele_counts);

@@ -32,8 +32,9 @@ struct BatchRows {
   /// The samples of ScanBatch::sample_indexes and the columns of ScanBatch::field_ids. Rows need
   /// not be adjacent. Buffer::kPaddingBytes after each are readable.
   CellBlock cells;
-  /// Whether the columns of each site of `cells` follow each other in memory.
-  bool has_adjacent_fields = false;
+  /// For a few samples, the slot of each site (codec/site_cells.h), which the rows of `cells` point
+  /// into. After Scan::omit_cell_columns(), the columns of `cells` then have only their field_id.
+  std::vector<uint8_t*> site_slots;
   /// Per row, its site or kNoSite. Rows at one position need not be in site order when an earlier
   /// batch lists them in another order.
   std::vector<uint32_t> site_indexes;

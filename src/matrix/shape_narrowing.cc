@@ -103,7 +103,7 @@ void narrow_shapes(BatchRows& rows) {
     }
   }
   if (!has_new_shape) return;
-  rows.has_adjacent_fields = false;
+  rows.site_slots.clear();
   update_formats(rows);
 }
 

@@ -3,6 +3,7 @@
 #include "codec/chunk/unit_decoder.h"
 #include "codec/field/genotype_output.h"
 #include "codec/field/packed_output.h"
+#include "codec/field/sample_output.h"
 
 namespace fidelis::codec {
 namespace {
@@ -204,6 +205,36 @@ Status ChunkReader::decode_cells(const TileSelection& selection, const ChunkFrag
         return make_error(ErrorCode::kCorruption,
                           "stored shapes differ from the output's: field_id={} first_site={}",
                           column.field_id, selection.site_indexes[part.first_site_index]);
+      });
+}
+
+Status ChunkReader::decode_sample(const TileSelection& selection, const ChunkFragments& fragments,
+                                  const SiteCells& output) const {
+  const ScratchScope scratch_scope;
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));
+  FIDELIS_CHECK(has_sample_units() && selection.sample_indexes.size() == 1 &&
+                output.get_field_count() == selection.field_ids.size() &&
+                output.slots.size() == selection.site_indexes.size());
+  if (fields.empty()) {
+    for (const FieldColumn& column : output.list_columns(selection.field_ids, 1))
+      FIDELIS_TRY(check_absent_field(column, 0, output.slots.size()));
+    return {};
+  }
+  std::vector<const FieldPlanes*> planes(selection.field_ids.size());
+  return visit_units(
+      selection, fragments, fields,
+      [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
+        decoder.keep_fields();
+        const FieldPlanes* const decoded = FIDELIS_TRY(decoder.decode_field(field.index));
+        if (field.column) planes[*field.column] = decoded;
+        if (&field != &fields.back()) return {};
+        if (store_sample({planes, decoder.get_order(), part.rows},
+                         output.slice_sites(part.first_site_index, part.rows.size()))) {
+          return {};
+        }
+        return make_error(ErrorCode::kCorruption,
+                          "stored shapes differ from the output's: first_site={}",
+                          selection.site_indexes[part.first_site_index]);
       });
 }
 

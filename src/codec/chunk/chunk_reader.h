@@ -22,6 +22,11 @@ class ChunkReader final : public TileReader {
   Status decode_cells(const TileSelection& selection, const ChunkFragments& fragments,
                       const CellBlock& output, uint32_t first_output_site,
                       uint32_t first_output_sample) const override;
+  bool has_sample_units() const override {
+    return get_header().is_sample_major() && get_header().unit_sample_count == 1;
+  }
+  Status decode_sample(const TileSelection& selection, const ChunkFragments& fragments,
+                       const SiteCells& output) const override;
   Result<CellBlock> decode_block(const TileSelection& selection,
                                  const ChunkFragments& fragments) const override;
   Status decode_alternate_counts(const TileSelection& selection, const ChunkFragments& fragments,

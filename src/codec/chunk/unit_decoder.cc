@@ -57,7 +57,7 @@ Plane<uint32_t> UnitDecoder::find_rows(std::span<const uint32_t> sites) const {
 }
 
 Result<const FieldPlanes*> UnitDecoder::decode_field(size_t field_index) {
-  if (last_field_index_) codec_.release_field(*last_field_index_);
+  if (last_field_index_ && !keeps_fields_) codec_.release_field(*last_field_index_);
   last_field_index_ = field_index;
   const ChunkField& field = header_.fields[field_index];
   BitReader site_reader = FIDELIS_TRY(open_site_stream(field_index));

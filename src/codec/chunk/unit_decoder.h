@@ -42,11 +42,14 @@ class UnitDecoder {
   UnitDecoder(const UnitDecoder& first_decoder, uint32_t first_site);
 
   const Grid& get_grid() const { return grid_; }
+  const SiteOrder& get_order() const { return order_; }
   /// By row.
   const int32_t* get_allele_counts() const { return order_.allele_counts.data(); }
   /// Returns the row of each of `sites`, which are indexes in the tile.
   Plane<uint32_t> find_rows(std::span<const uint32_t> sites) const;
 
+  /// Keeps every result of decode_field() valid as long as the decoder.
+  void keep_fields() { keeps_fields_ = true; }
   /// The result is valid until the next call. Errors: kCorruption.
   Result<const FieldPlanes*> decode_field(size_t field_index);
   /// As decode_field(), for only the shapes. Reads no cell stream.
@@ -68,6 +71,7 @@ class UnitDecoder {
   SiteOrder order_;
   BlockCodec codec_;
   std::optional<size_t> last_field_index_;
+  bool keeps_fields_ = false;
   /// One per group, from the extents that correspond to `records_extent_` of group 0.
   std::vector<ChunkIndex::Record> records_;
   std::optional<size_t> records_extent_;

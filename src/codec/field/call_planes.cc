@@ -55,23 +55,25 @@ HWY_INLINE void summarize_row(const SiteBits& site, size_t pitch, CallLanes call
   }
 }
 
-/// As summarize_row(), for all rows of a grid of one sample. A scalar loop only gathers the bits.
+/// As summarize_row(), for all rows of a grid of one sample. A scalar loop only gathers the cells.
 template <bool kIsPlain>
 HWY_NOINLINE void summarize_cells(std::span<const uint32_t> sites, GenotypeSource source,
                                   CallLanes calls) {
-  const SiteLocator locator(source.field.genotypes);
-  const int32_t* ploidies = source.field.numeric_counts.data();
   const size_t row_count = sites.size();
+  const Plane<uint32_t> site_cells(row_count);
+  visit_lanes<kIntegerLoop>(
+      row_count,
+      [output = site_cells.data(), ploidies = &source.field.numeric_counts[source.first_site],
+       cells = &source.field.genotypes.sample_cells[source.first_site]](size_t site) HWY_ATTR {
+        const uint32_t cell = cells[site];
+        const uint32_t is_missing = get_cell_flag(cell, kMissingFlag) | get_cell_flag(cell, kIrregularFlag);
+        const uint32_t call = (cell & 0xffff) | is_missing << 16 | get_cell_flag(cell, kHaploidFlag) << 24;
+        output[site] = ploidies[site] != 0 ? call : 1U << 16;
+      });
   const Plane<uint32_t> cell_plane(row_count);
   uint32_t* cells = cell_plane.data();
-  for (size_t row = 0; row < row_count; ++row) {
-    const size_t site = source.first_site + sites[row];
-    const SiteBits bits = locator.locate_cell(site);
-    uint32_t cell =
-        bits.get_allele(0) | bits.get_allele(1) << 8 | bits.get_flag(kMissingFlag) << 16;
-    if (!kIsPlain) cell |= bits.get_flag(kIrregularFlag) << 16 | bits.get_flag(kHaploidFlag) << 24;
-    cells[row] = ploidies[site] != 0 ? cell : 1U << 16;
-  }
+#pragma clang loop vectorize(disable) unroll_count(8)
+  for (size_t row = 0; row < row_count; ++row) cells[row] = site_cells[sites[row]];
   for (size_t row = 0; row < row_count; row += kByteLaneCount) {
     std::array<ByteVector, 4> bytes;
     hn::LoadInterleaved4(ByteTag(), reinterpret_cast<const uint8_t*>(cells + row), bytes[0],

@@ -294,28 +294,57 @@ class RowDecoder {
     }
   }
 
-  /// With one sample, the history stays in registers, and its latency bounds the loop.
+  /// With one sample, the history stays in registers, and its latency bounds the loop. All else is
+  /// done by vector, before and after it.
   void decode_one_sample() const {
-    int16_t center = 0;
-    int16_t average = 0;
-    int16_t last = 0;
-    for (size_t row = 0; row < row_count_;) {
-      const int32_t coded_blend = blends_[row];
-      visit_blend(static_cast<int16_t>(coded_blend), [&](int16_t blend) {
-        for (; row < row_count_ && blends_[row] == coded_blend; ++row) {
-          center = static_cast<int16_t>(center + center_steps_[row]);
-          if (slot_.is_present(row)) [[likely]] {
-            decode_lane(row, true, {center, blend}, SampleHistory::get_weight_shift(row), average,
-                        last);
-          } else {
-            values_[row] = slot_.get_sentinel(row);
-          }
-        }
-      });
-    }
+    const auto [first_blend, has_one_blend, has_one_center] = run_vectorized([*this] {
+      int32_t blend_changes = 0;
+      int32_t center_changes = 0;
+      for (size_t row = 1; row < row_count_; ++row) {
+        blend_changes |= blends_[row] ^ blends_[0];
+        center_changes |= center_steps_[row];
+      }
+      return std::tuple(blends_[0], blend_changes == 0, center_changes == 0);
+    });
+    if (!has_one_blend || !has_one_center) return decode_varying_rows();
+    const Grid grid(1);
+    for_each_lane(grid, row_count_,
+                  [values = values_](size_t row) { values[row] = unfold_residual(values[row]); });
+    visit_blend(static_cast<int16_t>(first_blend), [*this](int16_t blend) {
+      int16_t average = 0;
+      int16_t last = 0;
+      const auto decode_row = [&](size_t row, int weight_shift) {
+        if (!slot_.is_present(row)) [[unlikely]]
+          return;
+        values_[row] = static_cast<int16_t>(predict_deviation(blend, average, last) + values_[row]);
+        SampleHistory::add_deviation(true, values_[row], weight_shift, average, last);
+      };
+      constexpr size_t kStartRowCount = 8;
+      for (size_t row = 0; row < std::min(kStartRowCount, row_count_); ++row)
+        decode_row(row, SampleHistory::get_weight_shift(row));
+#pragma clang loop unroll_count(4)
+      for (size_t row = kStartRowCount; row < row_count_; ++row)
+        decode_row(row, SampleHistory::get_weight_shift(kStartRowCount));
+    });
+    for_each_lane(grid, row_count_, [*this, center = center_steps_[0]](size_t row) {
+      const auto value = static_cast<int16_t>(static_cast<int16_t>(center) + values_[row]);
+      const int16_t sentinel = slot_.get_sentinel(row);
+      values_[row] = slot_.is_present(row) ? value : sentinel;
+    });
   }
 
  private:
+  void decode_varying_rows() const {
+    int16_t center = 0;
+    int16_t average = 0;
+    int16_t last = 0;
+    for (size_t row = 0; row < row_count_; ++row) {
+      center = static_cast<int16_t>(center + center_steps_[row]);
+      decode_lane(row, slot_.is_present(row), {center, static_cast<int16_t>(blends_[row])},
+                  SampleHistory::get_weight_shift(row), average, last);
+    }
+  }
+
   [[gnu::always_inline]] void decode_lane(size_t lane, bool is_present, RowParameters parameters,
                                           int weight_shift, int16_t& average, int16_t& last) const {
     const auto deviation = static_cast<int16_t>(predict_deviation(parameters.blend, average, last) +

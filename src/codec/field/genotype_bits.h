@@ -46,6 +46,9 @@ struct GenotypeBits {
 
   /// A plane with the words of the irregular cells, if there are any.
   Plane<int16_t> irregular_words;
+  /// Only for a grid of one sample, where a word per bit is slow to read. By site: the first allele,
+  /// the second allele, and the bit set of CellFlag, in a byte each.
+  Plane<uint32_t> sample_cells;
 
   bool has_flag(CellFlag flag) const { return ((constant_flags | varying_flags) >> flag & 1) != 0; }
 
@@ -55,6 +58,20 @@ struct GenotypeBits {
            !has_flag(kIrregularFlag);
   }
 };
+
+/// Returns 0 or 1, for an element of GenotypeBits::sample_cells.
+constexpr uint32_t get_cell_flag(uint32_t sample_cell, CellFlag flag) {
+  return sample_cell >> (16 + flag) & 1;
+}
+
+/// Returns the word of such an element, unless it is irregular.
+[[gnu::always_inline]] constexpr uint16_t build_regular_word(uint32_t sample_cell) {
+  const uint32_t codes = get_allele_code(0) * 0x0101 + (sample_cell & 0xffff) * 2;
+  const uint32_t word = (codes & (get_cell_flag(sample_cell, kMissingFlag) - 1)) |
+                        get_cell_flag(sample_cell, kFirstPhaseFlag) |
+                        get_cell_flag(sample_cell, kSecondPhaseFlag) << 8;
+  return get_cell_flag(sample_cell, kHaploidFlag) != 0 ? (word & 0xff) | kEndOfVectorByte << 8 : word;
+}
 
 /// The bits of one site. A kernel holds this in registers.
 struct SiteBits {
@@ -66,16 +83,6 @@ struct SiteBits {
   /// `allele` is an ALT allele, from 1.
   const uint64_t* get_allele_words(size_t allele, size_t plane) const {
     return allele_words + ((allele - 1) * 2 + plane) * plane_word_count;
-  }
-
-  /// For a grid of one sample.
-  uint32_t get_flag(CellFlag flag) const { return *flag_words[flag] & 1; }
-  [[gnu::always_inline]] uint32_t get_allele(size_t plane) const {
-    uint32_t allele = *get_allele_words(1, plane) & 1;
-#pragma clang loop vectorize(disable) unroll(disable)
-    for (uint32_t other = 2; other <= alternate_count; ++other)
-      allele = (*get_allele_words(other, plane) & 1) != 0 ? other : allele;
-    return allele;
   }
 };
 
@@ -101,14 +108,6 @@ class SiteLocator {
 #pragma unroll
     for (size_t flag = 0; flag < kCellFlagCount; ++flag)
       bits.flag_words[flag] = flag_words_[flag] + site * flag_strides_[flag];
-    return bits;
-  }
-
-  /// As locate_site(), with the sizes of a grid of one sample as constants.
-  [[gnu::always_inline]] SiteBits locate_cell(size_t site) const {
-    SiteBits bits = locate_site(site);
-    bits.allele_words = allele_words_ + size_t{first_allele_rows_[site]} * 2;
-    bits.plane_word_count = 1;
     return bits;
   }
 

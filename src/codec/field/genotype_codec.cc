@@ -2,6 +2,7 @@
 
 #include "codec/field/genotype_splitter.h"
 #include "codec/field/linked_rows.h"
+#include "codec/simd/index_search.h"
 
 namespace fidelis::codec {
 namespace {
@@ -72,6 +73,45 @@ void code_irregular_words(PlaneCoder& coder, uint32_t site_count, FieldPlanes& f
   coder.code_symbols({kIrregularStream, site_count, contexts.data(), bits.irregular_words.data()});
 }
 
+void gather_sample_cells(const SiteOrder& order, GenotypeBits& bits) {
+  const uint32_t site_count = order.row_count;
+  const Plane<uint16_t> pair_plane(bits.alleles.get_row_count());
+  uint16_t* const pairs = pair_plane.data();
+  for_each_lane<kIntegerLoop>(Grid(1), bits.alleles.get_row_count(),
+                              [pairs, words = bits.alleles.get_words(0)](size_t row) {
+                                pairs[row] = (words[2 * row] & 1) | (words[2 * row + 1] & 1) << 8;
+                              });
+  bits.sample_cells = Plane<uint32_t>(site_count);
+  uint32_t* const cells = bits.sample_cells.data();
+  const uint32_t* const first_rows = bits.first_allele_rows.data();
+#pragma clang loop vectorize(disable) unroll_count(8)
+  for (size_t site = 0; site < site_count; ++site) cells[site] = pairs[first_rows[site]];
+  const Plane<uint32_t> storage(site_count);
+  for (const uint32_t site :
+       list_indexes({order.allele_counts.data(), site_count}, ValueMatch::kNotEqual, 2, storage)) {
+    uint32_t cell = cells[site];
+#pragma clang loop vectorize(disable) unroll(disable)
+    for (uint32_t row = first_rows[site] + 1, allele = 2; row < first_rows[site + 1]; ++allele) {
+      const uint32_t pair = pairs[row++];
+      cell = (cell & ~(pair * 0xff)) | pair * allele;
+    }
+    cells[site] = cell;
+  }
+  if (const uint32_t flags = (bits.constant_flags & ~bits.varying_flags) << 16; flags != 0)
+    for_each_lane<kIntegerLoop>(Grid(1), site_count, [=](size_t site) { cells[site] |= flags; });
+  const size_t stride = std::popcount(bits.varying_flags);
+  for (uint32_t flag = 0, row = 0; flag < kCellFlagCount; ++flag) {
+    if ((bits.varying_flags >> flag & 1) == 0) continue;
+    const auto add_flag = [&](auto step) {
+      for_each_lane<kIntegerLoop>(Grid(1), site_count,
+                                  [=, words = bits.flags.get_words(row++)](size_t site) {
+                                    cells[site] |= static_cast<uint32_t>(words[site * step] & 1) << (16 + flag);
+                                  });
+    };
+    stride == 1 ? add_flag(std::integral_constant<size_t, 1>()) : add_flag(stride);
+  }
+}
+
 }  // namespace
 
 void code_genotypes(PlaneCoder& coder, const SiteOrder& order, FieldPlanes& field) {
@@ -82,6 +122,7 @@ void code_genotypes(PlaneCoder& coder, const SiteOrder& order, FieldPlanes& fiel
   code_flags(coder, order.row_count, bits);
   code_linked_rows(coder, choose_allele_links(coder, bits, ignored), bits.alleles);
   if (bits.has_flag(kIrregularFlag)) code_irregular_words(coder, order.row_count, field);
+  if (coder.get_grid().pitch == 1) gather_sample_cells(order, bits);
 }
 
 }  // namespace fidelis::codec

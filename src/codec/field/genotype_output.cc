@@ -54,6 +54,7 @@ class WordBuilder {
       : grid_(grid),
         locator_(bits),
         irregular_words_(bits.irregular_words.data()),
+        sample_cells_(bits.sample_cells.data()),
         constant_phases_(bits.has_flag(kFirstPhaseFlag) | bits.has_flag(kSecondPhaseFlag) << 8) {}
 
   /// Irregular cells get arbitrary words. Prefetches as many bytes from `next_output` on.
@@ -84,15 +85,9 @@ class WordBuilder {
 
   /// For a grid of one sample.
   HWY_INLINE uint16_t build_word(size_t site) const {
-    const SiteBits bits = locator_.locate_cell(site);
-    const uint32_t codes =
-        get_allele_code(0) * 0x0101 + (bits.get_allele(0) | bits.get_allele(1) << 8) * 2;
-    const uint32_t called_codes = codes & (bits.get_flag(kMissingFlag) - 1);
-    if (kIsPlain) return called_codes | constant_phases_;
-    if (bits.get_flag(kIrregularFlag) != 0) return irregular_words_[site];
-    const uint32_t word =
-        called_codes | bits.get_flag(kFirstPhaseFlag) | bits.get_flag(kSecondPhaseFlag) << 8;
-    return bits.get_flag(kHaploidFlag) != 0 ? (word & 0xff) | kEndOfVectorByte << 8 : word;
+    if (!kIsPlain && get_cell_flag(sample_cells_[site], kIrregularFlag) != 0)
+      return irregular_words_[site];
+    return build_regular_word(sample_cells_[site]);
   }
 
  private:
@@ -116,6 +111,7 @@ class WordBuilder {
   Grid grid_;
   SiteLocator locator_;
   const int16_t* irregular_words_;
+  const uint32_t* sample_cells_;
   uint32_t constant_phases_;
 };
 
@@ -301,6 +297,20 @@ int8_t count_cell_alternates(const TypedValue& cell) {
   }
   return ploidy == 0 ? kMissingAlternateCount
                      : static_cast<int8_t>(std::min<uint32_t>(count, INT8_MAX));
+}
+
+Plane<uint16_t> build_sample_words(const FieldPlanes& field, uint32_t site_count) {
+  const GenotypeBits& bits = field.genotypes;
+  Plane<uint16_t> words(site_count);
+  for_each_lane(Grid(1), site_count,
+                [output = words.data(), cells = bits.sample_cells.data()](size_t site) {
+                  output[site] = build_regular_word(cells[site]);
+                });
+  for (size_t site = 0; bits.has_flag(kIrregularFlag) && site < site_count; ++site) {
+    if (get_cell_flag(bits.sample_cells[site], kIrregularFlag) != 0)
+      words[site] = bits.irregular_words[site];
+  }
+  return words;
 }
 
 bool store_genotypes(const Grid& grid, const FieldPlanes& field,

@@ -8,6 +8,9 @@ namespace fidelis::codec {
 /// As store_rows(), for a field with has_genotype_bits().
 bool store_genotypes(const Grid& grid, const FieldPlanes& field, const RowDestination& destination);
 
+/// Returns the two BCF bytes of each site, for such a field and a grid of one sample.
+Plane<uint16_t> build_sample_words(const FieldPlanes& field, uint32_t site_count);
+
 /// Where TileReader::decode_alternate_counts() writes.
 struct CountDestination {
   /// As in RowDestination.

@@ -71,43 +71,7 @@ uint8_t* InfoTextWriter::write_float_rows(const PaddedColumn& pairs, int32_t key
   return text;
 }
 
-uint8_t* InfoTextWriter::write_repeated_rows(const PaddedColumn& pairs, std::span<uint32_t> offsets,
-                                             uint8_t* const start) const {
-  struct Entry {
-    __uint128_t pairs = 0;
-    size_t size_bytes = 0;
-    std::array<uint8_t, kShortTextBytes> text{};
-    size_t text_size_bytes = 0;
-  };
-  constexpr size_t kIndexBits = 6;
-  std::array<Entry, size_t{1} << kIndexBits> cache;
-  uint8_t* text = start;
-  for (size_t row = 0; row < offsets.size(); ++row) {
-    const ByteSpan bytes = get_row(pairs, row);
-    const bool has_key = bytes.size() - 1 < sizeof(__uint128_t);
-    const __uint128_t key = has_key ? load_unaligned<__uint128_t>(bytes.data())
-                                          << (8 * (sizeof(key) - bytes.size()))
-                                    : 0;
-    Entry& entry =
-        cache[(static_cast<uint64_t>(key + (key >> 64)) * 0x9e3779b97f4a7c15) >> (64 - kIndexBits)];
-    if (entry.pairs == key && entry.size_bytes == bytes.size()) [[likely]] {
-      std::memcpy(text, entry.text.data(), kShortTextBytes);
-      text += entry.text_size_bytes;
-    } else {
-      const uint8_t* const row_start = std::exchange(text, write_pairs(text, bytes));
-      if (text == nullptr) return nullptr;
-      if (const size_t size_bytes = text - row_start; has_key && size_bytes <= kShortTextBytes) {
-        entry = {key, bytes.size(), {}, size_bytes};
-        std::memcpy(entry.text.data(), row_start, size_bytes);
-      }
-    }
-    offsets[row] = text - start;
-  }
-  return text;
-}
-
-std::optional<ByteColumn> InfoTextWriter::format_column(const ByteColumn& pairs, int32_t key_index,
-                                                        bool has_few_values) const {
+std::optional<ByteColumn> InfoTextWriter::format_column(const ByteColumn& pairs, int32_t key_index) const {
   ByteColumn column{std::vector<uint32_t>(pairs.offsets.size())};
   if (pairs.bytes.empty()) return column;
   const PaddedColumn padded(pairs);
@@ -120,9 +84,7 @@ std::optional<ByteColumn> InfoTextWriter::format_column(const ByteColumn& pairs,
                                  (padded.bytes[get_typed_index_size(key_index)] & 7) ==
                                      static_cast<uint8_t>(ValueType::kFloat);
   uint8_t* end = scratch.data();
-  if (has_few_values) {
-    end = write_repeated_rows(padded, offsets, end);
-  } else if (starts_with_float) {
+  if (starts_with_float) {
     end = write_float_rows(padded, key_index, offsets, end);
   } else {
     for (size_t row = 0; row < offsets.size(); ++row) {

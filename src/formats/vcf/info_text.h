@@ -26,17 +26,13 @@ class InfoTextWriter {
   uint8_t* write_pairs(uint8_t* text, ByteSpan pairs) const;
 
   /// Returns write_pairs() of each value of `pairs`, or nothing if that fails. Floats are faster if
-  /// all pairs have one `key_index`; else it is kNoKey. With `has_few_values`, equal values are
-  /// formatted once.
-  std::optional<ByteColumn> format_column(const ByteColumn& pairs, int32_t key_index,
-                                          bool has_few_values) const;
+  /// all pairs have one `key_index`; else it is kNoKey.
+  std::optional<ByteColumn> format_column(const ByteColumn& pairs, int32_t key_index) const;
 
  private:
-  /// These write the text from `start` on, set `offsets`, and return as write_pairs().
+  /// Writes the text from `start` on, sets `offsets`, and returns as write_pairs().
   uint8_t* write_float_rows(const PaddedColumn& pairs, int32_t key_index,
                             std::span<uint32_t> offsets, uint8_t* start) const;
-  uint8_t* write_repeated_rows(const PaddedColumn& pairs, std::span<uint32_t> offsets,
-                               uint8_t* start) const;
 
   const OutputHeader& header_;
   const ValueTextWriter value_writer_;

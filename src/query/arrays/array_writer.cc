@@ -32,7 +32,7 @@ class ArrayWriter {
     write_alleles();
     write_filters();
     for (const InfoPart& part : measured_.columns.info)
-      part.key_index == kNoKey ? write_mixed_info(*part.pairs) : write_info_key(part);
+      part.key_index == kNoKey ? write_mixed_info(part) : write_info_key(part);
     if (schema_.plan.keeps_stored_cells()) {
       for (const FieldMapping& field : schema_.plan.batches[0].fields) write_stored_field(field);
     } else {
@@ -119,17 +119,17 @@ class ArrayWriter {
   void write_info_key(const InfoPart& part) {
     const int32_t index = find_index(schema_.info_indexes, part.key_index);
     if (index == kNoKey || !key_writers_[index].advance_to_row(first_row_index_)) return;
-    const NumberRows rows(part.key_index, *part.pairs);
+    const NumberRows rows(part.key_index, *part.pairs, part.entry_indexes);
     for (size_t row = key_writers_[index].append_number_rows(rows); row < row_count_; ++row) {
-      if (!part.pairs->has_value(row)) continue;
+      if (part.get_pairs(row).empty()) continue;
       key_writers_[index].advance_to_row(first_row_index_ + row);
       append_cells(index, row, rows.get_row(row), 1);
     }
   }
 
-  void write_mixed_info(const ByteColumn& pairs) {
+  void write_mixed_info(const InfoPart& part) {
     for (size_t row = 0; row < row_count_; ++row) {
-      visit_info_pairs(pairs.get_value(row), [&](const InfoPair& pair) {
+      visit_info_pairs(part.get_pairs(row), [&](const InfoPair& pair) {
         const int32_t index = find_index(schema_.info_indexes, pair.key_index);
         // Of a key that a record repeats, the first value stands.
         if (index == kNoKey || !key_writers_[index].advance_to_row(first_row_index_ + row)) return;
@@ -142,27 +142,25 @@ class ArrayWriter {
   void write_stored_field(const FieldMapping& field) {
     if (field.column_index == kNoColumn) return;
     const int32_t index = schema_.format_indexes[field.key_index];
-    const CellBlock& cells = *measured_.columns.cells;
-    const FieldColumn& column = cells.columns[field.column_index];
-    const FieldShape* const shapes = column.shapes.data();
-    uint8_t* const* const rows = column.rows.data();
+    const FormatColumn& column = measured_.columns.fields[field.column_index];
+    const size_t sample_count = measured_.columns.sample_count;
     constexpr size_t kRunBytes = 4096;
     std::array<uint8_t, kRunBytes + kCopySizeBytes> run;
-    size_t end = key_writers_[index].append_number_rows({column, cells.sample_count});
+    size_t end = key_writers_[index].append_number_rows({column, sample_count});
     for (size_t first = end; first < row_count_; first = end) {
-      FieldCells values{shapes[first], rows[first]};
-      const size_t row_size_bytes = values.shape.get_cell_size() * cells.sample_count;
+      FieldCells values = column.get_cells(first);
+      const size_t row_size_bytes = values.shape.get_cell_size() * sample_count;
       end = first + 1;
       if (values.shape.type == ValueType::kAbsent) continue;
       if (row_size_bytes <= kRunBytes / 8) {
         const size_t max_end = std::min(row_count_, first + (kRunBytes / (row_size_bytes + 1)));
         uint8_t* run_end = run.data();
-        for (end = first; end < max_end && shapes[end] == values.shape; ++end)
-          run_end = copy_padded(rows[end], row_size_bytes, run_end);
+        for (end = first; end < max_end && column.get_cells(end).shape == values.shape; ++end)
+          run_end = copy_padded(column.get_cells(end).data, row_size_bytes, run_end);
         values.data = run.data();
       }
       key_writers_[index].advance_to_row(first_row_index_ + first);
-      append_cells(index, first, values, (end - first) * cells.sample_count);
+      append_cells(index, first, values, (end - first) * sample_count);
     }
   }
 

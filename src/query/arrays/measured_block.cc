@@ -85,11 +85,11 @@ Status measure_records(const ArraySchema& schema, MeasuredBlock& measured) {
 
 Status measure_stored_rows(const ArraySchema& schema, MeasuredBlock& measured) {
   measured.columns = FIDELIS_TRY(make_column_batch(schema.plan, measured.block, InfoParts::kByKey));
-  const CellBlock& cells = *measured.columns.cells;
+  const ColumnBatch& columns = measured.columns;
   for (const FieldMapping& field : schema.plan.batches[0].fields) {
     if (field.column_index == kNoColumn) continue;
     measure_rows(schema, schema.format_indexes[field.key_index],
-                 {cells.columns[field.column_index], cells.sample_count}, measured.extents);
+                 {columns.fields[field.column_index], columns.sample_count}, measured.extents);
   }
   return {};
 }
@@ -100,12 +100,13 @@ void measure_sites(const ArraySchema& schema, MeasuredBlock& measured) {
   if (extents.row_count == 0) return;
   extents.allele_count =
       std::max<uint32_t>(1, std::ranges::max(measured.columns.sites->allele_counts));
-  for (const auto [key_index, pairs, is_computed] : measured.columns.info) {
+  for (const InfoPart& part : measured.columns.info) {
+    const int32_t key_index = part.key_index;
     if (const int32_t index = find_index(schema.info_indexes, key_index); index != kNoKey) {
-      measure_rows(schema, index, {key_index, *pairs}, extents);
+      measure_rows(schema, index, {key_index, *part.pairs, part.entry_indexes}, extents);
     }
     for (size_t row = 0; key_index == kNoKey && row < extents.row_count; ++row) {
-      visit_info_pairs(pairs->get_value(row), [&](const InfoPair& pair) {
+      visit_info_pairs(part.get_pairs(row), [&](const InfoPair& pair) {
         const int32_t index = find_index(schema.info_indexes, pair.key_index);
         if (index == kNoKey) return;
         measure_cells(schema, index, {pair.value.shape, pair.value.data.data()}, 1, extents);

@@ -121,21 +121,56 @@ constexpr ConversionTable kFloatConversions = make_conversions(true);
 
 }  // namespace
 
-NumberRows::NumberRows(const FieldColumn& field, size_t cell_count)
-    : field_(&field), row_count_(field.shapes.size()), cell_count_(cell_count) {}
+NumberRows::NumberRows(const FormatColumn& field, size_t cell_count)
+    : field_(&field), row_count_(field.format_indexes.size()), cell_count_(cell_count) {}
 
-NumberRows::NumberRows(int32_t key_index, const ByteColumn& pairs)
+NumberRows::NumberRows(int32_t key_index, const ByteColumn& pairs,
+                       std::span<const uint32_t> entry_indexes)
     : pairs_(pairs),
+      entry_indexes_(entry_indexes),
+      entry_count_(pairs.get_value_count()),
       key_size_bytes_(get_typed_index_size(key_index)),
-      row_count_(pairs.get_value_count()) {}
+      row_count_(entry_indexes.empty() ? entry_count_ : entry_indexes.size()) {}
 
 FieldCells NumberRows::get_row(size_t row_index) const {
-  if (field_ != nullptr) return {field_->shapes[row_index], field_->rows[row_index]};
+  if (field_ != nullptr) return field_->get_cells(row_index);
+  return get_entry(entry_indexes_.empty() ? row_index : entry_indexes_[row_index]);
+}
+
+FieldCells NumberRows::get_entry(size_t entry_index) const {
+  const uint32_t* const offsets = pairs_->offsets + entry_index;
   FieldCells cells;
-  visit_info_pairs(
-      {pairs_->bytes + pairs_->offsets[row_index], pairs_->bytes + pairs_->offsets[row_index + 1]},
-      [&](const InfoPair& pair) { cells = {pair.value.shape, pair.value.data.data()}; });
+  visit_info_pairs({pairs_->bytes + offsets[0], pairs_->bytes + offsets[1]},
+                   [&](const InfoPair& pair) { cells = {pair.value.shape, pair.value.data.data()}; });
   return cells;
+}
+
+std::vector<uint32_t> NumberRows::list_distinct_rows() const {
+  std::vector<uint32_t> rows(entry_count_, UINT32_MAX);
+  uint32_t* const entry_rows = rows.data();
+#pragma clang loop unroll_count(8)
+  for (uint32_t row = 0; const uint32_t entry_index : entry_indexes_) entry_rows[entry_index] = row++;
+  std::erase(rows, UINT32_MAX);
+  return rows;
+}
+
+size_t NumberRows::write_entries(FieldShape shape, uint32_t* output) const {
+  const size_t width = shape.value_count;
+  std::vector<uint32_t> table((entry_count_ * width) + kLaneCount);
+  for (size_t index = 0; index < entry_count_; ++index) {
+    if (!write_row(get_entry(index), 1, shape, &table[index * width])) return 0;
+  }
+  // A vector reaches into the next rows, which after the last are another thread's.
+  const size_t vector_row_count = width > kLaneCount ? 0 : row_count_ - std::min(row_count_, kLaneCount - 1);
+  const uint32_t* const entries = table.data();
+#pragma clang loop vectorize(disable) unroll_count(4)
+  for (const uint32_t index : entry_indexes_.first(vector_row_count)) {
+    std::memcpy(output, entries + (index * width), kLaneCount * sizeof(uint32_t));
+    output += width;
+  }
+  for (const uint32_t index : entry_indexes_.subspan(vector_row_count))
+    output = std::copy_n(entries + (index * width), width, output);
+  return row_count_;
 }
 
 bool NumberRows::has_only_single_floats() const {
@@ -153,11 +188,16 @@ bool NumberRows::has_only_single_floats() const {
 template <typename Function>
 auto NumberRows::call_with_reader(const Function& function) const {
   if (field_ != nullptr) {
-    const auto read_row = [shapes = field_->shapes.data(), rows = field_->rows.data()](size_t row) {
-      const auto [type, count] = shapes[row];
-      return ShortRow{
-          static_cast<uint8_t>((std::min(count, 15U) << 4) | static_cast<uint8_t>(type)),
-          rows[row]};
+    std::vector<std::pair<uint8_t, size_t>> descriptors_and_offsets;
+    descriptors_and_offsets.reserve(field_->layouts.size());
+    for (const auto& [shape, offset] : field_->layouts) {
+      descriptors_and_offsets.emplace_back(
+          (std::min(shape.value_count, 15U) << 4) | static_cast<uint8_t>(shape.type), offset);
+    }
+    const auto read_row = [formats = descriptors_and_offsets.data(), rows = field_->rows,
+                           format_indexes = field_->format_indexes.data()](size_t row) {
+      const auto [descriptor, offset] = formats[format_indexes[row]];
+      return ShortRow{descriptor, rows[row] + offset};
     };
     return cell_count_ == 1 ? function(read_row, std::integral_constant<size_t, 1>())
                             : function(read_row, cell_count_);
@@ -176,6 +216,7 @@ auto NumberRows::call_with_reader(const Function& function) const {
 }
 
 std::vector<uint32_t> NumberRows::measure_plain_rows(FieldShape& shape) const {
+  if (!entry_indexes_.empty()) return list_distinct_rows();
   if (has_only_single_floats()) {
     shape = {std::max(shape.type, ValueType::kFloat), std::max(shape.value_count, 1U)};
     return {};
@@ -206,6 +247,7 @@ std::vector<uint32_t> NumberRows::measure_plain_rows(FieldShape& shape) const {
 }
 
 size_t NumberRows::write_rows(FieldShape shape, uint32_t* const output) const {
+  if (!entry_indexes_.empty()) return write_entries(shape, output);
   const bool is_float = shape.type == ValueType::kFloat;
   const Conversion* const table = (is_float ? kFloatConversions : kIntegerConversions).data();
   const size_t width = shape.value_count;

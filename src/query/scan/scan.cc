@@ -16,6 +16,8 @@ void Scan::include_context() { execution_->include_context(); }
 
 void Scan::pack_genotypes() { execution_->pack_genotypes(); }
 
+void Scan::omit_cell_columns() { execution_->omit_cell_columns(); }
+
 void Scan::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
   execution_->add_preceding_reads(stats, start_time);
 }

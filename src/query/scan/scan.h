@@ -31,6 +31,9 @@ class Scan {
   /// Makes each block have BatchRows::packed_rows in place of cells. Call it before run_scan(), and
   /// only if GT is the only field of every batch.
   void pack_genotypes();
+  /// Lets a block with BatchRows::site_slots omit the shapes and the rows of its cells, which take
+  /// one sample longer than the cells themselves. Call it before run_scan().
+  void omit_cell_columns();
   /// Counts the reads of `stats`, which prepared this scan from `start_time` on, as its own. Call
   /// it before run_scan().
   void add_preceding_reads(const ScanStats& stats, TimePoint start_time);

@@ -92,7 +92,13 @@ void ScanExecution::pack_genotypes() {
   for (BatchPlan& plan : plans_) {
     FIDELIS_CHECK(plan.batch->selects_only_genotypes());
     plan.packs_genotypes = true;
+    plan.omits_cell_columns = false;
   }
+}
+
+void ScanExecution::omit_cell_columns() {
+  for (BatchPlan& plan : plans_)
+    plan.omits_cell_columns = plan.has_site_slots() && !plan.narrows_shapes();
 }
 
 void ScanExecution::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
@@ -229,7 +235,7 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
   const TimePoint decode_start = Clock::now();
   ThreadPool& thread_pool = *resources_.options.thread_pool;
   RowBlock block = FIDELIS_TRY(
-      build_row_block(snapshot_, schemas_, std::exchange(slices, {}), thread_pool,
+      build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,
                       thread_pool.get_max_thread_count() / window_.get_running_count()));
   block.sequence_number = sequence_number;
   BlockResult result = measure_block(block, includes_context_);

@@ -44,6 +44,7 @@ class ScanExecution {
   const ScanStats& get_stats() const { return stats_; }
   void include_context() { includes_context_ = true; }
   void pack_genotypes();
+  void omit_cell_columns();
   void add_preceding_reads(const ScanStats& stats, TimePoint start_time);
   Status run_pipeline(const Scan::ProcessFunction& process, const ProgressCallback& progress);
   /// Thread-safe.

@@ -13,7 +13,10 @@ namespace {
 /// The fixed words of a record from POS to the counts of alleles and INFO pairs.
 using SiteWords = std::array<uint32_t, 4>;
 constexpr size_t kSiteWordsOffset = 12;
-constexpr size_t kPrefetchDistanceBytes = 2048;
+/// Up to this size, every record reserves the longest fixed words and cells of any format.
+constexpr size_t kMaxUnmeasuredGapBytes = 128;
+static_assert(kBcfFixedSizeBytes >= ColumnJoiner::kMinGapBytes &&
+ kBcfFixedSizeBytes >= BcfFieldWriter::kMaxOverwriteBytes);
 
 /// What the records with one stored FORMAT have in common.
 struct FormatTemplate {
@@ -60,6 +63,66 @@ Status check_bcf_limits(const OutputHeader& header, const ColumnBatch& batch,
   return {};
 }
 
+/// The joiner writes the variable site columns straight into the records, and leaves gaps for the
+/// rest. Whatever a record's writes overwrite lies in the fixed words of the next.
+void write_records(const ColumnBatch& batch, ColumnJoiner& joiner,
+                   std::span<const FormatTemplate> formats, OutputBuffer& output) {
+  const size_t row_count = batch.get_row_count();
+  const std::span<const uint32_t> format_indexes = batch.sites->format_indexes;
+  std::vector<uint32_t> gap_sizes;
+  gap_sizes.reserve(formats.size());
+  for (const FormatTemplate& format : formats)
+    gap_sizes.push_back(format.fields.get_copied_size() + kBcfFixedSizeBytes);
+  size_t size_bytes = joiner.get_size_bytes() + kBcfFixedSizeBytes;
+  if (const size_t max_gap_bytes = std::ranges::max(gap_sizes); max_gap_bytes <= kMaxUnmeasuredGapBytes) {
+    size_bytes += row_count * max_gap_bytes;
+  } else {
+    for (const uint32_t format : format_indexes) size_bytes += gap_sizes[format];
+  }
+  // This covers what append_row() reserves, so the storage does not move again.
+  uint8_t* end = output.reserve_bytes(size_bytes);
+  const uint8_t* const* const slots = batch.has_site_slots ? batch.fields[0].rows : nullptr;
+  std::array<SiteWords, ColumnJoiner::kTileRowCount> site_words;
+  std::array<uint32_t, ColumnJoiner::kTileRowCount> gap_sums;
+  for (size_t first_row = 0; first_row < row_count; first_row += site_words.size()) {
+    const size_t count = std::min(site_words.size(), row_count - first_row);
+    const uint32_t* const tile_formats = &format_indexes[first_row];
+    uint32_t gap_sum = kBcfFixedSizeBytes;
+#pragma clang loop unroll_count(4)
+    for (size_t index = 0; index < count; ++index)
+      gap_sums[index] = std::exchange(gap_sum, gap_sum + gap_sizes[tile_formats[index]]);
+    write_site_words(batch, first_row, std::span(site_words).first(count));
+    const JoinedRows joined = joiner.write_tile(first_row, std::span(gap_sums).first(count), end);
+    // For the wider copies.
+    end = codec::run_vectorized([&output, &site_words, tile = end, joined, first_row, count, slots,
+                                 tile_formats, formats = formats.data()] {
+      // The buffer was last read by another thread, so this requests the next tile's part of it.
+      const size_t tile_bytes = joined.ends[count - 1];
+      uint8_t* row_end = tile;
+      for (size_t index = 0; index < count; ++index) {
+        const FormatTemplate& format = formats[tile_formats[index]];
+        uint8_t* const start = row_end;
+        __builtin_prefetch(start + tile_bytes, 1);
+        __builtin_prefetch(start + tile_bytes + 64, 1);
+        __builtin_prefetch(start + tile_bytes + 128, 1);
+        row_end = tile + joined.ends[index];
+        std::memcpy(start, format.fixed_words.data(), kBcfFixedSizeBytes);
+        std::memcpy(start + kSiteWordsOffset, &site_words[index], sizeof(SiteWords));
+        store_unaligned<uint32_t>(start, row_end - start - (2 * sizeof(uint32_t)));
+        if (format.fields.has_short_rows()) [[likely]] {
+          row_end = format.fields.write_short_row(slots[first_row + index], row_end);
+          continue;
+        }
+        output.commit_bytes(row_end);
+        format.fields.append_row(first_row + index, output);
+        row_end = output.reserve_bytes(0);
+      }
+      return row_end;
+    });
+  }
+  output.commit_bytes(end);
+}
+
 /// Serves one batch whose samples keep their order.
 Status append_columns(const OutputHeader& header, const ColumnBatch& batch, OutputBuffer& output) {
   const size_t row_count = batch.get_row_count();
@@ -68,7 +131,7 @@ Status append_columns(const OutputHeader& header, const ColumnBatch& batch, Outp
   ColumnJoiner joiner;
   for (const ByteColumn* column : {&sites.ids, &sites.alleles, &sites.filters})
     joiner.add_column(*column);
-  for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs);
+  for (const InfoPart& part : batch.info) joiner.add_column(*part.pairs, part.entry_indexes);
   std::vector<FormatTemplate> formats;
   formats.reserve(batch.formats.size());
   for (size_t index = 0; index < batch.formats.size(); ++index) {
@@ -78,46 +141,7 @@ Status append_columns(const OutputHeader& header, const ColumnBatch& batch, Outp
                            header.sample_names.size()});
   }
   FIDELIS_TRY(check_bcf_limits(header, batch, joiner, formats));
-  const uint32_t* const format_indexes = sites.format_indexes.data();
-  size_t size_bytes = joiner.get_size_bytes() + (row_count * kBcfFixedSizeBytes);
-  for (size_t row = 0; row < row_count; ++row)
-    size_bytes += formats[format_indexes[row]].fields.get_copied_size();
-  // This covers what append_row() reserves, so the storage does not move again.
-  uint8_t* end = output.reserve_bytes(
-      size_bytes + std::max(JoinedRows::kMaxOverwriteBytes, BcfFieldWriter::kMaxShortRowBytes));
-  uint8_t* const* const cells =
-      batch.cells->columns.empty() ? nullptr : batch.cells->columns[0].rows.data();
-  std::array<SiteWords, ColumnJoiner::kTileRowCount> site_words;
-  for (size_t first_row = 0; first_row < row_count; first_row += site_words.size()) {
-    const size_t count = std::min(site_words.size(), row_count - first_row);
-    write_site_words(batch, first_row, std::span(site_words).first(count));
-    const JoinedRows joined = joiner.join_tile(first_row, count);
-    // For the wider copies.
-    end = codec::run_vectorized([&, end, joined, first_row, count, cells, format_indexes,
-                                 formats = formats.data()]() mutable {
-      for (size_t index = 0; index < count; ++index) {
-        const size_t row = first_row + index;
-        const FormatTemplate& format = formats[format_indexes[row]];
-        uint8_t* const start = end;
-        // The buffer was last read by another thread.
-        __builtin_prefetch(start + kPrefetchDistanceBytes, 1);
-        __builtin_prefetch(start + kPrefetchDistanceBytes + 64, 1);
-        end = joined.write_row(index, start + kBcfFixedSizeBytes);
-        std::memcpy(start, format.fixed_words.data(), kBcfFixedSizeBytes);
-        std::memcpy(start + kSiteWordsOffset, &site_words[index], sizeof(SiteWords));
-        store_unaligned<uint32_t>(start, end - start - (2 * sizeof(uint32_t)));
-        if (format.fields.has_short_rows()) {
-          end = format.fields.write_short_row(cells[row], end);
-          continue;
-        }
-        output.commit_bytes(end);
-        format.fields.append_row(row, output);
-        end = output.reserve_bytes(0);
-      }
-      return end;
-    });
-  }
-  output.commit_bytes(end);
+  write_records(batch, joiner, formats, output);
   return {};
 }
 

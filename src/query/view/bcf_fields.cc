@@ -10,39 +10,33 @@ static_assert(kCopySizeBytes >= kMaxKeyPrefixBytes && kCopySizeBytes <= Buffer::
 
 BcfFieldWriter::BcfFieldWriter(const ColumnBatch& batch, size_t format_index) {
   fields_.reserve(batch.formats[format_index].size());
-  for (const auto& [field, rows] : batch.formats[format_index]) {
+  for (const auto& [field, rows, offset] : batch.formats[format_index]) {
     Field& entry = fields_.emplace_back();
     entry.prefix_size_bytes =
         write_bcf_field_prefix(entry.prefix.data(), field) - entry.prefix.data();
-    entry.row_size_bytes = field.shape.get_cell_size() * batch.cells->sample_count;
+    entry.row_size_bytes = field.shape.get_cell_size() * batch.sample_count;
     entry.rows = rows;
+    entry.offset = offset;
     size_bytes_ += entry.prefix_size_bytes + entry.row_size_bytes;
     copied_size_bytes_ += entry.prefix_size_bytes;
     if (entry.row_size_bytes < OutputBuffer::kMinReferenceBytes)
       copied_size_bytes_ += entry.row_size_bytes;
   }
-  has_short_rows_ = batch.has_adjacent_fields && !fields_.empty() &&
-                    size_bytes_ <= kMaxShortRowBytes && plan_parts(batch, format_index);
+  has_short_rows_ = batch.has_site_slots && !fields_.empty() &&
+                    size_bytes_ <= kMaxShortRowBytes && plan_parts();
 }
 
-bool BcfFieldWriter::plan_parts(const ColumnBatch& batch, size_t format_index) {
+bool BcfFieldWriter::plan_parts() {
   constexpr uint32_t kNoInput = UINT32_MAX;
-  const RecordFormat& format = batch.sites->formats[format_index];
   std::array<uint32_t, kMaxShortRowBytes> input_offsets;
   input_offsets.fill(kNoInput);
   size_t output_offset = 0;
   for (const Field& field : fields_) {
-    size_t input_offset = 0;
-    for (auto column = batch.cells->columns.begin(); column->rows.data() != field.rows; ++column) {
-      const auto stored = std::ranges::find(format, column->field_id, &RecordField::field_id);
-      if (stored != format.end())
-        input_offset += stored->shape.get_cell_size() * batch.cells->sample_count;
-    }
-    if (input_offset > UINT16_MAX) return false;
+    if (field.offset > UINT16_MAX) return false;
     std::copy_n(field.prefix.begin(), field.prefix_size_bytes, &prefix_bytes_[output_offset]);
     output_offset += field.prefix_size_bytes;
     for (size_t index = 0; index < field.row_size_bytes; ++index)
-      input_offsets[output_offset++] = input_offset + index;
+      input_offsets[output_offset++] = field.offset + index;
   }
   for (size_t part = 0; part < kPartCount; ++part) {
     const auto offsets = std::span(input_offsets).subspan(part * kPartBytes, kPartBytes);
@@ -63,10 +57,10 @@ void BcfFieldWriter::append_row(size_t row_index, OutputBuffer& output) const {
     std::memcpy(end, field.prefix.data(), kCopySizeBytes);
     end += field.prefix_size_bytes;
     if (field.row_size_bytes < OutputBuffer::kMinReferenceBytes) {
-      end = copy_padded(field.rows[row_index], field.row_size_bytes, end);
+      end = copy_padded(field.rows[row_index] + field.offset, field.row_size_bytes, end);
     } else {
       output.commit_bytes(end);
-      output.append_reference({field.rows[row_index], field.row_size_bytes});
+      output.append_reference({field.rows[row_index] + field.offset, field.row_size_bytes});
     }
   }
   output.commit_bytes(end);

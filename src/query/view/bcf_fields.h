@@ -14,8 +14,8 @@ namespace fidelis {
 /// Writes the FORMAT part of the BCF records that share one stored FORMAT.
 class BcfFieldWriter {
  public:
-  /// What write_short_row() may overwrite.
-  static constexpr size_t kMaxShortRowBytes = 96;
+  /// So many bytes after a row may be overwritten.
+  static constexpr size_t kMaxOverwriteBytes = 32;
 
   /// `batch` must outlive the writer.
   BcfFieldWriter(const ColumnBatch& batch, size_t format_index);
@@ -26,15 +26,15 @@ class BcfFieldWriter {
   size_t get_copied_size() const { return copied_size_bytes_; }
 
   bool has_short_rows() const { return has_short_rows_; }
-  /// Needs has_short_rows(). `cells` is the row's address in the batch's first column.
+  /// Needs has_short_rows(). `cells` is the row's slot.
   [[gnu::always_inline]] uint8_t* write_short_row(const uint8_t* cells, uint8_t* output) const {
-    // Written without a branch, they cover one sample's usual fields at 2 and at 3 alleles.
-    constexpr size_t kMinPartCount = 3;
-    for (size_t index = 0; index < kMinPartCount; ++index) write_part(index, cells, output);
-    if (size_bytes_ > kMinPartCount * kPartBytes) {
-      for (size_t index = kMinPartCount; index < kPartCount; ++index)
-        write_part(index, cells, output);
-    }
+    write_part(0, cells, output);
+    if (size_bytes_ <= kPartBytes) return output + size_bytes_;
+    // Written without a branch, three parts cover one sample's usual fields at 2 and at 3 alleles.
+    write_part(1, cells, output);
+    write_part(2, cells, output);
+#pragma clang loop unroll(disable)
+    for (size_t index = 3; index * kPartBytes < size_bytes_; ++index) write_part(index, cells, output);
     return output + size_bytes_;
   }
 
@@ -42,6 +42,7 @@ class BcfFieldWriter {
   void append_row(size_t row_index, OutputBuffer& output) const;
 
  private:
+  static constexpr size_t kMaxShortRowBytes = 96;
   static constexpr size_t kPartBytes = 16;
   static constexpr size_t kPartCount = kMaxShortRowBytes / kPartBytes;
 
@@ -50,10 +51,11 @@ class BcfFieldWriter {
     size_t prefix_size_bytes = 0;
     size_t row_size_bytes = 0;
     const uint8_t* const* rows = nullptr;
+    size_t offset = 0;
   };
 
   /// Returns false when the output is not a few shuffles of a row's adjacent cells.
-  bool plan_parts(const ColumnBatch& batch, size_t format_index);
+  bool plan_parts();
 
   [[gnu::always_inline]] void write_part(size_t index, const uint8_t* cells,
                                          uint8_t* output) const {

@@ -36,15 +36,15 @@ std::optional<std::vector<uint32_t>> select_rows(const ViewPlan& plan, const Row
 
 void keep_rows(std::span<const uint32_t> rows, ColumnBatch& batch, AlleleCountTable& counts) {
   batch.sites = std::make_shared<const SiteBlock>(batch.sites->gather_sites(rows));
-  auto cells = std::make_unique<CellBlock>(rows.size(), batch.cells->sample_count,
-                                           batch.sites->allele_counts);
-  for (const FieldColumn& column : batch.cells->columns) {
-    cells->columns.push_back(
-        {column.field_id, gather_values(column.shapes, rows), gather_values(column.rows, rows)});
+  for (FormatColumn& field : batch.fields) {
+    if (!batch.has_site_slots || batch.gathered_rows.empty()) {
+      std::ranges::transform(rows, batch.gathered_rows.emplace_back(rows.size()).begin(),
+                             [&](uint32_t row) { return field.rows[row]; });
+    }
+    field.rows = batch.gathered_rows.back().data();
+    field.format_indexes = batch.sites->format_indexes;
   }
   if (!batch.packed_rows.empty()) batch.packed_rows = gather_values(batch.packed_rows, rows);
-  batch.gathered_cells = std::move(cells);
-  batch.cells = batch.gathered_cells.get();
   counts.entry_indexes = gather_values(counts.entry_indexes, rows);
 }
 
@@ -58,42 +58,34 @@ bool has_every_value(const ByteColumn& column) {
 }
 
 /// Returns the computed pairs of each row that has the stored `keys`. A row has all or none.
-ByteColumn compute_key_pairs(const ViewPlan& plan, std::span<const InfoKeyColumn> keys,
-                             const AlleleCountTable& counts, std::span<uint16_t> pair_counts) {
-  size_t max_entry_size = 0;
-  std::vector<uint16_t> undefined_counts(counts.get_entry_count(), keys.size());
-  const ByteColumn entries = build_byte_column(
-      counts.get_entry_count(),
-      keys.size() * ((counts.get_entry_count() * get_max_pair_size(1)) +
-                     (sizeof(int32_t) * counts.counts.size())),
-      [&](size_t index, uint8_t* const start) {
-        uint8_t* end = start;
-        for (const InfoKeyColumn& key : keys) {
-          undefined_counts[index] -= write_computed_pair(
-              end, key.key_index, plan.get_info_action(key.key_index), counts.get_entry(index));
+/// `entry_indexes` are those of `counts`.
+InfoPart compute_key_pairs(const ViewPlan& plan, std::span<const InfoKeyColumn> keys,
+                           bool is_in_every_row, const AlleleCountTable& counts,
+                           std::span<const uint32_t> entry_indexes, ColumnBatch& batch) {
+  const size_t entry_count = counts.get_entry_count();
+  // The last entry is that of the rows without the keys.
+  std::vector<uint16_t> undefined_counts(entry_count + 1);
+  const ByteColumn& entries = batch.computed_pairs.emplace_back(build_byte_column(
+      entry_count + 1,
+      keys.size() * ((entry_count * get_max_pair_size(1)) + (sizeof(int32_t) * counts.counts.size())),
+      [&](size_t index, uint8_t* output) {
+        for (const InfoKeyColumn& key : keys.first(index < entry_count ? keys.size() : 0)) {
+          undefined_counts[index] += 1 - write_computed_pair(
+              output, key.key_index, plan.get_info_action(key.key_index), counts.get_entry(index));
         }
-        max_entry_size = std::max<size_t>(max_entry_size, end - start);
-        return end;
-      });
-  const ByteColumn& stored = keys[0].pairs;
-  const std::span<const uint32_t> entry_indexes = counts.entry_indexes;
+        return output;
+      }));
+  if (!is_in_every_row) {
+    std::vector<uint32_t>& indexes = batch.entry_indexes.emplace_back(entry_indexes.size());
+    for (size_t row = 0; row < indexes.size(); ++row)
+      indexes[row] = keys[0].pairs.has_value(row) ? entry_indexes[row] : entry_count;
+    entry_indexes = indexes;
+  }
   if (std::ranges::any_of(undefined_counts, std::identity())) {
-    for (size_t row = 0; row < pair_counts.size(); ++row)
-      pair_counts[row] -= stored.has_value(row) ? undefined_counts[entry_indexes[row]] : 0;
+    for (size_t row = 0; row < entry_indexes.size(); ++row)
+      batch.info_pair_counts[row] -= undefined_counts[entry_indexes[row]];
   }
-  size_t max_size_bytes = max_entry_size * pair_counts.size();
-  if (max_entry_size > 2 * kCopySizeBytes) {
-    max_size_bytes = 0;
-    for (const uint32_t index : entry_indexes) max_size_bytes += entries.get_value(index).size();
-  }
-  return build_byte_column(
-      pair_counts.size(), max_size_bytes,
-      [entry_indexes, stored_offsets = stored.offsets.data(), offsets = entries.offsets.data(),
-       bytes = entries.bytes.data()](size_t row, uint8_t* output) {
-        if (stored_offsets[row] == stored_offsets[row + 1]) return output;
-        const uint32_t* const offset = offsets + entry_indexes[row];
-        return copy_padded(bytes + offset[0], offset[1] - offset[0], output);
-      });
+  return {keys.size() == 1 ? keys[0].key_index : kNoKey, &entries, entry_indexes};
 }
 
 /// As the loop of add_info(), for INFO by site.
@@ -122,23 +114,22 @@ ByteColumn compute_site_pairs(const ViewPlan& plan, const InfoColumn& stored,
   });
 }
 
-void add_info(const ViewPlan& plan, const AlleleCountTable& counts, InfoParts parts,
+void add_info(const ViewPlan& plan, AlleleCountTable counts, InfoParts parts,
               ColumnBatch& batch) {
   // A single batch keeps its dictionary indexes.
   const InfoColumn& stored = plan.options.get_info_column(*batch.sites);
   const bool is_unchanged = plan.site_mode == SiteMode::kUnchanged;
   batch.info_pair_counts = stored.pair_counts;
-  const auto add_computed_part = [&](int32_t key_index, ByteColumn pairs) {
-    batch.info.push_back(
-        {key_index, &batch.computed_pairs.emplace_back(std::move(pairs)), stored.is_by_key()});
-  };
   if (!stored.is_by_key()) {
-    if (is_unchanged) return batch.info.push_back({kNoKey, &stored.pairs});
-    return add_computed_part(kNoKey, compute_site_pairs(plan, stored, counts, batch));
+    const ByteColumn& pairs =
+        is_unchanged ? stored.pairs
+                     : batch.computed_pairs.emplace_back(compute_site_pairs(plan, stored, counts, batch));
+    return batch.info.push_back({kNoKey, &pairs});
   }
+  const std::span<const uint32_t> entry_indexes =
+      batch.entry_indexes.emplace_back(std::move(counts.entry_indexes));
   const auto is_joinable = [&](const InfoKeyColumn& key) {
-    return parts == InfoParts::kFewest &&
-           plan.get_info_action(key.key_index) >= InfoAction::kAlleleCounts &&
+    return plan.get_info_action(key.key_index) >= InfoAction::kAlleleCounts &&
            has_every_value(key.pairs);
   };
   for (auto next = stored.keys.begin(); next != stored.keys.end();) {
@@ -151,24 +142,37 @@ void add_info(const ViewPlan& plan, const AlleleCountTable& counts, InfoParts pa
       for (size_t row = 0; row < batch.get_row_count(); ++row)
         batch.info_pair_counts[row] -= key.pairs.has_value(row);
     } else {
-      if (is_joinable(key)) next = std::find_if_not(next, stored.keys.end(), is_joinable);
-      add_computed_part(next == first + 1 ? key.key_index : kNoKey,
-                        compute_key_pairs(plan, {first, next}, counts, batch.info_pair_counts));
+      const bool is_in_every_row = has_every_value(key.pairs);
+      if (is_in_every_row && parts == InfoParts::kFewest)
+        next = std::find_if_not(next, stored.keys.end(), is_joinable);
+      batch.info.push_back(
+          compute_key_pairs(plan, {first, next}, is_in_every_row, counts, entry_indexes, batch));
     }
   }
 }
 
 void add_formats(const BatchMapping& mapping, ColumnBatch& batch) {
   for (const RecordFormat& format : batch.sites->formats) {
+    const size_t format_index = batch.formats.size();
     std::vector<StoredField>& fields = batch.formats.emplace_back();
     fields.reserve(format.size());
     for (const auto [field_id, shape] : format) {
       const FieldMapping& field = mapping.fields[field_id];
       if (field.column_index == kNoColumn) continue;
-      fields.push_back(
-          {{field.key_index, shape}, batch.cells->columns[field.column_index].rows.data()});
+      const FormatColumn& column = batch.fields[field.column_index];
+      fields.push_back({{field.key_index, shape}, column.rows, column.layouts[format_index].offset});
     }
   }
+}
+
+AlleleCountTable count_alleles(const BatchRows& rows, const CallFields& call_fields,
+                               const ColumnBatch& batch) {
+  const std::span<const uint16_t> allele_counts = rows.sites->allele_counts;
+  if (!rows.packed_rows.empty()) return count_site_alleles(rows.packed_rows, allele_counts);
+  const std::vector<FieldColumn>& columns = rows.cells.columns;
+  const auto column = std::ranges::find(columns, call_fields.genotype, &FieldColumn::field_id);
+  if (column == columns.end()) return count_site_alleles(rows.cells, call_fields);
+  return count_site_alleles(batch.fields[column - columns.begin()], batch.sample_count, allele_counts);
 }
 
 }  // namespace
@@ -179,17 +183,16 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
   const BatchRows& rows = block.batches[0];
   ColumnBatch batch{.contig_index = plan.contig_indexes[block.contig_index],
                     .sites = rows.sites,
-                    .cells = &rows.cells,
+                    .sample_count = rows.cells.sample_count,
+.fields = list_format_columns(*rows.sites, rows.cells, rows.site_slots),
                     .packed_rows = rows.packed_rows,
-                    .has_adjacent_fields = rows.has_adjacent_fields};
+                    .has_site_slots = !rows.site_slots.empty()};
   AlleleCountTable counts;
   if (plan.counts_alleles || plan.options.is_non_reference_only) {
-    counts = rows.packed_rows.empty()
-                 ? count_site_alleles(rows.cells, plan.matrix->batches[0].schema.fields)
-                 : count_site_alleles(rows.packed_rows, rows.sites->allele_counts);
+    counts = count_alleles(rows, plan.matrix->batches[0].schema.fields, batch);
   }
   if (const auto selected = select_rows(plan, block, counts)) keep_rows(*selected, batch, counts);
-  add_info(plan, counts, parts, batch);
+  add_info(plan, std::move(counts), parts, batch);
   add_formats(plan.batches[0], batch);
   return batch;
 }

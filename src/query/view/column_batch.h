@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "formats/vcf/output_record.h"
+#include "matrix/format_column.h"
 #include "query/view/view_plan.h"
 
 namespace fidelis {
@@ -14,15 +15,21 @@ struct InfoPart {
   /// kNoKey when a row may have several pairs, of any keys.
   int32_t key_index = kNoKey;
   const ByteColumn* pairs = nullptr;
-  /// Whether the pairs follow from the allele counts.
-  bool is_computed = false;
+  /// For pairs that follow from the allele counts: by row, its value of `pairs`, of which a few
+  /// samples have only a few. Otherwise empty.
+  std::span<const uint32_t> entry_indexes;
+
+  ByteSpan get_pairs(size_t row_index) const {
+    return pairs->get_value(entry_indexes.empty() ? row_index : entry_indexes[row_index]);
+  }
 };
 
 /// A returned field of a stored FORMAT.
 struct StoredField {
   OutputField field;
-  /// Its cells, by row.
+  /// Its cells are at `offset` from these, by row.
   const uint8_t* const* rows = nullptr;
+  size_t offset = 0;
 };
 
 /// The output rows of a block, by column, with the indexes of the output header. The BCF writer and
@@ -35,18 +42,20 @@ struct ColumnBatch {
   /// A row's INFO is the concatenation of its values in these.
   std::vector<InfoPart> info;
   std::vector<uint16_t> info_pair_counts;
-  /// One site per row; null for merged rows.
-  const CellBlock* cells = nullptr;
+  uint32_t sample_count = 0;
+  /// By the columns of the block's cells. Empty for merged rows.
+  std::vector<FormatColumn> fields;
   /// By row, after Scan::pack_genotypes().
   std::vector<PackedRow> packed_rows;
-  /// As in BatchRows.
-  bool has_adjacent_fields = false;
+  /// Whether all `fields` have the same `rows`, which are slots (codec/site_cells.h).
+  bool has_site_slots = false;
   /// By SiteBlock::formats.
   std::vector<std::vector<StoredField>> formats;
 
   /// These own what is not part of the block.
   std::list<ByteColumn> computed_pairs;
-  std::unique_ptr<CellBlock> gathered_cells;
+  std::list<std::vector<uint32_t>> entry_indexes;
+  std::list<std::vector<const uint8_t*>> gathered_rows;
 
   size_t get_row_count() const { return info_pair_counts.size(); }
   /// Sets all of `site` but the spans.

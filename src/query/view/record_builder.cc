@@ -111,7 +111,7 @@ Status visit_column_records(const ViewPlan& plan, const ColumnBatch& batch, Colu
       record.runs.resize(fields.size());
     }
     CellRun* run = record.runs.data();
-    for (const StoredField& stored : fields) *run++ = {stored.rows[row], false};
+    for (const StoredField& stored : fields) *run++ = {stored.rows[row] + stored.offset, false};
     if (!plan.sample_order.empty()) {
       arena.release_bytes();
       reorder_samples(plan.sample_order, arena, record);
@@ -137,7 +137,7 @@ Status visit_block_records(const ViewPlan& plan, const RowBlock& block,
   if (plan.site_mode != SiteMode::kMerged) {
     const ColumnBatch batch = FIDELIS_TRY(make_column_batch(plan, block));
     ColumnJoiner info;
-    for (const InfoPart& part : batch.info) info.add_column(*part.pairs);
+    for (const InfoPart& part : batch.info) info.add_column(*part.pairs, part.entry_indexes);
     return visit_column_records(plan, batch, info, visit_record);
   }
   FIDELIS_TRY(plan.check_contig_index(block.contig_index));

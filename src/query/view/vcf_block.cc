@@ -18,14 +18,14 @@ Status append_vcf_block(const ViewPlan& plan, const RowBlock& block, OutputBuffe
   std::vector<ByteColumn> texts;
   texts.reserve(batch.info.size());
   ColumnJoiner info;
-  for (const auto [key_index, pairs, is_computed] : batch.info) {
-    std::optional<ByteColumn> text = writer.format_column(*pairs, key_index, is_computed);
+  for (const auto [key_index, pairs, entry_indexes] : batch.info) {
+    std::optional<ByteColumn> text = writer.format_column(*pairs, key_index);
     if (!text) {
       return make_error(ErrorCode::kCorruption, "invalid INFO at or after {}:{}",
                         plan.header.contig_names[batch.contig_index],
                         batch.sites->positions[0] + 1);
     }
-    info.add_column(texts.emplace_back(std::move(*text)));
+    info.add_column(texts.emplace_back(std::move(*text)), entry_indexes);
   }
   return visit_column_records(plan, batch, info, [&](const OutputRecord& record) {
     return formatter.append_record(record, /*has_info_text=*/true);

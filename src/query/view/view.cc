@@ -65,6 +65,11 @@ Result<View> open_view(ScanClient& client, ScanRequest request, const ViewOption
       open_matrix_scan(client, std::move(request), options.matrix, options.row_form, use));
   FIDELIS_TRY(check_view_info_keys(scan->get_snapshot(), options));
   ViewPlan plan = make_view_plan(scan->get_snapshot(), std::move(matrix), options, sample_order);
+  // make_column_batch() needs columns only to convert LGT.
+  if (plan.site_mode != SiteMode::kMerged && !plan.batches.empty() &&
+      !plan.matrix->batches[0].schema.fields.computes_genotypes()) {
+    scan->omit_cell_columns();
+  }
   return View{std::move(scan), std::move(plan)};
 }
 

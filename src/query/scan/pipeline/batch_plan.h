@@ -43,11 +43,25 @@ struct BatchPlan {
     return has_unknown_ends ? PositionRange().end : max_end;
   }
 
+  /// Whether the fields of a site are kept together (SiteCells), so that a writer takes them in a
+  /// few loads. Otherwise the sites of a field are.
+  bool has_site_slots() const {
+    return batch->sample_indexes.size() <= 4 && !batch->field_ids.empty() &&
+           !batch->has_alternate_counts && !packs_genotypes;
+  }
+  /// Whether the shapes could reveal withdrawn samples. The coordinator removes the content digest
+  /// from the manifest of such a batch.
+  bool narrows_shapes() const {
+    return batch->manifest->content_digest().empty() && !batch->selects_all_samples();
+  }
+
   const ScanBatch* batch = nullptr;
   /// As lacks_symbolic_spans().
   bool has_unknown_ends = false;
   /// As Scan::pack_genotypes().
   bool packs_genotypes = false;
+  /// As Scan::omit_cell_columns(), where that applies to this batch.
+  bool omits_cell_columns = false;
   /// Empty when no field is read.
   std::vector<TileSamples> tiles;
   /// ScanBatch::field_ids, split by whether the position-major chunks hold them.

@@ -1,7 +1,7 @@
 #include "query/scan/pipeline/batch_slab.h"
 
 #include <algorithm>
-#include <cstring>
+#include <map>
 #include <utility>
 
 #include "base/large_allocator.h"
@@ -9,38 +9,18 @@
 namespace fidelis {
 namespace {
 
-/// Sets the shapes of `column` and lays its rows out from `start` on. Returns the end of the rows,
-/// or of the sites with has_adjacent_fields(). It takes one pass, where CellBlock::allocate_rows()
-/// would add two, which a one-sample scan notices.
+/// Sets the shapes of `column` and lays its rows out from `start` on. Returns the end of the rows.
+/// It takes one pass, where CellBlock::allocate_rows() would add two.
 uint8_t* lay_out_column(FieldColumn& column, size_t column_index, std::span<const SiteSlice> slices,
                         size_t sample_count, uint8_t* start) {
-  struct RowLayout {
-    FieldShape shape;
-    size_t offset = 0;
-    size_t step = 0;
-  };
   FieldShape* shape = column.shapes.data();
   uint8_t** row = column.rows.data();
-  std::vector<RowLayout> layouts;
   for (const auto& [page, range] : slices) {
-    const size_t format_count = page->sites->formats.size();
-    layouts.assign(format_count, {});
-    for (size_t index = 0; index * format_count < page->format_shapes.size(); ++index) {
-      if (index != column_index && !has_adjacent_fields(sample_count)) continue;
-      for (size_t format = 0; format < format_count; ++format) {
-        const FieldShape field_shape = page->format_shapes[(index * format_count) + format];
-        RowLayout& layout = layouts[format];
-        if (index == column_index) layout = {field_shape, layout.step, layout.step};
-        layout.step += field_shape.get_cell_size() * sample_count;
-      }
-    }
-    const RowLayout* const first_layout = layouts.data();
+    const FieldShape* const shapes = &page->format_shapes[column_index * page->sites->formats.size()];
     for (const uint32_t format :
          std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
-      const RowLayout& layout = first_layout[format];
-      // Unlike an assignment, this copies the padding too, in one move.
-      std::memcpy(shape++, &layout.shape, sizeof(FieldShape));
-      *row++ = std::exchange(start, start + layout.step) + layout.offset;
+      *shape++ = shapes[format];
+      *row++ = std::exchange(start, start + (shapes[format].get_cell_size() * sample_count));
     }
   }
   return start;
@@ -122,7 +102,12 @@ void BatchSlab::allocate_cells() {
     cells_.allele_counts.insert(cells_.allele_counts.end(), allele_counts,
                                 allele_counts + range.count);
   }
-  plan_.packs_genotypes ? allocate_packed_rows() : lay_out_cells();
+  if (plan_.packs_genotypes) {
+    allocate_packed_rows();
+  } else {
+    plan_.has_site_slots() ? lay_out_slots() : lay_out_columns();
+    split_columns();
+  }
   // Every job writes to every page. The last page job covers an unaligned end.
   if (input_->jobs.size() > 1 && cells_.storage.size() >= kHugePageBytes / 4) {
     page_jobs_.set_job_count(((cells_.storage.size() - 2) / kHugePageBytes) + 2);
@@ -136,18 +121,77 @@ void BatchSlab::allocate_packed_rows() {
   cells_.storage = packed_rows_->get_storage();
 }
 
-void BatchSlab::lay_out_cells() {
+void BatchSlab::lay_out_columns() {
   cells_.storage = Buffer::allocate_recycled(get_size_bytes({.sample_count = cells_.sample_count}));
   uint8_t* next_row = cells_.storage.data();
   for (const FieldId field_id : plan_.batch->field_ids) {
     FieldColumn& column = cells_.columns.emplace_back(
         FieldColumn{field_id, std::vector<FieldShape>(cells_.site_count),
                     std::vector<uint8_t*>(cells_.site_count)});
-    if (has_adjacent_fields(cells_.sample_count)) next_row = cells_.storage.data();
     next_row =
         lay_out_column(column, cells_.columns.size() - 1, sites_, cells_.sample_count, next_row);
   }
   FIDELIS_CHECK(next_row == cells_.storage.end());
+}
+
+void BatchSlab::unite_formats() {
+  const size_t field_count = plan_.batch->field_ids.size();
+  std::map<std::vector<uint64_t>, uint32_t> indexes_by_shapes;
+  std::vector<std::pair<const SelectedSites*, size_t>> formats;
+  format_indexes_.reserve(cells_.site_count);
+  for (const auto& [page, range] : sites_) {
+    const size_t format_count = page->sites->formats.size();
+    std::vector<uint32_t> new_indexes;
+    for (size_t format = 0; format < format_count; ++format) {
+      std::vector<uint64_t> shapes(field_count);
+      for (size_t field = 0; field < field_count; ++field) {
+        const auto [type, value_count] = page->format_shapes[(field * format_count) + format];
+        shapes[field] = (uint64_t{value_count} << 8) | static_cast<uint8_t>(type);
+      }
+      const auto [entry, is_new] = indexes_by_shapes.emplace(std::move(shapes), formats.size());
+      if (is_new) formats.emplace_back(page.get(), format);
+      new_indexes.push_back(entry->second);
+    }
+    for (const uint32_t format :
+         std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
+      format_indexes_.push_back(new_indexes[format]);
+    }
+  }
+  for (size_t field = 0; field < field_count; ++field) {
+    for (const auto [page, format] : formats)
+      format_shapes_.push_back(page->format_shapes[(field * page->sites->formats.size()) + format]);
+  }
+  site_cells_ = {formats.size(), format_shapes_, format_indexes_};
+}
+
+void BatchSlab::lay_out_slots() {
+  if (const auto& [page, range] = sites_.front(); sites_.size() == 1) {
+    site_cells_ = {page->sites->formats.size(), page->format_shapes,
+                   std::span(page->sites->format_indexes).subspan(range.first, range.count)};
+  } else {
+    unite_formats();
+  }
+  const std::span<const FieldId> field_ids = plan_.batch->field_ids;
+  std::vector<size_t> slot_sizes = site_cells_.sum_cell_sizes(field_ids.size());
+  for (size_t& size : slot_sizes) size = SiteCells::get_slot_size(size * cells_.sample_count);
+  cells_.storage = Buffer::allocate_recycled(get_size_bytes(
+      {.sample_count = cells_.sample_count, .site_size_bytes = SiteCells::kSlotStepBytes}));
+  site_slots_.resize(cells_.site_count);
+  uint8_t* next_slot = cells_.storage.data();
+  uint8_t** slot = site_slots_.data();
+  for (const size_t* const sizes = slot_sizes.data(); const size_t format : site_cells_.format_indexes)
+    *slot++ = std::exchange(next_slot, next_slot + sizes[format]);
+  site_cells_.slots = site_slots_;
+  if (!plan_.omits_cell_columns || !decodes_slots())
+    cells_.columns = site_cells_.list_columns(field_ids, cells_.sample_count);
+}
+
+bool BatchSlab::decodes_slots() const {
+  if (site_slots_.empty() || cells_.sample_count != 1 || input_->tiles.size() != 1) return false;
+  return !input_->tiles[0].stage && input_->tiles[0].input.can_decode_sample();
+}
+
+void BatchSlab::split_columns() {
   for (const SlabTile& tile : input_->tiles) {
     const std::span<const FieldId> field_ids = tile.input.field_ids;
     if (field_ids.size() < cells_.columns.size() && !partial_cells_.contains(field_ids.front())) {
@@ -167,6 +211,7 @@ Status BatchSlab::run_job(size_t job_index) const {
     stage->pack_genotypes(site_indexes_, destination);
     return {};
   }
+  if (decodes_slots()) return input.decode_sample(site_indexes_, site_cells_);
   const CellBlock& output = input.field_ids.size() == cells_.columns.size()
                                 ? cells_
                                 : partial_cells_.at(input.field_ids.front());

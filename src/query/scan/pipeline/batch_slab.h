@@ -4,15 +4,12 @@
 #include <string>
 #include <vector>
 
+#include "codec/site_cells.h"
 #include "query/scan/pipeline/packed_rows.h"
 #include "query/scan/pipeline/selected_sites.h"
 #include "query/scan/pipeline/slab_input.h"
 
 namespace fidelis {
-
-/// Whether a slab of so many samples keeps the fields of a site together, so that a writer takes
-/// them in a few loads. Otherwise it keeps the sites of a field together.
-constexpr bool has_adjacent_fields(size_t sample_count) { return sample_count <= 4; }
 
 /// The cells of all selected samples of one batch, for selected sites that fill whole codec units.
 /// Row blocks are cut by position and by size, so they point into slabs; the workers of all the
@@ -33,6 +30,8 @@ class BatchSlab {
 
   /// Complete after wait_for_cells().
   CellBlock& get_cells() { return cells_; }
+  /// As BatchRows::site_slots.
+  std::vector<uint8_t*>& get_site_slots() { return site_slots_; }
   /// Null unless BatchPlan::packs_genotypes is set; the cells then have no columns.
   const std::shared_ptr<PackedRows>& get_packed_rows() const { return packed_rows_; }
   size_t get_job_count() const { return input_->jobs.size(); }
@@ -44,7 +43,12 @@ class BatchSlab {
  private:
   void allocate_cells();
   void allocate_packed_rows();
-  void lay_out_cells();
+  void lay_out_columns();
+  void lay_out_slots();
+  void unite_formats();
+  void split_columns();
+  /// Whether the only job writes whole slots, and so needs no columns.
+  bool decodes_slots() const;
   void populate_page(size_t page_index);
   Status run_job(size_t job_index) const;
   Status describe_error(const Status& status) const;
@@ -63,6 +67,11 @@ class BatchSlab {
   SharedJobs join_job_;
   std::vector<uint32_t> site_indexes_;
   CellBlock cells_;
+  /// Only with has_site_slots(). It refers to the three vectors, or to the only page.
+  SiteCells site_cells_;
+  std::vector<uint8_t*> site_slots_;
+  std::vector<FieldShape> format_shapes_;
+  std::vector<uint32_t> format_indexes_;
   std::shared_ptr<PackedRows> packed_rows_;
   /// Some columns of `cells_`, for the fields that come from different chunks. By first FieldId.
   std::map<FieldId, CellBlock> partial_cells_;

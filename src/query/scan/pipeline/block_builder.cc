@@ -38,33 +38,41 @@ void append_range(std::vector<T>& output, const std::vector<T>& input, SiteRange
   output.insert(output.end(), input.begin() + range.first, input.begin() + range.get_end());
 }
 
-void add_cells(BatchRows& rows, const ScanBatch& batch, std::span<const RowSlice> slices,
+void add_cells(BatchRows& rows, const BatchPlan& plan, std::span<const RowSlice> slices,
                bool has_context) {
-  rows.has_adjacent_fields = has_adjacent_fields(batch.sample_indexes.size());
   CellBlock& cells = rows.cells;
   const uint32_t site_count = rows.sites->get_site_count();
-  if (!has_context && !slices.empty() && slices.front().slab == slices.back().slab &&
-      slices.front().slab->get_site_count() == site_count) {
-    // No other block has rows of this slab.
+  // No other block then has rows of the slab.
+  const bool takes_slab = !has_context && !slices.empty() &&
+                          slices.front().slab == slices.back().slab &&
+                          slices.front().slab->get_site_count() == site_count;
+  if (takes_slab) {
     cells = std::move(slices.front().slab->get_cells());
+    rows.site_slots = std::move(slices.front().slab->get_site_slots());
     rows.cell_storage.push_back(std::move(cells.storage));
-    return;
+    if (!plan.omits_cell_columns) return;
+    cells.columns.clear();
+  } else {
+    cells.site_count = site_count;
+    cells.sample_count = static_cast<uint32_t>(plan.batch->sample_indexes.size());
+    cells.allele_counts = rows.sites->allele_counts;
   }
-  cells.site_count = site_count;
-  cells.sample_count = static_cast<uint32_t>(batch.sample_indexes.size());
-  cells.allele_counts = rows.sites->allele_counts;
-  for (const FieldId field_id : batch.field_ids) {
-    FieldColumn& column = cells.columns.emplace_back(FieldColumn{field_id});
+  for (const FieldId field_id : plan.batch->field_ids) cells.columns.push_back({field_id});
+  if (takes_slab) return;
+  const std::span filled_columns(cells.columns.data(),
+                                 plan.omits_cell_columns ? 0 : cells.columns.size());
+  for (FieldColumn& column : filled_columns) {
     column.shapes.reserve(site_count);
     column.rows.reserve(site_count);
   }
   for (const RowSlice& slice : slices) {
     const CellBlock& source = slice.slab->get_cells();
     const SiteRange range{slice.first_slab_site, slice.sites.range.count};
-    for (size_t i = 0; i < cells.columns.size(); ++i) {
-      append_range(cells.columns[i].shapes, source.columns[i].shapes, range);
-      append_range(cells.columns[i].rows, source.columns[i].rows, range);
+    for (size_t i = 0; i < filled_columns.size(); ++i) {
+      append_range(filled_columns[i].shapes, source.columns[i].shapes, range);
+      append_range(filled_columns[i].rows, source.columns[i].rows, range);
     }
+    if (plan.has_site_slots()) append_range(rows.site_slots, slice.slab->get_site_slots(), range);
     if (rows.cell_storage.empty() || rows.cell_storage.back().data() != source.storage.data()) {
       rows.cell_storage.push_back(source.storage);
     }
@@ -108,14 +116,9 @@ Status add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   return {};
 }
 
-/// The coordinator removes the content digest from the manifest of such a batch.
-bool has_withdrawn_samples(const ScanBatch& batch) {
-  return batch.manifest->content_digest().empty() && !batch.selects_all_samples();
-}
-
 }  // namespace
 
-Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
+Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
                                  std::span<const RecordSchema> schemas, const BlockSlices& slices,
                                  ThreadPool& thread_pool, size_t max_thread_count) {
   RowBlock block{.contig_index = slices.contig_index};
@@ -136,9 +139,9 @@ Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
       add_packed_rows(block.batches[i], slices.batches[i]);
       continue;
     }
-    add_cells(block.batches[i], snapshot.batches[i], slices.batches[i],
+    add_cells(block.batches[i], plans[i], slices.batches[i],
               slices.own_positions.has_value());
-    if (has_withdrawn_samples(snapshot.batches[i])) narrow_shapes(block.batches[i]);
+    if (plans[i].narrows_shapes()) narrow_shapes(block.batches[i]);
   }
   return block;
 }

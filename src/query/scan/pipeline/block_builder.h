@@ -4,6 +4,7 @@
 #include "executor/scan_snapshot.h"
 #include "matrix/record_schema.h"
 #include "matrix/row_block.h"
+#include "query/scan/pipeline/batch_plan.h"
 #include "query/scan/pipeline/row_queue.h"
 
 namespace fidelis {
@@ -12,7 +13,7 @@ namespace fidelis {
 /// the rows. It uses up to `max_thread_count` threads of `thread_pool`, the calling one included,
 /// so that a scan of few blocks, such as one variant of 500,000 samples, still uses every core.
 /// Errors: kCorruption, which names the batch and the region.
-Result<RowBlock> build_row_block(const ScanSnapshot& snapshot,
+Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
                                  std::span<const RecordSchema> schemas, const BlockSlices& slices,
                                  ThreadPool& thread_pool, size_t max_thread_count);
 

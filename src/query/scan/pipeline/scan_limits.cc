@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "codec/site_cells.h"
+
 namespace fidelis {
 namespace {
 
@@ -21,6 +23,7 @@ constexpr size_t kMaxOpenGroupCount = 32;
 uint64_t estimate_site_size(const BatchPlan& plan) {
   // Decoded and formatted.
   constexpr uint64_t kSiteColumnBytes = 192;
+  if (plan.omits_cell_columns) return kSiteColumnBytes + sizeof(void*) + SiteCells::kSlotStepBytes;
   return kSiteColumnBytes + plan.batch->field_ids.size() * (sizeof(FieldShape) + sizeof(void*));
 }
 

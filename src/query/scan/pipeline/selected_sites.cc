@@ -8,11 +8,6 @@
 namespace fidelis {
 namespace {
 
-FieldShape find_shape(const RecordFormat& format, FieldId field_id) {
-  const auto field = std::ranges::find(format, field_id, &RecordField::field_id);
-  return field == format.end() ? FieldShape() : field->shape;
-}
-
 void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
                    bool has_alternate_counts) {
   const SiteBlock& sites = *selected.sites;
@@ -20,7 +15,7 @@ void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
   for (const FieldId field_id : field_ids) {
     for (size_t format = 0; format < format_sizes.size(); ++format) {
       const FieldShape shape =
-          has_alternate_counts ? kAlternateCountShape : find_shape(sites.formats[format], field_id);
+          has_alternate_counts ? kAlternateCountShape : find_field_shape(sites.formats[format], field_id);
       selected.format_shapes.push_back(shape);
       format_sizes[format] += shape.get_cell_size();
     }

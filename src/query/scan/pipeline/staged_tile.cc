@@ -22,6 +22,11 @@ Status TileInput::decode_cells(std::span<const uint32_t> site_indexes,
                                                  output.sample_count);
 }
 
+Status TileInput::decode_sample(std::span<const uint32_t> site_indexes, const SiteCells& output) const {
+  return data->index.tile->decode_sample({site_indexes, samples->sample_indexes, field_ids},
+                                         data->fragments, output);
+}
+
 Result<CellBlock> TileInput::decode_block(std::span<const uint32_t> site_indexes,
                                           std::span<const uint32_t> sample_indexes) const {
   if (!has_alternate_counts) {

@@ -25,6 +25,10 @@ struct TileInput {
   Status decode_cells(std::span<const uint32_t> site_indexes,
                       std::span<const uint32_t> sample_indexes, const CellBlock& output,
                       uint32_t first_output_sample) const;
+  /// For one sample.
+  bool can_decode_sample() const { return !cells && data->index.tile->has_sample_units(); }
+  /// As TileReader::decode_sample().
+  Status decode_sample(std::span<const uint32_t> site_indexes, const SiteCells& output) const;
   /// As TileReader::decode_block().
   Result<CellBlock> decode_block(std::span<const uint32_t> site_indexes,
                                  std::span<const uint32_t> sample_indexes) const;
