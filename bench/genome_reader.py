@@ -36,20 +36,25 @@ def main() -> None:
     parser.add_argument("method", choices=["scan", "scan-strings", "read", "check"])
     parser.add_argument("sample")
     parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--regions", help="of the check")
     arguments = parser.parse_args()
     start_time, start_cpu_time = time.monotonic(), time.process_time()
     start_thread_time = time.thread_time()
     with fidelis.connect(thread_count=arguments.threads) as client:
         if arguments.method == "check":
-            print(json.dumps(compute_checksums(client.scan(samples=arguments.sample))))
+            blocks = client.scan(regions=arguments.regions, samples=arguments.sample)
+            print(json.dumps(compute_checksums(blocks)))
             return
         if arguments.method == "read":
-            client.read(samples=arguments.sample)
+            row_count = len(client.read(samples=arguments.sample)["call_genotype"])
         else:
             names = ["variant_id", "variant_allele"] if arguments.method == "scan-strings" else []
+            row_count = 0
             for arrays in client.scan(samples=arguments.sample):
                 assert len({len(arrays[name]) for name in ["call_genotype", *names]}) == 1
+                row_count += len(arrays["call_genotype"])
         usage = {
+            "row_count": row_count,
             "seconds": time.monotonic() - start_time,
             "cpu_seconds": time.process_time() - start_cpu_time,
             "thread_seconds": time.thread_time() - start_thread_time,

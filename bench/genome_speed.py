@@ -1,18 +1,17 @@
 """Genome: the cost per row of one sample's whole genome, with 4 and with 15 INFO keys.
 
-With --release, each version ingests the same batch into its own cluster, their runs alternate, and
-their answers must be equal. Each figure is a median. Set FIDELIS_SIMD=avx2 to measure without
-AVX-512. A cohort has at most 600 million sites, of which a batch lists 90% with 4 keys and 25% with
-15 keys.
+The batch is streamed from the generator, which also writes the expected answers, so no file holds
+the input. With --release, each version ingests the same batch into its own cluster, and their runs
+alternate. Each figure is a median. The One scan target is also measured here, against concurrent
+scans, which share the disks and the link.
 """
 
 import argparse
 import contextlib
 import dataclasses
-import hashlib
+import itertools
 import json
 import os
-import resource
 import statistics
 import subprocess
 import sys
@@ -24,9 +23,10 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from ingest_runs import measure_node_seconds, measure_process
+from ingest_runs import compute_record_digest, measure_node_seconds, measure_process
+from scenarios.report import Figures, Report
 
-from harness import Cluster, Cohort, get_program_path, read_bcftools_records, run_program
+from harness import Cluster, Cohort, get_program_path, run_program
 
 CLI_CASES = {
     "bcf": ["-Ou"],
@@ -38,10 +38,16 @@ CLI_CASES = {
 PYTHON_CASES = ["scan", "scan-strings", "read"]
 LIBRARY_CASE = "library"
 DEFAULT_CASES = ["bcf", "vcf", "non-reference", LIBRARY_CASE, "scan", "scan-strings"]
+# These are compared with concurrent scans.
+ONE_SCAN_CASES = ["bcf", LIBRARY_CASE, "scan"]
 CONCURRENT_SCAN_COUNT = 4
-MAX_SITE_COUNT = 599_997_000
-# The share of the sites that a batch lists, by Cohort.is_realistic.
-LISTED_FRACTIONS = {False: 0.9, True: 0.25}
+# Python creates an object per string, so its arrays are compared only here.
+PYTHON_CHECK_REGION = "chr17:42000001-43200000"
+# A cohort has at most this many sites per gene, and otherwise these genes.
+MAX_GENE_SITE_COUNT = 199_999
+DEFAULT_GENE_COUNT = 3000
+# The sites whose listed share estimates that of all.
+PROBED_SITE_COUNT = 100_000
 
 
 @dataclass(frozen=True)
@@ -67,21 +73,27 @@ def make_view_command(version: Version, options: list[str]) -> list[str]:
     return [str(version.cluster.program_path), "view", *options]
 
 
-def measure_cli(options: list[str], version: Version) -> Cost:
+def check_row_count(row_count: float, expected_row_count: int | None) -> None:
+    if expected_row_count not in {None, row_count}:
+        raise RuntimeError(f"{row_count=} differs from {expected_row_count=}")
+
+
+def measure_cli(options: list[str], row_count: int | None, version: Version) -> Cost:
     with tempfile.NamedTemporaryFile(suffix=".json") as file:
         command = make_view_command(version, [*options, f"--stats={file.name}"])
         usage = measure_process(command, version.cluster.environment)
-        received_bytes = json.loads(Path(file.name).read_text())["bytes_read"]["total"]
+        stats = json.loads(Path(file.name).read_text())
+    check_row_count(stats["row_count"], row_count)
+    received_bytes = stats["bytes_read"]["total"]
     return Cost(usage.seconds, usage.cpu_seconds, 0, received_bytes, usage.peak_memory_bytes)
 
 
 def measure_library(options: list[str], version: Version) -> Cost:
     """Converts the blocks to arrays in C++, as Python's scan() does."""
-    command = [get_program_path("fidelis-query-library"), "--info", *options]
-    start = resource.getrusage(resource.RUSAGE_CHILDREN)
-    output = run_program(*command, input="scan\n", env=version.cluster.environment, timeout=None)
-    end = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return Cost(float(output.stdout), end.ru_utime + end.ru_stime - start.ru_utime - start.ru_stime)
+    program = get_program_path("fidelis-query-library")
+    command = ["sh", "-c", 'exec "$@" <<END\nscan\nEND', "sh", program, "--info", *options]
+    usage = measure_process(command, version.cluster.environment)
+    return Cost(usage.seconds, usage.cpu_seconds, peak_memory_bytes=usage.peak_memory_bytes)
 
 
 def run_python(options: list[str], version: Version) -> dict[str, float]:
@@ -97,145 +109,191 @@ def run_python(options: list[str], version: Version) -> dict[str, float]:
     )
 
 
-def measure_python(options: list[str], version: Version) -> Cost:
+def measure_python(options: list[str], row_count: int, version: Version) -> Cost:
     usage = run_python(options, version)
+    check_row_count(usage["row_count"], row_count)
     return Cost(usage["seconds"], usage["cpu_seconds"], thread_seconds=usage["thread_seconds"])
 
 
-def digest_records(options: list[str], version: Version) -> str:
-    """Returns a digest of the uncompressed BCF after its header."""
-    command = make_view_command(version, [*options, "-Ou"])
-    with subprocess.Popen(command, env=version.cluster.environment, stdout=subprocess.PIPE) as view:
-        assert view.stdout
-        view.stdout.read(int.from_bytes(view.stdout.read(9)[5:], "little"))
-        digest = hashlib.sha256()
-        while data := view.stdout.read(1 << 20):
-            digest.update(data)
-    if view.returncode != 0:
-        raise RuntimeError(f"exit code {view.returncode} from {command}")
-    return digest.hexdigest()
+def make_cohort(sample_count: int, row_count: float, key_count: int) -> Cohort:
+    """Returns a cohort whose first batch lists at least about `row_count` sites."""
+    cohort = Cohort(sample_count, PROBED_SITE_COUNT, is_realistic=key_count == 15)
+    records = run_program(*cohort.get_generate_command(0), "-Ou", text=False).stdout
+    lines = run_program("bcftools", "query", "-f", "%POS\n", input=records, text=False).stdout
+    site_count = int(1.01 * row_count * PROBED_SITE_COUNT / lines.count(b"\n"))
+    gene_count = max(
+        min(site_count // 4000, DEFAULT_GENE_COUNT), site_count // MAX_GENE_SITE_COUNT + 1
+    )
+    return dataclasses.replace(cohort, site_count=site_count, gene_count=gene_count)
 
 
-def check_answers(versions: list[Version], cohort: Cohort, sample: str, has_python: bool) -> None:
-    """Compares one gene with bcftools, and the whole genome between the versions.
-
-    INFO differs between them, because version 0.1.0 does not recompute AF.
-    """
-    with tempfile.NamedTemporaryFile(suffix=".bcf") as file:
-        run_program(*cohort.get_generate_command(0), "--gene-index=0", "-o", file.name)
-        expected = read_bcftools_records("-s", sample, file.name)
-    contig, first, last = *expected[1].split("\t")[:2], expected[-1].split("\t")[1]
-    if versions[-1].cluster.view_records("-s", sample, f"-r{contig}:{first}-{last}") != expected:
-        raise RuntimeError(f"{contig}:{first}-{last} differs from bcftools")
-    checks: list[Callable[[Version], object]] = [
-        partial(digest_records, ["-s", sample, "--no-info"]),
-        partial(digest_records, ["-s", sample, "--no-info", "--non-reference"]),
-        *([partial(run_python, ["check", sample])] if has_python else []),
-    ]
-    with ThreadPoolExecutor(2 * len(checks)) as executor:
-        answers = [executor.map(check, versions) for check in checks if len(versions) == 2]
-        for release_answer, answer in answers:
-            if release_answer != answer:
-                raise RuntimeError(f"the versions differ: {release_answer} and {answer}")
-
-
-def compare_versions(
-    case: str,
-    measure: Callable[[Version], Cost],
-    versions: list[Version],
-    row_count: int,
-    repeats: int,
-) -> Cost:
-    """Prints a line per version, and returns the median cost of the last."""
-    runs: dict[str, list[Cost]] = {version.name: [] for version in versions}
-    for _ in range(repeats):
-        for version in versions:
-            start = measure_node_seconds(version.cluster)
-            cost = measure(version)
-            node_seconds = measure_node_seconds(version.cluster) - start
-            runs[version.name].append(dataclasses.replace(cost, node_seconds=node_seconds))
-    medians = []
-    for name, costs in runs.items():
-        cost = Cost(*map(statistics.median, zip(*map(dataclasses.astuple, costs), strict=True)))
-        medians.append(cost)
-        totals = [1e9 * (run.client_seconds + run.node_seconds) / row_count for run in costs]
-        line = (
-            f"{case:20}{name:8}{cost.seconds:8.2f}{1e9 * cost.client_seconds / row_count:8.1f}"
-            f"{1e9 * cost.node_seconds / row_count:7.1f}{min(totals):8.1f}-{max(totals):<7.1f}"
-            f"{1e9 * cost.thread_seconds / row_count:7.1f}{cost.received_bytes / row_count:7.2f}"
-            f"{cost.peak_memory_bytes / 2**20:6.0f}"
+def ingest_part(cohort: Cohort, cluster: Cluster, part_count: int, index: int) -> None:
+    first, end = (cohort.gene_count * part // part_count for part in (index, index + 1))
+    threads = f"--threads={max(4, len(os.sched_getaffinity(0)) // part_count)}"
+    genes = [f"--gene-index={first}", f"--written-genes={end - first}"]
+    options = [f"--part={index + 1}/{part_count}"] if part_count > 1 else []
+    command = [*cohort.get_generate_command(0), *genes, threads, "-Ou"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
+        cluster.run_command(
+            "ingest", "--batch=a", threads, *options, "-", stdin=generator.stdout, timeout=None
         )
-        if len(medians) == 2:
-            old = medians[0]
-            total_ratio = (old.client_seconds + old.node_seconds) / (
-                cost.client_seconds + cost.node_seconds
-            )
-            line += (
-                f"  CPU {total_ratio:.2f}x, client {old.client_seconds / cost.client_seconds:.2f}x"
-            )
-            if cost.received_bytes:
-                line += f", bytes {old.received_bytes / cost.received_bytes:.2f}x"
-        print(line, flush=True)
-    return medians[-1]
 
 
-def measure_concurrent_seconds(options: list[str], version: Version) -> float:
-    """Returns the time per scan while several scans share the client."""
-    start = time.monotonic()
-    with ThreadPoolExecutor(CONCURRENT_SCAN_COUNT) as executor:
-        list(executor.map(partial(measure_cli, options), [version] * CONCURRENT_SCAN_COUNT))
-    return (time.monotonic() - start) / CONCURRENT_SCAN_COUNT
-
-
-@contextlib.contextmanager
-def open_version(name: str, directory: Path, arguments: argparse.Namespace) -> Iterator[Version]:
-    is_release = name == "release"
-    program_directory = arguments.release if is_release else None
-    with Cluster(
-        directory / name, arguments.machines, program_directory=program_directory
-    ) as cluster:
-        yield Version(name, cluster, arguments.release_python if is_release else None)
-
-
-def load_batch(cohort: Cohort, down_count: int, cluster: Cluster) -> None:
+def load_batch(cohort: Cohort, part_count: int, version: Version) -> None:
+    """Version 0.1.0 has no parts."""
+    cluster = version.cluster
     if int(cluster.get_status()["batch_count"]) == 0:
-        command = [*cohort.get_generate_command(0), "-Ou"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
-            cluster.run_command("ingest", "--batch=a", "-", stdin=generator.stdout, timeout=None)
+        part_count = 1 if version.name == "release" else min(part_count, cohort.gene_count)
+        with ThreadPoolExecutor(part_count) as executor:
+            list(executor.map(partial(ingest_part, cohort, cluster, part_count), range(part_count)))
+        if part_count > 1:
+            cluster.run_command("ingest", "--batch=a", "--commit", timeout=None)
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks(timeout=36000)
     # A repair would count as the nodes' CPU time, and end the degraded reads.
     cluster.run_command("admin", "pause-maintenance")
-    cluster.kill_machines(cluster.get_machine_names()[:down_count])
 
 
-def run_cases(versions: list[Version], cohort: Cohort, arguments: argparse.Namespace) -> None:
-    sample = cohort.get_sample_names()[cohort.samples_per_batch // 2]
-    selection = ["-s", sample, f"--threads={arguments.threads}"]
-    python_versions = [v for v in versions if v.name != "release" or v.python_path]
-    python_cases = [case for case in PYTHON_CASES if case in arguments.cases]
-    check_answers(versions, cohort, sample, bool(python_cases) and python_versions == versions)
-    row_count = json.loads(versions[-1].cluster.run_command("batches", "--json").stdout)[0][
-        "site_count"
-    ]
-    print(
-        f"\n{15 if cohort.is_realistic else 4} INFO keys, {row_count:,} rows; ns and bytes per row"
-    )
-    print(f"{'':35}s  client  nodes      both     caller  bytes   MiB")
-    compare = partial(compare_versions, row_count=row_count, repeats=arguments.repeats)
-    for case, options in CLI_CASES.items():
-        if case not in arguments.cases:
-            continue
-        cost = compare(f"CLI {case}", partial(measure_cli, selection + options), versions)
-        if case == "bcf":
-            seconds = measure_concurrent_seconds(selection + options, versions[-1])
-            print(f"  One scan ÷ {CONCURRENT_SCAN_COUNT} at once: {seconds / cost.seconds:.2f}")
-    if LIBRARY_CASE in arguments.cases:
-        options = [f"--samples={sample}", f"--threads={arguments.threads}"]
-        compare("C++ scan", partial(measure_library, options), versions[-1:])
-    for case in python_cases:
-        options = [case, sample, f"--threads={arguments.threads}"]
-        compare(f"Python {case}", partial(measure_python, options), python_versions)
+class GenomeBenchmark:
+    """Measures one cohort."""
+
+    def __init__(self, arguments: argparse.Namespace, report: Report, cohort: Cohort) -> None:
+        self.arguments = arguments
+        self.report = report
+        self.cohort = cohort
+        self.sample_index = cohort.samples_per_batch // 2
+        self.sample = cohort.get_sample_names()[self.sample_index]
+        self.threads = f"--threads={arguments.threads}"
+        self.selection = ["-s", self.sample, self.threads]
+        if arguments.memory_limit:
+            self.selection.append(f"--memory-limit={arguments.memory_limit}")
+        self.expected_digests: dict[str, int] = {}
+        self.row_count = 0
+
+    def check_case(self, version: Version, case: str) -> None:
+        """Compares every byte of the records with the generator's."""
+        with ThreadPoolExecutor(1) as executor:
+            command = make_view_command(version, [*self.selection, *CLI_CASES[case]])
+            digest = executor.submit(compute_record_digest, command, version.cluster.environment)
+            if case not in self.expected_digests:
+                options = [f"--view-sample={self.sample_index}", *CLI_CASES[case]]
+                self.expected_digests[case] = compute_record_digest(
+                    [*self.cohort.get_generate_command(0), *options], os.environ
+                )
+        if digest.result() != self.expected_digests[case]:
+            raise RuntimeError(f"the records of {case=} differ from the generator's")
+
+    def check_answers(self, versions: list[Version], python_versions: list[Version]) -> None:
+        with ThreadPoolExecutor() as executor:
+            cases = ["bcf", "non-reference"]
+            list(executor.map(partial(self.check_case, versions[-1]), cases))
+        # INFO differs between the versions, because 0.1.0 does not recompute AF.
+        options = ["check", self.sample, f"--regions={PYTHON_CHECK_REGION}"]
+        if len(python_versions) == 2:
+            release_answer, answer = (run_python(options, version) for version in python_versions)
+            if release_answer != answer:
+                raise RuntimeError(f"the versions differ: {release_answer} and {answer}")
+
+    def summarize_runs(self, costs: list[Cost]) -> Figures:
+        cost = Cost(*map(statistics.median, zip(*map(dataclasses.astuple, costs), strict=True)))
+        scale = 1e9 / self.row_count
+        figures = {
+            "seconds": cost.seconds,
+            "client_ns": scale * cost.client_seconds,
+            "node_ns": scale * cost.node_seconds,
+            "caller_ns": scale * cost.thread_seconds,
+            "row_bytes": cost.received_bytes / self.row_count,
+            "peak_mib": max(run.peak_memory_bytes for run in costs) / 2**20,
+        }
+        for number, run in enumerate(costs, 1):
+            figures[f"seconds_{number}"] = run.seconds
+            figures[f"ns_{number}"] = scale * (run.client_seconds + run.node_seconds)
+        return {key: value for key, value in figures.items() if value}
+
+    def measure_case(
+        self, name: str, measure: Callable[[Version], Cost], versions: list[Version], is_alone: bool
+    ) -> None:
+        """With `is_alone`, it also compares the last version's scan with concurrent ones."""
+        runs: dict[str, list[Cost]] = {version.name: [] for version in versions}
+        one_scan_ratios = []
+        for _ in range(self.arguments.repeats):
+            for version in versions:
+                start = measure_node_seconds(version.cluster)
+                cost = measure(version)
+                node_seconds = measure_node_seconds(version.cluster) - start
+                runs[version.name].append(dataclasses.replace(cost, node_seconds=node_seconds))
+            if is_alone:
+                with ThreadPoolExecutor(CONCURRENT_SCAN_COUNT) as executor:
+                    costs = executor.map(measure, versions[-1:] * CONCURRENT_SCAN_COUNT)
+                seconds = max(run.seconds for run in costs) / CONCURRENT_SCAN_COUNT
+                one_scan_ratios.append(seconds / cost.seconds)
+        new = self.summarize_runs(runs["current"])
+        if "release" in runs:
+            old = self.summarize_runs(runs["release"])
+            self.add_figures(f"{name}/release", old)
+            new["client_ratio"] = old["client_ns"] / new["client_ns"]
+            new["ratio"] = (old["client_ns"] + old["node_ns"]) / (new["client_ns"] + new["node_ns"])
+            if "row_bytes" in new:
+                new["byte_ratio"] = old["row_bytes"] / new["row_bytes"]
+        if one_scan_ratios:
+            new["one_scan"] = statistics.median(one_scan_ratios)
+            new |= {f"one_scan_{number}": ratio for number, ratio in enumerate(one_scan_ratios, 1)}
+        self.add_figures(name, new)
+
+    def add_figures(self, name: str, figures: Figures) -> None:
+        rounded = {key: float(f"{value:.4g}") for key, value in figures.items()}
+        if not self.report.output_path:
+            print(name, *(f"{key}={value:g}" for key, value in rounded.items()), flush=True)
+        self.report.add_figures(name, rounded)
+
+    def measure_cases(self, name: str, versions: list[Version], is_healthy: bool) -> None:
+        batches = json.loads(versions[-1].cluster.run_command("batches", "--json").stdout)
+        self.row_count = int(batches[0]["site_count"])
+        cases = self.arguments.cases
+        python_versions = [v for v in versions if v.name != "release" or v.python_path]
+        self.check_answers(versions, python_versions if set(PYTHON_CASES) & set(cases) else [])
+        self.add_figures(name, {"row_count": self.row_count})
+        for case in cases:
+            measure: Callable[[Version], Cost]
+            if case in CLI_CASES:
+                row_count = None if case == "non-reference" else self.row_count
+                measure = partial(measure_cli, self.selection + CLI_CASES[case], row_count)
+                case_versions = versions
+            elif case == LIBRARY_CASE:
+                measure = partial(measure_library, [f"--samples={self.sample}", self.threads])
+                case_versions = versions[-1:]
+            else:
+                measure = partial(measure_python, [case, self.sample, self.threads], self.row_count)
+                case_versions = python_versions
+            is_alone = is_healthy and case in ONE_SCAN_CASES
+            self.measure_case(f"{name}/{case}", measure, case_versions, is_alone)
+
+    @contextlib.contextmanager
+    def open_version(self, name: str, directory: Path, simd_level: str) -> Iterator[Version]:
+        is_release = name == "release"
+        with Cluster(
+            directory / name,
+            self.arguments.machines,
+            environment={"FIDELIS_SIMD": simd_level} if simd_level != "best" else None,
+            program_directory=self.arguments.release if is_release else None,
+        ) as cluster:
+            yield Version(name, cluster, self.arguments.release_python if is_release else None)
+
+    def run_benchmark(self, name: str, directory: Path, simd_level: str) -> None:
+        with contextlib.ExitStack() as stack:
+            versions = [
+                stack.enter_context(self.open_version(version_name, directory, simd_level))
+                for version_name in (["release"] if self.arguments.release else []) + ["current"]
+            ]
+            start_time = time.monotonic()
+            with ThreadPoolExecutor() as executor:
+                list(executor.map(partial(load_batch, self.cohort, self.arguments.parts), versions))
+            print(f"{name}: loaded in {time.monotonic() - start_time:.0f} s", flush=True)
+            for down_count in sorted(self.arguments.down):
+                for cluster in (version.cluster for version in versions):
+                    cluster.kill_machines(cluster.get_machine_names()[:down_count])
+                suffix = f"/down-{down_count}" if down_count else ""
+                self.measure_cases(f"{name}/{simd_level}{suffix}", versions, down_count == 0)
 
 
 def main() -> None:
@@ -247,32 +305,30 @@ def main() -> None:
         "--release", type=Path, help="the directory of the programs to compare with"
     )
     parser.add_argument("--release-python", type=Path, help="the directory that has its package")
-    parser.add_argument("--rows", type=float, default=1.5e7, help="about this many rows")
-    parser.add_argument("--samples", type=int, default=32, help="samples of the batch")
-    parser.add_argument("--keys", type=int, nargs="+", choices=[4, 15], default=[4, 15])
-    parser.add_argument("--cases", nargs="+", choices=cases, default=DEFAULT_CASES)
-    parser.add_argument("--machines", type=int, default=12)
-    parser.add_argument("--down", type=int, default=0, help="machines to kill before the scans")
-    parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--store", type=Path, help="keep the clusters here for further runs")
+    add_option = parser.add_argument
+    add_option("--rows", type=float, nargs="+", default=[1.5e7], help="about this many rows")
+    add_option("--samples", type=int, default=32, help="samples of the batch")
+    add_option("--keys", type=int, nargs="+", choices=[4, 15], default=[4, 15])
+    add_option("--cases", nargs="*", choices=cases, default=DEFAULT_CASES)
+    add_option("--simd", nargs="+", choices=["best", "avx2"], default=["best"])
+    add_option("--machines", type=int, default=12)
+    add_option("--down", type=int, nargs="+", default=[0], help="machines to kill before the scans")
+    add_option("--parts", type=int, default=4, help="parts of the batch, ingested at once")
+    add_option("--threads", type=int, default=len(os.sched_getaffinity(0)))
+    add_option("--memory-limit", help="of the CLI's scans")
+    add_option("--repeats", type=int, default=3)
+    add_option("--store", type=Path, help="keep the clusters here for further runs")
+    add_option("--output", type=Path, help="write the figures as JSON")
     arguments = parser.parse_args()
-    for key_count in arguments.keys:
-        is_realistic = key_count == 15
-        site_count = min(int(arguments.rows / LISTED_FRACTIONS[is_realistic]), MAX_SITE_COUNT)
-        cohort = Cohort(arguments.samples, site_count, is_realistic=is_realistic)
-        with contextlib.ExitStack() as stack:
-            root = arguments.store or stack.enter_context(
-                tempfile.TemporaryDirectory(prefix="fidelis-")
-            )
-            versions = [
-                stack.enter_context(open_version(name, Path(root) / str(key_count), arguments))
-                for name in (["release"] if arguments.release else []) + ["current"]
-            ]
-            with ThreadPoolExecutor() as executor:
-                clusters = [version.cluster for version in versions]
-                list(executor.map(partial(load_batch, cohort, arguments.down), clusters))
-            run_cases(versions, cohort, arguments)
+    report = Report(arguments, arguments.output)
+    for row_count, key_count in itertools.product(arguments.rows, arguments.keys):
+        name = f"{row_count / 1e6:g}M-{key_count}-keys"
+        cohort = make_cohort(arguments.samples, row_count, key_count)
+        benchmark = GenomeBenchmark(arguments, report, cohort)
+        with tempfile.TemporaryDirectory(prefix="fidelis-") as temporary_directory:
+            directory = Path(arguments.store or temporary_directory) / name
+            for simd_level in arguments.simd:
+                benchmark.run_benchmark(name, directory, simd_level)
 
 
 if __name__ == "__main__":

@@ -108,7 +108,8 @@ void ColumnJoiner::scatter_words(std::span<const Source> sources, size_t first_r
   uint32_t size_bytes = 0;
   for (size_t index = 0; index < sources.size(); ++index) {
     const Source& source = sources[index];
-    columns[index] = {source.column.bytes + source.column.offsets[first_row], source.max_size_bytes};
+    columns[index] = {source.column.bytes + source.column.offsets[first_row],
+                      source.max_size_bytes};
     size_bytes += source.max_size_bytes;
   }
   if (size_bytes == 0) return;
@@ -139,7 +140,8 @@ void ColumnJoiner::scatter_values(const Source& source, size_t first_row, size_t
       copy_rows([offsets = source.column.offsets, indexes = &source.entry_indexes[first_row]](
                     size_t row) { return offsets + indexes[row]; });
     } else {
-      copy_rows([offsets = source.column.offsets + first_row](size_t row) { return offsets + row; });
+      copy_rows(
+          [offsets = source.column.offsets + first_row](size_t row) { return offsets + row; });
     }
     codec::visit_lanes<codec::kIntegerLoop>(
         row_count, [ends, sums = source.get_size_sums() + first_row](size_t row) {

@@ -33,7 +33,8 @@ class ColumnJoiner {
   size_t measure_row(size_t row_index) const;
 
   /// Writes 1 to kTileRowCount rows from `output` on, and leaves gaps between them: those before
-  /// row `first_row + i` take `gap_sums[i]` bytes together. The result is valid until the next call.
+  /// row `first_row + i` take `gap_sums[i]` bytes together. The result is valid until the next
+  /// call.
   JoinedRows write_tile(size_t first_row, std::span<const uint32_t> gap_sums, uint8_t* output);
   /// The same, into memory of the joiner.
   JoinedRows join_tile(size_t first_row, size_t row_count);

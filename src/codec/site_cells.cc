@@ -24,7 +24,8 @@ std::vector<FieldColumn> SiteCells::list_columns(std::span<const FieldId> field_
     FieldShape* shape = column.shapes.data();
     uint8_t** row = column.rows.data();
     uint8_t* const* slot = slots.data();
-    for (const size_t* const format_offsets = offsets.data(); const size_t format : format_indexes) {
+    for (const size_t* const format_offsets = offsets.data();
+         const size_t format : format_indexes) {
       // Unlike an assignment, this copies the padding too, in one move.
       std::memcpy(shape++, shapes + format, sizeof(FieldShape));
       *row++ = *slot++ + format_offsets[format];

@@ -60,7 +60,8 @@ class TileReader {
 
   /// Whether each sample has units of its own, which decode_sample() needs.
   virtual bool has_sample_units() const = 0;
-  /// As decode_cells(), for one sample and into all sites of `output`. It may write the whole slots.
+  /// As decode_cells(), for one sample and into all sites of `output`. It may write the whole
+  /// slots.
   virtual Status decode_sample(const TileSelection& selection, const ChunkFragments& fragments,
                                const SiteCells& output) const = 0;
 

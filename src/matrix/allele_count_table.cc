@@ -34,7 +34,8 @@ struct CachedEntry {
 /// not fit one.
 uint32_t find_key_shift(FieldShape shape, size_t sample_count) {
   const size_t code_count = shape.value_count * sample_count;
-  return shape.type == ValueType::kInt8 && code_count - 1 < kMaxKeyCodeCount ? 64 - (8 * code_count) : 0;
+  return shape.type == ValueType::kInt8 && code_count - 1 < kMaxKeyCodeCount ? 64 - (8 * code_count)
+                                                                             : 0;
 }
 
 /// `find_codes(site)` returns the address of a site's GT and its find_key_shift(), and
@@ -78,7 +79,9 @@ AlleleCountTable count_site_alleles(const CellBlock& cells, const CallFields& fi
   uint8_t* const* const rows = column->rows.data();
   return count_stored_alleles(
       sample_count, cells.allele_counts,
-      [=](size_t site) { return std::pair(rows[site], find_key_shift(shapes[site], sample_count)); },
+      [=](size_t site) {
+        return std::pair(rows[site], find_key_shift(shapes[site], sample_count));
+      },
       [=](size_t site) { return FieldCells{shapes[site], rows[site]}; });
 }
 

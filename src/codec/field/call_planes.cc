@@ -66,8 +66,10 @@ HWY_NOINLINE void summarize_cells(std::span<const uint32_t> sites, GenotypeSourc
       [output = site_cells.data(), ploidies = &source.field.numeric_counts[source.first_site],
        cells = &source.field.genotypes.sample_cells[source.first_site]](size_t site) HWY_ATTR {
         const uint32_t cell = cells[site];
-        const uint32_t is_missing = get_cell_flag(cell, kMissingFlag) | get_cell_flag(cell, kIrregularFlag);
-        const uint32_t call = (cell & 0xffff) | is_missing << 16 | get_cell_flag(cell, kHaploidFlag) << 24;
+        const uint32_t is_missing =
+            get_cell_flag(cell, kMissingFlag) | get_cell_flag(cell, kIrregularFlag);
+        const uint32_t call =
+            (cell & 0xffff) | is_missing << 16 | get_cell_flag(cell, kHaploidFlag) << 24;
         output[site] = ploidies[site] != 0 ? call : 1U << 16;
       });
   const Plane<uint32_t> cell_plane(row_count);

@@ -46,8 +46,8 @@ struct GenotypeBits {
 
   /// A plane with the words of the irregular cells, if there are any.
   Plane<int16_t> irregular_words;
-  /// Only for a grid of one sample, where a word per bit is slow to read. By site: the first allele,
-  /// the second allele, and the bit set of CellFlag, in a byte each.
+  /// Only for a grid of one sample, where a word per bit is slow to read. By site: the first
+  /// allele, the second allele, and the bit set of CellFlag, in a byte each.
   Plane<uint32_t> sample_cells;
 
   bool has_flag(CellFlag flag) const { return ((constant_flags | varying_flags) >> flag & 1) != 0; }
@@ -70,7 +70,8 @@ constexpr uint32_t get_cell_flag(uint32_t sample_cell, CellFlag flag) {
   const uint32_t word = (codes & (get_cell_flag(sample_cell, kMissingFlag) - 1)) |
                         get_cell_flag(sample_cell, kFirstPhaseFlag) |
                         get_cell_flag(sample_cell, kSecondPhaseFlag) << 8;
-  return get_cell_flag(sample_cell, kHaploidFlag) != 0 ? (word & 0xff) | kEndOfVectorByte << 8 : word;
+  return get_cell_flag(sample_cell, kHaploidFlag) != 0 ? (word & 0xff) | kEndOfVectorByte << 8
+                                                       : word;
 }
 
 /// The bits of one site. A kernel holds this in registers.

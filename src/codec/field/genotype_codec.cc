@@ -103,10 +103,10 @@ void gather_sample_cells(const SiteOrder& order, GenotypeBits& bits) {
   for (uint32_t flag = 0, row = 0; flag < kCellFlagCount; ++flag) {
     if ((bits.varying_flags >> flag & 1) == 0) continue;
     const auto add_flag = [&](auto step) {
-      for_each_lane<kIntegerLoop>(Grid(1), site_count,
-                                  [=, words = bits.flags.get_words(row++)](size_t site) {
-                                    cells[site] |= static_cast<uint32_t>(words[site * step] & 1) << (16 + flag);
-                                  });
+      for_each_lane<kIntegerLoop>(
+          Grid(1), site_count, [=, words = bits.flags.get_words(row++)](size_t site) {
+            cells[site] |= static_cast<uint32_t>(words[site * step] & 1) << (16 + flag);
+          });
     };
     stride == 1 ? add_flag(std::integral_constant<size_t, 1>()) : add_flag(stride);
   }

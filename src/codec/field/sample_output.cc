@@ -60,11 +60,14 @@ size_t transpose_rows(std::array<const uint16_t*, kGroupPlaneCount> planes, size
     for (size_t index = 0; index < kGroupPlaneCount; ++index)
       words[index] = hn::Load(kWordTag, planes[index] + row);
 #pragma unroll
-    for (const size_t index : {0, 2, 4, 6}) interleave_pair<uint16_t>(words[index], words[index + 1]);
+    for (const size_t index : {0, 2, 4, 6})
+      interleave_pair<uint16_t>(words[index], words[index + 1]);
 #pragma unroll
-    for (const size_t index : {0, 1, 4, 5}) interleave_pair<uint32_t>(words[index], words[index + 2]);
+    for (const size_t index : {0, 1, 4, 5})
+      interleave_pair<uint32_t>(words[index], words[index + 2]);
 #pragma unroll
-    for (const size_t index : {0, 1, 2, 3}) interleave_pair<uint64_t>(words[index], words[index + 4]);
+    for (const size_t index : {0, 1, 2, 3})
+      interleave_pair<uint64_t>(words[index], words[index + 4]);
     // The three rounds have reversed the bits of the row numbers.
     constexpr std::array<size_t, kGroupPlaneCount> kRows = {0, 4, 2, 6, 1, 5, 3, 7};
 #pragma unroll
@@ -172,7 +175,8 @@ class SampleWriter {
         genotype_words = order_rows(*field, build_sample_words(*field, unit_.order.row_count));
         planes.push_back({{genotype_words.data(), unit_.order.row_count}, index, 0});
       }
-      for (size_t value = 0; value < std::min<size_t>(field->values.size(), kMaxValueCount); ++value) {
+      for (size_t value = 0; value < std::min<size_t>(field->values.size(), kMaxValueCount);
+           ++value) {
         const auto* lanes = reinterpret_cast<const uint16_t*>(field->values[value].data());
         planes.push_back({{lanes, field->row_counts[value]}, index, value});
       }
@@ -212,9 +216,10 @@ class SampleWriter {
     for (size_t index = 0; index < unit_.fields.size(); ++index) {
       if (unit_.fields[index] == nullptr) continue;
       const Plane<uint16_t> descriptors = describe_rows(*unit_.fields[index]);
-      for_each_lane(Grid(1), row_count,
-                    [lanes = pairs[index / 2].data(), descriptors = descriptors.data(),
-                     shift = index % 2 * 8](size_t row) { lanes[row] |= descriptors[row] << shift; });
+      for_each_lane(
+          Grid(1), row_count,
+          [lanes = pairs[index / 2].data(), descriptors = descriptors.data(),
+           shift = index % 2 * 8](size_t row) { lanes[row] |= descriptors[row] << shift; });
     }
     descriptors_ = transpose_planes(planes);
   }
@@ -247,7 +252,8 @@ class SampleWriter {
       const size_t value_size = plan.descriptors[field] & 15;
       const size_t cell_size = value_size * (plan.descriptors[field] >> 4);
       // The one plane of GT has both of its bytes.
-      const bool is_genotype = unit_.fields[field] != nullptr && unit_.fields[field]->has_genotype_bits();
+      const bool is_genotype =
+          unit_.fields[field] != nullptr && unit_.fields[field]->has_genotype_bits();
       const size_t lane_size = is_genotype ? 2 : value_size;
       for (size_t byte = 0; byte < cell_size; ++byte, ++offset) {
         // Without the plane, no row of the unit has this descriptor.
@@ -280,7 +286,8 @@ class SampleWriter {
       const FormatPlan& plan = plans[format_indexes[site]];
       const size_t row = rows[site];
       if (!hn::AllTrue(kByteTag, hn::Eq(hn::Load(kByteTag, descriptors + (row * kVectorBytes)),
-                                        hn::Load(kByteTag, plan.descriptors.data())))) [[unlikely]] {
+                                        hn::Load(kByteTag, plan.descriptors.data()))))
+          [[unlikely]] {
         other_sites[other_count++] = site;
         continue;
       }
@@ -308,7 +315,8 @@ class SampleWriter {
     const Plane<uint32_t> rows(sites.size());
     const Plane<uint8_t*> cells(sites.size());
     const Plane<FieldShape> shapes(sites.size());
-    for (size_t index = 0; index < sites.size(); ++index) cells[index] = output_.slots[sites[index]];
+    for (size_t index = 0; index < sites.size(); ++index)
+      cells[index] = output_.slots[sites[index]];
     for (size_t field_index = 0; field_index < unit_.fields.size(); ++field_index) {
       const FieldPlanes* field = unit_.fields[field_index];
       const bool has_site_order = field != nullptr && field->role == FieldRole::kGenotype;

@@ -71,7 +71,8 @@ uint8_t* InfoTextWriter::write_float_rows(const PaddedColumn& pairs, int32_t key
   return text;
 }
 
-std::optional<ByteColumn> InfoTextWriter::format_column(const ByteColumn& pairs, int32_t key_index) const {
+std::optional<ByteColumn> InfoTextWriter::format_column(const ByteColumn& pairs,
+                                                        int32_t key_index) const {
   ByteColumn column{std::vector<uint32_t>(pairs.offsets.size())};
   if (pairs.bytes.empty()) return column;
   const PaddedColumn padded(pairs);

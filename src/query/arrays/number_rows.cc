@@ -140,8 +140,9 @@ FieldCells NumberRows::get_row(size_t row_index) const {
 FieldCells NumberRows::get_entry(size_t entry_index) const {
   const uint32_t* const offsets = pairs_->offsets + entry_index;
   FieldCells cells;
-  visit_info_pairs({pairs_->bytes + offsets[0], pairs_->bytes + offsets[1]},
-                   [&](const InfoPair& pair) { cells = {pair.value.shape, pair.value.data.data()}; });
+  visit_info_pairs(
+      {pairs_->bytes + offsets[0], pairs_->bytes + offsets[1]},
+      [&](const InfoPair& pair) { cells = {pair.value.shape, pair.value.data.data()}; });
   return cells;
 }
 
@@ -149,7 +150,8 @@ std::vector<uint32_t> NumberRows::list_distinct_rows() const {
   std::vector<uint32_t> rows(entry_count_, UINT32_MAX);
   uint32_t* const entry_rows = rows.data();
 #pragma clang loop unroll_count(8)
-  for (uint32_t row = 0; const uint32_t entry_index : entry_indexes_) entry_rows[entry_index] = row++;
+  for (uint32_t row = 0; const uint32_t entry_index : entry_indexes_)
+    entry_rows[entry_index] = row++;
   std::erase(rows, UINT32_MAX);
   return rows;
 }
@@ -161,7 +163,8 @@ size_t NumberRows::write_entries(FieldShape shape, uint32_t* output) const {
     if (!write_row(get_entry(index), 1, shape, &table[index * width])) return 0;
   }
   // A vector reaches into the next rows, which after the last are another thread's.
-  const size_t vector_row_count = width > kLaneCount ? 0 : row_count_ - std::min(row_count_, kLaneCount - 1);
+  const size_t vector_row_count =
+      width > kLaneCount ? 0 : row_count_ - std::min(row_count_, kLaneCount - 1);
   const uint32_t* const entries = table.data();
 #pragma clang loop vectorize(disable) unroll_count(4)
   for (const uint32_t index : entry_indexes_.first(vector_row_count)) {

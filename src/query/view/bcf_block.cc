@@ -16,7 +16,7 @@ constexpr size_t kSiteWordsOffset = 12;
 /// Up to this size, every record reserves the longest fixed words and cells of any format.
 constexpr size_t kMaxUnmeasuredGapBytes = 128;
 static_assert(kBcfFixedSizeBytes >= ColumnJoiner::kMinGapBytes &&
- kBcfFixedSizeBytes >= BcfFieldWriter::kMaxOverwriteBytes);
+              kBcfFixedSizeBytes >= BcfFieldWriter::kMaxOverwriteBytes);
 
 /// What the records with one stored FORMAT have in common.
 struct FormatTemplate {
@@ -74,7 +74,8 @@ void write_records(const ColumnBatch& batch, ColumnJoiner& joiner,
   for (const FormatTemplate& format : formats)
     gap_sizes.push_back(format.fields.get_copied_size() + kBcfFixedSizeBytes);
   size_t size_bytes = joiner.get_size_bytes() + kBcfFixedSizeBytes;
-  if (const size_t max_gap_bytes = std::ranges::max(gap_sizes); max_gap_bytes <= kMaxUnmeasuredGapBytes) {
+  if (const size_t max_gap_bytes = std::ranges::max(gap_sizes);
+      max_gap_bytes <= kMaxUnmeasuredGapBytes) {
     size_bytes += row_count * max_gap_bytes;
   } else {
     for (const uint32_t format : format_indexes) size_bytes += gap_sizes[format];

@@ -22,8 +22,8 @@ BcfFieldWriter::BcfFieldWriter(const ColumnBatch& batch, size_t format_index) {
     if (entry.row_size_bytes < OutputBuffer::kMinReferenceBytes)
       copied_size_bytes_ += entry.row_size_bytes;
   }
-  has_short_rows_ = batch.has_site_slots && !fields_.empty() &&
-                    size_bytes_ <= kMaxShortRowBytes && plan_parts();
+  has_short_rows_ =
+      batch.has_site_slots && !fields_.empty() && size_bytes_ <= kMaxShortRowBytes && plan_parts();
 }
 
 bool BcfFieldWriter::plan_parts() {

@@ -34,7 +34,8 @@ class BcfFieldWriter {
     write_part(1, cells, output);
     write_part(2, cells, output);
 #pragma clang loop unroll(disable)
-    for (size_t index = 3; index * kPartBytes < size_bytes_; ++index) write_part(index, cells, output);
+    for (size_t index = 3; index * kPartBytes < size_bytes_; ++index)
+      write_part(index, cells, output);
     return output + size_bytes_;
   }
 

@@ -67,11 +67,13 @@ InfoPart compute_key_pairs(const ViewPlan& plan, std::span<const InfoKeyColumn> 
   std::vector<uint16_t> undefined_counts(entry_count + 1);
   const ByteColumn& entries = batch.computed_pairs.emplace_back(build_byte_column(
       entry_count + 1,
-      keys.size() * ((entry_count * get_max_pair_size(1)) + (sizeof(int32_t) * counts.counts.size())),
+      keys.size() *
+          ((entry_count * get_max_pair_size(1)) + (sizeof(int32_t) * counts.counts.size())),
       [&](size_t index, uint8_t* output) {
         for (const InfoKeyColumn& key : keys.first(index < entry_count ? keys.size() : 0)) {
-          undefined_counts[index] += 1 - write_computed_pair(
-              output, key.key_index, plan.get_info_action(key.key_index), counts.get_entry(index));
+          undefined_counts[index] +=
+              1 - write_computed_pair(output, key.key_index, plan.get_info_action(key.key_index),
+                                      counts.get_entry(index));
         }
         return output;
       }));
@@ -114,16 +116,16 @@ ByteColumn compute_site_pairs(const ViewPlan& plan, const InfoColumn& stored,
   });
 }
 
-void add_info(const ViewPlan& plan, AlleleCountTable counts, InfoParts parts,
-              ColumnBatch& batch) {
+void add_info(const ViewPlan& plan, AlleleCountTable counts, InfoParts parts, ColumnBatch& batch) {
   // A single batch keeps its dictionary indexes.
   const InfoColumn& stored = plan.options.get_info_column(*batch.sites);
   const bool is_unchanged = plan.site_mode == SiteMode::kUnchanged;
   batch.info_pair_counts = stored.pair_counts;
   if (!stored.is_by_key()) {
     const ByteColumn& pairs =
-        is_unchanged ? stored.pairs
-                     : batch.computed_pairs.emplace_back(compute_site_pairs(plan, stored, counts, batch));
+        is_unchanged
+            ? stored.pairs
+            : batch.computed_pairs.emplace_back(compute_site_pairs(plan, stored, counts, batch));
     return batch.info.push_back({kNoKey, &pairs});
   }
   const std::span<const uint32_t> entry_indexes =
@@ -160,7 +162,8 @@ void add_formats(const BatchMapping& mapping, ColumnBatch& batch) {
       const FieldMapping& field = mapping.fields[field_id];
       if (field.column_index == kNoColumn) continue;
       const FormatColumn& column = batch.fields[field.column_index];
-      fields.push_back({{field.key_index, shape}, column.rows, column.layouts[format_index].offset});
+      fields.push_back(
+          {{field.key_index, shape}, column.rows, column.layouts[format_index].offset});
     }
   }
 }
@@ -172,7 +175,8 @@ AlleleCountTable count_alleles(const BatchRows& rows, const CallFields& call_fie
   const std::vector<FieldColumn>& columns = rows.cells.columns;
   const auto column = std::ranges::find(columns, call_fields.genotype, &FieldColumn::field_id);
   if (column == columns.end()) return count_site_alleles(rows.cells, call_fields);
-  return count_site_alleles(batch.fields[column - columns.begin()], batch.sample_count, allele_counts);
+  return count_site_alleles(batch.fields[column - columns.begin()], batch.sample_count,
+                            allele_counts);
 }
 
 }  // namespace
@@ -184,7 +188,7 @@ Result<ColumnBatch> make_column_batch(const ViewPlan& plan, const RowBlock& bloc
   ColumnBatch batch{.contig_index = plan.contig_indexes[block.contig_index],
                     .sites = rows.sites,
                     .sample_count = rows.cells.sample_count,
-.fields = list_format_columns(*rows.sites, rows.cells, rows.site_slots),
+                    .fields = list_format_columns(*rows.sites, rows.cells, rows.site_slots),
                     .packed_rows = rows.packed_rows,
                     .has_site_slots = !rows.site_slots.empty()};
   AlleleCountTable counts;

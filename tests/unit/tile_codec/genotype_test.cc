@@ -180,6 +180,18 @@ TEST(Genotypes, EveryKindOfCellDecodesAsBcfAndAsAlternateCounts) {
   }));
 }
 
+TEST(Genotypes, EveryKindOfCellOfOneSampleDecodesToSlots) {
+  EXPECT_TRUE(rc::check([] {
+    const auto seed = *rc::gen::resize(100, rc::gen::arbitrary<uint32_t>());
+    const TestTile tile = generate_genotype_tile(seed, *rc::gen::inRange(1U, 300U), 1);
+    const EncodedTestTile encoded = encode_test_tile(tile);
+    const auto reader = open_reader(encoded.sample_major_chunk, encoded.sample_major);
+    RC_ASSERT(has_same_cells(tile.cells,
+                             expect_value(read_sample_slots(*reader, encoded.sample_major_chunk,
+                                                            select_all(tile.cells), tile.cells))));
+  }));
+}
+
 TEST(Genotypes, AlternateCountsOfAnAbsentFieldAreMissingAndAnotherFieldIsRefused) {
   const EncodedTestTile encoded = encode_test_tile(generate_genotype_tile(1, 2, 2));
   const auto reader = open_reader(encoded.sample_major_chunk, encoded.sample_major);

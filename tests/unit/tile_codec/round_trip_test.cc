@@ -68,6 +68,44 @@ TEST(TileCodec, EachLayoutReencodesTheOtherOnEverySimdLevel) {
   }));
 }
 
+TEST(TileCodec, OneSampleDecodesToSlotsOnEverySimdLevel) {
+  for (const auto generate : {generate_realistic_tile, generate_irregular_tile}) {
+    const TestTile tile = generate(3, 4200, 2);
+    const EncodedTestTile encoded = encode_test_tile(tile);
+    const auto reader = open_reader(encoded.sample_major_chunk, encoded.sample_major);
+    EXPECT_TRUE(rc::check([&] {
+      limit_simd_level(*rc::gen::elementOf(kSimdLevels));
+      OwnedSelection selection = pick_selection(tile.cells);
+      selection.sample_indexes.resize(1);
+      // Each site of an irregular tile has a format of its own.
+      const size_t site_count = std::min<size_t>(selection.site_indexes.size(), 300);
+      selection.site_indexes.erase(selection.site_indexes.begin(),
+                                   selection.site_indexes.end() - site_count);
+      const CellBlock expected = select_cells(tile.cells, selection);
+      RC_ASSERT(
+          has_same_cells(expected, expect_value(read_sample_slots(
+                                       *reader, encoded.sample_major_chunk, selection, expected))));
+    }));
+  }
+}
+
+TEST(TileCodec, SlotOfAnotherShapeIsRefused) {
+  const TestTile tile = generate_realistic_tile(4, 50, 1);
+  const EncodedTestTile encoded = encode_test_tile(tile);
+  const auto reader = open_reader(encoded.sample_major_chunk, encoded.sample_major);
+  const OwnedSelection selection = select_all(tile.cells);
+  for (size_t column = 0; column < selection.field_ids.size(); ++column) {
+    // The first columns have integers, which shuffles write.
+    OwnedSelection first_fields = selection;
+    first_fields.field_ids.resize(column + 1);
+    CellBlock shaped = select_cells(tile.cells, first_fields);
+    FieldShape& shape = shaped.columns[column].shapes[20];
+    shape = {ValueType::kInt8, shape.value_count + 1};
+    EXPECT_TRUE(read_sample_slots(*reader, encoded.sample_major_chunk, first_fields, shaped)
+                    .has_code(ErrorCode::kCorruption));
+  }
+}
+
 // Such tiles also have minimal site columns.
 TEST(TileCodec, TileOfSeveralSampleMajorUnitsRoundTripsOnEverySimdLevel) {
   for (const TestTile& tile :

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "codec/site_cells.h"
+
 namespace fidelis {
 
 OwnedSelection select_all(const CellBlock& cells) {
@@ -93,6 +95,34 @@ CellBlock read_cells(const Buffer& chunk, const ChunkSummary& summary,
                            Buffer::copy_from(chunk.get_slice(range.offset, range.size).get_span()));
   }
   return expect_value(reader->decode_block(selection.get_view(), fragments));
+}
+
+Result<CellBlock> read_sample_slots(const TileReader& reader, const Buffer& chunk,
+                                    const OwnedSelection& selection, const CellBlock& shaped) {
+  std::vector<std::vector<FieldShape>> formats;
+  std::vector<uint32_t> format_indexes;
+  std::vector<size_t> offsets = {0};
+  for (uint32_t site = 0; site < shaped.site_count; ++site) {
+    std::vector<FieldShape> format;
+    size_t size_bytes = 0;
+    for (const FieldColumn& column : shaped.columns)
+      size_bytes += format.emplace_back(column.shapes[site]).get_cell_size();
+    format_indexes.push_back(std::ranges::find(formats, format) - formats.begin());
+    if (format_indexes.back() == formats.size()) formats.push_back(format);
+    offsets.push_back(offsets.back() + SiteCells::get_slot_size(size_bytes));
+  }
+  std::vector<FieldShape> shapes;
+  for (size_t field = 0; field < shaped.columns.size(); ++field) {
+    for (const std::vector<FieldShape>& format : formats) shapes.push_back(format[field]);
+  }
+  CellBlock cells{shaped.site_count, 1, shaped.allele_counts, {}, Buffer::allocate(offsets.back())};
+  std::vector<uint8_t*> slots;
+  for (uint32_t site = 0; site < shaped.site_count; ++site)
+    slots.push_back(cells.storage.data() + offsets[site]);
+  const SiteCells output{formats.size(), shapes, format_indexes, slots};
+  FIDELIS_TRY(reader.decode_sample(selection.get_view(), ChunkFragments(chunk), output));
+  cells.columns = output.list_columns(selection.field_ids, 1);
+  return cells;
 }
 
 testing::AssertionResult has_same_cells(const CellBlock& expected, const CellBlock& actual) {

@@ -64,6 +64,10 @@ std::shared_ptr<const TileReader> open_reader(const Buffer& chunk, const ChunkSu
 CellBlock read_cells(const Buffer& chunk, const ChunkSummary& summary,
                      const OwnedSelection& selection);
 
+/// Decodes one sample with TileReader::decode_sample(), into slots for the shapes of `shaped`.
+Result<CellBlock> read_sample_slots(const TileReader& reader, const Buffer& chunk,
+                                    const OwnedSelection& selection, const CellBlock& shaped);
+
 testing::AssertionResult has_same_cells(const CellBlock& expected, const CellBlock& actual);
 
 }  // namespace fidelis

@@ -16,7 +16,8 @@ uint8_t* lay_out_column(FieldColumn& column, size_t column_index, std::span<cons
   FieldShape* shape = column.shapes.data();
   uint8_t** row = column.rows.data();
   for (const auto& [page, range] : slices) {
-    const FieldShape* const shapes = &page->format_shapes[column_index * page->sites->formats.size()];
+    const FieldShape* const shapes =
+        &page->format_shapes[column_index * page->sites->formats.size()];
     for (const uint32_t format :
          std::span(page->sites->format_indexes).subspan(range.first, range.count)) {
       *shape++ = shapes[format];
@@ -179,7 +180,8 @@ void BatchSlab::lay_out_slots() {
   site_slots_.resize(cells_.site_count);
   uint8_t* next_slot = cells_.storage.data();
   uint8_t** slot = site_slots_.data();
-  for (const size_t* const sizes = slot_sizes.data(); const size_t format : site_cells_.format_indexes)
+  for (const size_t* const sizes = slot_sizes.data();
+       const size_t format : site_cells_.format_indexes)
     *slot++ = std::exchange(next_slot, next_slot + sizes[format]);
   site_cells_.slots = site_slots_;
   if (!plan_.omits_cell_columns || !decodes_slots())

@@ -139,8 +139,7 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
       add_packed_rows(block.batches[i], slices.batches[i]);
       continue;
     }
-    add_cells(block.batches[i], plans[i], slices.batches[i],
-              slices.own_positions.has_value());
+    add_cells(block.batches[i], plans[i], slices.batches[i], slices.own_positions.has_value());
     if (plans[i].narrows_shapes()) narrow_shapes(block.batches[i]);
   }
   return block;

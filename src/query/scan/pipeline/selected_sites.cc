@@ -14,8 +14,9 @@ void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
   std::vector<uint64_t> format_sizes(sites.formats.size());
   for (const FieldId field_id : field_ids) {
     for (size_t format = 0; format < format_sizes.size(); ++format) {
-      const FieldShape shape =
-          has_alternate_counts ? kAlternateCountShape : find_field_shape(sites.formats[format], field_id);
+      const FieldShape shape = has_alternate_counts
+                                   ? kAlternateCountShape
+                                   : find_field_shape(sites.formats[format], field_id);
       selected.format_shapes.push_back(shape);
       format_sizes[format] += shape.get_cell_size();
     }

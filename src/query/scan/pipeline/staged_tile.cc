@@ -22,7 +22,8 @@ Status TileInput::decode_cells(std::span<const uint32_t> site_indexes,
                                                  output.sample_count);
 }
 
-Status TileInput::decode_sample(std::span<const uint32_t> site_indexes, const SiteCells& output) const {
+Status TileInput::decode_sample(std::span<const uint32_t> site_indexes,
+                                const SiteCells& output) const {
   return data->index.tile->decode_sample({site_indexes, samples->sample_indexes, field_ids},
                                          data->fragments, output);
 }
