@@ -37,8 +37,8 @@ def main() -> int:
     run = json.loads((record.path / "run.json").read_text())
     operations = record.read_operations()
     report = check_record(record, operations, arguments.processes)
-    violations = run["errors"] + report.violations
-    summary = {"faults": run["faults"], "operations": report.counts, "violations": violations}
+    violations = run.pop("errors") + report.violations
+    summary = {**run, "operations": report.counts, "violations": violations}
     if not report.violations:
         summary["alterations"] = outcomes = check_alterations(record, operations)
         violations += [f"checker: did not report {name}" for name in outcomes["undetected"]]

@@ -185,6 +185,12 @@ class FaultInjector:
         for path in list_files(foreign_directory, FILE_KINDS["chunks"]):
             (directory / path.relative_to(foreign_directory)).unlink(missing_ok=True)
 
+    def require_running_servers(self, machines: set[str]) -> None:
+        for machine in machines:
+            for path in (self.cluster.directory / "config" / machine).glob("*.toml"):
+                if not self.cluster.get_process_ids(machine, path.stem):
+                    raise RuntimeError(f"server={path.stem} of the healthy {machine} has ended")
+
     def wait_for_health(self) -> None:
         self.client.run_write(Change("wait"), "wait", "--timeout=240")
         self.client.run_write(Change("scrub"), "admin", "scrub")
@@ -198,9 +204,14 @@ class FaultInjector:
                 self.save_image(machine)
         voter_count = len(set(victims) & set(list_etcd_machines(self.cluster)))
         self.log_fault(",".join(victims), f"rounds with {voter_count} voters")
+        seeds = [self.generator.random() for _ in victims]
+        if self.generator.random() < 0.3:
+            # All 3 machines get the same fault at the same time.
+            seeds = seeds[:1] * len(victims)
         identities = {m: read_identities(self.cluster.get_machine_directory(m)) for m in victims}
         with ThreadPoolExecutor() as pool:
-            list(pool.map(self.run_fault, victims, [self.generator.random() for _ in victims]))
+            list(pool.map(self.run_fault, victims, seeds))
+        self.require_running_servers(set(self.cluster.get_machine_names()) - set(victims))
         for machine in victims:
             self.erase_foreign_files(machine, identities[machine])
         if self.generator.random() < 0.2:

@@ -59,12 +59,13 @@ def draw_sites(generator: random.Random, bases: str) -> Iterator[Site]:
 class BatchWriter:
     def __init__(self, genome: Genome, input_id: str, generator: random.Random) -> None:
         self.genome, self.generator = genome, generator
-        sample_count = generator.choice([3, 8, 17, 33, 70, 140])
+        sample_count = generator.choice([3, 8, 17, 33, 70, 140] * 2 + [530])
         self.sample_names = [
             f"{input_id}_{generator.getrandbits(40):010x}" for _ in range(sample_count)
         ]
         self.is_male = [generator.random() < 0.5 for _ in range(sample_count)]
-        self.site_share = generator.choice([0.03, 0.1, 0.25] + [0.8] * (sample_count < 20))
+        shares = [share for share in (0.03, 0.1, 0.25, 0.8) if share * sample_count < 60]
+        self.site_share = generator.choice(shares)
         self.has_blocks = generator.random() < 0.3
         self.block_alt = generator.choice(["<NON_REF>", "<*>"])
         self.field_names = generator.choice([FIELD_NAMES, FIELD_NAMES, ("GT", "DP", "GQ"), ("GT",)])

@@ -1,6 +1,7 @@
 """Runs queries through one long-lived client of the Python package, and records them as text."""
 
 import itertools
+import math
 import time
 import warnings
 from collections.abc import Iterator
@@ -10,6 +11,8 @@ import fidelis
 from promises.client import RecordingClient
 from promises.operations import Operation
 from promises.queries import Query
+
+INFO_KEYS = ("AC", "AN", "AF", "N_UNLISTED", "DP", "CSQ", "NOTE", "DB", "END")
 
 
 def format_value(value: object) -> str:
@@ -24,6 +27,20 @@ def format_integers(values: int | list[int], separator: str = ",") -> str:
     return separator.join("." if value == -1 else str(value) for value in vector if value != -2)
 
 
+def format_info(arrays: Any, index: int) -> Iterator[str]:
+    for key in (key for key in INFO_KEYS if f"variant_{key}" in arrays):
+        value = arrays[f"variant_{key}"][index]
+        if key == "DB":
+            yield from [key] * bool(value)
+            continue
+        if key == "AF":
+            text = ",".join(str(number) for number in value.tolist() if not math.isnan(number))
+        else:
+            text = value if isinstance(value, str) else format_integers(value.tolist())
+        if text.strip(".,"):
+            yield f"{key}={text}"
+
+
 def format_arrays(arrays: Any, field_names: list[str]) -> Iterator[str]:
     yield "\t".join(["#CHROM", *"." * 8, *arrays["sample_id"]])
     names = [name for name in field_names[1:] if f"call_{name}" in arrays]
@@ -36,7 +53,14 @@ def format_arrays(arrays: Any, field_names: list[str]) -> Iterator[str]:
         columns = [list(map(format_integers, calls, separators))]
         columns += [list(map(format_integers, arrays[f"call_{n}"][index].tolist())) for n in names]
         contig = arrays["contig_id"][arrays["variant_contig"][index]]
-        site = [contig, str(position), ".", ref, ",".join(alts), *"...", ":".join(["GT", *names])]
+        quality = float(arrays["variant_quality"][index])
+        site = [
+            *(contig, str(position), arrays["variant_id"][index], ref, ",".join(alts)),
+            "." if math.isnan(quality) else f"{quality:g}",
+            ";".join(arrays["filter_id"][arrays["variant_filter"][index]]) or ".",
+            ";".join(format_info(arrays, index)) or ".",
+            ":".join(["GT", *names]),
+        ]
         yield "\t".join([*site, *map(":".join, zip(*columns, strict=True))])
 
 
@@ -58,6 +82,8 @@ def run_query(client: fidelis.Client, query: Query) -> Any:
         "split_alleles": query.form == "split" and query.command == "view",
     }
     options = {name: value for name, value in options.items() if value}
+    if query.info_keys is not None:
+        options["info"] = query.info_keys or False
     if query.command == "count":
         return client.scan_counts(carriers=True, **options).read_all()
     if query.command == "calls":

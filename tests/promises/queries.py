@@ -18,6 +18,7 @@ class Query:
     batches: list[str] = field(default_factory=list)
     freeze: str = ""
     fields: list[str] = field(default_factory=list)
+    info_keys: list[str] | None = None
     form: str = "stored"  # stored, merge or split.
     unlisted: str = ""
     apply_filters: str = ""
@@ -54,6 +55,10 @@ class Query:
         arguments = [f"--{name}={value}" for name, value in values.items() if value]
         if self.command == "view" and self.form != "stored":
             arguments.append(f"--{self.form}-alleles")
+        if self.info_keys is not None:
+            arguments.append(
+                f"--info={','.join(self.info_keys)}" if self.info_keys else "--no-info"
+            )
         arguments += ["--non-reference"] * self.non_reference
         arguments += ["--carriers"] * (self.command == "count")
         return [*self.command.split(), *arguments, *self.tuning_options]
@@ -91,7 +96,8 @@ def draw_selection(generator: random.Random, names: KnownNames, query: Query) ->
         return replace(query, samples=generator.sample(names.samples, sample_count))
     if kind == "batches":
         batches = sorted(set(generator.choices(names.batches, k=generator.randint(1, 3))))
-        return replace(query, batches=batches, regions=draw_regions(generator, contigs, 12_000))
+        max_length = generator.choice([12_000, 100_000]) if len(batches) == 1 else 12_000
+        return replace(query, batches=batches, regions=draw_regions(generator, contigs, max_length))
     if kind == "freeze" and names.freezes:
         has_shards = query.output == "text" and generator.random() < 0.7
         shard_count = generator.randint(2, 4) * has_shards
@@ -125,6 +131,9 @@ def draw_query(generator: random.Random, names: KnownNames, is_python: bool) -> 
         non_reference=command != "calls" and draw_flag(0.3),
         tuning_options=tuning_options,
     )
+    if command == "view" and draw_flag(0.3):
+        keys = generator.sample(["AC", "AN", "DP", "CSQ", "NOTE", "DB"], generator.randint(0, 3))
+        query = replace(query, info_keys=keys)
     if query.form == "split" and query.unlisted and draw_flag(0.4):
         query = replace(query, max_af=generator.choice([0.0123, 0.0789]))
     return draw_selection(generator, names, query)

@@ -6,9 +6,10 @@ from dataclasses import dataclass, field, replace
 
 from promises.answers import UndefinedFrequencyError, compute_answer, list_view_columns
 from promises.comparison import find_difference, find_value_outside, sort_within_positions
-from promises.operations import Operation, RecordDirectory
+from promises.operations import Change, Operation, RecordDirectory
 from promises.queries import Query
-from promises.selection import Refusal, Selection, resolve_selection
+from promises.selection import Refusal, SelectedBatch, Selection, resolve_selection
+from promises.site_columns import is_key_visible
 from promises.tables import Table, parse_answer
 from promises.timeline import Effect, Timeline, find_prefix_lengths, get_input_id
 
@@ -24,21 +25,24 @@ class ReadResult:
     value_count: int = 0
 
 
+def apply_withdrawal(selected: SelectedBatch, change: Change, loses_sites: bool) -> SelectedBatch:
+    if selected.state.input_id != change.input_id:
+        return selected
+    if loses_sites and change.kind == "withdraw-batch":
+        return replace(selected, erased_samples=frozenset(), has_lost_sites=True)
+    names = change.samples or selected.batch.sample_names
+    return replace(selected, erased_samples=selected.erased_samples.union(names))
+
+
 def apply_running_withdrawals(selection: Selection, effects: list[Effect]) -> list[Selection]:
-    """Returns the selection after each of `effects`, with and without its batch's site list."""
+    """Returns `selection`, and the same after each of `effects` with and without site lists."""
     selections = [selection]
-    for change in (effect.change for effect in effects):
-        for index, selected in enumerate(selection):
-            names = set(change.samples or selected.batch.sample_names)
-            if selected.state.input_id != change.input_id:
-                continue
-            erased = replace(selected, erased_samples=selected.erased_samples | names)
-            selection = (*selection[:index], erased, *selection[index + 1 :])
-            selections.append(selection)
-            if change.kind == "withdraw-batch":
-                lost = replace(erased, erased_samples=frozenset(), has_lost_sites=True)
-                selections.append((*selection[:index], lost, *selection[index + 1 :]))
-    return selections
+    for loses_sites in (False, True):
+        current = selection
+        for effect in effects:
+            current = tuple(apply_withdrawal(s, effect.change, loses_sites) for s in current)
+            selections.append(current)
+    return list(dict.fromkeys(selections))
 
 
 class ReadCheck:
@@ -90,20 +94,20 @@ class ReadCheck:
                 return ReadResult("refused")
             if self.query.shard_count and len(self.candidates) > 1 and "run all shards" in stderr:
                 return ReadResult("mismatched-shards")
-            if self.is_field_refusal() or self.is_frequency_refusal():
+            if self.is_key_refusal() or self.is_frequency_refusal():
                 return ReadResult("refused")
         return ReadResult("P5", f"exit_code={self.operation.exit_code} stderr={stderr[-400:]!r}")
 
-    def is_field_refusal(self) -> bool:
-        """Whether the query needs a FORMAT key that no selected batch has, and says so."""
+    def is_key_refusal(self) -> bool:
+        """Whether the query needs a FORMAT or INFO key that no selected batch has, and says so."""
         masks = {"GQ": self.query.min_gq, "DP": self.query.min_dp}
-        required = {*self.query.fields, *(name for name, minimum in masks.items() if minimum)}
-        return any(
-            name in self.operation.stderr
-            for candidate in self.candidates
-            if not isinstance(candidate, Refusal)
-            for name in required.difference(*(s.batch.field_names for s in candidate))
-        )
+        fields = {*self.query.fields, *(name for name, minimum in masks.items() if minimum)}
+        absent_keys: set[str] = set()
+        for selection in (c for c in self.candidates if not isinstance(c, Refusal)):
+            absent_keys |= fields.difference(*(s.batch.field_names for s in selection))
+            keys = self.query.info_keys or []
+            absent_keys |= {k for k in keys if not any(is_key_visible(k, s) for s in selection)}
+        return any(key in self.operation.stderr for key in absent_keys)
 
     def is_frequency_refusal(self) -> bool:
         for candidate in self.candidates:

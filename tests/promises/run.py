@@ -1,6 +1,7 @@
 """Records one run."""
 
 import json
+import re
 import shutil
 import sys
 import time
@@ -8,6 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 from harness import Cluster
+from harness.deployment import fetch_metrics
 from promises.client import RecordingClient
 from promises.faults import FaultInjector
 from promises.ingester import Ingester
@@ -64,6 +66,19 @@ def verify_final_state(injector: FaultInjector) -> None:
     read_whole_store(client, ["auto"])
 
 
+def sum_node_counters(cluster: Cluster) -> Counter[str]:
+    """Shows which paths the reads took. A node's counters begin at its latest start."""
+    counters: Counter[str] = Counter()
+    for machine in cluster.get_machine_names():
+        for index in range(cluster.nodes_per_machine):
+            for name, value in fetch_metrics(cluster, machine, f"node-{index}").items():
+                if match := re.match(
+                    "fidelis_node_(relayed_calls|reconstructed_pages|tasks)_total", name
+                ):
+                    counters[match[1]] += int(value)
+    return counters
+
+
 def list_server_crashes(cluster: Cluster) -> list[str]:
     return [
         f"crash: {path}: {line[:400]}"
@@ -88,17 +103,19 @@ def record_run(
         coordinator_options=COORDINATOR_OPTIONS,
     )
     errors: list[str] = []
-    fault_counts: Counter[str] = Counter()
+    node_counters: Counter[str] = Counter()
     with cluster:
         injector = FaultInjector(
             RecordingClient(cluster, record, f"faults {seed}"), foreign_directory
         )
-        fault_counts = injector.counts
         try:
             with run_workload(cluster, record, seed):
                 end = time.monotonic() + seconds
                 while time.monotonic() < end:
                     injector.run_round()
+            node_counters = sum_node_counters(cluster)
+            if machine_count * nodes_per_machine >= 64 and not node_counters["relayed_calls"]:
+                errors.append("run: no call was relayed")
             verify_final_state(injector)
         except RuntimeError as error:
             print(error, file=sys.stderr)
@@ -106,4 +123,5 @@ def record_run(
     errors += list_server_crashes(cluster)
     for path in (foreign_directory, injector.image_directory):
         shutil.rmtree(path, ignore_errors=True)
-    (record.path / "run.json").write_text(json.dumps({"faults": fault_counts, "errors": errors}))
+    summary = {"faults": injector.counts, "node_counters": node_counters, "errors": errors}
+    (record.path / "run.json").write_text(json.dumps(summary))

@@ -7,12 +7,32 @@ from promises.selection import SelectedBatch, Selection
 from promises.tables import TALLY_KEYS, format_site_columns
 
 
-def list_visible_info(record: Record, selected: SelectedBatch) -> list[str]:
+def get_key(entry: str) -> str:
+    return entry.partition("=")[0]
+
+
+def is_key_visible(key: str, selected: SelectedBatch) -> bool:
     kept_keys = (*TALLY_KEYS, "END", selected.state.kept_info_key)
+    return not selected.state.withdrawn_samples or key in kept_keys
+
+
+def list_visible_info(record: Record, selected: SelectedBatch) -> list[str]:
+    return [entry for entry in record.info if is_key_visible(get_key(entry), selected)]
+
+
+def index_first_values(info: list[str]) -> dict[str, str]:
+    """Of a key that a record repeats, the first value counts."""
+    return {get_key(entry): entry for entry in reversed(info)}
+
+
+def merge_leading_columns(records: list[Record]) -> list[str]:
+    identifiers = {record.identifier for record in records} - {"."}
+    qualities = [record.quality for record in records if record.quality != "."]
+    filter_names = {record.filter_name for record in records}
     return [
-        entry
-        for entry in record.info
-        if not selected.state.withdrawn_samples or entry.partition("=")[0] in kept_keys
+        ";".join(identifiers) or ".",
+        max(qualities, key=int, default="."),
+        next(name for name in ("LowQual", "PASS", ".") if name in filter_names),
     ]
 
 
@@ -20,30 +40,18 @@ def compute_site_columns(
     row: MatrixRow, selection: Selection, query: Query, tallies: dict[str, str]
 ) -> list[str]:
     """`tallies` has those of TALLY_KEYS that are defined for the selected samples."""
-    records = [record for record, _ in row.sources.values()]
     infos = [list_visible_info(record, selection[i]) for i, (record, _) in row.sources.items()]
+    info = infos[0]
     if len(selection) == 1 and query.form != "split" and not (query.min_gq or query.min_dp):
-        [record], [info] = records, infos
-        pairs = (entry.partition("=")[::2] for entry in info)
-        info = [
-            f"{key}={tallies.get(key, '.')}" if key in TALLY_KEYS else entry
-            for entry, (key, _) in zip(info, pairs, strict=True)
-        ]
-        return format_site_columns([record.identifier, record.quality, record.filter_name], info)
-
-    identifiers = {record.identifier for record in records} - {"."}
-    qualities = [record.quality for record in records if record.quality != "."]
-    filter_names = {record.filter_name for record in records}
-    leading_columns = [
-        ";".join(identifiers) or ".",
-        max(qualities, key=int, default="."),
-        next(name for name in ("LowQual", "PASS", ".") if name in filter_names),
-    ]
-    # Of a key that a record repeats, only the first value counts.
-    entries = [{entry.partition("=")[0]: entry for entry in reversed(info)} for info in infos]
-    info = [
-        entry
-        for key, entry in entries[0].items()
-        if key not in TALLY_KEYS and all(other.get(key) == entry for other in entries)
-    ]
-    return format_site_columns(leading_columns, info + [f"{k}={v}" for k, v in tallies.items()])
+        tallies = {key: tallies[key] for key in map(get_key, info) if key in tallies}
+    else:
+        first, *others = map(index_first_values, infos)
+        info = [entry for key, entry in first.items() if all(o.get(key) == entry for o in others)]
+    if query.output in ("read", "scan"):
+        info = list(index_first_values(info).values())
+    info = [entry for entry in info if get_key(entry) not in TALLY_KEYS]
+    info += [f"{key}={value}" for key, value in tallies.items()]
+    if query.info_keys is not None:
+        info = [entry for entry in info if get_key(entry) in (*query.info_keys, "END")]
+    records = [record for record, _ in row.sources.values()]
+    return format_site_columns(merge_leading_columns(records), info)

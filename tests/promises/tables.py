@@ -58,7 +58,7 @@ def format_pgen_call(genotype: str) -> str:
 
 
 def has_site_columns(query: Query) -> bool:
-    return query.output in ("text", "vcf.gz", "bcf")
+    return query.output != "pgen"
 
 
 def parse_vcf(query: Query, header: list[str], rows: list[list[str]]) -> Table:
