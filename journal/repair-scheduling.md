@@ -86,3 +86,29 @@ After the changes of [tail-latency.md](tail-latency.md), one run at a load of 24
 1.000 times what it stored. The repair of 14 MB ran at 6.1 times one disk from 60 sources at once, and scans
 kept 0.96. Sources per data chunk were 1.30 and read ÷ lost 2.90, which miss the targets. One slot that lost both
 chunks, among about 50, would explain both.
+
+## Why the small clusters exceed the limits
+
+`runner repair` replaced `maintenance_traffic.py`, which needed the nodes' files. Before each fault, the victims' chunk files were
+listed, and the sources and bytes that their repair needs were counted from the names and sizes. `--batches 3 --sites 200000
+--users 24 --ingest-option=--extent-size=8K`, one run each, at a load of 70 to 150:
+
+| Machines | Lost data chunks; tiles without both | Sources per data chunk: counted; measured | Read ÷ lost: counted; measured | Counted without those tiles |
+|---|---|---|---|---|
+| 40 | 401; 15 | 1.60; 1.67 | 2.92; 3.07 | 1 and 2.30 |
+| 120 | 123; 1 | 1.130; 1.130 | 2.413; 2.415 | 1 and 2.31 |
+
+The count on 40 machines included 41 data chunks of a withdrawn batch, which were not repaired; 360 chunks with those 15 tiles give
+exactly 1.667. So tiles that lost both layouts explain the whole excess, and no chunk is read needlessly. On N machines, 3 losses
+take both chunks of one tile per N − 1 lost data chunks, and each costs 16 further sources. That gives 1 + 16 ÷ (N − 1) sources and about
+2.3 + 15 ÷ (N − 1) for read ÷ lost: 1.41 and 2.68 at 40, 1.13 and 2.43 at 120, and 1.04 and 2.34 at 400.
+
+| Not built | Gain | Cost |
+|---|---|---|
+| One decode for all of a stripe's lost parity chunks and tiles | 2.92 to 2.79 and 2.41 to 2.27 in these runs; it falls as 1 ÷ N | A build with several targets |
+| Counterparts on few machines, so that 3 losses rarely hit a pair | The same mean, with rarer and larger events | A machine's repair would have few sources |
+
+**Scans kept.** The former 0.80 and 0.89 compared two separate runs of 12 s by the clients' bytes. On these disks a gene takes about as long, so the
+start and the end of a run decided the figure: the same method gave 1.27 on 40 machines. The scenario now runs one trace, resumes maintenance in its
+middle, and reads the nodes' counters. On 120 machines with disks of 0.5 MiB/s and windows of 20 s, scans kept 1.01 of their disk bytes and 0.99 of
+their sent bytes, and the repair took 6% as many disk bytes as they. `background_share` gives it 5% of a saturated disk.
