@@ -8,12 +8,14 @@
 namespace fidelis {
 namespace {
 
-constexpr uint64_t kPartPageCount = kTransferPartBytes / kPageBytes;
 /// Long, because background classes wait behind scans; a dead peer fails much earlier.
 constexpr Duration kPartTimeout = 120s;
 
 template <typename Response>
 using PendingReply = std::future<Result<Reply<Response>>>;
+
+proto::NodeLoad get_load(const proto::NodeLoad& response) { return response; }
+proto::NodeLoad get_load(const proto::ReadChunksResponse& response) { return response.load(); }
 
 /// Splits `pages` into parts and keeps a window of calls pending. `start_part` returns the call's
 /// future; `finish_part` gets the replies in order.
@@ -21,19 +23,22 @@ template <typename StartPart, typename FinishPart>
 Status transfer_parts(PageRange pages, const TransferOptions& options, StartPart start_part,
                       FinishPart finish_part) {
   std::deque<std::pair<PageRange, decltype(start_part(pages).take_value())>> pending_parts;
+  PartWindow window(options.traffic_class, options.max_pending_part_count);
   uint64_t next_page = pages.first_page;
   while (next_page < pages.get_end_page() || !pending_parts.empty()) {
     if (options.stop_token.stop_requested()) {
       return make_error(ErrorCode::kCancelled, "transfer cancelled");
     }
-    while (next_page < pages.get_end_page() &&
-           pending_parts.size() < options.max_pending_part_count) {
-      const PageRange part{next_page, std::min(kPartPageCount, pages.get_end_page() - next_page)};
+    while (next_page < pages.get_end_page() && pending_parts.size() < window.get_part_count()) {
+      const PageRange part{next_page,
+                           std::min(window.get_page_count(), pages.get_end_page() - next_page)};
       pending_parts.emplace_back(part, FIDELIS_TRY(start_part(part)));
       next_page = part.get_end_page();
     }
     auto& [part, future] = pending_parts.front();
-    FIDELIS_TRY(finish_part(part, FIDELIS_TRY(future.get())));
+    const auto reply = FIDELIS_TRY(future.get());
+    window.record_load(get_load(reply.message));
+    FIDELIS_TRY(finish_part(part, reply));
     pending_parts.pop_front();
   }
   return {};
@@ -67,26 +72,21 @@ Status write_chunk(RpcClient& rpc_client, const std::string& address, const prot
   *request.mutable_chunk_id() = make_chunk_id(chunk);
   request.set_generation(get_chunk(stripe, slot_index, is_secondary).generation());
   request.set_traffic_class(options.traffic_class);
-  const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::Empty>> {
+  const PageRange pages{0, get_page_count(payload.get_size())};
+  const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::NodeLoad>> {
     ByteRange range = part.get_payload_range();
     range.size = std::min(range.size, payload.get_size() - range.offset);
     const Buffer part_payload = FIDELIS_TRY(payload.load_range(range));
     request.set_first_page(part.first_page);
-    return rpc_client.submit_call<proto::Empty>(
+    if (part.get_end_page() == pages.get_end_page()) *request.mutable_final_stripe() = stripe;
+    return rpc_client.submit_call<proto::NodeLoad>(
         address, request,
         {.timeout = kPartTimeout,
          .attachment = {seal_pages(chunk, part.first_page, part_payload)}});
   };
-
-  // The final request carries the last part, so a small chunk takes one round trip.
-  const uint64_t page_count = get_page_count(payload.get_size());
-  const uint64_t leading_page_count =
-      page_count == 0 ? 0 : (page_count - 1) / kPartPageCount * kPartPageCount;
-  FIDELIS_TRY(transfer_parts({0, leading_page_count}, options, start_part,
-                             [](PageRange, const auto&) { return Status(); }));
-  *request.mutable_final_stripe() = stripe;
-  FIDELIS_TRY(FIDELIS_TRY(start_part({leading_page_count, page_count - leading_page_count})).get());
-  return {};
+  if (pages.page_count == 0) FIDELIS_TRY(FIDELIS_TRY(start_part(pages)).get());
+  return transfer_parts(pages, options, start_part,
+                        [](PageRange, const auto&) { return Status(); });
 }
 
 Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const ChunkKey& chunk,

@@ -6,6 +6,7 @@
 
 #include "codec/byte_source.h"
 #include "executor/chunk_access.h"
+#include "executor/part_window.h"
 #include "model/page_format.h"
 #include "proto/node.pb.h"
 #include "rpc/rpc_client.h"
@@ -16,9 +17,6 @@ namespace fidelis {
 
 using NodeEndpoints = google::protobuf::RepeatedPtrField<proto::NodeEndpoint>;
 
-/// No call of this size occupies a disk or a network link for long.
-constexpr size_t kTransferPartBytes = size_t{2} << 20;
-
 struct TransferOptions {
   proto::TrafficClass traffic_class = proto::TRAFFIC_CLASS_SCAN;
   /// Polled between parts; a stop ends the transfer with kCancelled.
@@ -27,7 +25,7 @@ struct TransferOptions {
   unsigned source_concurrency = 1;
   /// Holds the whole chunks that are read or built.
   ByteStorage storage = store_in_memory;
-  /// Parts in flight, and so in memory. 4 keep one disk and one network link busy.
+  /// The most parts in flight, and so in memory. 4 keep one disk and one network link busy.
   size_t max_pending_part_count = 4;
   /// Of the reads.
   ChunkAccess access = {};

@@ -56,7 +56,8 @@ void WriteService::write_queued_parts(const UploadKey& key, Upload& upload) {
     lock.unlock();
     const Status status = context_.store.record_write_status(write_part(part, upload.writer));
     if (!status || part.request.has_final_stripe()) upload.writer.reset();
-    status ? part.call->send_response(proto::Empty()) : part.call->send_error(status.get_error());
+    status ? part.call->send_response(measure_load(context_.load_meter, context_.store))
+           : part.call->send_error(status.get_error());
     lock.lock();
   }
   upload.has_task = false;

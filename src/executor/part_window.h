@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstddef>
+
+#include "model/page_format.h"
+#include "proto/stripe.pb.h"
+
+namespace fidelis {
+
+/// No call of this size occupies a disk or a network link for long.
+constexpr size_t kTransferPartBytes = size_t{2} << 20;
+
+/// Chooses the size and the number of the pending parts of one chunk transfer.
+///
+/// Bytes in flight pass the node's network stack and I/O thread ahead of any later request, and the
+/// node cannot reorder them. So ingest and maintenance keep one small part in flight, unless the
+/// node's latest response says that it serves no scans (journal/ingest-interference.md).
+class PartWindow {
+ public:
+  static constexpr size_t kYieldingPartBytes = size_t{256} << 10;
+
+  PartWindow(proto::TrafficClass traffic_class, size_t max_part_count)
+      : is_background_(traffic_class != proto::TRAFFIC_CLASS_SCAN),
+        max_part_count_(max_part_count) {}
+
+  void record_load(const proto::NodeLoad& load) {
+    is_yielding_ = is_background_ && load.active_user_count() >= kMinActiveUserCount;
+  }
+
+  uint64_t get_page_count() const {
+    return (is_yielding_ ? kYieldingPartBytes : kTransferPartBytes) / kPageBytes;
+  }
+  size_t get_part_count() const { return is_yielding_ ? 1 : max_part_count_; }
+
+ private:
+  /// The mean stays above this for about 2 s after one cached lookup.
+  static constexpr float kMinActiveUserCount = 1e-5F;
+
+  const bool is_background_;
+  const size_t max_part_count_;
+  bool is_yielding_ = is_background_;
+};
+
+}  // namespace fidelis
