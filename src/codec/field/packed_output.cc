@@ -41,6 +41,7 @@ void list_other_cells(const Grid& grid, const FieldPlanes& field, const SiteBits
     const uint64_t irregular = bits.flag_words[kIrregularFlag][word];
     uint64_t listed = (irregular | find_later_alleles(bits, first_listed_allele, word)) &
                       get_valid_lanes(first, grid.sample_count);
+    if (listed == 0) continue;
     auto& [first_alternates, last_alternates, diploid, flags] = words[word];
     for (uint64_t* plane : {&first_alternates, &last_alternates, &diploid, &flags})
       *plane &= ~listed;
@@ -53,8 +54,11 @@ void list_other_cells(const Grid& grid, const FieldPlanes& field, const SiteBits
       const TypedValue cell{{ValueType::kInt8, 2}, codes};
       if (std::max(cell.get_integer(0), cell.get_integer(1)) < get_allele_code(0)) continue;
       for (int32_t index = 0; index < field.numeric_counts[row]; ++index) {
-        destination.listed_codes->push_back(
-            {site_index, destination.first_sample_index + sample, cell.get_integer(index)});
+        // Filled in place: a copy of a struct that was just written member by member stalls.
+        ListedCode& code = destination.listed_codes->emplace_back();
+        code.site_index = site_index;
+        code.sample_index = destination.first_sample_index + sample;
+        code.code = cell.get_integer(index);
       }
     }
   }
@@ -79,7 +83,7 @@ void store_words(const Grid& grid, const GenotypeBits& genotypes, std::span<cons
     const uint64_t last_samples = get_valid_lanes((word_count - 1) * 64, sample_count);
     GenotypeWord* words = first_words;
     for (const uint32_t row : rows) {
-      prefetch_output(words + 2 * kPrefetchRowCount * row_stride, word_count * sizeof(*words));
+      prefetch_output(words + 6 * kPrefetchRowCount * row_stride, word_count * sizeof(*words));
       const SiteBits bits = locator.locate_site(row);
       visit_lanes<4>(word_count, [=](size_t word) {
         words[word] = build_word(bits, word, word + 1 == word_count ? last_samples : UINT64_MAX);
@@ -100,7 +104,17 @@ void store_packed_genotypes(const Grid& grid, const FieldPlanes& field,
                 destination.row_stride);
   }
   const bool has_irregular_cells = field.genotypes.has_flag(kIrregularFlag);
+  // Without branches, because few rows need more, and they are unpredictable.
+  const Plane<uint32_t> other_indexes(rows.size() + 1);
+  uint32_t* other_end = other_indexes.data();
+  const int32_t* const numeric_counts = field.numeric_counts.data();
   for (uint32_t index = 0; index < rows.size(); ++index) {
+    *other_end = index;
+    const bool is_opaque = numeric_counts[rows[index]] == 0;
+    const bool is_biallelic = allele_counts[rows[index]] == 2;
+    other_end += is_opaque || !is_biallelic || has_irregular_cells ? 1 : 0;
+  }
+  for (const uint32_t index : std::span(other_indexes.data(), other_end)) {
     const size_t row = rows[index];
     if (field.numeric_counts[row] == 0) {
       const FieldShape shape = field.get_shape(row);
@@ -108,7 +122,7 @@ void store_packed_genotypes(const Grid& grid, const FieldPlanes& field,
       pack_genotypes(
           size_bytes == 0 ? TypedValue() : TypedValue{shape, {field.cells[row], size_bytes}},
           grid.sample_count, allele_counts[row], first_site_index + index, destination);
-    } else if (allele_counts[row] != 2 || has_irregular_cells) {
+    } else {
       list_other_cells(grid, field, SiteLocator(field.genotypes).locate_site(row), row,
                        allele_counts[row] > 1 ? 2 : 1, first_site_index + index, destination);
     }

@@ -39,6 +39,9 @@ void HardCalls::append_words(const PackedRow& row) {
     uint64_t key = first_key;
     for (size_t index = 0; index < words.size(); ++index) {
       const GenotypeWord& word = words[index];
+      // The rows of a slab are adjacent, and exceed the L2 cache.
+      constexpr size_t kPrefetchWordCount = 96;
+      __builtin_prefetch(&word + kPrefetchWordCount);
       const uint64_t count = counts[index];
       const uint64_t others = (word.get_called() ^ get_sample_mask(count)) | word.first_alternates |
                               word.last_alternates;
