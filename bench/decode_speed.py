@@ -17,7 +17,6 @@ import json
 import multiprocessing
 import os
 import resource
-import statistics
 import time
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
@@ -36,6 +35,7 @@ from peer_readers import (
     has_equal_pgen_calls,
     write_bcf,
 )
+from scenarios.report import Figures, Report
 
 from harness import Cluster
 
@@ -62,6 +62,10 @@ class Cost:
     output_bytes: float = 0
     # Of passes that the other members leave out, but whose node time counts.
     warm_up_cell_count: float = 0
+
+    def get_rate(self) -> float:
+        """Returns cells per core-second."""
+        return self.cell_count / self.cpu_seconds
 
 
 Measurement = Callable[[], Cost]
@@ -251,45 +255,49 @@ class Comparison:
             # Here, so that no measurement has the nodes' time for it.
             print(f"{self.query_class}: {self.allele_count} ALT alleles")
         measurements: dict[str, Measurement] = {
-            f"{name}, {level}": functools.partial(measure_with_nodes, cluster, readers[name], level)
+            f"{name}/{level}": functools.partial(measure_with_nodes, cluster, readers[name], level)
             for name in names
             for level in SIMD_LEVELS
         }
         if release:
             measurements |= {
-                f"{name}, release": functools.partial(measure_with_nodes, release, run, "avx512")
+                f"{name}/release": functools.partial(measure_with_nodes, release, run, "avx512")
                 for name, run in list_programs(release).items()
                 if name in names
             }
         return measurements
 
-    def print_rates(
-        self, readers: dict[str, Measurement], peers: dict[str, Measurement], repeat_count: int
+    def report_rates(
+        self, readers: dict[str, Measurement], peers: dict[str, Measurement], report: Report
     ) -> None:
+        """Each figure has a value per repeat, and a ratio compares runs of the same repeat."""
         costs: dict[str, list[Cost]] = {name: [] for name in readers | peers}
-        for _ in range(repeat_count):
+        for _ in range(report.arguments.repeats):
             for name, measure in (readers | peers).items():
                 costs[name].append(measure())
-        rates = {
-            name: [cost.cell_count / cost.cpu_seconds / 1e6 for cost in runs]
-            for name, runs in costs.items()
-        }
-        best_peer_rate = max(statistics.median(rates[name]) for name in peers)
-        print(
-            f"{self.query_class}: {self.cell_count / 1e6:.1f} M cells; M cells/s/core, / best peer,"
-            " wall seconds per pass, serial ns per cell, output MB"
-        )
         for name, runs in costs.items():
-            cost = Cost(*map(statistics.median, zip(*map(dataclasses.astuple, runs), strict=True)))
-            median = statistics.median(rates[name])
-            spread = f"({min(rates[name]):.1f} to {max(rates[name]):.1f})"
-            line = f"  {name:16}{median:8.1f} {spread:19}{median / best_peer_rate:5.2f}"
-            line += f"{cost.seconds * self.cell_count / cost.cell_count:7.2f}"
-            serial_nanoseconds = 1e9 * cost.serial_seconds / cost.cell_count
-            line += f"{serial_nanoseconds:7.3f}" if serial_nanoseconds else " " * 7
-            print(
-                line + (f"{cost.output_bytes / 1e6:7.1f}" if cost.output_bytes else ""), flush=True
-            )
+            figures: Figures = {
+                "million_cells_per_core_second": [cost.get_rate() / 1e6 for cost in runs],
+                "seconds": [cost.seconds * self.cell_count / cost.cell_count for cost in runs],
+            }
+            release_name = f"{name.partition('/')[0]}/release"
+            references = {peer: peer for peer in peers} | {"release": release_name}
+            for label, reference in references.items():
+                if name in readers and reference != name and reference in costs:
+                    pairs = zip(runs, costs[reference], strict=True)
+                    figures[f"to_{label}"] = [a.get_rate() / b.get_rate() for a, b in pairs]
+            if runs[0].serial_seconds:
+                figures["serial_nanoseconds_per_cell"] = [
+                    1e9 * cost.serial_seconds / cost.cell_count for cost in runs
+                ]
+            figures = {key: [round(value, 3) for value in row] for key, row in figures.items()}
+            if runs[0].output_bytes:
+                figures["output_bytes"] = runs[0].output_bytes
+                if name != release_name and release_name in costs:
+                    release_bytes = costs[release_name][0].output_bytes
+                    figures["size_to_release"] = runs[0].output_bytes / release_bytes
+            report.add_figures(f"{self.query_class}/{name}", figures)
+        report.add_figures(self.query_class, {"cell_count": self.cell_count})
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -301,8 +309,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--release", type=Path, help="the directory of programs to compare with")
     parser.add_argument("--queries", type=int, help="genes or samples per run")
     parser.add_argument("--threads", type=int, default=1, help="worker threads of each scan")
-    parser.add_argument("--down", type=int, default=0, help="machines to kill before the scans")
     parser.add_argument("--repeats", type=int, default=3, help="alternating runs of each reader")
+    parser.add_argument("--output", type=Path, default=Path(os.devnull), help="JSON file")
     parser.set_defaults(machines=8, users=1, disk_rate=0, batches=1)
     parser.set_defaults(**SCAN_DEFAULTS[parser.parse_args().scan])
     arguments = parser.parse_args()
@@ -312,16 +320,16 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def complete_store(store: LoadedStore, arguments: argparse.Namespace) -> None:
-    """Ingests the missing batches, and kills the machines of --down."""
+    """Ingests the missing batches."""
     cluster = store.cluster
     ingest_batches(store, range(int(cluster.get_status()["batch_count"]), arguments.batches), [])
     store.batch_count = arguments.batches
     cluster.wait_for_chunks(WAIT_TIMEOUT)
-    cluster.kill_machines(cluster.get_machine_names()[::-1][: arguments.down])
 
 
 def main() -> None:
     arguments = parse_arguments()
+    report = Report(arguments, arguments.output)
     first_batch = argparse.Namespace(**vars(arguments) | {"batches": 1})
     with contextlib.ExitStack() as stack:
         store = stack.enter_context(open_loaded_store(first_batch, for_peers=True))
@@ -346,9 +354,7 @@ def main() -> None:
             names = [name for name in arguments.readers if name != "pgen" or has_pgen]
             peers = comparison.open_peers(bcf_path, arguments.peers)
             comparison.check_view(bcf_path, names)
-            comparison.print_rates(
-                comparison.open_readers(names, release), peers, arguments.repeats
-            )
+            comparison.report_rates(comparison.open_readers(names, release), peers, report)
 
 
 if __name__ == "__main__":

@@ -111,14 +111,15 @@ class LoadedStore:
         self.cluster.start_cluster()
         self.cluster.wait_for_chunks(timeout=3600)
 
-    def start_load(self, *options: object, users: slice = slice(None)) -> subprocess.Popen[str]:
+    def get_load_command(self, *options: object, users: slice = slice(None)) -> list[object]:
         command = [get_program_path("fidelis-load"), *self.cohort.get_options()]
         command += [f"--config={path}" for path in self.user_config_paths[users]]
         command += [f"--batches={self.batch_count}", f"--seconds={self.seconds}"]
-        command += [f"--trace-seed={self.cohort.seed}"]
-        return subprocess.Popen(
-            [*map(str, command), *map(str, options)], stdout=subprocess.PIPE, text=True
-        )
+        return [*command, f"--trace-seed={self.cohort.seed}", *options]
+
+    def start_load(self, *options: object, users: slice = slice(None)) -> subprocess.Popen[str]:
+        command = self.get_load_command(*options, users=users)
+        return subprocess.Popen([*map(str, command)], stdout=subprocess.PIPE, text=True)
 
     def start_drivers(
         self, user_indexes: range, driver_count: int, *options: object

@@ -2,6 +2,7 @@
 
 import collections
 import shlex
+import struct
 import subprocess
 import tempfile
 import zlib
@@ -17,6 +18,8 @@ ALLELE_FORMAT = r"%CHROM\t%POS\t%REF\t%ALT"
 FIELDS_BY_PROFILE = {"all": ("GT", "AD", "DP", "GQ", "PL"), "gt": ("GT",)}
 SPLIT_COMMAND = ("bcftools", "norm", "--multiallelics=-any", "-Ou")
 MAX_PROCESS_COUNT = 8
+# Of a BCF record: its two sizes, which count from the third word, its contig and its 0-based POS.
+RECORD_PREFIX = struct.Struct("<IIii")
 
 Allele = tuple[bytes, ...]
 
@@ -50,16 +53,41 @@ def get_allele(line: bytes) -> Allele:
     return tuple(line.split(b"\t", 4)[:4])
 
 
-class ReferenceGene:
-    """Writes the first gene of each batch to `directory`."""
+def write_first_records(command: Sequence[object], end_position: int, path: Path) -> None:
+    """Ends `command`, which writes uncompressed BCF of one contig, after `end_position`."""
+    with subprocess.Popen([*map(str, command)], stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        prefix = process.stdout.read(9)
+        parts = [prefix, process.stdout.read(int.from_bytes(prefix[5:], "little"))]
+        while prefix := process.stdout.read(RECORD_PREFIX.size):
+            site_size, field_size, _, position = RECORD_PREFIX.unpack(prefix)
+            if position >= end_position:
+                process.kill()
+                break
+            parts += [prefix, process.stdout.read(site_size + field_size - 8)]
+    run_program("bcftools", "view", "-l0", "-Ob", "-o", path, input=b"".join(parts), text=False)
 
-    def __init__(self, generator: Path, cohort: Cohort, batch_count: int, directory: Path) -> None:
+
+class ReferenceGene:
+    """Writes the first gene of each batch to `directory`, up to `end_position` if it is given."""
+
+    def __init__(
+        self,
+        generator: Path,
+        cohort: Cohort,
+        batch_count: int,
+        directory: Path,
+        end_position: int | None = None,
+    ) -> None:
         fields = "".join(rf"\t%{name}" for name in FIELDS_BY_PROFILE[cohort.profile])
         self.query_command = ["bcftools", "query", "-f", rf"[{ALLELE_FORMAT}\t%SAMPLE{fields}\n]"]
         self.paths = [directory / f"gene-{index}.bcf" for index in range(batch_count)]
         for index, path in enumerate(self.paths):
-            options = [f"--batch-index={index}", "--gene-index=0", "-l0", "-o", path]
-            run_program(generator, *cohort.get_options(), *options)
+            command = [generator, *cohort.get_options(), f"--batch-index={index}", "--gene-index=0"]
+            if end_position is None:
+                run_program(*command, "-l0", "-o", path)
+            else:
+                write_first_records([*command, "-Ou"], end_position, path)
             run_program("bcftools", "index", path)
 
     def read_sites(self, query_format: str) -> Iterator[bytes]:

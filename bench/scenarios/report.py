@@ -47,6 +47,11 @@ def summarize_load(result: LoadResult) -> Figures:
     }
 
 
+def format_figure(value: float | list[float]) -> str:
+    """A list has the value of each repeat."""
+    return ",".join(f"{number:.4g}" for number in (value if isinstance(value, list) else [value]))
+
+
 class Report:
     """Rewrites `output_path` after each measurement, so that an error loses no earlier one."""
 
@@ -71,7 +76,8 @@ class Report:
         if self.output_path:
             headline = {**figures, **figures.get("classes", {}).get("all", {})}
             headline.pop("classes", None)
-            print(name, *(f"{key}={value:.4g}" for key, value in headline.items()), flush=True)
+            texts = (f"{key}={format_figure(value)}" for key, value in headline.items())
+            print(name, *texts, flush=True)
 
     def write_file(self) -> None:
         if self.output_path:

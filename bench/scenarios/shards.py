@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import IO, Any, TypedDict
 
+from scenarios.report import Figures
 from scenarios.testbed import Testbed
 
 READ_SIZE_BYTES = 1 << 20
@@ -121,16 +122,18 @@ def run_shards(testbed: Testbed) -> None:
         if count_cells([*shards, whole]) != count_cells([*checked_shards, checked_whole]):
             testbed.report.errors.append("shards: wrong answer: a timed run has other cell counts")
         disk_seconds = whole["stats"]["useful_bytes"] / disk_rate if disk_rate else 0
+        busiest_bytes = max(node["bytes_read"] for node in whole["stats"]["nodes"])
         runs.append(
             {
                 "sharded_seconds": sharded_seconds,
                 "single_seconds": single_seconds,
                 "disk_seconds": disk_seconds,
+                "busiest_disk_seconds": disk_rate and busiest_bytes / store.disk_bytes_per_second,
                 "efficiency": max(single_seconds / shard_count, disk_seconds) / sharded_seconds,
             }
         )
-    figures = {name: statistics.median(run[name] for run in runs) for name in runs[0]}
-    figures["min_efficiency"] = min(run["efficiency"] for run in runs)
+    figures: Figures = {name: statistics.median(run[name] for run in runs) for name in runs[0]}
+    figures["efficiencies"] = [run["efficiency"] for run in runs]
     figures["largest_to_mean_shard"] = max(sizes) / statistics.fmean(sizes)
     figures["output_bytes"] = sum(sizes)
     testbed.report.add_figures("shards", figures)
