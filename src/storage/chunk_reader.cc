@@ -20,9 +20,9 @@ namespace {
 constexpr size_t kMaxOpenFileCount = 512;
 /// For pages that have been read and not sent, beside the cached ones.
 constexpr uint64_t kUnsentPageBytes = 16 << 20;
-/// The pages of such a degraded read are protected at once, because they hold the neighboring
-/// sites too. An export is hardly amplified, so it still cannot flush the cache.
-constexpr uint32_t kMinProtectedAmplification = 4;
+/// The cache counts a read with at least this amplification this many times, because its pages hold
+/// the neighboring sites too. An export is hardly amplified, so it still cannot flush the cache.
+constexpr uint32_t kDegradedReadCount = 4;
 
 std::vector<Buffer> slice_runs(const PendingRead& read) {
   std::vector<Buffer> slices;
@@ -108,13 +108,16 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
     auto extent = is_shared ? cache_.find_next_extent(request.chunk->file_id, page) : nullptr;
     if (extent && extent->pages.first_page <= page) {
       const uint64_t page_count = std::min(end_page, extent->pages.get_end_page()) - page;
-      cache_.record_hit(extent, page_count);
       hit_bytes_.add_value(static_cast<double>(page_count * kPageBytes));
     } else {
       const uint64_t gap_end = extent ? std::min(end_page, extent->pages.first_page) : end_page;
       extent = std::make_shared<Extent>(
           Extent{request.chunk->file_id, {page, std::min(gap_end - page, max_page_count)}});
       if (is_shared) cache_.add_pending_extent(extent);
+    }
+    if (is_shared) {
+      cache_.record_reads(extent, {page, std::min(end_page, extent->pages.get_end_page()) - page},
+                          request.flow.amplification >= kDegradedReadCount ? kDegradedReadCount : 1);
     }
     page = extent->pages.get_end_page();
     if (!read->extents.empty() && read->extents.back() == extent) continue;
@@ -146,9 +149,6 @@ void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
     answered_reads = std::exchange(extent->waiting_reads, {});
     if (bytes) extent->bytes = *bytes;
     bytes ? cache_.admit_extent(extent) : cache_.remove_extent(extent);
-    if (read->request.flow.amplification >= kMinProtectedAmplification) {
-      cache_.record_hit(extent, extent->pages.page_count);
-    }
     cached_bytes_.set_value(static_cast<double>(cache_.get_size_bytes()));
   }
 

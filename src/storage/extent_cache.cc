@@ -3,7 +3,8 @@
 namespace fidelis {
 namespace {
 
-constexpr uint64_t kProtectedPercent = 75;
+/// The recent extents serve the scans that closely follow a first one (journal/cache-policy.md).
+constexpr uint64_t kRecentShareDivisor = 8;
 
 /// An extent's own memory and its entries in the index and in a segment.
 constexpr uint64_t kExtentOverheadBytes = 512;
@@ -16,9 +17,8 @@ std::pair<uint64_t, uint64_t> get_index_key(const Extent& extent) {
   return {extent.file_id, extent.pages.get_end_page()};
 }
 
-/// Makes `extent` the most recent of `segment`, which may be null. Takes a copy of the pointer
-/// because the caller's may be the list element.
-void move_to_segment(const std::shared_ptr<Extent> extent, CacheSegment* segment) {
+/// `segment` may be null. Takes a copy of the pointer because the caller's may be the segment's.
+void move_to_segment(const std::shared_ptr<Extent> extent, CacheSegment* segment, double rank = 0) {
   if (extent->segment != nullptr) {
     extent->segment->size_bytes -= get_charged_bytes(*extent);
     extent->segment->extents.erase(extent->position);
@@ -26,7 +26,7 @@ void move_to_segment(const std::shared_ptr<Extent> extent, CacheSegment* segment
   extent->segment = segment;
   if (segment != nullptr) {
     segment->size_bytes += get_charged_bytes(*extent);
-    extent->position = segment->extents.insert(segment->extents.begin(), extent);
+    extent->position = segment->extents.emplace(rank, extent);
   }
 }
 
@@ -48,21 +48,25 @@ void ExtentCache::add_pending_extent(const std::shared_ptr<Extent>& extent) {
 
 void ExtentCache::admit_extent(const std::shared_ptr<Extent>& extent) {
   if (!is_indexed(extent)) return;
-  move_to_segment(extent, &probation_);
+  history_.record_misses(extent->pages.page_count);
+  move_to_segment(extent, &recent_);
+  while (recent_.size_bytes > capacity_bytes_ / kRecentShareDivisor) {
+    rank_by_frequency(recent_.extents.begin()->second);
+  }
   while (get_size_bytes() > capacity_bytes_) {
-    const std::shared_ptr<Extent> oldest = probation_.extents.back();
-    remove_extent(oldest);
+    const std::shared_ptr<Extent> least_read = frequent_.extents.begin()->second;
+    remove_extent(least_read);
   }
 }
 
-void ExtentCache::record_hit(const std::shared_ptr<Extent>& extent, uint64_t page_count) {
-  if (extent->segment == nullptr) return;
-  // Consecutive reads of one export share a page at their boundary, which is not a reuse.
-  const bool is_reused = page_count * 2 >= extent->pages.page_count;
-  move_to_segment(extent, is_reused ? &protected_ : extent->segment);
-  while (protected_.size_bytes > capacity_bytes_ / 100 * kProtectedPercent) {
-    move_to_segment(protected_.extents.back(), &probation_);
-  }
+void ExtentCache::record_reads(const std::shared_ptr<Extent>& extent, PageRange pages,
+                               uint32_t read_count) {
+  history_.record_reads(extent->file_id, pages, read_count);
+  if (extent->segment == &frequent_) rank_by_frequency(extent);
+}
+
+void ExtentCache::rank_by_frequency(const std::shared_ptr<Extent>& extent) {
+  move_to_segment(extent, &frequent_, history_.compute_score(extent->file_id, extent->pages));
 }
 
 void ExtentCache::remove_extent(const std::shared_ptr<Extent>& extent) {
@@ -77,6 +81,7 @@ void ExtentCache::remove_file(uint64_t file_id) {
 
 void ExtentCache::remove_all_extents() {
   while (!index_.empty()) remove_file(index_.begin()->first.first);
+  history_.clear_counts();
 }
 
 }  // namespace fidelis
