@@ -123,27 +123,27 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
 
  private:
   using Step = Status (TaskRun::*)();
+  /// Where a step runs: on the calling thread, in the compute queue, or in the client on pages.
+  enum class Dispatch : uint8_t { kInline, kQueue, kDecline };
 
   const proto::TileTask& get_task() const { return masked_task_ ? *masked_task_ : request_.task(); }
 
-  /// A masked task always waits, because the user cannot read its pages.
-  bool is_congested(Duration cpu_time) const {
-    return !masked_task_ && service_.compute_queue_.is_congested(batch_->flow.user_name, cpu_time);
-  }
-
-  /// Whether a decline would save this node CPU time, and the client waiting time.
-  bool prefers_pages(Duration cpu_time) const {
-    return cpu_time >
-               std::clamp(input_bytes_ * kSendByteTime, kMaxInlineTime, kMaxCongestedInlineTime) &&
-           is_congested(cpu_time);
+  Dispatch choose_dispatch(Duration cpu_time) const {
+    if (cpu_time <= kMaxInlineTime) return Dispatch::kInline;
+    // A masked task always waits, because the user cannot read its pages.
+    if (masked_task_ || !service_.compute_queue_.is_congested(batch_->flow.user_name, cpu_time)) {
+      return Dispatch::kQueue;
+    }
+    // Work that costs less than its pages does not wait behind a full queue, as they would not.
+    return cpu_time <= std::min(input_bytes_ * kSendByteTime, kMaxCongestedInlineTime)
+               ? Dispatch::kInline
+               : Dispatch::kDecline;
   }
 
   void schedule_step(Duration cpu_time, Step step) {
-    if (prefers_pages(cpu_time)) return;
-    // Work that costs less than its pages does not wait behind a full queue, as they would not.
-    if (cpu_time <= kMaxInlineTime ||
-        (cpu_time <= kMaxCongestedInlineTime && is_congested(cpu_time)))
-      return run_step(step);
+    const Dispatch dispatch = choose_dispatch(cpu_time);
+    if (dispatch == Dispatch::kInline) run_step(step);
+    if (dispatch != Dispatch::kQueue) return;
     service_.compute_queue_.submit_work(
         batch_->flow.user_name, cpu_time,
         std::bind_front(&TaskRun::run_step, shared_from_this(), step));
@@ -163,7 +163,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     input_bytes_ = 0;
     for (const PageRange& run : runs_)
       input_bytes_ += static_cast<int64_t>(run.page_count * kPageBytes);
-    if (prefers_pages(cpu_time)) return {};
+    if (choose_dispatch(cpu_time) == Dispatch::kDecline) return {};
     auto reservation = service_.quota_->reserve_bytes(flow.connection_id, input_bytes_);
     if (!reservation) return {};
     reservation_ = reservation.take_value();
