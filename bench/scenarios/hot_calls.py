@@ -1,5 +1,6 @@
 """Hot calls: many users repeat `fidelis calls` on one gene, beside other users' lookups."""
 
+import functools
 import hashlib
 import math
 import subprocess
@@ -13,7 +14,7 @@ from scenarios.command_line import (
     open_reference_gene,
     time_command,
 )
-from scenarios.hot_region import limit_hot_cores, report_trace, start_other_users
+from scenarios.hot_region import limit_hot_cores, measure_other_users
 from scenarios.report import summarize_latencies
 from scenarios.tail_latency import sleep_until
 from scenarios.testbed import Testbed
@@ -62,17 +63,7 @@ def run_hot_users(testbed: Testbed, region: str, start_time: float) -> list[tupl
     return [run for user in users for run in user.result()]
 
 
-def run_hot_calls(testbed: Testbed) -> None:
-    reference = run_checked_command(testbed) if testbed.hosts.is_leader else None
-    region, expected_hash = testbed.hosts.gather_values(reference)[0]
-    testbed.drop_caches()
-    other_drivers = start_other_users(testbed, testbed.choose_start_time())
-    report_trace(testbed, "hot-calls/others-alone", other_drivers)
-
-    testbed.drop_caches()
-    start_time = testbed.choose_start_time()
-    other_drivers = start_other_users(testbed, start_time)
-    start_time += testbed.arguments.warmup_seconds
+def measure_hot_calls(testbed: Testbed, region: str, expected_hash: str, start_time: float) -> None:
     host_runs = testbed.hosts.gather_values(run_hot_users(testbed, region, start_time))
     runs = [run for runs in host_runs for run in runs]
     runs_per_second = len(runs) / (time.time() - start_time)
@@ -81,4 +72,10 @@ def run_hot_calls(testbed: Testbed) -> None:
             testbed.report.errors.append(f"hot-calls: wrong answer: {outcome} {expected_hash=}")
     figures = summarize_latencies([seconds for seconds, _ in runs])
     testbed.report.add_figures("hot-calls/calls", {"runs_per_second": runs_per_second, **figures})
-    report_trace(testbed, "hot-calls/others", other_drivers)
+
+
+def run_hot_calls(testbed: Testbed) -> None:
+    reference = run_checked_command(testbed) if testbed.hosts.is_leader else None
+    region, expected_hash = testbed.hosts.gather_values(reference)[0]
+    run_hot_load = functools.partial(measure_hot_calls, testbed, region, expected_hash)
+    measure_other_users(testbed, "hot-calls", run_hot_load)

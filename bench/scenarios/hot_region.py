@@ -1,8 +1,9 @@
 """Hot region: many concurrent scans of one gene, and their cost to the other users."""
 
 import contextlib
+import functools
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from scenarios.query_mix import UNTIMED_OPTIONS, run_closed_loop
 from scenarios.report import summarize_classes, summarize_load
@@ -53,21 +54,31 @@ def report_trace(testbed: Testbed, name: str, drivers: Drivers) -> None:
     testbed.report.add_figures(name, summarize_load(testbed.finish_trace(name, drivers)))
 
 
-def run_hot_region(testbed: Testbed) -> None:
-    measure_burst(testbed)
+def measure_other_users(
+    testbed: Testbed, scenario: str, run_hot_load: Callable[[float], None]
+) -> None:
+    """Runs the other users' trace alone, and then beside `run_hot_load(start_time)`."""
     testbed.drop_caches()
-    other_drivers = start_other_users(testbed, testbed.choose_start_time())
-    report_trace(testbed, "hot-region/others-alone", other_drivers)
+    drivers = start_other_users(testbed, testbed.choose_start_time())
+    report_trace(testbed, f"{scenario}/others-alone", drivers)
 
     testbed.drop_caches()
     start_time = testbed.choose_start_time()
-    other_drivers = start_other_users(testbed, start_time)
+    drivers = start_other_users(testbed, start_time)
+    # The hot load's cold start falls into the other users' measurement.
+    run_hot_load(start_time + testbed.arguments.warmup_seconds)
+    report_trace(testbed, f"{scenario}/others", drivers)
+
+
+def measure_hot_scans(testbed: Testbed, start_time: float) -> None:
     scan_count = testbed.arguments.hot_scans
-    # The hot scans' cold start falls into the other users' measurement.
-    start_time += testbed.arguments.warmup_seconds
     with limit_hot_cores(testbed):
         hot_drivers = testbed.start_trace(
             scan_count, start_time, {"concurrency": scan_count}, *HOT_OPTIONS, "--warmup-seconds=0"
         )
     report_trace(testbed, "hot-region/scans", hot_drivers)
-    report_trace(testbed, "hot-region/others", other_drivers)
+
+
+def run_hot_region(testbed: Testbed) -> None:
+    measure_burst(testbed)
+    measure_other_users(testbed, "hot-region", functools.partial(measure_hot_scans, testbed))
