@@ -131,6 +131,23 @@ TEST_F(ChunkReaderTest, ExportDoesNotEvictARangeOfOneDegradedLookup) {
   EXPECT_EQ(read_and_count({{0, 20}}), 0);
 }
 
+TEST_F(ChunkReaderTest, RangesThatAreReadTwiceDoNotEvictOneThatIsReadMoreOften) {
+  open_reader({.cache_size_bytes = 100 * kPageBytes});
+  for (int index = 0; index < 5; ++index) read_and_count({{0, 20}});
+  for (uint64_t page = 30; page < 580; page += 10) {
+    EXPECT_EQ(read_and_count({{page, 10}}), 10);
+    EXPECT_EQ(read_and_count({{page, 10}}), 0);
+  }
+  EXPECT_EQ(read_and_count({{0, 20}}), 0);
+}
+
+TEST_F(ChunkReaderTest, FormerlyHotRangeAgesOut) {
+  open_reader({.cache_size_bytes = 50 * kPageBytes});
+  for (int index = 0; index < 300; ++index) read_and_count({{0, 40}});
+  for (uint64_t index = 0; index < 120; ++index) read_and_count({{100 + (index % 12 * 40), 40}});
+  EXPECT_EQ(read_and_count({{0, 40}}), 40);
+}
+
 TEST_F(ChunkReaderTest, MaintenanceReadsAreNotCached) {
   open_reader();
   check_pages(start_read({{0, 20}}, false, {proto::TRAFFIC_CLASS_MAINTENANCE}), {{0, 20}});
