@@ -10,7 +10,8 @@
 namespace fidelis {
 
 /// Schedules a node's CPU: users get equal shares, and a user's short work runs before their long
-/// work. Thread-safe. The destructor runs the queued work.
+/// work. Its threads yield to the process's others. Thread-safe. The destructor runs the queued
+/// work.
 class ComputeQueue {
  public:
   explicit ComputeQueue(unsigned thread_count) : pool_(thread_count) {}

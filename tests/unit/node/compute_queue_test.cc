@@ -1,6 +1,8 @@
 #include "node/compute_queue.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <latch>
 #include <optional>
@@ -60,6 +62,14 @@ TEST_F(ComputeQueueTest, ManyUsersCongestTheQueueLongBeforeOneUserDoes) {
   while (submit_work(std::to_string(user_count), 10ms, 'b')) ++user_count;
   EXPECT_NEAR(user_count, 25, 2);
   EXPECT_EQ(run_work().size(), 50 + user_count);
+}
+
+TEST(ComputeQueue, WorkYieldsToTheOtherThreads) {
+  const int process_nice_value = getpriority(PRIO_PROCESS, getpid());
+  int nice_value = 0;
+  ComputeQueue(1).submit_work("a", 1ms, [&] { nice_value = getpriority(PRIO_PROCESS, gettid()); });
+  EXPECT_EQ(nice_value, std::min(19, process_nice_value + 5));
+  EXPECT_EQ(getpriority(PRIO_PROCESS, getpid()), process_nice_value);
 }
 
 }  // namespace
