@@ -11,6 +11,10 @@ namespace {
 /// Of one tile. A larger read outlasts the node's cache, so no other scan shares its decode, and it
 /// would keep that node's link and cores from the lookups.
 constexpr double kMaxNodeDecodedBytes = 8 << 20;
+/// Each delegate connects to the whole stripe, so more would save little. A prime, so that the
+/// stride between a tile's samples does not select one delegate.
+constexpr size_t kMaxDelegateCount = 7;
+constexpr uint64_t kDelegatedBlockPageCount = 32;
 
 }  // namespace
 
@@ -24,6 +28,11 @@ std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t sl
       mix_bits(stripe.attempt_id() ^ mix_bits(uint64_t{stripe.stripe_index()} << 8 | slot_index));
   std::ranges::sort(node_ids, {}, [&](uint32_t node_id) { return mix_bits(slot_hash ^ node_id); });
   return node_ids;
+}
+
+uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index) {
+  const size_t delegate_count = std::min(kMaxDelegateCount, decoder_node_ids.size() - 1);
+  return decoder_node_ids[1 + (page_index / kDelegatedBlockPageCount % delegate_count)];
 }
 
 bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes) {

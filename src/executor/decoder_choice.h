@@ -15,6 +15,10 @@ inline constexpr size_t kMaxDecoderCount = kParitySlotCount + 1;
 /// and the nodes' IDs, so that all clients share the first one's cache.
 std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t slot_index);
 
+/// Returns the one of `decoder_node_ids` to which the first delegates `page_index`. Any long read
+/// is spread over several. `decoder_node_ids` is from rank_decoder_nodes(), and has at least 2.
+uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index);
+
 /// Whether a node should decode the pages of a parity source with RankedSource::cost_bytes.
 bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes);
 

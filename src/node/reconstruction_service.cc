@@ -3,13 +3,16 @@
 #include "base/allocation_failure.h"
 #include "base/metrics.h"
 #include "codec/spill_store.h"
-#include "executor/parity_read.h"
+#include "executor/decoder_choice.h"
+#include "node/delegated_decode.h"
 
 namespace fidelis {
 namespace {
 
 /// The pages of one decode, which reads up to 18 times as many.
 constexpr size_t kMaxDecodePageCount = 256;
+/// The sources of fewer pages arrive sooner than a delegate has connected to them.
+constexpr size_t kMinDelegatedPageCount = 32;
 constexpr size_t kMaxSourceBytes = size_t{64} << 20;
 /// Further reads wait while this many pages are being decoded.
 constexpr size_t kMaxPendingPageCount = 4 * kMaxDecodePageCount;
@@ -121,9 +124,11 @@ class ReconstructionService::Decoder {
   bool has_expired() const { return Clock::now() >= end_time_ && is_idle(); }
 
   void run_events() {
-    while (!queued_reads_.empty() && page_waiters_.size() < kMaxPendingPageCount) {
-      const auto [read, record] = std::move(queued_reads_.extract(queued_reads_.begin()).mapped());
-      if (!read->request.stop_token.stop_requested()) start_read(read, record);
+    for (auto& [reconstruction, queue] : queues_) {
+      while (!queue.reads.empty() && queue.pending_page_count < kMaxPendingPageCount) {
+        const auto [read, record] = std::move(queue.reads.extract(queue.reads.begin()).mapped());
+        if (!read->request.stop_token.stop_requested()) start_read(read, record);
+      }
     }
     const bool was_idle = is_idle();
     if (was_idle) context_.loop->wait_for_event(end_time_);
@@ -145,12 +150,20 @@ class ReconstructionService::Decoder {
     /// Ascending pages of one chunk.
     std::vector<PageKey> pages;
     uint64_t chunk_size_bytes = 0;
-    std::shared_ptr<ParityRead> parity_read;
+    /// Null for a recovery.
+    std::shared_ptr<TimedRead> read;
+  };
+  struct ReadQueue {
+    std::multimap<TimePoint, std::pair<std::shared_ptr<Read>, Record>> reads;
+    /// Of `decodes_`.
+    size_t pending_page_count = 0;
   };
   using DecodeIterator = std::list<Decode>::iterator;
 
   bool is_idle() const {
-    return decodes_.empty() && queued_reads_.empty() &&
+    return decodes_.empty() &&
+           std::ranges::all_of(queues_,
+                               [](const auto& entry) { return entry.second.reads.empty(); }) &&
            std::ranges::all_of(
                chunks_, [](const auto& entry) { return entry.second.waiting_reads.empty(); });
   }
@@ -179,16 +192,18 @@ class ReconstructionService::Decoder {
       read->missing_page_count += run.page_count;
     }
     if (read->missing_page_count == 0) return read->finish_read(std::vector<Buffer>());
-    service_.options_.report_demand(read->key, read->missing_page_count * kPageBytes);
+    if (read->reconstruction != proto::RECONSTRUCTION_LOCAL_PARITY) {
+      service_.options_.report_demand(read->key, read->missing_page_count * kPageBytes);
+    }
     const TimePoint rank =
         Clock::now() + (static_cast<int64_t>(read->missing_page_count) * kPageDeferral);
-    queued_reads_.emplace(rank, std::pair(std::move(read), std::move(record)));
+    ReadQueue& queue = queues_[read->reconstruction];
+    queue.reads.emplace(rank, std::pair(std::move(read), std::move(record)));
   }
 
   void start_read(const std::shared_ptr<Read>& read, const Record& record) {
     static Metric& cached_counter = get_page_counter("cache");
     static Metric& shared_counter = get_page_counter("shared_decode");
-    static Metric& decoded_counter = get_page_counter("decode");
     read->pages.resize(read->missing_page_count);
     std::vector<PageKey> new_pages;
     size_t index = 0;
@@ -201,20 +216,42 @@ class ReconstructionService::Decoder {
           continue;
         }
         auto& waiters = page_waiters_[key];
-        (waiters.empty() ? decoded_counter : shared_counter).add_value();
-        if (waiters.empty()) new_pages.push_back(key);
+        waiters.empty() ? new_pages.push_back(key) : shared_counter.add_value();
         waiters.emplace_back(read, index);
       }
     }
+    queues_[read->reconstruction].pending_page_count += new_pages.size();
     std::ranges::sort(new_pages);
-    for (std::span<const PageKey> pages = new_pages; !pages.empty();) {
-      const size_t page_count = std::min(pages.size(), kMaxDecodePageCount);
-      start_decode(pages.first(page_count), record);
-      pages = pages.subspan(page_count);
+    for (const auto& [node_id, node_pages] : assign_pages(new_pages, record->stripe)) {
+      for (std::span<const PageKey> pages = node_pages; !pages.empty();) {
+        const size_t page_count = std::min(pages.size(), kMaxDecodePageCount);
+        start_decode(pages.first(page_count), record, node_id);
+        pages = pages.subspan(page_count);
+      }
     }
   }
 
-  void start_decode(std::span<const PageKey> pages, const Record& record) {
+  /// Groups the `pages` of one read by their delegate's node ID, which is 0 for this node.
+  static std::map<uint32_t, std::vector<PageKey>> assign_pages(const std::vector<PageKey>& pages,
+                                                               const proto::Stripe& stripe) {
+    if (pages.size() < kMinDelegatedPageCount ||
+        pages.front().reconstruction != proto::RECONSTRUCTION_PARITY) {
+      return {{0, pages}};
+    }
+    const auto node_ids = rank_decoder_nodes(stripe, pages.front().chunk.slot_index);
+    std::map<uint32_t, std::vector<PageKey>> groups;
+    for (const PageKey& page : pages) {
+      groups[node_ids.size() < 2 ? 0 : choose_delegate_node(node_ids, page.page_index)].push_back(
+          page);
+    }
+    return groups;
+  }
+
+  void start_decode(std::span<const PageKey> pages, const Record& record, uint32_t delegate_id) {
+    static Metric& decoded_counter = get_page_counter("decode");
+    static Metric& delegated_counter = get_page_counter("delegate");
+    (delegate_id == 0 ? decoded_counter : delegated_counter)
+        .add_value(static_cast<double>(pages.size()));
     const ChunkKey& key = pages.front().chunk;
     const auto decode = decodes_.insert(
         decodes_.end(), {{pages.begin(), pages.end()},
@@ -226,8 +263,13 @@ class ReconstructionService::Decoder {
     auto callback = [this, decode](const Result<ChunkFragments>& fragments) {
       finish_decode(decode, fragments);
     };
-    if (pages.front().reconstruction == proto::RECONSTRUCTION_PARITY) {
-      decode->parity_read =
+    if (delegate_id != 0) {
+      decode->read = DelegatedDecode::start_decode(context_, record, key.slot_index, delegate_id,
+                                                   std::move(ranges), callback);
+      return;
+    }
+    if (pages.front().reconstruction != proto::RECONSTRUCTION_RECOVERY) {
+      decode->read =
           ParityRead::start_read(context_, record, key.slot_index, std::move(ranges), callback);
       return;
     }
@@ -256,6 +298,7 @@ class ReconstructionService::Decoder {
       service_.pages_.insert_value(key, page, kPageBytes);
       for (const auto& [read, index] : waiters.mapped()) read->deliver_page(index, page);
     }
+    queues_[decode->pages.front().reconstruction].pending_page_count -= decode->pages.size();
     decodes_.erase(decode);
   }
 
@@ -268,7 +311,7 @@ class ReconstructionService::Decoder {
   ScanStats stats_;
   FetchContext context_{resources_, std::make_shared<EventLoop>(), {}, kMaxSourceBytes, stats_};
   std::map<ChunkKey, Chunk> chunks_;
-  std::multimap<TimePoint, std::pair<std::shared_ptr<Read>, Record>> queued_reads_;
+  std::map<proto::Reconstruction, ReadQueue> queues_;
   /// For each page of `decodes_`: the reads that need it, and its index in each.
   std::map<PageKey, std::vector<std::pair<std::shared_ptr<Read>, size_t>>> page_waiters_;
   std::list<Decode> decodes_;

@@ -25,7 +25,8 @@ struct ReconstructionOptions {
 
 /// Computes pages of primaries that this node does not store. It caches them, and concurrent reads
 /// share the decode of each page. It takes the stripe's record from a coordinator, never from the
-/// reader. Its own reads are of stored chunks only, so two decoders never wait for each other.
+/// reader. It delegates the pages of a long read to other nodes, which read only stored chunks and
+/// queue apart from delegating reads, so two decoders never wait for each other.
 /// Thread-safe.
 class ReconstructionService {
  public:

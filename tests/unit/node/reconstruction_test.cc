@@ -1,4 +1,5 @@
 #include "base/metrics.h"
+#include "executor/decoder_choice.h"
 #include "executor/parity_read.h"
 #include "tests/unit/node/tile_stripe_fixture.h"
 
@@ -18,6 +19,26 @@ class ReconstructionTest : public TileStripeFixture {
 
   Result<Bytes> read_tile(uint32_t slot_index, proto::Reconstruction reconstruction) {
     return read_range(locate_decoder(slot_index, reconstruction), get_whole_range(slot_index));
+  }
+
+  using ReadReply = std::shared_future<Result<Reply<proto::ReadChunksResponse>>>;
+
+  /// Asks `node_id` to decode slot 0 from parity.
+  ReadReply submit_whole_read(uint32_t node_id) {
+    proto::ReadChunksRequest request;
+    proto::ChunkRead& read = *request.add_reads();
+    *read.mutable_chunk_id() = make_chunk_id(stripe_.record, 0, false);
+    read.mutable_access()->set_reconstruction(proto::RECONSTRUCTION_PARITY);
+    read.add_first_pages(0);
+    read.add_page_counts(get_page_count(stripe_.payloads[0].size()));
+    return get_client().submit_call<proto::ReadChunksResponse>(get_address(node_id), request);
+  }
+
+  void check_whole_read(const ReadReply& reply) const {
+    const Buffer expected =
+        seal_pages(make_chunk_key(stripe_.record, 0, false), 0, stripe_.payloads[0]);
+    ASSERT_TRUE(reply.get().is_ok());
+    EXPECT_TRUE(copy_bytes(reply.get()->attachment) == copy_bytes(expected));
   }
 
   ChunkFragments decode_in_client(uint32_t slot_index) {
@@ -77,26 +98,42 @@ TEST_F(ReconstructionTest, ConcurrentAndLaterReadsShareOneDecodeOfEachPage) {
   nodes_[0].reset();
   const uint64_t page_count = get_page_count(stripe_.payloads[0].size());
   const double decoded_count = count_pages("decode");
-  proto::ReadChunksRequest request;
-  proto::ChunkRead& read = *request.add_reads();
-  *read.mutable_chunk_id() = make_chunk_id(stripe_.record, 0, false);
-  read.mutable_access()->set_reconstruction(proto::RECONSTRUCTION_PARITY);
-  read.add_first_pages(0);
-  read.add_page_counts(page_count);
-  std::vector<std::future<Result<Reply<proto::ReadChunksResponse>>>> replies(8);
-  for (auto& reply : replies) {
-    reply =
-        get_client().submit_call<proto::ReadChunksResponse>(get_address(kSecondaryNodeId), request);
-  }
-  const Buffer expected = seal_pages(make_chunk_key(read.chunk_id()), 0, stripe_.payloads[0]);
-  for (auto& reply : replies) {
-    EXPECT_EQ(copy_bytes(reply.get().take_value().attachment), copy_bytes(expected));
-  }
+  std::vector<ReadReply> replies(8);
+  for (auto& reply : replies) reply = submit_whole_read(kSecondaryNodeId);
+  for (const auto& reply : replies) check_whole_read(reply);
   nodes_[1].reset();
   nodes_[2].reset();
   nodes_[3].reset();
   EXPECT_EQ(read_tile(0, proto::RECONSTRUCTION_PARITY).take_value(), stripe_.payloads[0]);
   EXPECT_EQ(count_pages("decode") - decoded_count, page_count);
+}
+
+/// Its first chunk is longer than what one node decodes at once.
+class DelegationTest : public ReconstructionTest {
+ protected:
+  DelegationTest() {
+    stripe_ = make_test_stripe({5'000'000, 900'000, 4'000'000});
+    stripe_.record.set_stripe_index(1);
+    place_primaries(stripe_);
+    publish_stripe(stripe_.record);
+    nodes_[0].reset();
+  }
+};
+
+TEST_F(DelegationTest, DecodersThatDelegateToEachOtherDoNotDeadlock) {
+  const uint64_t page_count = get_page_count(stripe_.payloads[0].size());
+  const double delegated_count = count_pages("delegate");
+  const std::deque<uint32_t> node_ids = rank_decoder_nodes(stripe_.record, 0);
+  const std::array replies = {submit_whole_read(node_ids[1]), submit_whole_read(node_ids[2])};
+  for (const auto& reply : replies) check_whole_read(reply);
+  EXPECT_EQ(count_pages("delegate") - delegated_count, 2 * page_count);
+}
+
+TEST_F(DelegationTest, PagesOfFailedDelegatesAreDecodedLocally) {
+  const std::deque<uint32_t> node_ids = rank_decoder_nodes(stripe_.record, 0);
+  nodes_[node_ids[1] - 1].reset();
+  nodes_[node_ids[2] - 1].reset();
+  check_whole_read(submit_whole_read(node_ids[0]));
 }
 
 TEST_F(ReconstructionTest, CorruptSourcesAreReplaced) {
