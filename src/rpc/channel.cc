@@ -10,6 +10,7 @@
 #include "rpc/handshake_queue.h"
 #include "rpc/server_trust.h"
 #include "rpc/wire_version.h"
+#include "rpc/write_queue.h"
 
 namespace fidelis {
 namespace {
@@ -19,7 +20,9 @@ namespace asio = boost::asio;
 /// Ciphertext per send(2): large enough to amortize the call, small enough to stay in cache.
 constexpr size_t kSendBatchBytes = 256 << 10;
 /// Bytes that one connection moves before the others on its thread get a turn.
-constexpr size_t kTurnBytes = 512 << 10;
+constexpr size_t kTurnBytes = WriteQueue::kMaxWriteBytes;
+/// More than this waits in the WriteQueue.
+constexpr size_t kMaxImmediateWriteBytes = 64 << 10;
 /// Far below the limit of one AES-GCM key, which a connection between servers would reach.
 constexpr size_t kKeyUpdateBytes = 64 << 20;
 constexpr int kKeepaliveIdleSeconds = 60;
@@ -103,7 +106,7 @@ void Channel::schedule_transfer() {
   });
 }
 
-void Channel::transfer_bytes() {
+void Channel::transfer_bytes(bool has_write_turn) {
   if (!listener_) return;
   Status read_status = is_established_ ? check_connection_peer(peer_) : advance_handshake();
   if (read_status && is_established_ && !is_waiting_to_read_) {
@@ -112,7 +115,8 @@ void Channel::transfer_bytes() {
   if (!listener_) return;
   if (!read_status) plaintext_queue_.clear();
   // Also after an error, so that the peer receives the alert that explains it.
-  const Status write_status = catch_allocation_failure([this] { return write_frames(); });
+  const Status write_status =
+      catch_allocation_failure([&] { return write_frames(has_write_turn); });
   if (!read_status) {
     close_channel(read_status.get_error());
   } else if (!write_status) {
@@ -181,7 +185,17 @@ Status Channel::read_frames() {
   return {};
 }
 
-Status Channel::write_frames() {
+void Channel::request_write_turn() {
+  if (is_waiting_for_turn_) return;
+  WriteQueue::submit_write(socket_.get_executor(), this, std::min(unsent_bytes_, kTurnBytes),
+                           [self = shared_from_this()] {
+                             self->is_waiting_for_turn_ = false;
+                             self->transfer_bytes(/*has_write_turn=*/true);
+                           });
+  is_waiting_for_turn_ = true;
+}
+
+Status Channel::write_frames(bool has_write_turn) {
   for (size_t turn_bytes = 0; !is_waiting_to_write_;) {
     if (ciphertext_offset_ == ciphertext_.size()) {
       ciphertext_offset_ = 0;
@@ -193,8 +207,8 @@ Status Channel::write_frames() {
         ciphertext_.shrink_to_fit();
         break;
       }
-      if (turn_bytes >= kTurnBytes) {
-        schedule_transfer();
+      if (has_write_turn ? turn_bytes >= kTurnBytes : unsent_bytes_ > kMaxImmediateWriteBytes) {
+        request_write_turn();
         break;
       }
       FIDELIS_TRY(encrypt_queued_bytes());

@@ -52,13 +52,15 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
  private:
   void schedule_transfer();
-  void transfer_bytes();
+  /// A large write waits until the WriteQueue calls this with `has_write_turn`.
+  void transfer_bytes(bool has_write_turn = false);
   /// Gives the socket's input to OpenSSL once the server has sent anything else.
   Status read_handshake_keepalives();
   void start_tls_input();
   Status advance_handshake();
   Status read_frames();
-  Status write_frames();
+  Status write_frames(bool has_write_turn);
+  void request_write_turn();
   Status encrypt_queued_bytes();
   /// Waits for input when `result` of an OpenSSL call says so, and otherwise describes it.
   Status handle_ssl_result(int result);
@@ -80,6 +82,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   bool is_transfer_scheduled_ = false;
   bool is_waiting_to_read_ = false;
   bool is_waiting_to_write_ = false;
+  bool is_waiting_for_turn_ = false;
 };
 
 }  // namespace fidelis

@@ -116,8 +116,9 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
       if (is_shared) cache_.add_pending_extent(extent);
     }
     if (is_shared) {
-      cache_.record_reads(extent, {page, std::min(end_page, extent->pages.get_end_page()) - page},
-                          request.flow.amplification >= kDegradedReadCount ? kDegradedReadCount : 1);
+      cache_.record_reads(
+          extent, {page, std::min(end_page, extent->pages.get_end_page()) - page},
+          request.flow.amplification >= kDegradedReadCount ? kDegradedReadCount : 1);
     }
     page = extent->pages.get_end_page();
     if (!read->extents.empty() && read->extents.back() == extent) continue;

@@ -5,11 +5,11 @@
 #include <optional>
 #include <string>
 
+#include "base/fair_queue.h"
 #include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "base/time.h"
 #include "proto/stripe.pb.h"
-#include "storage/fair_queue.h"
 #include "storage/rate_estimator.h"
 
 namespace fidelis {

@@ -35,8 +35,8 @@ struct CacheSegment {
 };
 
 /// Indexes disjoint extents, pending ones included, and bounds the memory of the completed ones.
-/// An eighth of it holds the latest extents, and the rest the most frequently read ones, so one pass
-/// over any amount of data evicts nothing that is in repeated use. Not thread-safe.
+/// An eighth of it holds the latest extents, and the rest the most frequently read ones, so one
+/// pass over any amount of data evicts nothing that is in repeated use. Not thread-safe.
 class ExtentCache {
  public:
   explicit ExtentCache(uint64_t capacity_bytes)
