@@ -1,45 +1,105 @@
 # Journal
 
-One file per design decision: the problem, every option with its numbers, what failed, and the choice.
+One file per design decision: the problem, every option with its numbers, what failed, and the choice. An entry describes
+the code at the time of its decision, and [the manual](../README.md#documentation) the present.
 
-## Baseline
+## Storage formats
 
-The tag `baseline` is commit 451bb98, the first with both scans on an erasure-coded cluster, the demo,
-and the documents. The demo had passed before it; the lint and sanitizer stages of CI first passed on
-a later commit.
+- [Tile geometry](tile-geometry.md)
+- [Prediction in the tile codec](tile-prediction.md)
+- [Entropy stage of the tile codec](entropy-stage.md)
+- [GT as rows of bits](genotype-bits.md)
+- [Speed of the tile codec](tile-codec-speed.md)
+- [What a scan reads besides its cells](tile-index.md)
+- [The site chunk](site-chunk.md)
+- [Site chunk format 2, and reading only the selected rows and keys](site-chunk-2.md)
+- [Every field twice, or GT only](position-fields.md)
+- [What the parity covers](parity-placement.md)
 
-`bench/scan_summary.py --samples 512 --sites 600000 --users 30` on an idle 32-core machine: 24 local
-machines on a RAM disk, 1.4 billion cells. Three alternating runs; the median, and the range. The two
-comparisons had different seeds and machines. Each commit has its own load driver, whose checksum is
-cheaper in de2c6a6; the `view` rows do not involve it.
+## Ingest
 
-| | Baseline | 882383d | Baseline again | de2c6a6 |
-|---|---|---|---|---|
-| Stored | 6.23 GB, 2.181× one layout | 6.46 GB, 2.133× | 6.23 GB | 6.44 GB, 2.134× |
-| Generating and loading, s | | | 52 (51-56) | 35 (35-35) |
-| Regions, all fields, M cells/s | 496 (483-533) | 609 (580-630) | 468 (467-494) | 818 (805-829) |
-| Regions, GT | 5,499 (5,349-5,898) | 6,028 (5,577-6,534) | 5,459 (5,455-5,524) | 7,748 (7,584-7,883) |
-| Genomes, all fields | 115 (110-124) | 131 (131-140) | 117 (110-118) | 199 (195-200) |
-| Genomes, GT | 248 (244-268) | 276 (239-289) | 258 (247-266) | 433 (428-437) |
-| `view` of a gene, ms | 105 (97-122) | 117 (96-123) | 104 (97-132) | 76 (67-79) |
-| `view` of a genome, ms | | | 80 (78-82) | 61 (61-63) |
-| Healthy p99 at 30 queries/s: region, ms | 90 (85-92) | 96 (95-98) | 85 (82-85) | 63 (54-66) |
-| Genome | 64 (63-70) | 58 (45-73) | 54 (52-60) | 36 (36-48) |
-| Lookup | 44 (36-46) | 31 (30-32) | 46 (43-49) | 22 (21-22) |
-| All classes | 95 (92-102) | 94 (94-98) | 108 (101-117) | 62 (57-63) |
+- [VCF versions and exact values](input-formats.md)
+- [The ingest pipeline](ingest-pipeline.md)
+- [Ingest on many cores](ingest-speed.md)
+- [One batch from many hosts](ingest-parts.md)
 
-The same at 8068b86, with seed 71:
+## Queries and their output
 
-| | Baseline | 8068b86 |
-|---|---|---|
-| Generating and loading, s | 57 (51-59) | 34 (32-37) |
-| Regions, all fields, M cells/s | 430 (417-517) | 835 (761-840) |
-| Regions, GT | 4,892 (4,798-5,780) | 7,511 (6,400-7,514) |
-| Genomes, all fields | 116 (101-120) | 208 (183-211) |
-| Genomes, GT | 257 (224-268) | 505 (434-507) |
-| `view` of a gene, ms | 130 (130-138) | 57 (52-61) |
-| `view` of a genome, ms | 83 (75-89) | 49 (49-50) |
-| Healthy p99 at 30 queries/s, all classes, ms | 94 (92-101) | 65 (62-68) |
+- [Absent cells across batches](matrix.md)
+- [From decoded blocks to VCF and BCF](output-path.md)
+- [Cheaper BGZF](bgzf.md)
+- [PGEN output](pgen.md)
+- [A genome by column](column-batch.md)
+- [A gene of 500,000 samples](dense-gene.md)
+- [Allele counts on the nodes](count.md)
+- [Finding carriers on the nodes](sparse-calls.md)
+- [Shards](shards.md)
+- [Arrays for Python](python-arrays.md)
+- [A lazy dataset on Dask](python-dataset.md)
+- [The source layout, the installed API and the wheel](cpp-api.md)
 
-The baseline stores 0.68 to 0.72 times the generator's BCF at the codec's level. Gains that one machine
-cannot show are in `hedging.md`, `placement.md` and `scale-runs.md`.
+## The read path
+
+- [The read path](read-path.md)
+- [Tile tasks: decoding on the node or in the client](tile-tasks.md)
+- [One scan alone](single-scan.md)
+- [A scan's memory and its page faults](scan-memory.md)
+- [The client's link: an adaptive limit](client-link.md)
+- [What a command costs before its first byte](start-up.md)
+- [A cold lookup's fan-out](cold-lookup.md)
+- [Failed allocations and results larger than memory](out-of-memory.md)
+- [Failed allocations on library threads](allocation-failures.md)
+
+## Tail latency
+
+- [Failure detection and hedged reads](hedging.md)
+- [Tail latency with failed machines (T1)](tail-latency.md)
+- [One cost model, and the CPU of a saturated cluster](cost-model.md)
+- [Decoding parity on a node](node-parity.md)
+- [Small queries in the first seconds after a failure](degraded-tail.md)
+
+## Nodes and the network
+
+- [Disk scheduler and cache](disk-scheduler-and-cache.md)
+- [A node's CPU time per byte, and its rate](node-throughput.md)
+- [Transport](transport.md)
+- [OpenSSL's cipher in place of our own provider](tls-provider.md)
+- [Overload](overload.md)
+- [Request IDs](request-ids.md)
+
+## The catalog
+
+- [The catalog](catalog.md)
+- [Messages that do not grow with the store](paged-catalog.md)
+- [etcd membership](etcd-membership.md)
+- [Epochs and content checks](catalog-epochs.md)
+
+## Maintenance
+
+- [Placement](placement.md)
+- [Repair scheduling](repair-scheduling.md)
+- [Deletion needs evidence from the nodes](deletion.md)
+- [Erasing withdrawn samples](erasure.md)
+
+## Access and privacy
+
+- [Listed keys, issuers and root rotation](access.md)
+- [Grants](grants.md)
+- [What a withdrawal must hide](withdrawal-privacy.md)
+
+## Checks
+
+- [The synthetic cohort and the answer check](synthetic-cohort.md)
+- [The fault suite](fault-suite.md)
+- [The independent promise check](promise-check.md)
+- [Reading the code against its libraries](library-review.md)
+- [Review against the specifications](specification-review.md)
+- [CI time and intermittent failures](ci.md)
+
+## Measurements
+
+- [Against the baseline](baseline.md)
+- [Runs on 24, 400 and 963 real machines](scale-runs.md)
+- [The read path against 0.1.0 on 48 virtual machines](release-comparison.md)
+- [Against the peers (T3 and T1b)](peer-comparison.md)
+- [Earlier figures](earlier-figures.md)

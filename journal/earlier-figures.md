@@ -1,7 +1,155 @@
-# The performance page at commit 7881f19
+# Earlier figures
+
+Two former versions of `docs/performance.md`, the later one first. Some of their scripts have since become scenarios of
+`bench/runner.py`, and are in the named commits.
+
+## The performance page at commit e712ad1
+
+Each target with its measured value; [Benchmarks](../docs/benchmarks.md) has the methods. A figure is one run unless
+it has a range or a list, and a miss is **bold**. † marks a figure from a loaded machine, where times vary by up to 1.5×.
+No query in these runs failed or had a wrong answer.
+
+| Set-up | Hardware |
+|---|---|
+| One machine | A 32-core Zen 5 virtual machine with 128 GiB, which runs the servers too |
+| 48 servers | One-core virtual machines with caches of 22 MB and etcd on a RAM disk, and 8 four-core clients with 15 users each. A client receives about 185 MB/s, through tunnels that use the machines' cores. Processors differ by up to 2× |
+
+The targets of the first two sections are set for 400 servers, where this version has not been measured.
+Tail latency and uncapped capacity are from commit 30a9877, and most other figures from commits before it.
+
+### Tail latency
+
+`runner tail-latency --batches 25 --samples 1024 --sites 105000 --rate 15.5 --seconds 25` on two clusters of 48 servers,
+with disks of 32 MiB/s. The rate is half of version 0.1.0's capacity. Each version had 2 healthy runs, and 5 in which one voter
+and two other servers were killed or paused during an ingest; the versions alternated. A gene takes 195 MB.
+
+| p99, s | Healthy: 0.1.0 | Now | 3 down: 0.1.0 | Now | ÷ 0.1.0, target ≤ 0.5 | ÷ healthy, target ≤ 1.5 |
+|---|---|---|---|---|---|---|
+| Gene, all fields | 9.09 | 4.54 | 9.61 | 4.72 | 0.49 | 1.0 |
+| Gene, GT | 2.44 | 0.66 | 4.66 | 1.79 | 0.38 | **2.7** |
+| Variant, all fields | 1.33 | 0.26 | 2.49 | 1.92 | **0.77** | **7.4** |
+| Variant, GT | 0.75 | 0.34 | 1.6 | 1.2 | **0.75** | **3.5** |
+| Exon list, all fields | 3.77 | 0.67 | 4.15 | 2.88 | **0.69** | **4.3** |
+| Exon list, GT | 2.31 | 0.33 | 3.62 | 2.23 | **0.62** | **6.8** |
+| Gene of 100 samples, all fields | 0.58 | 0.32 | 1.53 | 0.75 | 0.49 | **2.3** |
+| Gene of 100 samples, GT | 1.3 | 0.27 | 1.14 | 0.61 | **0.54** | **2.3** |
+| 1 or 10 genomes | 1.64 | 0.51 | 2.59 | 0.99 | 0.38 | **1.9** |
+| All classes | 7.1 | 3.13 | 7.64 | 3.7 | 0.48 | 1.2 |
+
+The columns pool 764 and 1,919 queries; in a class with under 100, p99 is the maximum. The coordinators ran at nice 10, as
+their systemd unit sets. Whole genes are bound by their client's link. Small queries are slowest in the first seconds after a failure,
+when one-core nodes decode whole sample-major units and parity. In one pair of runs a variant was worse than in 0.1.0: 1.93 s
+against 1.07. [The journal](degraded-tail.md) has the runs.
+
+### Many users
+
+| Measure | Target | Measured | Set-up | Command |
+|---|---|---|---|---|
+| Capacity ÷ 0.1.0's, uncapped disks | ≥ 2 | **1.3**: 43.6 queries/s | 48 servers | `runner capacity` |
+| Disks of 12 MiB/s | ≥ 1.5 | **0.95** | 48 servers | |
+| Network bytes ÷ useful: the mix; an exon list; a variant | ≤ 1.15; 2.5; 10 | 1.10 to 1.12; 1.7; 3.9 | 48 servers | `runner network-bytes` |
+| Cold lookup ÷ 0.1.0's time | ≤ 0.25 | **0.38 to 0.48**: 62 to 86 ms | 400 nodes on one machine | `runner cold-lookup` |
+| | | **0.67**: 0.14 s | 48 servers | |
+| Hot region: other users' p99 ÷ normal, beside 80 scans; 80 `calls` | ≤ 1.5 | **2.8; 2.4** | 48 servers | `runner hot-region hot-calls` |
+| Overload: scans/s ÷ the peak, at 2,880; 5,760 sessions | ≥ 0.9 | **0.74** and 0.96; **0.61**. Normal 2 s later. Measured before queued plans shared quorum checks | One machine | `overload` |
+| One sample's scan at 130 batches ÷ at one | ≤ 1.5 | 1.06† | One machine | `many_batches` |
+| Node: GB/s; core-seconds per GB | ≥ 3; ≤ 1.0 | 3.1 to 3.4; **1.2 to 1.3** | One machine | `node_throughput` |
+
+Whole genes are nine tenths of the mix's bytes, and both versions receive and decode them alike. That limits the gain in
+capacity to about 1.7, and computing on the nodes saves no disk reads. At saturation a gene's median is 10.8 s, against
+7.1 in 0.1.0.
+
+### One gene or one genome
+
+On one machine, with AVX-512. No gene of 500,000 samples at its full length, and no genome of 600 M rows, has been timed.
+
+| Measure | Target | Measured | Command |
+|---|---|---|---|
+| Dense gene: cells per core-second ÷ bcftools', CLI | ≥ 3.5 | **2.5**†; with AVX2 1.7† | `decode_speed` |
+| Serial work per cell, ns | ≤ 0.1 | **0.35 to 0.87**† | |
+| `-Ob` ÷ 0.1.0's speed; its size | ≥ 6; ≤ 1.12 | 6.3†; 1.09 | |
+| GT to PGEN per core ÷ pgenlib's reader | ≥ 2 | **0.74**† | |
+| Sparse gene: `calls` ÷ the speed of 0.1.0's `view -Ou`; with `--max-af 0.01` | ≥ 6; ≥ 10 | **3.9 to 5.7; 6.3 to 9.6**, on 48 servers before bit-packed GT | `runner sparse-gene` |
+| The same on one machine, with 24 emulated disks of 32 MiB/s | | **2.3; 2.9**† | |
+| Genome: rows per core-second ÷ 0.1.0's with 4; 15 INFO keys, CLI | ≥ 3 | **1.3 to 1.6; 1.7**† | `genome_speed` |
+| Python `scan` | ≥ 3 | **2.2; 2.7**† | |
+| `--non-reference`: 0.1.0's client CPU ÷ now | ≥ 10 | **2.6 to 4.4; 5.7**† | |
+| Received bytes | ≥ 10 | **5.5 to 7.7**; 10.5 | |
+| With the nodes' CPU | ≥ 4 | **1.0 to 1.4; 1.8**† | |
+| One genome ÷ concurrent ones | ≥ 0.8 | **0.31 to 0.50**† | `single_scan` |
+| Shards: 16 clients ÷ the disks | ≥ 0.8 | **0.78** to 0.80† | `runner shards` |
+
+A dense gene spends a quarter of its time on fresh memory pages and on OpenSSL 3.0's cipher
+([journal](dense-gene.md)). A genome's profile is flat, and its codec, transport and nodes alone would allow
+3.2 times ([journal](column-batch.md)).
+
+### Ingest
+
+| Measure | Target | Measured | Command |
+|---|---|---|---|
+| One batch on 16 hosts, M cells/s | ≥ 560 | 754 for 71 s, or 4.4 hours for a full batch | `runner ingest` |
+| 8 hosts ÷ 8 × one host | ≥ 0.85 | **0.78** | |
+| The mix's p99 ÷ that without the ingest | ≤ 1.5 | 1.10; **1.65 to 2.0** in 4 short classes | |
+| Written ÷ stored; machines written at once | ≤ 1.05; ≤ 80 | 1.000; 62 | |
+| The CLI ÷ `bcftools view -Ob`, one machine | ≥ 3 | 3.4 to 3.5 for 26 s on 32 cores; 5.0 for 56 s on 8 | `runner ingest-speed` |
+
+The first four rows are from 100 servers with uncapped disks and ingest hosts of 8 cores, each with a part of 20,000
+samples and 168,000 sites ([the command](ingest-parts.md#on-real-hosts)). So short a part sends half of its
+bytes after its encoding has ended, and the batch waits for the slowest host. One host is bound by its CPU, at 115 ns a cell.
+
+### Storage
+
+The stored bytes are both layouts, parity, site columns, indexes and checksums. The BCF is one bgzipped
+file without redundancy. The limits are 1.0 times the BCF and 2.2 times one layout, or 2.25 for GT alone.
+
+| `storage_cost --cells 1e9`, 20,000 samples | Bytes per cell | ÷ BCF | ÷ one layout |
+|---|---|---|---|
+| GT:AD:DP:GQ:PL | 4.32 | 0.857 | 2.125 |
+| GT:DS | 0.132 | 0.765 | 2.159 |
+| GT | 0.0245 | 0.831 | 2.238 |
+
+The table is version 0.1.0's. With site chunk format 2 a store is 0.5% to 1.5% smaller. At the codec's level, five public files take 0.48 to 0.96 times their BCF; they informed its design, so they are
+not held-out data. Values that nothing can compress take about 2.15 times.
+
+### Repair and memory
+
+| Measure | Limit | 40; 120 emulated disks | Command |
+|---|---|---|---|
+| Sources per tile chunk | 1 | **1.36; 1.13** | `maintenance_traffic` |
+| Sources at once | ≤ 80 | 77; 69 | |
+| Read ÷ lost bytes | ≤ 2.5 | **2.80; 2.66** | |
+| Scan throughput kept | ≥ 0.85 | **0.80**; 0.89 | |
+
+These are from an `-O1` build†. A tile that loses both layouts needs 17 sources, and 3 lost machines
+hit more such tiles in a small cluster.
+
+With `--memory-limit 1G`, the peak RSS is 1.0 to 1.03 GiB for a gene of 500,000 samples, at most 475 MiB for a genome of
+9.5 M rows, and 806 to 976 MiB for an ingest. The limit on it is 1.25 GiB.
+
+### Not measured again since version 0.1.0
+
+| Measure | Target | 0.1.0 | Command |
+|---|---|---|---|
+| Disk share of regions; genomes, on 400 servers with disks of 4 MiB/s | ≥ 0.9 | **0.81; 0.46** | `fidelis-load --sweep` |
+| On 24 servers with disks of 32 and 12 MiB/s | | 0.92; 0.92 | |
+| Throughput per server at 400; 1,000 emulated disks ÷ at 24 | ≥ 0.9 | **0.89** to 0.98; **0.88** to 0.99 | `cluster_scaling` |
+| Planning p99 at 1.5 PB and 1,000 nodes, ms | ≤ 20 | 5 to 19 | `fidelis-planning` |
+| Python `read` ÷ zarr-python: a region; one sample | | 6.5 to 28; 14 to 18 | `query_interfaces` |
+| `count` ÷ bcftools: 200 M cells; one small gene | | 59 to 120; 7 | `count_speed` |
+
+A coordinator loads that catalog of 1.5 PB in 21 s, and holds it in 1.1 GB.
+
+### At 300 TB
+
+These are projections. If 300 TB of BCF compresses like real joint-called files, the store takes 225 to 290 TB, or
+0.55 to 0.7 TB on each of 400 servers. One dense scan is then bound by its client: a gene of 20 billion cells takes about
+200 core-seconds. [Shards](../docs/querying.md#shards) and [Dask](../docs/python.md#dask) spread it over many clients, and
+[`calls`](../docs/calls.md) leaves the decoding to the nodes.
+
+## The performance page at commit 7881f19
 
 These figures precede the cost model, site chunk format 2 and the columnar writers. Those named T1 to T10 are
-from version 0.1.0 or earlier. `docs/performance.md` has the current ones.
+from version 0.1.0 or earlier.
 
 Each figure is one run unless it has a range. The load driver checks every answer against the
 generator. Run a script with `make bench NAME=script ARGS="..."`; each has `--help`.
@@ -15,7 +163,7 @@ Figures marked † are from 400 or more real machines, at commit 305747b or befo
 placement and planning have changed since. Those from 100 real machines, and T2 on 24, are from commit
 f78ff2c, before the present disk scheduling and repair order.
 
-## Against version 0.1.0
+### Against version 0.1.0
 
 Commit f92fc52 against 0.1.0 on three clusters of virtual machines. Each has 48 one-core servers with
 caches of 22 MB and etcd on a RAM disk, and 8 four-core clients with 15 users each. A cluster ran 0.1.0 and
@@ -70,7 +218,7 @@ run, which sets the whole last column; on the other two clusters the slowest var
 and 7.0. At saturation it happens on all three, with the mean server half idle: a variant's median is then 2.1 to 4.5 s
 against 0.7 to 2.0 in 0.1.0, and an exon list's 9 to 14 s against 2.8 to 5.6, while a gene's falls from 7 to 9 s to 2.1 to 2.5.
 
-## Other targets
+### Other targets
 
 The scan figures in this table were measured before nodes evaluated queries, and have not been repeated.
 
@@ -89,7 +237,7 @@ The scan figures in this table were measured before nodes evaluated queries, and
 | T9 | Planning p99 at 1.5 PB | ≤ 20 ms | 5 to 12 ms with parsing; 17 to 19 ms on another machine | Met |
 | T10 | Peak memory at 10× the sites ÷ at 1× | ≤ 1.2 | Region scan 1.16 to 1.29, genome 1.38 to 1.73, ingest 1.13 to 1.36, all under their limits. Node 1.00 to 1.17 in scans, 1.32 to 1.39 in an ingest | Partly **missed** |
 
-## Storage (T4)
+### Storage (T4)
 
 `storage_cost --cells 1e9`: 20,000 samples by 47,663 sites on 24 machines, counted with `du`. The
 stored bytes are both layouts, parity, site columns, indexes and checksums. The BCF is one bgzipped
@@ -125,7 +273,7 @@ These public files informed the codec's design, so they are not held-out data.
 At this level the generator's profiles give 0.67 to 0.85, and a synthetic file with local alleles
 0.73. Values that nothing can compress take about 2.15×.
 
-## Concurrent scans (T2, T9)
+### Concurrent scans (T2, T9)
 
 On real machines each client ran `fidelis-load --sweep`.
 Nodes hold about 100 MB of each layout in the default geometry, cache 10 MB, and have the
@@ -165,7 +313,7 @@ These stores are small. Regions are read in whole blocks, 1.07 to 1.11 times the
 disk has 1.07 to 1.14 times the mean. `cluster_scaling` has extents of 12 KiB, which cost 1.4 times their bytes
 in whole pages.
 
-## Ingest and repair (T5 to T8, T10)
+### Ingest and repair (T5 to T8, T10)
 
 | Mechanism | Measure | Off | On | Command |
 |---|---|---|---|---|
@@ -209,7 +357,7 @@ memory that the hypervisor had reclaimed. Inflating the input, encoding, verifyi
 
 Only the larger batch encodes and writes at once, and the shorter genome does not fill its read-ahead.
 
-## One client (T1b, T2b, T3)
+### One client (T1b, T2b, T3)
 
 `decode_speed`, in M cells per core-second with the nodes' CPU; medians of 3, with the ratio to the best
 peer. A region has 20,000 samples and 3,800 sites, and a genome 2.7 M rows. Savvy, zarr-python and plink2
@@ -261,7 +409,7 @@ a RAM disk, 24 machines):
 | CLI and bcftools, 36 rows | 39 and 8.2 ms; a connected client takes 6.6 | the same |
 | `count` ÷ bcftools; its bytes ÷ a scan's, at commit 305747b | 59 to 120×, 0.2% to 0.8%. One gene of 1,000 samples: 7×, 1.3% | `count_speed --cells 2e8` |
 
-## Planning (T9)
+### Planning (T9)
 
 `fidelis-planning`, with one real etcd member, 125 batches, 12.4 M chunks, 1,000 nodes and 4 concurrent
 clients. A coordinator loads this catalog in 21 s and holds it in 1.1 GB; etcd's database is 1.4 GB.
@@ -278,7 +426,7 @@ With 3 voters lost, the etcd leader among them, the longest request takes 0.03 s
 0.18 s if paused (`catalog_stall`). With 1,000 nodes, 30 concurrent ingests and all 7 voters on 2 cores, no
 ingest fails and a catalog read has a p99 of 0.31 s (`catalog_overload --voter-cores 2`).
 
-## Many batches
+### Many batches
 
 `many_batches` stores 130 batches of 20,000 samples with 64-character names and 3,366 contigs on 7 local
 machines, and checks `samples`, `view`, and `view -S` and `count -S` with 2 M names. It alternates
@@ -295,7 +443,7 @@ ratios are from an `-O1` build on a loaded 32-core machine:
 In a round before those, in which the coordinators built their indexes, the mean plan took 16 ms
 against 2 ms.
 
-## Overload
+### Overload
 
 `overload`, with all 7 coordinators on one core and sessions that all connect at once. The target, 0.9 of the
 peak at 30 times the saturating concurrency without a failed scan, is **missed** (`journal/overload.md`).
@@ -309,7 +457,7 @@ peak at 30 times the saturating concurrency without a failed scan, is **missed**
 The peak is 2,000 to 2,300 scans/s. The ratios are those after `--ramp-seconds 22`. During that time the
 sessions connect, and the ratio is 0.30 to 0.62.
 
-## At 300 TB
+### At 300 TB
 
 These are projections. If 300 TB of BCF compresses like the real joint-called files, the store takes
 225 to 290 TB, or 0.55 to 0.7 TB on each of 400 servers, and each layout is 105 to 135 TB. A 200 kb
