@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from ingest_runs import BenchmarkStore, make_parser, open_store
+from scenarios.report import Report
 
 from harness import Cohort
 
@@ -30,13 +31,16 @@ def measure_peaks(store: BenchmarkStore, cohort: Cohort, options: list[str]) -> 
     return peaks
 
 
-def print_peak_ratios(small_peaks: Mapping[str, float], large_peaks: Mapping[str, float]) -> None:
+def report_peaks(
+    report: Report, small_peaks: Mapping[str, float], large_peaks: Mapping[str, float]
+) -> None:
     for kind, small_bytes in small_peaks.items():
-        large_bytes = large_peaks[kind]
-        print(
-            f"  {kind}: {small_bytes / 2**20:.0f} and {large_bytes / 2**20:.0f} MiB; "
-            f"ratio {large_bytes / small_bytes:.2f}"
-        )
+        figures = {
+            "small_peak_bytes": small_bytes,
+            "large_peak_bytes": large_peaks[kind],
+            "large_to_small": large_peaks[kind] / small_bytes,
+        }
+        report.add_figures(kind, figures)
 
 
 def main() -> None:
@@ -44,6 +48,7 @@ def main() -> None:
     parser.add_argument("--samples", type=int, default=2000, help="samples of the batch")
     parser.add_argument("--memory-limit", default="512M", help="of the client; 0 for the default")
     parser.add_argument("--extent-size", default="0", help="0 lets tiles grow with the batch")
+    parser.add_argument("--output", type=Path, required=True, help="JSON file")
     arguments = parser.parse_args()
     options = [f"--memory-limit={arguments.memory_limit}", f"--extent-size={arguments.extent_size}"]
     site_count = int(arguments.cells / arguments.samples)
@@ -52,8 +57,7 @@ def main() -> None:
         with open_store(arguments) as store:
             cohort = Cohort(arguments.samples, count, seed=arguments.seed)
             peaks.append(measure_peaks(store, cohort, options))
-    print(f"{site_count // 10} and {site_count} sites, {' '.join(options)}")
-    print_peak_ratios(*peaks)
+    report_peaks(Report(arguments, arguments.output), *peaks)
 
 
 if __name__ == "__main__":

@@ -26,10 +26,6 @@ class ProcessUsage:
     system_seconds: float
     peak_memory_bytes: int
 
-    def format_usage(self) -> str:
-        memory = f"{self.peak_memory_bytes / 2**20:.0f} MiB"
-        return f"{self.seconds:.2f} s, {self.cpu_seconds:.2f} CPU s, peak memory {memory}"
-
 
 def measure_process(
     command: Sequence[object], environment: Mapping[str, str] | None = None

@@ -4,10 +4,12 @@ The nodes restart before each scan, with caches that the shorter scan already fi
 """
 
 import statistics
+from pathlib import Path
 
-from ingest_memory import print_peak_ratios, read_peak_memory
+from ingest_memory import read_peak_memory, report_peaks
 from ingest_runs import measure_process
 from loaded_store import LoadedStore, make_parser, open_loaded_store
+from scenarios.report import Report
 
 from harness import get_program_path
 
@@ -34,13 +36,14 @@ def main() -> None:
     parser = make_parser(__doc__)
     parser.add_argument("--view-options", default="", help="such as '--threads=8 -s S0000005'")
     parser.set_defaults(machines=8, batches=1, sites=440_000, genes=22, users=0, disk_rate=0)
+    parser.add_argument("--output", type=Path, required=True, help="JSON file")
     arguments = parser.parse_args()
     with open_loaded_store(arguments) as store:
         peaks = []
         for contig_count in CONTIG_COUNTS:
             regions = ",".join(f"chr{index + 1}" for index in range(contig_count))
             peaks.append(measure_peaks(store, ["-r", regions, *arguments.view_options.split()]))
-    print_peak_ratios(*peaks)
+    report_peaks(Report(arguments, arguments.output), *peaks)
 
 
 if __name__ == "__main__":

@@ -18,10 +18,9 @@ from ingest_runs import (
     measure_disk_usage,
     open_store,
 )
+from scenarios.report import Figures, Report
 
 from harness import Cohort, run_program
-
-FULL_INPUT_TERABYTES = 300
 
 
 def measure_zarr_bytes(path: Path) -> int:
@@ -41,14 +40,9 @@ def measure_scan(store: BenchmarkStore, path: Path, selection: tuple[str, str]) 
     return sorted(runs, key=lambda run: run.seconds)[1]
 
 
-def report_cost(
-    store: BenchmarkStore,
-    name: str,
-    path: Path,
-    scans: dict[str, tuple[str, str]],
-    *,
-    compares_zarr: bool,
-) -> None:
+def measure_cost(
+    store: BenchmarkStore, path: Path, scans: dict[str, tuple[str, str]], *, compares_zarr: bool
+) -> Figures:
     empty_bytes = store.measure_node_bytes()
     with store.hold_batch(path) as (ingest_usage, stats):
         store.cluster.wait_for_chunks(timeout=3600)
@@ -64,22 +58,24 @@ def report_cost(
     payload_bytes = sum(sizes.values())
     layout_bytes = sizes["sample_major"] + sizes["site"] / 2
     written_bytes = stats["written_bytes"] + sizes["position_major"] + sizes["site"] / 2
-    bcf_ratio = disk_bytes / measure_disk_usage(path)
-    print(
-        f"{name}: {stats['sample_count']} samples x {stats['site_count']} sites, "
-        f"{stats['sample_group_count']} x {stats['site_group_count']} tiles\n"
-        f"  du: {disk_bytes / 1e6:.1f} MB, {disk_bytes / stats['cell_count']:.4f} bytes per cell; "
-        f"payload {payload_bytes / 1e6:.1f} MB {sizes}\n"
-        f"  du / BCF = {bcf_ratio:.3f} ({bcf_ratio * FULL_INPUT_TERABYTES:.0f} TB for "
-        f"{FULL_INPUT_TERABYTES} TB); du / one layout = {disk_bytes / layout_bytes:.3f}\n"
-        f"  parity padding / payload = {stats['padding_bytes'] / payload_bytes:.4f}; "
-        f"written / stored = {written_bytes / payload_bytes:.3f}",
-        flush=True,
-    )
+    figures = {
+        "sample_count": stats["sample_count"],
+        "site_count": stats["site_count"],
+        "tile_count": stats["sample_group_count"] * stats["site_group_count"],
+        **{f"{kind}_bytes": size_bytes for kind, size_bytes in sizes.items()},
+        "stored_bytes": disk_bytes,
+        "stored_bytes_per_cell": disk_bytes / stats["cell_count"],
+        "stored_to_bcf": disk_bytes / measure_disk_usage(path),
+        "stored_to_one_layout": disk_bytes / layout_bytes,
+        "padding_to_payload": stats["padding_bytes"] / payload_bytes,
+        "written_to_stored": written_bytes / payload_bytes,
+    }
     for step, usage in usages.items():
-        print(f"  {step}: {usage.format_usage()}", flush=True)
+        figures[f"{step}_seconds"] = usage.seconds
+        figures[f"{step}_peak_memory_bytes"] = usage.peak_memory_bytes
     if compares_zarr:
-        print(f"  du / VCF Zarr = {disk_bytes / measure_zarr_bytes(path):.3f}", flush=True)
+        figures["stored_to_zarr"] = disk_bytes / measure_zarr_bytes(path)
+    return figures
 
 
 def main() -> None:
@@ -88,19 +84,23 @@ def main() -> None:
     parser.add_argument("--profiles", default="all,gt,dosage", help="profiles of the generator")
     parser.add_argument("--zarr", action="store_true", help="compare with bio2zarr, if installed")
     parser.add_argument("files", nargs="*", type=Path, help="BCF files to use instead")
+    parser.add_argument("--output", type=Path, required=True, help="JSON file")
     arguments = parser.parse_args()
+    report = Report(arguments, arguments.output)
     batches = itertools.product(
         map(int, arguments.samples.split(",")), arguments.profiles.split(",")
     )
     with open_store(arguments) as store:
         for path in arguments.files:
-            report_cost(store, path.name, path, {}, compares_zarr=arguments.zarr)
+            figures = measure_cost(store, path, {}, compares_zarr=arguments.zarr)
+            report.add_figures(path.name, figures)
         for sample_count, profile in [] if arguments.files else batches:
             site_count = int(arguments.cells / sample_count)
             cohort = Cohort(sample_count, site_count, profile, seed=arguments.seed)
             path = cohort.write_batch(store.directory)
             scans = {"region": REGION, "genome": ("-s", cohort.get_sample_names()[-1])}
-            report_cost(store, profile, path, scans, compares_zarr=arguments.zarr)
+            figures = measure_cost(store, path, scans, compares_zarr=arguments.zarr)
+            report.add_figures(f"{profile}/{sample_count}", figures)
 
 
 if __name__ == "__main__":
