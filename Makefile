@@ -18,7 +18,8 @@ build:
 	cmake --preset release
 	cmake --build build/release
 
-docs: build
+docs: build build/venv/test.stamp
+	PYTHONPATH=bench $(PYTHON) -m performance_page
 	/usr/bin/python3 tools/command_reference.py build/release/bin/fidelis > docs/commands.md
 
 demo: build
