@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/mutex.h"
 #include "bench/load/answer.h"
 #include "query/scan/scan_client.h"
 
@@ -100,6 +101,7 @@ class LoadDriver {
   }
 
   Status check_and_print_records() {
+    const MutexLock lock(mutex_);
     std::set<Query> queries;
     for (const QueryRecord& record : records_) {
       if (record.status && !options_.skips_check) queries.insert(record.query);
@@ -125,7 +127,7 @@ class LoadDriver {
  private:
   /// Returns null once the trace has ended.
   QueryRecord* add_record(TimePoint arrival_time) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (arrival_time >= end_time_ || records_.size() >= options_.max_query_count) return nullptr;
     const QueryClass& query_class = generator_.draw_class();
     return &records_.emplace_back(&query_class, generator_.draw_query(query_class), arrival_time);
@@ -214,8 +216,8 @@ class LoadDriver {
   QueryGenerator generator_;
   const std::shared_ptr<ThreadPool> decode_pool_;
   std::vector<std::unique_ptr<ScanClient>> users_;
-  std::mutex mutex_;
-  std::deque<QueryRecord> records_;
+  Mutex mutex_;
+  std::deque<QueryRecord> records_ FIDELIS_GUARDED_BY(mutex_);
   double start_unix_seconds_ = 0;
   TimePoint start_time_;
   TimePoint end_time_;

@@ -1,37 +1,16 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
+#include "fidelis/data_types.h"  // IWYU pragma: export
+
 #pragma GCC visibility push(default)
 namespace fidelis::api {
-
-/// BCF's type codes. Values use BCF's encodings, the missing and end-of-vector sentinels included.
-enum class ValueType : uint8_t {
-  kAbsent = 0,
-  kInt8 = 1,
-  kInt16 = 2,
-  kInt32 = 3,
-  kFloat = 5,
-  kChar = 7
-};
-
-/// The type and vector length of a value. `{kAbsent, 0}` when a record lacks the field.
-struct FieldShape {
-  ValueType type = ValueType::kAbsent;
-  uint32_t value_count = 0;
-
-  /// Bytes per sample.
-  size_t get_cell_size() const {
-    constexpr uint8_t kValueSizes[] = {0, 1, 2, 4, 0, 4, 0, 1};
-    return size_t{kValueSizes[static_cast<uint8_t>(type)]} * value_count;
-  }
-};
 
 /// The elements of a vector, little-endian and without alignment.
 struct TypedValue {
@@ -69,22 +48,12 @@ class SiteBlock {
   std::shared_ptr<const State> state_;
 };
 
-/// One FORMAT key of consecutive sites; both vectors have one element per site.
-struct FieldColumn {
-  std::vector<FieldShape> shapes;
-  /// rows[site] addresses one cell per sample, as in a BCF record, without alignment.
-  std::vector<uint8_t*> rows;
-};
-
 struct CellBlock {
   uint32_t site_count = 0;
   uint32_t sample_count = 0;
   /// One per ScanBatch::field_names, unless the block has no site.
   std::vector<FieldColumn> columns;
 };
-
-/// Marks a row that a batch does not list.
-inline constexpr uint32_t kNoSite = std::numeric_limits<uint32_t>::max();
 
 /// The records that one batch contributes to a RowBlock. Site i of `sites` is site i of `cells`.
 struct BatchRows {

@@ -1,20 +1,15 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
 #include <map>
 #include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
-namespace fidelis::api {
+#include "fidelis/data_types.h"  // IWYU pragma: export
 
-/// Zero-based and half-open. The default is a whole contig.
-struct PositionRange {
-  int64_t start = 0;
-  int64_t end = std::numeric_limits<int64_t>::max();
-};
+namespace fidelis::api {
 
 /// Genomic regions. The ranges may be unsorted, overlapping or empty.
 struct RegionSet {
@@ -27,23 +22,6 @@ struct RegionSet {
 
   RangesByContig ranges;
 };
-
-/// Parts of a SiteBlock that are stored and read separately. Combine them with `|`.
-enum SiteColumn : uint8_t {
-  /// Positions, reference lengths and allele counts. Always read.
-  kSiteCore = 1 << 0,
-  kSiteAlleles = 1 << 1,
-  kSiteIds = 1 << 2,
-  kSiteQualities = 1 << 3,
-  kSiteFilters = 1 << 4,
-  /// The INFO keys END, SVLEN and SVTYPE.
-  kSiteStructuralInfo = 1 << 5,
-  kSiteInfo = 1 << 6,
-  kAllSiteColumns = (1 << 7) - 1,
-};
-using SiteColumnMask = uint32_t;
-
-enum class Layout : uint8_t { kSampleMajor, kPositionMajor };
 
 /// What a scan selects, and how it runs. The default selects the whole matrix.
 struct ScanRequest {

@@ -57,7 +57,7 @@ struct ScanStats {
   /// Tasks that a node declined for lack of CPU time or memory, so that its pages were read.
   uint64_t declined_task_count = 0;
 
-  /// Reads that replaced or raced one from a slow or silent node.
+  /// Reads that replaced or raced one from a slow or unresponsive node.
   uint64_t hedged_read_count = 0;
   /// Reads that the cheapest source did not serve, and those of them decoded from parity.
   uint64_t degraded_read_count = 0;

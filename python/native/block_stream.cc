@@ -5,31 +5,22 @@
 namespace fidelis::python {
 
 BlockStream::BlockStream(const std::shared_ptr<const View>& view)
-    : BlockStream([view](const Consumer& consume) { return scan_arrays(*view, consume); },
-                  [view] { view->scan->cancel_scan(); }) {}
+    : BlockStream([view](const Consumer& consume, const std::stop_token& stop_token) {
+        view->scan->set_stop_token(stop_token);
+        return scan_arrays(*view, consume);
+      }) {}
 
-BlockStream::BlockStream(std::function<Status(const Consumer&)> run_scan,
-                         std::function<void()> cancel_scan)
-    : run_scan_(std::move(run_scan)), cancel_scan_(std::move(cancel_scan)) {
+BlockStream::BlockStream(Producer run_scan) : run_scan_(std::move(run_scan)) {
   check_address_space(kThreadStackBytes);
-  thread_ = std::thread([this] {
-    Status status = catch_allocation_failure([this] {
-      return run_scan_([&](ArraySet arrays) { return add_block(std::move(arrays)); });
+  thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    Status status = catch_allocation_failure([&] {
+      return run_scan_([&](ArraySet arrays) { return add_block(std::move(arrays), stop_token); },
+                       stop_token);
     });
     const MutexLock lock(mutex_);
     status_ = std::move(status);
     condition_.notify_all();
   });
-}
-
-BlockStream::~BlockStream() {
-  cancel_scan_();
-  {
-    const MutexLock lock(mutex_);
-    status_ = make_error(ErrorCode::kCancelled, "the iterator was closed");
-    condition_.notify_all();
-  }
-  thread_.join();
 }
 
 bool BlockStream::wait_for_block(Duration timeout) {
@@ -50,13 +41,13 @@ Result<std::optional<ArraySet>> BlockStream::take_block() {
   return arrays;
 }
 
-Status BlockStream::add_block(ArraySet arrays) {
+Status BlockStream::add_block(ArraySet arrays, const std::stop_token& stop_token) {
   constexpr size_t kMaxBlockCount = 4;
   const MutexLock lock(mutex_);
-  condition_.wait(mutex_, [&]() FIDELIS_REQUIRES(mutex_) {
-    return blocks_.size() < kMaxBlockCount || status_;
-  });
-  if (status_) return *status_;
+  condition_.wait(mutex_, stop_token,
+                  [&]() FIDELIS_REQUIRES(mutex_) { return blocks_.size() < kMaxBlockCount; });
+  if (stop_token.stop_requested())
+    return make_error(ErrorCode::kCancelled, "the iterator was closed");
   blocks_.push_back(std::move(arrays));
   condition_.notify_all();
   return {};

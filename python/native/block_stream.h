@@ -15,12 +15,12 @@ namespace fidelis::python {
 class BlockStream {
  public:
   using Consumer = std::function<Status(ArraySet)>;
+  /// Owns what it uses.
+  using Producer = std::function<Status(const Consumer&, const std::stop_token&)>;
 
-  /// Both functions own what they use.
-  BlockStream(std::function<Status(const Consumer&)> run_scan, std::function<void()> cancel_scan);
+  explicit BlockStream(Producer run_scan);
   /// Runs scan_arrays().
   explicit BlockStream(const std::shared_ptr<const View>& view);
-  ~BlockStream();
 
   /// Returns whether take_block() can be called.
   bool wait_for_block(Duration timeout);
@@ -28,16 +28,15 @@ class BlockStream {
   Result<std::optional<ArraySet>> take_block();
 
  private:
-  Status add_block(ArraySet arrays);
+  Status add_block(ArraySet arrays, const std::stop_token& stop_token);
 
-  const std::function<Status(const Consumer&)> run_scan_;
-  const std::function<void()> cancel_scan_;
+  const Producer run_scan_;
   Mutex mutex_;
-  ConditionVariable condition_;
+  std::condition_variable_any condition_;
   std::deque<ArraySet> blocks_ FIDELIS_GUARDED_BY(mutex_);
-  /// Set when the scan has ended or is to end.
+  /// Set when the scan has ended.
   std::optional<Status> status_ FIDELIS_GUARDED_BY(mutex_);
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace fidelis::python

@@ -67,9 +67,4 @@ auto call_blocking(Function function) {
       [function = std::move(function)](const std::stop_token&) { return function(); }, 0s);
 }
 
-/// Returns an object that, while it lives, cancels `scan` when a stop is requested.
-auto cancel_on_stop(const std::stop_token& stop_token, auto& scan) {
-  return std::stop_callback(stop_token, [&scan] { scan.cancel_scan(); });
-}
-
 }  // namespace fidelis::python

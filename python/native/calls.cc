@@ -27,7 +27,9 @@ Result<TableStream> start_calls(const Connection& connection, const Selection& s
       FIDELIS_TRY(CallScan::open_scan(*connection.scan_client, std::move(request), options));
   const auto query = std::make_shared<RunningCalls>(connection, std::move(scan));
   const auto stats = std::make_shared<CountStats>();
-  const auto produce_blocks = [query, stats](const BlockStream::Consumer& add_block) -> Status {
+  const auto produce_blocks = [query, stats](const BlockStream::Consumer& add_block,
+                                             const std::stop_token& stop_token) -> Status {
+    query->scan.set_stop_token(stop_token);
     const auto convert_block = [&](std::span<const CallRun> runs) -> Result<Scan::ConsumeFunction> {
       ArraySet buffers = FIDELIS_TRY(make_arrow_buffers(query->scan.get_columns(), runs));
       return Scan::ConsumeFunction(
@@ -45,8 +47,7 @@ Result<TableStream> start_calls(const Connection& connection, const Selection& s
           column.name, column.type == ValueType::kFloat ? "float32" : "int32", column.is_vector);
     }
   }
-  stream.blocks = bind_to_process(
-      std::make_shared<BlockStream>(produce_blocks, [query] { query->scan.cancel_scan(); }));
+  stream.blocks = bind_to_process(std::make_shared<BlockStream>(produce_blocks));
   return stream;
 }
 

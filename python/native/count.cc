@@ -125,7 +125,7 @@ Result<CountResult> collect_counts(const Connection& connection, const Selection
                                    std::optional<size_t> memory_limit_bytes,
                                    const std::stop_token& stop_token) {
   CountScan scan = FIDELIS_TRY(open_count_scan(connection, selection, options, memory_limit_bytes));
-  const auto cancellation = cancel_on_stop(stop_token, scan);
+  scan.set_stop_token(stop_token);
   CountTable table(options.groups.has_value());
   ResultSizeCheck size_check;
   const auto add_alleles = [&](std::span<const AlleleCount> counts) -> Status {
@@ -155,7 +155,9 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
   });
   const auto stats = std::make_shared<CountStats>();
   const auto produce_blocks = [query, stats, has_groups = options.groups.has_value()](
-                                  const BlockStream::Consumer& add_block) -> Status {
+                                  const BlockStream::Consumer& add_block,
+                                  const std::stop_token& stop_token) -> Status {
+    query->scan.set_stop_token(stop_token);
     FIDELIS_TRY(add_block(CountTable(has_groups).take_arrays()));
     const auto add_alleles = [&](std::span<const AlleleCount> counts) {
       CountTable table(has_groups);
@@ -165,8 +167,7 @@ TableStream stream_counts(const Connection& connection, const Selection& selecti
     *stats = FIDELIS_TRY(query->scan.run_scan(add_alleles));
     return {};
   };
-  return {bind_to_process(std::make_shared<BlockStream>(produce_blocks,
-                                                        [query] { query->scan.cancel_scan(); })),
+  return {bind_to_process(std::make_shared<BlockStream>(produce_blocks)),
           stats,
           {},
           query->scan.get_request().shard};

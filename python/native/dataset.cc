@@ -87,7 +87,7 @@ nb::tuple read_row_chunk(const Connection& connection, const Query& query,
         const View view =
             FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
         FIDELIS_TRY(check_samples(*view.scan, sample_digest));
-        const auto cancellation = cancel_on_stop(stop_token, *view.scan);
+        view.scan->set_stop_token(stop_token);
         ArraySet rows = FIDELIS_TRY(read_arrays(view, *connection.pool, restore_extents(extents)));
         FIDELIS_TRY(check_samples(*view.scan, sample_digest));
         return std::pair(std::move(rows), view.plan.matrix->has_undeclared_cells.load());

@@ -39,10 +39,8 @@ nb::tuple run_ingest(const Connection& connection, const std::string& batch_name
                                         .unlisted = take_value(parse_unlisted(unlisted)),
                                         .callable_path = callable_path,
                                         .thread_count = connection.pool->get_max_thread_count()});
-  return convert_ingest_stats(call_cancellable([=](const std::stop_token& stop_token) {
-    const std::stop_callback cancellation(stop_token, [&] { ingester->cancel_ingest(); });
-    return ingester->ingest_batch();
-  }));
+  return convert_ingest_stats(call_cancellable(
+      [=](const std::stop_token& stop_token) { return ingester->ingest_batch(stop_token); }));
 }
 
 nb::tuple commit_ingest(const Connection& connection, const std::string& batch_name) {

@@ -35,7 +35,7 @@ Cursor open_cursor(const Connection& connection, const Query& query) {
 
 nb::list read_all_rows(const Cursor& cursor) {
   return defer_arrays(call_cancellable([=](const std::stop_token& stop_token) {
-    const auto cancellation = cancel_on_stop(stop_token, *cursor.view->scan);
+    cursor.view->scan->set_stop_token(stop_token);
     return read_arrays(*cursor.view, *cursor.pool);
   }));
 }
@@ -44,7 +44,7 @@ void write_file(const Cursor& cursor, const std::string& path, const std::string
   const OutputOptions options{.path = path,
                               .format = take_value(choose_output_format(output_type, path))};
   call_cancellable([=](const std::stop_token& stop_token) {
-    const auto cancellation = cancel_on_stop(stop_token, *cursor.view->scan);
+    cursor.view->scan->set_stop_token(stop_token);
     return write_view(*cursor.view, options);
   });
 }

@@ -33,20 +33,20 @@ std::string describe_difference(const CatalogSummary& catalog, const RecordSumma
 Status check_replica_coverage(const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
                               const NodeRegistry& registry) {
   // The catalog may be old or empty, and it lists machines that were lost long ago.
-  std::set<std::string> silent_machines = replicas.read_machine_list();
-  if (silent_machines.empty()) {
+  std::set<std::string> unresponsive_machines = replicas.read_machine_list();
+  if (unresponsive_machines.empty()) {
     FIDELIS_TRY(registry.check_first_contact());
     for (const auto& [node_id, node] : snapshot.get_nodes()) {
-      silent_machines.insert(node.record.machine());
+      unresponsive_machines.insert(node.record.machine());
     }
   }
   const std::set<std::string> machines = replicas.list_machines();
-  for (const std::string& machine : machines) silent_machines.erase(machine);
-  if (has_coverage(machines.size(), silent_machines.size())) return {};
+  for (const std::string& machine : machines) unresponsive_machines.erase(machine);
+  if (has_coverage(machines.size(), unresponsive_machines.size())) return {};
   return make_error(ErrorCode::kUnavailable,
                     "too few machines have listed their records: machine_count={} "
-                    "silent_machines=[{}]",
-                    machines.size(), fmt::join(silent_machines, ", "));
+                    "unresponsive_machines=[{}]",
+                    machines.size(), fmt::join(unresponsive_machines, ", "));
 }
 
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,

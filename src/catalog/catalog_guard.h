@@ -10,7 +10,7 @@
 namespace fidelis {
 
 /// Fails unless all but 3 of the machines that may hold the latest record are in `replicas`.
-/// Errors: kUnavailable, naming the silent machines.
+/// Errors: kUnavailable, naming the unresponsive machines.
 Status check_replica_coverage(const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
                               const NodeRegistry& registry);
 

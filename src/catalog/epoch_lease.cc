@@ -13,12 +13,12 @@ namespace {
 
 constexpr Duration kRenewalInterval = 1s;
 constexpr Duration kProbeTimeout = 2s;
-/// Any 4 machines include a fenced one, unless the recovery was forced with more silent machines.
-/// So more are asked, and awaited for this long.
+/// Any 4 machines include a fenced one, unless the recovery was forced with more unresponsive
+/// machines. So more are asked, and awaited for this long.
 constexpr Duration kExtraReplyTimeout = 300ms;
 constexpr size_t kLiveMachineCount = 8;
 /// A fenced node sends its heartbeats to the new voters, and so looks dead to the former ones.
-constexpr size_t kSilentMachineCount = 4;
+constexpr size_t kUnresponsiveMachineCount = 4;
 
 /// Returns one node's address per machine. The choice is stable, which keeps the connections few.
 std::vector<std::string> select_addresses(std::vector<NodeStatus> nodes) {
@@ -26,7 +26,8 @@ std::vector<std::string> select_addresses(std::vector<NodeStatus> nodes) {
   std::vector<std::string> addresses;
   std::set<std::string> machines;
   for (const bool is_live : {true, false}) {
-    const size_t max_count = addresses.size() + (is_live ? kLiveMachineCount : kSilentMachineCount);
+    const size_t max_count =
+        addresses.size() + (is_live ? kLiveMachineCount : kUnresponsiveMachineCount);
     for (const NodeStatus& node : nodes) {
       if (node.is_live == is_live && addresses.size() < std::max(max_count, kLiveMachineCount) &&
           machines.insert(node.record.machine()).second) {

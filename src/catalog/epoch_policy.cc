@@ -4,8 +4,8 @@
 
 namespace fidelis {
 
-bool has_coverage(size_t machine_count, size_t silent_count) {
-  return machine_count > kToleratedLossCount && silent_count <= kToleratedLossCount;
+bool has_coverage(size_t machine_count, size_t unresponsive_count) {
+  return machine_count > kToleratedLossCount && unresponsive_count <= kToleratedLossCount;
 }
 
 CatalogVerdict judge_catalog(const CatalogSummary& catalog, const RecordSummary& records) {

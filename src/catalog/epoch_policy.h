@@ -43,8 +43,8 @@ struct RecordSummary {
 };
 
 /// Whether `machine_count` machines include a holder of every acknowledged record, when
-/// `silent_count` others may hold records too.
-bool has_coverage(size_t machine_count, size_t silent_count);
+/// `unresponsive_count` others may hold records too.
+bool has_coverage(size_t machine_count, size_t unresponsive_count);
 
 enum class CatalogVerdict : uint8_t {
   kCurrent,

@@ -14,7 +14,7 @@ namespace {
 
 /// Each refresh is a round, so a coordinator knows that it is cut off before a client asks.
 constexpr Duration kRefreshInterval = 100ms;
-/// Calls outlast their round, so that a silent voter stays known as such.
+/// Calls outlast their round, so that an unresponsive voter stays known as such.
 constexpr Duration kVoteLifetime = 5s;
 constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kMinRetryDelay = 2ms;
@@ -25,7 +25,7 @@ constexpr size_t kMaxLagRefreshCount = 10;
 /// After refreshes have failed for this long, the voter check looks for damage.
 constexpr Duration kMaxDisagreementDuration = 1s;
 
-/// Returns for how long the least silent majority of `voters` has been silent.
+/// Returns for how long the least unresponsive majority of `voters` has been unresponsive.
 Duration get_majority_inactivity(const RpcClient& rpc_client, const VoterSet& voters) {
   std::vector<Duration> durations;
   durations.reserve(voters.coordinator_addresses.size());
@@ -149,7 +149,7 @@ Result<std::vector<ContentVersion>> RevisionQuorum::request_votes(uint64_t load_
   const size_t quorum_count = voters.get_quorum_count();
   std::vector<ContentVersion> votes;
   for (size_t reply_count = 0; votes.size() < quorum_count;) {
-    // A busy voter sends keepalives, so it is awaited for longer than a silent one.
+    // A busy voter sends keepalives, so it is awaited for longer than an unresponsive one.
     const Duration timeout = timeout_ - get_majority_inactivity(rpc_client_, voters);
     if (timeout <= Duration::zero()) {
       return make_error(ErrorCode::kTimeout,

@@ -23,8 +23,8 @@ namespace fidelis {
 class RevisionQuorum {
  public:
   /// Adds the vote method to `server`. `check_lease` is EpochLease::check_lease(). A read fails
-  /// once a majority has been silent, or the own cache behind, for `timeout`: the client is better
-  /// off elsewhere.
+  /// once a majority has been unresponsive, or the own cache behind, for `timeout`: the client is
+  /// better off elsewhere.
   RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcServer& server,
                  RpcClient& rpc_client, std::function<Status(uint32_t epoch_number)> check_lease,
                  Duration timeout);
@@ -55,7 +55,8 @@ class RevisionQuorum {
   /// Returns the required version after the request. Errors: kUnavailable.
   Result<ContentVersion> require_version(uint64_t voter_set_id, ContentVersion version);
   /// Returns the votes of a majority for `version`.
-  /// Errors: kTimeout when so many voters are silent that the others are no majority; kUnavailable.
+  /// Errors: kTimeout when so many voters are unresponsive that the others are no majority;
+  /// kUnavailable.
   Result<std::vector<ContentVersion>> request_votes(uint64_t load_id, ContentVersion version);
   /// Returns a snapshot that has reached all `votes`, and notes what they confirm.
   Result<SnapshotPointer> apply_votes(uint64_t load_id, const std::vector<ContentVersion>& votes);

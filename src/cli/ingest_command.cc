@@ -51,11 +51,11 @@ Result<IngestPart> parse_part(const std::string& text) {
 /// be blocked on stdin. The signals must be blocked in all threads.
 class InterruptHandler {
  public:
-  explicit InterruptHandler(Ingester& ingester)
-      : thread_([this, &ingester] {
+  InterruptHandler()
+      : thread_([this] {
           wait_for_termination_signal();
           if (is_finished_) return;
-          ingester.cancel_ingest();
+          stop_source_.request_stop();
           print_diagnostic("fidelis: interrupted; the batch was not acknowledged\n");
           std::_Exit(kInterruptedExitCode);
         }) {}
@@ -66,7 +66,10 @@ class InterruptHandler {
     thread_.join();
   }
 
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
+
  private:
+  std::stop_source stop_source_;
   std::atomic<bool> is_finished_ = false;
   std::thread thread_;
 };
@@ -113,8 +116,8 @@ Result<IngestStats> ingest_until_interrupted(const CommandLine& command_line,
   block_termination_signals();
   options.progress = make_progress_bar("ingest", "B");
   Ingester ingester(FIDELIS_TRY(command_line.open_session()), std::move(options));
-  const InterruptHandler interrupt_handler(ingester);
-  return ingester.ingest_batch();
+  const InterruptHandler interrupt_handler;
+  return ingester.ingest_batch(interrupt_handler.get_stop_token());
 }
 
 Status run_abort(const CommandLine& command_line, const std::string& batch_name) {

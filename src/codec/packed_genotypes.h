@@ -22,7 +22,6 @@ struct GenotypeWord {
   uint64_t flags = 0;
 
   uint64_t get_called() const { return diploid | flags; }
-  uint64_t get_phased() const { return diploid & flags; }
   uint64_t get_haploid() const { return ~diploid & flags; }
   bool operator==(const GenotypeWord&) const = default;
 };

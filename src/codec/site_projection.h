@@ -4,24 +4,9 @@
 #include <vector>
 
 #include "codec/info_column.h"
+#include "fidelis/data_types.h"  // IWYU pragma: export
 
 namespace fidelis {
-
-/// Parts of a SiteBlock that are stored and read separately. Combine them with `|`.
-enum SiteColumn : uint8_t {
-  /// positions, reference_lengths, allele_counts, format_indexes and formats. Always read.
-  kSiteCore = 1 << 0,
-  kSiteAlleles = 1 << 1,
-  kSiteIds = 1 << 2,
-  kSiteQualities = 1 << 3,
-  kSiteFilters = 1 << 4,
-  /// sv_lengths and structural_info.
-  kSiteStructuralInfo = 1 << 5,
-  kSiteInfo = 1 << 6,
-};
-using SiteColumnMask = uint32_t;
-constexpr size_t kSiteColumnCount = 7;
-constexpr SiteColumnMask kAllSiteColumns = (1U << kSiteColumnCount) - 1;
 
 constexpr SiteColumn get_site_column(size_t column_index) {
   return static_cast<SiteColumn>(1U << column_index);

@@ -71,13 +71,16 @@ Status SpillWriter::write_part(ByteSpan part) {
 }
 
 Result<SpillWriter> SpillStore::create_writer(uint64_t size_bytes) {
-  return SpillWriter(try_reserve_memory(size_bytes) ? keep_in_memory(Buffer::allocate(size_bytes))
-                                                    : FIDELIS_TRY(reserve_file_range(size_bytes)),
+  ByteBudget::Reservation reservation = try_reserve_memory(size_bytes);
+  return SpillWriter(reservation
+                         ? keep_in_memory(Buffer::allocate(size_bytes), std::move(reservation))
+                         : FIDELIS_TRY(reserve_file_range(size_bytes)),
                      directory_);
 }
 
 Result<StoredBytes> SpillStore::store_bytes(Buffer bytes) {
-  if (try_reserve_memory(bytes.size())) return keep_in_memory(std::move(bytes));
+  if (ByteBudget::Reservation reservation = try_reserve_memory(bytes.size()))
+    return keep_in_memory(std::move(bytes), std::move(reservation));
   SpillWriter writer(FIDELIS_TRY(reserve_file_range(bytes.size())), directory_);
   FIDELIS_TRY(writer.append_bytes(bytes));
   return std::move(writer).finish_bytes();
@@ -91,19 +94,17 @@ ByteStorage SpillStore::get_storage() {
   };
 }
 
-bool SpillStore::try_reserve_memory(size_t size_bytes) {
-  if (memory_bytes_.fetch_add(size_bytes) + size_bytes <= memory_limit_bytes_) return true;
-  memory_bytes_ -= size_bytes;
-  return false;
+ByteBudget::Reservation SpillStore::try_reserve_memory(size_t size_bytes) {
+  // The budget would admit a larger buffer while it is empty.
+  return size_bytes <= memory_limit_bytes_ ? memory_budget_.try_reserve_bytes(size_bytes) : nullptr;
 }
 
-StoredBytes SpillStore::keep_in_memory(Buffer bytes) {
+StoredBytes SpillStore::keep_in_memory(Buffer bytes, ByteBudget::Reservation reservation) {
   StoredBytes stored;
   stored.size_bytes_ = bytes.size();
-  stored.memory_.reset(new Buffer(std::move(bytes)), [this](const Buffer* released) {
-    memory_bytes_ -= released->size();
-    delete released;
-  });
+  const auto owner = std::make_shared<std::pair<ByteBudget::Reservation, Buffer>>(
+      std::move(reservation), std::move(bytes));
+  stored.memory_ = {owner, &owner->second};
   return stored;
 }
 

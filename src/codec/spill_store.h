@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/byte_budget.h"
 #include "base/files.h"
 #include "base/mutex.h"
 #include "codec/byte_source.h"
@@ -71,14 +72,13 @@ class SpillStore {
   uint64_t get_spilled_bytes() const { return spilled_bytes_; }
 
  private:
-  bool try_reserve_memory(size_t size_bytes);
-  /// Takes over the reservation of `bytes`.
-  StoredBytes keep_in_memory(Buffer bytes);
+  ByteBudget::Reservation try_reserve_memory(size_t size_bytes);
+  static StoredBytes keep_in_memory(Buffer bytes, ByteBudget::Reservation reservation);
   Result<StoredBytes> reserve_file_range(uint64_t size_bytes);
 
   const std::filesystem::path directory_;
   const size_t memory_limit_bytes_;
-  std::atomic<size_t> memory_bytes_ = 0;
+  ByteBudget memory_budget_{memory_limit_bytes_};
   std::atomic<uint64_t> spilled_bytes_ = 0;
 
   /// A file system serializes the writes to one file, so threads spread over several.

@@ -12,8 +12,6 @@ namespace fidelis {
 struct PackedDestination;
 struct SiteCells;
 
-enum class Layout : uint8_t { kSampleMajor, kPositionMajor };
-
 /// As in PLINK 2.
 constexpr int8_t kMissingAlternateCount = -9;
 

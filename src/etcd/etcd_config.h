@@ -36,7 +36,7 @@ struct EtcdConfig {
 
   std::filesystem::path program;
   Duration election_timeout{};
-  /// A voter that is silent for this long is replaced by a standby.
+  /// A voter that is unresponsive for this long is replaced by a standby.
   Duration replacement_timeout{};
   uint64_t quota_bytes = 0;
 

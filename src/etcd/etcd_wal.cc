@@ -17,7 +17,7 @@ enum WalRecordType : uint8_t { kMetadata = 1, kEntry = 2, kChecksum = 4, kSnapsh
 constexpr uint64_t kMaxRecordBytes = 64 << 20;
 
 /// A frame's first word holds the size in its low 56 bits and the padding in the next 3. The
-/// preallocated tail of a segment is zero.
+/// preallocated tail of a file is zero.
 std::optional<proto::WalRecord> read_record(std::istream& input) {
   uint64_t header = 0;
   input.read(reinterpret_cast<char*>(&header), sizeof(header));
@@ -32,7 +32,7 @@ std::optional<proto::WalRecord> read_record(std::istream& input) {
   return record;
 }
 
-void append_record(Bytes& segment, uint32_t& checksum, WalRecordType type,
+void append_record(Bytes& content, uint32_t& checksum, WalRecordType type,
                    const std::string& data) {
   checksum = compute_crc32c(view_as_bytes(data), checksum);
   proto::WalRecord record;
@@ -41,8 +41,8 @@ void append_record(Bytes& segment, uint32_t& checksum, WalRecordType type,
   record.set_data(data);
   const std::string bytes = record.SerializeAsString();
   const uint64_t padding_bytes = (8 - bytes.size() % 8) % 8;
-  append_fixed(segment, bytes.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56));
-  append_bytes(segment, view_as_bytes(bytes + std::string(padding_bytes, '\0')));
+  append_fixed(content, bytes.size() | (padding_bytes == 0 ? 0 : (0x80 | padding_bytes) << 56));
+  append_bytes(content, view_as_bytes(bytes + std::string(padding_bytes, '\0')));
 }
 
 void apply_record(const proto::WalRecord& record, WalSummary& summary) {
@@ -67,15 +67,15 @@ void apply_record(const proto::WalRecord& record, WalSummary& summary) {
 
 WalSummary read_wal_summary(const std::filesystem::path& etcd_directory) {
   std::error_code error;
-  std::set<std::filesystem::path> segments;
+  std::set<std::filesystem::path> wal_paths;
   for (const auto& file :
        std::filesystem::directory_iterator(etcd_directory / "member/wal", error)) {
-    if (file.path().extension() == ".wal") segments.insert(file.path());
+    if (file.path().extension() == ".wal") wal_paths.insert(file.path());
   }
   WalSummary summary;
   uint32_t checksum = 0;
-  for (const auto& segment : segments) {
-    std::ifstream input(segment, std::ios::binary);
+  for (const auto& wal_path : wal_paths) {
+    std::ifstream input(wal_path, std::ios::binary);
     while (const auto record = read_record(input)) {
       checksum = record->type() == kChecksum
                      ? record->checksum()
@@ -92,15 +92,15 @@ Status create_empty_wal(const std::filesystem::path& etcd_directory, uint64_t cl
   proto::WalMetadata metadata;
   metadata.set_cluster_id(cluster_id);
   metadata.set_member_id(member_id);
-  Bytes segment;
+  Bytes content;
   uint32_t checksum = 0;
-  append_record(segment, checksum, kChecksum, "");
-  append_record(segment, checksum, kMetadata, metadata.SerializeAsString());
-  append_record(segment, checksum, kSnapshot, "");
+  append_record(content, checksum, kChecksum, "");
+  append_record(content, checksum, kMetadata, metadata.SerializeAsString());
+  append_record(content, checksum, kSnapshot, "");
   const auto directory = etcd_directory / "member/wal";
   FIDELIS_TRY(fidelis::create_directories(directory));
   return write_file_atomically(directory / fmt::format("{0:016x}-{0:016x}.wal", 0),
-                               view_as_text(segment));
+                               view_as_text(content));
 }
 
 }  // namespace fidelis

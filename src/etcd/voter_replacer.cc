@@ -7,7 +7,7 @@
 namespace fidelis {
 namespace {
 
-/// Supervisors exchange reports every second, or every two while a peer is silent.
+/// Supervisors exchange reports every second, or every two while a peer is unresponsive.
 constexpr Duration kReportLifetime = 3s;
 /// A learner may have to fetch a snapshot of several gigabytes.
 constexpr Duration kLearnerTimeout = 10min;

@@ -9,6 +9,7 @@
 
 #include "base/digest.h"
 #include "base/failpoint.h"
+#include "base/mutex.h"
 #include "base/thread_pool.h"
 #include "executor/decoder_choice.h"
 
@@ -42,6 +43,7 @@ class ChunkRecovery {
       chunk = decode_primary(slot_index);
       if (chunk && is_secondary) chunk = convert_to_counterpart(slot_index, *chunk, true);
     }
+    const MutexLock lock(mutex_);
     if (!chunk) return describe_failure(make_chunk_key(stripe_, slot_index, is_secondary));
     return RecoveredChunk{chunk->bytes,
                           chunk->summary,
@@ -55,7 +57,7 @@ class ChunkRecovery {
   }
 
   bool is_readable(uint32_t slot_index, bool is_secondary) const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const proto::Chunk& chunk = get_chunk(stripe_, slot_index, is_secondary);
     return chunk.node_id() != 0 && has_digest(chunk) &&
            !failures_.contains({slot_index, is_secondary});
@@ -73,7 +75,7 @@ class ChunkRecovery {
   std::optional<EncodedChunk> read_stored_chunk(uint32_t slot_index, bool is_secondary) {
     if (!is_readable(slot_index, is_secondary)) return std::nullopt;
     auto payload = read_chunk(rpc_client_, nodes_, stripe_, slot_index, is_secondary, options_);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (!payload) {
       failures_.emplace(std::pair(slot_index, is_secondary), payload.get_error());
       return std::nullopt;
@@ -101,7 +103,7 @@ class ChunkRecovery {
         (is_first_build || chunk->summary.digest == get_summary(slot_index, is_secondary).digest)) {
       return *chunk;
     }
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     failures_.emplace(std::pair(slot_index, !is_secondary),
                       chunk ? make_error(ErrorCode::kCorruption, "digest mismatch of counterpart")
                             : chunk.get_error());
@@ -151,7 +153,7 @@ class ChunkRecovery {
       const auto primary = load_from_slot(sources[index], false);
       if (!primary) return Error{ErrorCode::kUnavailable, "a source has failed"};
       const Result<Buffer> bytes = primary->bytes.load_all();
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       if (!bytes) {
         for (const bool is_secondary : {false, true})
           failures_.emplace(std::pair(sources[index], is_secondary), bytes.get_error());
@@ -186,7 +188,7 @@ class ChunkRecovery {
     return std::nullopt;
   }
 
-  Error describe_failure(const ChunkKey& target) const {
+  Error describe_failure(const ChunkKey& target) const FIDELIS_REQUIRES(mutex_) {
     Error error = make_error(
         ErrorCode::kCorruption, "cannot recover {}: {}", format_chunk_key(target),
         has_decoded_mismatch_ ? "digest mismatch after parity decoding" : "too few usable chunks");
@@ -204,12 +206,12 @@ class ChunkRecovery {
   const NodeEndpoints& nodes_;
   const proto::Stripe& stripe_;
   const TransferOptions& options_;
-  /// Guards the members below while a decode reads its sources.
-  mutable std::mutex mutex_;
+  /// A decode reads its sources in parallel.
+  mutable Mutex mutex_;
   /// Keyed by slot index and is_secondary.
-  std::map<std::pair<uint32_t, bool>, Error> failures_;
-  std::set<uint32_t> source_node_ids_;
-  uint64_t bytes_read_ = 0;
+  std::map<std::pair<uint32_t, bool>, Error> failures_ FIDELIS_GUARDED_BY(mutex_);
+  std::set<uint32_t> source_node_ids_ FIDELIS_GUARDED_BY(mutex_);
+  uint64_t bytes_read_ FIDELIS_GUARDED_BY(mutex_) = 0;
   bool has_decoded_mismatch_ = false;
 };
 

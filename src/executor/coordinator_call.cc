@@ -1,11 +1,11 @@
 #include "executor/coordinator_call.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <map>
 #include <optional>
 #include <span>
 
+#include "base/mutex.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
@@ -25,18 +25,18 @@ struct Attempts {
     TimePoint start_time = Clock::now();
   };
 
-  std::mutex mutex;
-  std::condition_variable condition;
-  std::map<std::string, PendingCall> pending_calls;
-  std::optional<CoordinatorReply> final_reply;
+  Mutex mutex;
+  ConditionVariable condition;
+  std::map<std::string, PendingCall> pending_calls FIDELIS_GUARDED_BY(mutex);
+  std::optional<CoordinatorReply> final_reply FIDELIS_GUARDED_BY(mutex);
   /// Of the latest call that has ended.
   Duration latency{};
   /// The latest error of each coordinator.
-  std::map<std::string, Error> errors;
-  TimePoint last_busy_time = TimePoint::min();
+  std::map<std::string, Error> errors FIDELIS_GUARDED_BY(mutex);
+  TimePoint last_busy_time FIDELIS_GUARDED_BY(mutex) = TimePoint::min();
 
   void record_reply(const std::string& address, size_t call_index, Result<Reply<Buffer>> reply) {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     const auto call = pending_calls.find(address);
     if (final_reply || call == pending_calls.end() || call->second.call_index != call_index) return;
     latency = Clock::now() - call->second.start_time;
@@ -49,7 +49,7 @@ struct Attempts {
     condition.notify_all();
   }
 
-  void record_error(const std::string& address, const Error& error) {
+  void record_error(const std::string& address, const Error& error) FIDELIS_REQUIRES(mutex) {
     // The last call of a request times out whatever its coordinator would have answered.
     if (error.code == ErrorCode::kTimeout && errors.contains(address) &&
         errors.at(address).is_retryable())
@@ -62,14 +62,14 @@ struct Attempts {
     if (!error.is_retryable() && agreeing_count > kParitySlotCount) final_reply = {address, error};
   }
 
-  bool may_succeed() const {
+  bool may_succeed() const FIDELIS_REQUIRES(mutex) {
     return !pending_calls.empty() || std::ranges::any_of(errors, [](const auto& entry) {
       return entry.second.is_retryable();
     });
   }
 
   /// Returns the reply that most voters share, or else a transport error.
-  Error select_error(const CoordinatorList& list) const {
+  Error select_error(const CoordinatorList& list) const FIDELIS_REQUIRES(mutex) {
     Error selected_error{ErrorCode::kTimeout, "no reply"};
     int max_count = -1;
     std::map<std::string, int> counts;
@@ -88,7 +88,7 @@ struct Attempts {
     return selected_error;
   }
 
-  void cancel_calls() {
+  void cancel_calls() FIDELIS_REQUIRES(mutex) {
     for (const auto& [address, call] : std::exchange(pending_calls, {}))
       call.stop_source.request_stop();
   }
@@ -100,9 +100,13 @@ class CoordinatorCall {
  public:
   CoordinatorCall(RpcClient& rpc_client, RetryBudget& budget, const CoordinatorRequest& request)
       : rpc_client_(rpc_client), budget_(budget), request_(request) {}
-  ~CoordinatorCall() { attempts_->cancel_calls(); }
+  ~CoordinatorCall() {
+    const MutexLock lock(attempts_->mutex);
+    attempts_->cancel_calls();
+  }
 
   CoordinatorReply run_rounds(const std::function<CoordinatorList()>& list_coordinators) {
+    const MutexLock lock(attempts_->mutex);
     for (Backoff backoff;;) {
       const CoordinatorList list = list_coordinators();
       run_round(list.addresses);
@@ -126,17 +130,17 @@ class CoordinatorCall {
 
  private:
   /// The timeout of a scan restarts whenever a coordinator reports that it is only busy.
-  Duration get_remaining_time() const {
+  Duration get_remaining_time() const FIDELIS_REQUIRES(attempts_->mutex) {
     const TimePoint start =
         is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
     return request_.timeout - (Clock::now() - start);
   }
 
-  bool has_ended() const {
+  bool has_ended() const FIDELIS_REQUIRES(attempts_->mutex) {
     return attempts_->final_reply || get_remaining_time() <= Duration::zero();
   }
 
-  void run_round(const std::vector<std::string>& addresses) {
+  void run_round(const std::vector<std::string>& addresses) FIDELIS_REQUIRES(attempts_->mutex) {
     for (const std::string& address : addresses) {
       if (attempts_->pending_calls.contains(address)) continue;
       if (attempts_->pending_calls.empty() && address != addresses.front() &&
@@ -150,7 +154,7 @@ class CoordinatorCall {
     }
   }
 
-  void start_call(const std::string& address) {
+  void start_call(const std::string& address) FIDELIS_REQUIRES(attempts_->mutex) {
     const size_t call_index = call_count_++;
     Attempts::PendingCall& call = attempts_->pending_calls[address] = {call_index};
     rpc_client_.start_raw_call(
@@ -162,7 +166,7 @@ class CoordinatorCall {
   }
 
   /// Returns when the request has ended or the next coordinator is to be called.
-  void wait_for_pending_calls() {
+  void wait_for_pending_calls() FIDELIS_REQUIRES(attempts_->mutex) {
     const bool is_read = request_.method.kind == MethodKind::kRead;
     // The second and third hedges start together, so 3 paused coordinators cost two delays.
     const Duration delay = is_scan_ ? kScanHedgeDelay : kHedgeDelay;
@@ -187,14 +191,15 @@ class CoordinatorCall {
       if (queued_call_index && attempts_->pending_calls.size() == 1) timeout = kQueuedPollInterval;
       // The inactivity does not grow while the I/O thread is stalled.
       const TimePoint wait_start_time = Clock::now();
-      attempts_->condition.wait_for(lock_, std::max<Duration>(timeout, 2ms));
+      attempts_->condition.wait_for(attempts_->mutex, std::max<Duration>(timeout, 2ms));
       if (is_scan_ && queued_call_index) start_time_ += Clock::now() - wait_start_time;
     }
   }
 
   /// Returns the first call that its coordinator has announced as queued, or whose handshake is. A
   /// call younger than `min_age` may not have begun to wait.
-  std::optional<size_t> find_queued_call(Duration min_age) const {
+  std::optional<size_t> find_queued_call(Duration min_age) const
+      FIDELIS_REQUIRES(attempts_->mutex) {
     std::optional<size_t> queued_call_index;
     for (const auto& [address, call] : attempts_->pending_calls) {
       if (Clock::now() - call.start_time >= min_age &&
@@ -206,7 +211,7 @@ class CoordinatorCall {
   }
 
   /// The coordinator of a queued call is live, so its hedges would only multiply the load.
-  void cancel_later_calls(size_t queued_call_index) {
+  void cancel_later_calls(size_t queued_call_index) FIDELIS_REQUIRES(attempts_->mutex) {
     std::erase_if(attempts_->pending_calls, [&](const auto& entry) {
       const bool is_redundant = entry.second.call_index > queued_call_index;
       if (is_redundant) entry.second.stop_source.request_stop();
@@ -215,7 +220,7 @@ class CoordinatorCall {
   }
 
   /// Returns the time since any coordinator with a pending call has sent something.
-  Duration get_inactivity() const {
+  Duration get_inactivity() const FIDELIS_REQUIRES(attempts_->mutex) {
     Duration inactivity = Duration::max();
     for (const auto& [address, call] : attempts_->pending_calls) {
       inactivity = std::min(inactivity, rpc_client_.get_inactivity_duration(address));
@@ -223,7 +228,7 @@ class CoordinatorCall {
     return inactivity;
   }
 
-  void abandon_calls() {
+  void abandon_calls() FIDELIS_REQUIRES(attempts_->mutex) {
     for (const auto& [address, call] : attempts_->pending_calls) {
       attempts_->record_error(
           address, make_error(ErrorCode::kUnavailable, "{}: no response for {:.1f} s", address,
@@ -232,9 +237,10 @@ class CoordinatorCall {
     attempts_->cancel_calls();
   }
 
-  void wait_for_final_reply(Duration timeout) {
-    attempts_->condition.wait_for(lock_, std::min(timeout, get_remaining_time()),
-                                  [this] { return attempts_->final_reply.has_value(); });
+  void wait_for_final_reply(Duration timeout) FIDELIS_REQUIRES(attempts_->mutex) {
+    attempts_->condition.wait_for(
+        attempts_->mutex, std::min(timeout, get_remaining_time()),
+        [this]() FIDELIS_REQUIRES(attempts_->mutex) { return attempts_->final_reply.has_value(); });
   }
 
   RpcClient& rpc_client_;
@@ -244,7 +250,6 @@ class CoordinatorCall {
   /// Advances while a scan is queued, so that time does not count towards its timeout.
   TimePoint start_time_ = Clock::now();
   const std::shared_ptr<Attempts> attempts_ = std::make_shared<Attempts>();
-  std::unique_lock<std::mutex> lock_{attempts_->mutex};
   /// A needless hedge costs an overloaded cluster a handshake, which is as much as 8 plans.
   const Duration recent_latency_ = budget_.get_recent_latency();
   Duration inactivity_timeout_ = std::max(request_.inactivity_timeout, recent_latency_);

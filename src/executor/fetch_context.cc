@@ -9,19 +9,20 @@ namespace fidelis {
 FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<EventLoop> event_loop,
                            const ScanRequest& request, size_t parity_limit_bytes,
                            ScanStats& scan_stats)
-    : resources(client_resources),
+    : parity_budget(parity_limit_bytes),
+      task_input_budget(parity_limit_bytes),
+      resources(client_resources),
       loop(std::move(event_loop)),
       traffic_class(request.traffic_class),
       stats(scan_stats),
       fetcher(resources, loop, traffic_class, stats),
       directory(resources, *loop, fetcher, request, stats),
       grants(resources, *loop, request, stats),
-      free_parity_bytes(static_cast<int64_t>(parity_limit_bytes) + 1),
       next_check_time_(resources.get_time() + tuning::kMinCheckInterval),
       base_latency_(std::max(tuning::kMinBaseLatency, resources.hedge_policy.get_p90_latency())) {}
 
 void FetchContext::run_events(bool waits_for_event) {
-  for (; free_task_input_bytes > 0 && !task_memory_waiters_.empty();
+  for (; task_input_budget.has_room(0) && !task_memory_waiters_.empty();
        task_memory_waiters_.pop_front()) {
     task_memory_waiters_.front()();
   }

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 
+#include "base/byte_budget.h"
 #include "executor/grant_directory.h"
 #include "executor/stripe_directory.h"
 
@@ -27,7 +28,7 @@ class FetchContext {
 
   void watch_read(std::weak_ptr<TimedRead> read) { timed_reads_.push_back(std::move(read)); }
 
-  /// Runs `callback` once `free_task_input_bytes` is positive.
+  /// Runs `callback` once `task_input_budget` is within its capacity.
   void wait_for_task_memory(std::function<void()> callback) {
     task_memory_waiters_.push_back(std::move(callback));
   }
@@ -50,6 +51,10 @@ class FetchContext {
   void fail_scan(const Error& error);
   const Status& get_status() const { return status_; }
 
+  /// For the sources of parity decodes, and for the pages of the tasks that the client runs. A read
+  /// starts while its budget is within the capacity, whatever its own size.
+  ByteBudget parity_budget;
+  ByteBudget task_input_budget;
   ScanResources& resources;
   const std::shared_ptr<EventLoop> loop;
   const proto::TrafficClass traffic_class;
@@ -57,10 +62,6 @@ class FetchContext {
   RangeFetcher fetcher;
   StripeDirectory directory;
   GrantDirectory grants;
-  /// Negative when a single parity read exceeds the limit.
-  int64_t free_parity_bytes;
-  /// The same for the pages of the tasks that the client runs.
-  int64_t free_task_input_bytes = free_parity_bytes;
 
  private:
   void check_timed_reads(TimePoint now);

@@ -30,7 +30,7 @@ class HedgePolicy {
   /// limit themselves.
   Duration get_inactivity_timeout() const;
 
-  /// Charges a read that races a silent node. Such a read is never refused.
+  /// Charges a read that races an unresponsive node. Such a read is never refused.
   void charge_budget(double size_bytes);
 
   /// Decides on a hedge that reads `size_bytes` and ends `gain` times sooner, and charges it. A

@@ -26,7 +26,7 @@ class NodeRead {
   explicit NodeRead(std::shared_ptr<NodeHealth> health) : health_(std::move(health)) {}
   virtual ~NodeRead() = default;
 
-  /// Whether the node has failed or gone silent, so that the read may never finish.
+  /// Whether the node has failed or become unresponsive, so that the read may never finish.
   bool is_stalled() const { return health_->is_suspect(); }
   /// Returns the time since its latest request was sent. Time in the client's own queue does not
   /// count.

@@ -42,8 +42,6 @@ ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStrip
   }
 }
 
-ParityRead::~ParityRead() { context_.free_parity_bytes += reserved_bytes_; }
-
 bool ParityRead::check_progress(TimePoint now) {
   for (Member& member : members_) {
     if (!member.read || member.is_hedged) continue;
@@ -68,10 +66,9 @@ bool ParityRead::check_progress(TimePoint now) {
 void ParityRead::advance_read() {
   if (!is_fetching_) return;
   const size_t required_count = get_data_slot_count(record_->stripe);
-  if (reserved_bytes_ == 0) {
-    if (context_.free_parity_bytes <= 0) return;  // check_progress() tries again.
-    reserved_bytes_ = static_cast<int64_t>(size_bytes_ * (required_count + 1)) + 1;
-    context_.free_parity_bytes -= reserved_bytes_;
+  if (!reservation_) {
+    if (!context_.parity_budget.has_room(0)) return;  // check_progress() tries again.
+    reservation_ = context_.parity_budget.reserve_bytes(size_bytes_ * (required_count + 1));
   }
   start_members(required_count + 1, false);
   const size_t expected_count = count_expected_sources();
@@ -166,7 +163,7 @@ void ParityRead::start_decode() {
 void ParityRead::finish_read(Result<ChunkFragments> fragments) {
   is_fetching_ = false;
   members_.clear();
-  context_.free_parity_bytes += std::exchange(reserved_bytes_, 0);
+  reservation_.reset();
   callback_(std::move(fragments));
 }
 

@@ -24,9 +24,8 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   ParityRead(FetchContext& context, std::shared_ptr<const LocatedStripe> record,
              uint32_t slot_index, std::vector<ByteRange> ranges, FragmentsCallback callback,
              const ChunkAccess& access);
-  ~ParityRead() override;
 
-  /// Whether the read depends on a node that has failed or gone silent.
+  /// Whether the read depends on a node that has failed or become unresponsive.
   bool is_stalled() const { return is_stalled_; }
 
   bool check_progress(TimePoint now) override;
@@ -61,7 +60,7 @@ class ParityRead : public TimedRead, public std::enable_shared_from_this<ParityR
   std::vector<Member> members_;
   std::vector<ParitySource> sources_;
   std::optional<Error> member_error_;
-  int64_t reserved_bytes_ = 0;
+  ByteBudget::Reservation reservation_;
   bool is_fetching_ = true;
   bool is_stalled_ = false;
 };

@@ -352,7 +352,7 @@ Error RangeFetcher::record_error(const Node& node, const ChunkKey& chunk, Error 
 }
 
 void RangeFetcher::check_requests(Duration inactivity_timeout) {
-  detect_silent_nodes(inactivity_timeout);
+  detect_unresponsive_nodes(inactivity_timeout);
   for (Call& call : calls_) {
     call.longest_inactivity = std::max(call.longest_inactivity, call.node->inactivity);
     if (!call.reads.empty() && !call.has_waiting_read()) {
@@ -371,8 +371,8 @@ Duration RangeFetcher::get_common_request_age(TimePoint now) const {
   return {};
 }
 
-void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {
-  std::vector<Node*> silent_nodes;
+void RangeFetcher::detect_unresponsive_nodes(Duration inactivity_timeout) {
+  std::vector<Node*> unresponsive_nodes;
   std::set<std::string_view> failed_machines;
   stalled_bytes_ = 0;
   for (auto& [node_id, node] : nodes_) {
@@ -380,16 +380,16 @@ void RangeFetcher::detect_silent_nodes(Duration inactivity_timeout) {
     node.inactivity = node.pending_bytes > 0
                           ? transport_.get_inactivity_duration(node.endpoint.address())
                           : Duration::zero();
-    const bool is_silent = node.inactivity >= inactivity_timeout;
-    if (is_silent) silent_nodes.push_back(&node);
-    if (is_silent || (node.was_avoided && node.health->is_suspect())) {
+    const bool is_unresponsive = node.inactivity >= inactivity_timeout;
+    if (is_unresponsive) unresponsive_nodes.push_back(&node);
+    if (is_unresponsive || (node.was_avoided && node.health->is_suspect())) {
       failed_machines.insert(node.endpoint.machine());
     }
   }
   // More failed machines than a stripe tolerates point to an overloaded client or network, which
   // parity reads would only load further. The RPC's own inactivity timeout then decides.
   if (failed_machines.size() > kParitySlotCount) return;
-  for (Node* node : silent_nodes) {
+  for (Node* node : unresponsive_nodes) {
     if (!node->health->is_suspect()) stalled_bytes_ += node->pending_bytes;
     node->health->record_failure();
   }

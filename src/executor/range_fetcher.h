@@ -67,7 +67,7 @@ class RangeFetcher {
   /// Sends the queued reads, as far as this scan's share of the link allows.
   void flush_requests();
 
-  /// Marks silent nodes as suspect, and cancels the requests that no read waits for.
+  /// Marks unresponsive nodes as suspect, and cancels the requests that no read waits for.
   void check_requests(Duration inactivity_timeout);
 
   /// Returns the bytes of the requests that have not finished, sent or not.
@@ -149,7 +149,7 @@ class RangeFetcher {
   void record_bytes(const Node& node, ChunkKind kind, uint64_t size_bytes);
   /// Reports a corrupt chunk to its node. Returns `error` with the node's name.
   Error record_error(const Node& node, const ChunkKey& chunk, Error error);
-  void detect_silent_nodes(Duration inactivity_timeout);
+  void detect_unresponsive_nodes(Duration inactivity_timeout);
 
   ScanResources& resources_;
   Transport& transport_;

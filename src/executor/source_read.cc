@@ -49,10 +49,7 @@ SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSour
   if (!prefers_node && grant_.allows_parity(record_->stripe)) failed_decoder_count_ = 1;
 }
 
-SourceRead::~SourceRead() {
-  stop_source_.request_stop();
-  context_.free_task_input_bytes += reserved_bytes_;
-}
+SourceRead::~SourceRead() { stop_source_.request_stop(); }
 
 const NodeRead* SourceRead::find_pending_read() const {
   if (task_read_) return task_read_.get();
@@ -111,7 +108,7 @@ void SourceRead::fail_read(const Error& error) {
   range_read_.reset();
   parity_read_.reset();
   ++restart_count_;
-  context_.free_task_input_bytes += std::exchange(reserved_bytes_, 0);
+  reservation_.reset();
   if (error.code == ErrorCode::kConflict && grant_.signed_grant && !has_renewed_grant_) {
     const auto refused_grant = grant_.signed_grant;
     load_grant();
@@ -237,7 +234,7 @@ Result<std::vector<ByteRange>> SourceRead::plan_ranges() const {
 void SourceRead::fetch_planned_ranges() {
   state_.indexes.try_emplace(data_.digest, data_.index);
   range_read_.reset();
-  if (runs_task_on_pages() && context_.free_task_input_bytes <= 0) {
+  if (runs_task_on_pages() && !context_.task_input_budget.has_room(0)) {
     return context_.wait_for_task_memory(bind_weakly(*this, &SourceRead::fetch_planned_ranges));
   }
   auto ranges = plan_ranges();
@@ -252,8 +249,7 @@ void SourceRead::fetch_planned_ranges() {
   }
   std::weak_ptr<RangeRead>& latest_read = state_.latest_reads[location_.chunk.is_secondary];
   if (runs_task_on_pages()) {
-    reserved_bytes_ = static_cast<int64_t>(sum_range_sizes(*ranges));
-    context_.free_task_input_bytes -= reserved_bytes_;
+    reservation_ = context_.task_input_budget.reserve_bytes(sum_range_sizes(*ranges));
   }
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
                {plan_.output_fraction, latest_read.lock(), amplification_, plan_.trim});

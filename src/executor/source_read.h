@@ -95,10 +95,11 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   const std::shared_ptr<RangeRead>& get_range_read() const { return range_read_; }
   /// The same, or its task.
   const NodeRead* get_node_read() const;
-  /// Whether it waits for a node that has failed or gone silent.
+  /// Whether it waits for a node that has failed or become unresponsive.
   bool is_stalled() const;
 
-  /// Replaces a decoder node that has gone silent, and repeats a task that cannot be declined.
+  /// Replaces a decoder node that has become unresponsive, and repeats a task that cannot be
+  /// declined.
   bool check_progress(TimePoint now) override;
 
  private:
@@ -148,8 +149,8 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   Backoff backoff_;
   Buffer recovered_chunk_;
   SlotData data_;
-  /// Of FetchContext::free_task_input_bytes.
-  int64_t reserved_bytes_ = 0;
+  /// Of FetchContext::task_input_budget.
+  ByteBudget::Reservation reservation_;
   std::optional<TaskParts> task_parts_;
   std::shared_ptr<TaskRead> task_read_;
   std::shared_ptr<RangeRead> range_read_;

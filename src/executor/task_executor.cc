@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <list>
 #include <map>
-#include <mutex>
 #include <numeric>
 #include <tuple>
 
 #include "base/allocation_failure.h"
+#include "base/mutex.h"
 #include "executor/slot_read.h"
 #include "operators/task_selection.h"
 
@@ -56,7 +56,7 @@ class TaskExecutor::State {
 
   TaskFuture queue_task(PendingTask task) {
     TaskFuture future = task.promise.get_future();
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (error_) {
       task.promise.set_value(*error_);
     } else {
@@ -100,7 +100,7 @@ class TaskExecutor::State {
   }
 
   std::optional<TaskIterator> take_queued_task() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (queued_tasks_.empty()) return std::nullopt;
     started_tasks_.splice(started_tasks_.begin(), queued_tasks_, queued_tasks_.begin());
     return started_tasks_.begin();
@@ -152,7 +152,7 @@ class TaskExecutor::State {
   }
 
   void fail_tasks(const Error& error) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto copy_error = [&] { return catch_allocation_failure([&] { return error; }); };
     error_ = copy_error();
     started_tasks_.splice(started_tasks_.end(), queued_tasks_);
@@ -170,9 +170,9 @@ class TaskExecutor::State {
   std::list<PendingTask> started_tasks_;
   TaskStats stats_;
 
-  std::mutex mutex_;
-  std::list<PendingTask> queued_tasks_;
-  std::optional<Error> error_;
+  Mutex mutex_;
+  std::list<PendingTask> queued_tasks_ FIDELIS_GUARDED_BY(mutex_);
+  std::optional<Error> error_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 TaskExecutor::TaskExecutor(ScanResources& resources, const ScanRequest& request,

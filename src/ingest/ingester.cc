@@ -230,15 +230,14 @@ Ingester::Ingester(std::shared_ptr<Session> session, IngestOptions options)
       options_(std::move(options)),
       attempt_(*session_, options_.part.has_value()) {}
 
-Result<IngestStats> Ingester::ingest_batch() {
+Result<IngestStats> Ingester::ingest_batch(const std::stop_token& stop_token) {
+  const std::stop_callback cancellation(stop_token, [this] {
+    attempt_.abort_attempt(make_error(ErrorCode::kCancelled, "the ingest was cancelled"));
+  });
   Execution execution(session_, FIDELIS_TRY(complete_options(options_)), attempt_);
   Result<IngestStats> stats = catch_allocation_failure([&] { return execution.run_ingest(); });
   if (!stats) attempt_.abort_attempt(stats.get_error());
   return stats;
-}
-
-void Ingester::cancel_ingest() {
-  attempt_.abort_attempt(make_error(ErrorCode::kCancelled, "the ingest was cancelled"));
 }
 
 }  // namespace fidelis

@@ -36,11 +36,9 @@ class Ingester {
   /// Errors: kInvalidArgument for invalid input; kAlreadyExists or kFailedPrecondition for a
   /// conflict with the store; kUnavailable or kResourceExhausted when the cluster cannot take the
   /// batch; kCancelled.
-  Result<IngestStats> ingest_batch();
-
-  /// Frees the names unless the batch is committed, and makes ingest_batch() return kCancelled
-  /// once its current read has ended. Thread-safe.
-  void cancel_ingest();
+  /// A stop frees the names unless the batch is committed, on the thread that requests it. The
+  /// call then returns kCancelled once its current read has ended.
+  Result<IngestStats> ingest_batch(const std::stop_token& stop_token);
 
  private:
   class Execution;

@@ -10,9 +10,6 @@
 
 namespace fidelis {
 
-/// Marks a row that a batch does not list.
-inline constexpr uint32_t kNoSite = std::numeric_limits<uint32_t>::max();
-
 /// Of every site's cells with ScanRequest::returns_alternate_counts.
 inline constexpr FieldShape kAlternateCountShape{ValueType::kInt8, 1};
 

@@ -7,17 +7,10 @@
 #include <string>
 #include <vector>
 
+#include "fidelis/data_types.h"  // IWYU pragma: export
 #include "proto/stripe.pb.h"
 
 namespace fidelis {
-
-/// Zero-based and half-open. The default is a whole contig.
-struct PositionRange {
-  int64_t start = 0;
-  int64_t end = std::numeric_limits<int64_t>::max();
-
-  auto operator<=>(const PositionRange&) const = default;
-};
 
 /// Returns the elements of the sorted, disjoint `ranges` that overlap `query`.
 std::span<const PositionRange> find_overlapping_ranges(std::span<const PositionRange> ranges,

@@ -1,6 +1,7 @@
 #include "node/build_service.h"
 
 #include "base/failpoint.h"
+#include "base/mutex.h"
 #include "codec/spill_store.h"
 #include "executor/chunk_recovery.h"
 
@@ -43,13 +44,13 @@ Result<std::vector<bool>> read_primaries(const NodeContext& context,
                                          const TransferOptions& options, SlotDecoder& encoder) {
   const proto::Stripe& stripe = request.stripe();
   std::vector<bool> is_corrupt(get_slot_count(stripe));
-  std::mutex mutex;
+  Mutex mutex;
   const auto read_primary = [&](size_t index) -> Status {
     const auto slot = static_cast<uint32_t>(index);
     const bool is_data_slot = slot < get_data_slot_count(stripe);
     auto payload = read_chunk(context.rpc_client, request.nodes(), stripe, slot, false, options);
     if (payload.has_code(ErrorCode::kCorruption)) {
-      std::unique_lock lock(mutex);
+      MutexLock lock(mutex);
       is_corrupt[slot] = true;
       lock.unlock();
       if (!is_data_slot) return {};
@@ -62,7 +63,7 @@ Result<std::vector<bool>> read_primaries(const NodeContext& context,
                         payload.get_error().message);
     }
     const Buffer bytes = FIDELIS_TRY(payload->load_all());
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (is_data_slot) encoder.add_source(slot, bytes.get_span());
     return {};
   };

@@ -40,7 +40,7 @@ void RequestQueue::submit_call(MethodPriority priority, std::shared_ptr<ServerCa
   size_bytes = std::max(size_bytes, kMaxQueuedBytes / kMaxQueuedCallCount);
   call->set_queued(true);
 
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   Level& level = levels_[static_cast<size_t>(priority)];
   UserQueue& queue = level.users[call->get_peer().name];
   if (queue.entries.empty()) queue.turn_number = level.next_turn_number++;
@@ -75,7 +75,7 @@ void RequestQueue::start_calls() {
       ++running_count_;
       pool_.submit_task([self = shared_from_this(), &level, task = std::move(entry.task)] {
         task();
-        const std::lock_guard lock(self->mutex_);
+        const MutexLock lock(self->mutex_);
         --level.running_count;
         --self->running_count_;
         self->start_calls();

@@ -5,9 +5,9 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/mutex.h"
 #include "rpc/rpc_server.h"
 
 namespace fidelis {
@@ -58,18 +58,17 @@ class RequestQueue : public std::enable_shared_from_this<RequestQueue> {
     unsigned running_count = 0;
   };
 
-  /// These need `mutex_`.
-  void start_calls();
-  bool has_free_thread(MethodPriority priority) const;
-  void remove_expired_calls(TimePoint now);
+  void start_calls() FIDELIS_REQUIRES(mutex_);
+  bool has_free_thread(MethodPriority priority) const FIDELIS_REQUIRES(mutex_);
+  void remove_expired_calls(TimePoint now) FIDELIS_REQUIRES(mutex_);
 
   ThreadPool& pool_;
-  std::mutex mutex_;
+  Mutex mutex_;
   /// By MethodPriority.
-  std::array<Level, 3> levels_;
-  unsigned running_count_ = 0;
-  unsigned max_scan_count_ = 0;
-  TimePoint next_sweep_time_;
+  std::array<Level, 3> levels_ FIDELIS_GUARDED_BY(mutex_);
+  unsigned running_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  unsigned max_scan_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  TimePoint next_sweep_time_ FIDELIS_GUARDED_BY(mutex_);
 };
 
 }  // namespace fidelis

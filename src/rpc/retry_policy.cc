@@ -33,25 +33,25 @@ Duration Backoff::take_delay() {
 }
 
 bool RetryBudget::take_tokens(int token_count) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (token_count_ < token_count) return false;
   token_count_ -= token_count;
   return true;
 }
 
 void RetryBudget::record_success() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   token_count_ = std::min(token_count_ + 1, kCapacity);
 }
 
 void RetryBudget::record_latency(Duration latency, TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   peak_latency_ = std::max(latency, decay_latency(now));
   peak_time_ = now;
 }
 
 Duration RetryBudget::get_recent_latency(TimePoint now) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return decay_latency(now);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -48,14 +47,14 @@ class RetryBudget {
   /// Records how long a server took to answer, including its queues.
   void record_latency(Duration latency, TimePoint now = Clock::now());
   /// Returns the maximum of the recorded latencies, each halved per kLatencyHalfLife of its age.
-  /// A server that has been silent for less is more likely short of CPU than paused.
+  /// A server that has been unresponsive for less is more likely short of CPU than paused.
   Duration get_recent_latency(TimePoint now = Clock::now());
 
  private:
   Duration decay_latency(TimePoint now) const;
 
-  std::mutex mutex_;
-  int token_count_ = kCapacity;
+  Mutex mutex_;
+  int token_count_ FIDELIS_GUARDED_BY(mutex_) = kCapacity;
   Duration peak_latency_{};
   TimePoint peak_time_;
 };

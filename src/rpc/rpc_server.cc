@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "base/log.h"
+#include "base/mutex.h"
 #include "rpc/handshake_queue.h"
 #include "rpc/host_port.h"
 #include "rpc/io_threads.h"
@@ -36,10 +37,10 @@ struct RpcServer::State {
   std::map<ThreadPool*, std::shared_ptr<RequestQueue>> queues;
   /// Only the loop of `accept_context` uses the map.
   std::map<asio::io_context*, HandshakeQueue> handshake_queues;
-  std::mutex mutex;
-  bool is_stopping = false;
-  std::map<uint64_t, Entry> connections;
-  uint64_t next_connection_id = 1;
+  Mutex mutex;
+  bool is_stopping FIDELIS_GUARDED_BY(mutex) = false;
+  std::map<uint64_t, Entry> connections FIDELIS_GUARDED_BY(mutex);
+  uint64_t next_connection_id FIDELIS_GUARDED_BY(mutex) = 1;
 
   State(std::shared_ptr<TlsContext> tls_context, unsigned io_thread_count)
       : tls(std::move(tls_context)), io_threads(io_thread_count) {}
@@ -104,12 +105,12 @@ struct RpcServer::State {
   void add_connection(const std::shared_ptr<asio::io_context>& context, HandshakeQueue& queue,
                       tcp::socket socket) {
     auto channel = std::make_shared<Channel>(std::move(socket), tls->create_connection());
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     if (is_stopping) return;
     const uint64_t id = next_connection_id++;
     auto connection = std::make_shared<ServerConnection>(context, std::move(channel), queue,
                                                          handler_table, id, [this, id] {
-                                                           const std::lock_guard lock(mutex);
+                                                           const MutexLock lock(mutex);
                                                            connections.erase(id);
                                                          });
     connections[id] = {context, connection};
@@ -117,7 +118,7 @@ struct RpcServer::State {
   }
 
   void close_connections(const std::function<bool(const ServerConnection&)>& predicate) {
-    const std::lock_guard lock(mutex);
+    const MutexLock lock(mutex);
     for (const auto& [id, entry] : connections) {
       asio::post(*entry.context, [connection = entry.connection, predicate] {
         if (predicate(*connection)) connection->close_connection({ErrorCode::kCancelled, "closed"});
@@ -208,7 +209,7 @@ void RpcServer::stop_serving() {
   asio::post(*state_->accept_context, [state = state_.get()] {
     state->acceptor.close();
     {
-      const std::lock_guard lock(state->mutex);
+      const MutexLock lock(state->mutex);
       state->is_stopping = true;
     }
     state->close_connections([](const ServerConnection&) { return true; });

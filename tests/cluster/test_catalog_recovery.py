@@ -162,7 +162,7 @@ def test_restarted_catalog_waits_for_all_but_three_machines(start_cluster, add_b
     cluster.stop_cluster()
     cluster.start_cluster("--no-wait", "--only", ",".join(machines[:8]))
     log_path = cluster.directory / "logs" / f"{machines[0]}.coordinator.log"
-    wait_until(lambda: f"silent_machines=[{', '.join(machines[8:])}]" in log_path.read_text())
+    wait_until(lambda: f"unresponsive_machines=[{', '.join(machines[8:])}]" in log_path.read_text())
     listing = cluster.start_command("batches", stdout=subprocess.PIPE, text=True)
     with pytest.raises(subprocess.TimeoutExpired):
         listing.wait(timeout=1)
@@ -218,7 +218,7 @@ def test_recovery_waits_for_machines_that_are_starting(start_cluster, add_batch)
 
     def read_coverage_error():
         error = cluster.run_command("admin", "recover-catalog", "--timeout=2", check=False).stderr
-        return "silent_machines" in error and error
+        return "unresponsive_machines" in error and error
 
     assert "no coordinator completed the request within" in wait_until(read_coverage_error)
     cluster.start_cluster("--no-wait", "--only", machines[7])

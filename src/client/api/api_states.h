@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <mutex>
+#include <stop_token>
 
 #include "fidelis/scan_client.h"
 #include "query/scan/scan_client.h"
@@ -29,12 +30,13 @@ struct Scan::State {
   /// Outlives `scan`.
   std::shared_ptr<const fidelis::ScanClient> client;
   std::unique_ptr<fidelis::Scan> scan;
+  std::stop_source stop_source;
   /// Made by the first get_snapshot().
   std::once_flag snapshot_flag;
   ScanSnapshot snapshot;
 };
 
-/// Moves the data of `block`, and copies only the shapes.
+/// Moves the data of `block`.
 RowBlock convert_block(fidelis::RowBlock block);
 
 }  // namespace fidelis::api

@@ -13,10 +13,6 @@ struct SiteBlock::State {
 
 namespace {
 
-FieldShape convert_shape(fidelis::FieldShape shape) {
-  return {static_cast<ValueType>(shape.type), shape.value_count};
-}
-
 /// Returns no bytes for a column that was not read.
 ByteSpan get_bytes(const ByteColumn& column, uint32_t site_index) {
   return site_index + 1 < column.offsets.size() ? column.get_value(site_index) : ByteSpan();
@@ -63,7 +59,7 @@ std::optional<TypedValue> SiteBlock::find_info(uint32_t site_index, int32_t key_
   info.visit_site(site_index, [&](ByteSpan pairs) {
     visit_info_pairs(pairs, [&](const InfoPair& pair) {
       if (!value && pair.key_index == key_index) {
-        value = {convert_shape(pair.value.shape), pair.value.data};
+        value = {pair.value.shape, pair.value.data};
       }
     });
   });
@@ -75,12 +71,8 @@ RowBlock convert_block(fidelis::RowBlock block) {
   for (fidelis::BatchRows& rows : block.batches) {
     BatchRows& converted = result.batches.emplace_back();
     converted.site_indexes = std::move(rows.site_indexes);
-    converted.cells = {rows.cells.site_count, rows.cells.sample_count};
-    for (fidelis::FieldColumn& column : rows.cells.columns) {
-      std::vector<FieldShape> shapes(column.shapes.size());
-      std::ranges::transform(column.shapes, shapes.begin(), convert_shape);
-      converted.cells.columns.push_back({std::move(shapes), std::move(column.rows)});
-    }
+    converted.cells = {rows.cells.site_count, rows.cells.sample_count,
+                       std::move(rows.cells.columns)};
     converted.sites =
         std::make_shared<SiteBlock>(std::make_shared<SiteBlock::State>(std::move(rows)));
   }

@@ -42,7 +42,7 @@ const ScanSnapshot& Scan::get_snapshot() const {
   return state_->snapshot;
 }
 
-void Scan::cancel_scan() { state_->scan->cancel_scan(); }
+void Scan::cancel_scan() { state_->stop_source.request_stop(); }
 
 const ScanStats& Scan::get_stats() const { return state_->scan->get_stats(); }
 

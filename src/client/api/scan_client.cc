@@ -3,23 +3,6 @@
 namespace fidelis::api {
 namespace {
 
-constexpr std::pair<SiteColumn, fidelis::SiteColumn> kSiteColumns[] = {
-    {kSiteAlleles, fidelis::kSiteAlleles},
-    {kSiteIds, fidelis::kSiteIds},
-    {kSiteQualities, fidelis::kSiteQualities},
-    {kSiteFilters, fidelis::kSiteFilters},
-    {kSiteStructuralInfo, fidelis::kSiteStructuralInfo},
-    {kSiteInfo, fidelis::kSiteInfo}};
-
-fidelis::RegionSet convert_regions(const RegionSet& regions) {
-  fidelis::RegionSet::RangesByContig result;
-  for (const auto& [contig, ranges] : regions.ranges) {
-    auto& converted = result[contig];
-    for (const auto [start, end] : ranges) converted.push_back({start, end});
-  }
-  return fidelis::RegionSet(std::move(result));
-}
-
 fidelis::ScanRequest convert_request(const ScanRequest& request) {
   fidelis::ScanRequest result{.sample_names = request.sample_names,
                               .excludes_samples = request.excludes_samples,
@@ -27,18 +10,15 @@ fidelis::ScanRequest convert_request(const ScanRequest& request) {
                               .freeze_name = request.freeze_name,
                               .field_names = request.field_names,
                               .returns_alternate_counts = request.returns_alternate_counts,
-                              .site_columns = fidelis::kSiteCore,
+                              .site_columns = (request.site_columns | kSiteCore) & kAllSiteColumns,
                               .info_key_names = request.info_key_names,
                               .loads_sample_names = request.loads_sample_names,
                               .is_ordered = request.is_ordered};
-  if (request.regions) result.regions = convert_regions(*request.regions);
-  for (const auto [column, internal_column] : kSiteColumns) {
-    if ((request.site_columns & column) != 0) result.site_columns |= internal_column;
+  if (request.regions) {
+    const RegionSet::RangesByContig& ranges = request.regions->ranges;
+    result.regions.emplace(fidelis::RegionSet::RangesByContig(ranges.begin(), ranges.end()));
   }
-  if (request.layout) {
-    result.layout = *request.layout == Layout::kSampleMajor ? fidelis::Layout::kSampleMajor
-                                                            : fidelis::Layout::kPositionMajor;
-  }
+  result.layout = request.layout;
   if (request.memory_limit_bytes) result.memory_limit_bytes = *request.memory_limit_bytes;
   return result;
 }
@@ -59,7 +39,9 @@ Result<std::unique_ptr<Scan>> ScanClient::open_scan(const ScanRequest& request) 
   auto scan = FIDELIS_TRY(state_->open_scan(convert_request(request)));
   if (request.info_key_names)
     FIDELIS_TRY(check_info_key_names(scan->get_snapshot(), *request.info_key_names));
-  return std::unique_ptr<Scan>(new Scan(std::make_unique<Scan::State>(state_, std::move(scan))));
+  auto scan_state = std::make_unique<Scan::State>(state_, std::move(scan));
+  scan_state->scan->set_stop_token(scan_state->stop_source.get_token());
+  return std::unique_ptr<Scan>(new Scan(std::move(scan_state)));
 }
 
 }  // namespace fidelis::api

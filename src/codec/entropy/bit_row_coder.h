@@ -4,12 +4,11 @@
 #include "codec/entropy/bit_stream.h"
 
 /// Codes for the set bits of sparse rows, which cost time in proportion to those bits. Lanes are
-/// numbered by row, then sample, and there are fewer than kMaxBitLaneCount. Writing needs padding
+/// numbered by row, then sample, and there are fewer than 2^kMaxBitLaneShift. Writing needs padding
 /// bits of 0; reading sets bits in rows of zeros.
 namespace fidelis::codec {
 
 constexpr unsigned kMaxBitLaneShift = 28;
-constexpr uint32_t kMaxBitLaneCount = 1U << kMaxBitLaneShift;
 
 /// One position list for all samples, which vector code decodes.
 void write_bit_list(const BitRows& rows, BitWriter& writer);

@@ -33,7 +33,6 @@ class DistinctValues {
   }
 
   size_t get_count() const { return values_.size(); }
-  uint32_t get_occurrence_count(uint32_t number) const { return occurrence_counts_[number]; }
 
   /// Returns the numbers of the values that occur at least `min_count` times, most frequent first.
   std::vector<uint32_t> rank_values(uint32_t min_count) const {

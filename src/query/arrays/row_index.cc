@@ -272,7 +272,7 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
 
   const View sites = FIDELIS_TRY(open_view(client, request, make_site_options(options, schema)));
   FIDELIS_TRY(check_samples(*sites.scan, index.sample_digest));
-  const std::stop_callback cancellation(stop_token, [&] { sites.scan->cancel_scan(); });
+  sites.scan->set_stop_token(stop_token);
   const StoredShapes shapes = FIDELIS_TRY(measure_sites(
       sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index));
   FIDELIS_TRY(check_samples(*sites.scan, index.sample_digest));

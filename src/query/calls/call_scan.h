@@ -48,8 +48,10 @@ class CallScan {
   Result<CallScanStats> run_scan(const ProcessFunction& process,
                                  const ProgressCallback& progress = {});
 
-  /// As CountScan::cancel_scan().
-  void cancel_scan() const { counts_.cancel_scan(); }
+  /// As CountScan::set_stop_token().
+  void set_stop_token(const std::stop_token& stop_token) const {
+    counts_.set_stop_token(stop_token);
+  }
 
  private:
   CallScan(ScanClient& client, CountScan counts, CallSchema schema)

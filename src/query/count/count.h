@@ -41,8 +41,10 @@ class CountScan {
   /// counts sites. Errors: those of Scan::run_scan() and passes_frequency_filter().
   Result<CountStats> run_scan(const AlleleConsumer& consume, const ProgressCallback& progress = {});
 
-  /// Stops reading sites; the requests in flight still finish. Thread-safe.
-  void cancel_scan() const { matrix_.scan->cancel_scan(); }
+  /// A stop ends the reading of sites; the requests in flight still finish.
+  void set_stop_token(const std::stop_token& stop_token) const {
+    matrix_.scan->set_stop_token(stop_token);
+  }
 
  private:
   ScanClient* client_ = nullptr;

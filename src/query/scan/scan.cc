@@ -22,8 +22,10 @@ void Scan::add_preceding_reads(const ScanStats& stats, TimePoint start_time) {
   execution_->add_preceding_reads(stats, start_time);
 }
 
-void Scan::cancel_scan() {
-  execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
+void Scan::set_stop_token(const std::stop_token& stop_token) {
+  cancellation_.emplace(stop_token, [this] {
+    execution_->stop_scan({ErrorCode::kCancelled, "the scan was cancelled"});
+  });
 }
 
 Status Scan::run_pipeline(const ProcessFunction& process, const ProgressCallback& progress) {

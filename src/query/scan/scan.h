@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
+#include <stop_token>
 
 #include "base/progress.h"
 #include "base/result.h"
@@ -15,7 +17,7 @@ namespace fidelis {
 class ScanExecution;
 
 /// One planned scan, from ScanClient::open_scan(). It runs at most once, and must be destroyed
-/// before its client. Only cancel_scan() and get_snapshot() are thread-safe.
+/// before its client. Only get_snapshot() is thread-safe.
 class Scan {
  public:
   using ConsumeFunction = std::function<Status()>;
@@ -67,8 +69,9 @@ class Scan {
                               consume, progress);
   }
 
-  /// Makes a running or later run_scan() return kCancelled once the running callbacks return.
-  void cancel_scan();
+  /// A stop, requested on any thread, makes a running or later run_scan() return kCancelled once
+  /// the running callbacks return.
+  void set_stop_token(const std::stop_token& stop_token);
 
   /// Complete once run_scan() has returned, with or without an error.
   const ScanStats& get_stats() const;
@@ -77,6 +80,7 @@ class Scan {
   Status run_pipeline(const ProcessFunction& process, const ProgressCallback& progress);
 
   std::unique_ptr<ScanExecution> execution_;
+  std::optional<std::stop_callback<std::function<void()>>> cancellation_;
 };
 
 }  // namespace fidelis

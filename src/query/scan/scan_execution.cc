@@ -213,13 +213,15 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
   // A formatter also writes the missing cells of the batches that lack a row.
   const double row_expansion = estimate_row_expansion(slices);
   size_bytes = std::max(size_bytes, static_cast<uint64_t>(max_merged_bytes * row_expansion));
-  window_.add_block(size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
-  blocks_.submit_task([this, &process, size_bytes, sequence_number = blocks_.get_submitted_count(),
+  std::shared_ptr<void> reservation = window_.add_block(
+      size_bytes, std::reduce(slab_sizes_.begin(), slab_sizes_.end()), row_expansion);
+  blocks_.submit_task([this, &process, reservation = std::move(reservation),
+                       sequence_number = blocks_.get_submitted_count(),
                        slices = std::move(slices)]() mutable {
     auto result = catch_allocation_failure(
         [&] { return run_block(sequence_number, std::move(slices), process); });
     if (result) {
-      result->size_bytes = size_bytes;
+      result->reservation = std::move(reservation);
     } else {
       // At once, because the blocks before it may take long.
       stop_scan(result.get_error());
@@ -254,7 +256,7 @@ void ScanExecution::consume_results(const ProgressCallback& progress) {
     if (const Status status = std::exchange(result->consume, {})(); !status) {
       return stop_scan(status.get_error());
     }
-    if (window_.finish_consuming(result->size_bytes)) loop_->wake_thread();
+    if (window_.finish_consuming(std::move(result->reservation))) loop_->wake_thread();
     if (stats_.row_count == 0) stats_.first_block_seconds = get_elapsed_seconds(start_time_);
     stats_.row_count += result->row_count;
     stats_.cell_count += result->cell_count;

@@ -21,7 +21,8 @@ class FetchContext;
 /// A block that has been processed and awaits the consumer.
 struct BlockResult {
   Scan::ConsumeFunction consume;
-  uint64_t size_bytes = 0;
+  /// From BlockWindow::add_block().
+  std::shared_ptr<void> reservation;
   uint64_t row_count = 0;
   uint64_t site_count = 0;
   uint64_t cell_count = 0;

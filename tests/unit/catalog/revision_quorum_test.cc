@@ -93,7 +93,7 @@ class RevisionQuorumTest : public ::testing::Test {
     return catalog_.commit_transaction(Transaction().put_value(kHeadKey, "")).take_value();
   }
 
-  /// A loaded machine can make a voter seem silent, so this retries as a client does.
+  /// A loaded machine can make a voter seem unresponsive, so this retries as a client does.
   bool wait_for_read(int64_t revision) {
     return wait_until([&] {
       const Result<SnapshotPointer> snapshot = quorum_->read_snapshot();

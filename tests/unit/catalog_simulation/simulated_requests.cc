@@ -160,8 +160,8 @@ bool SimulatedCluster::advance_write(PendingWrite& write) {
 void SimulatedCluster::recover_catalog(size_t machine_index, bool allows_incomplete) {
   using Kind = RecoveryStep::Kind;
   const Mask nodes = get_reachable_machines(machine_index);
-  const size_t silent_count = allows_incomplete ? 0 : count_bits(all_machines_ & ~nodes);
-  if (!has_coverage(count_bits(nodes), silent_count)) return;
+  const size_t unresponsive_count = allows_incomplete ? 0 : count_bits(all_machines_ & ~nodes);
+  if (!has_coverage(count_bits(nodes), unresponsive_count)) return;
   const bool has_catalog = verify_member(machine_index);
   if (!has_catalog && !machines_[machine_index].process.is_disputed &&
       run_supervisor(machine_index))

@@ -162,7 +162,7 @@ void SimulatedNodes::start_call(const std::string& address,
   } else if (fault == NodeFault::kPaused) {
     inactivity_starts_.try_emplace(address, now);
     finish_call(now + RpcClientOptions().inactivity_timeout,
-                Error{ErrorCode::kUnavailable, "silent"});
+                Error{ErrorCode::kUnavailable, "unresponsive"});
   } else {
     const Duration node_time =
         fault == NodeFault::kSlow ? slow_disk_time : 10ms + Duration(random() % 10'000'000);

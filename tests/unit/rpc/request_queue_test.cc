@@ -8,6 +8,8 @@
 #include <latch>
 #include <optional>
 
+#include "base/mutex.h"
+
 namespace fidelis {
 namespace {
 
@@ -51,7 +53,7 @@ class RequestQueueTest : public ::testing::Test {
     call->deadline = Clock::now() + timeout;
     queue_->submit_call(priority, call, size_bytes, [this, user_name] {
       release_latch_.wait();
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       served_user_names_.push_back(user_name);
     });
     return call;
@@ -61,12 +63,13 @@ class RequestQueueTest : public ::testing::Test {
   std::vector<std::string> finish_calls() {
     release_latch_.count_down();
     pool_.reset();
+    const MutexLock lock(mutex_);
     return served_user_names_;
   }
 
   std::latch release_latch_{1};
-  std::mutex mutex_;
-  std::vector<std::string> served_user_names_;
+  Mutex mutex_;
+  std::vector<std::string> served_user_names_ FIDELIS_GUARDED_BY(mutex_);
   std::unique_ptr<ThreadPool> pool_;
   std::shared_ptr<RequestQueue> queue_;
 };

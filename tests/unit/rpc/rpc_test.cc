@@ -164,13 +164,13 @@ TEST_F(RpcTest, CancellationReachesBothSides) {
   EXPECT_TRUE(wait_until([&] { return call->is_cancelled(); }));
 }
 
-TEST_F(RpcTest, SlowServerTimesOutWithoutCountingAsSilent) {
+TEST_F(RpcTest, SlowServerTimesOutWithoutCountingAsUnresponsive) {
   const auto reply = create_client(Role::kReader, 2s)
                          ->call_method<proto::Empty>(address_, HoldRequest(), {.timeout = 3s});
   EXPECT_TRUE(reply.has_code(ErrorCode::kTimeout)) << reply.get_error().message;
 }
 
-TEST_F(RpcTest, SilentServerIsUnavailable) {
+TEST_F(RpcTest, UnresponsiveServerIsUnavailable) {
   boost::asio::io_context context;
   const boost::asio::ip::tcp::acceptor listener(context,
                                                 {boost::asio::ip::address_v4::loopback(), 0});

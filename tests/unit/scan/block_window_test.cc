@@ -11,17 +11,18 @@ TEST(BlockWindow, FullWindowWakesOnceWhenSeveralBlocksFit) {
                           .min_output_size_bytes = 400,
                           .max_output_size_bytes = 400};
   BlockWindow window(limits);
-  while (window.can_add_block()) window.add_block(100, 0);
+  std::vector<std::shared_ptr<void>> reservations;
+  while (window.can_add_block()) reservations.push_back(window.add_block(100, 0));
   EXPECT_FALSE(window.finish_processing());
   EXPECT_TRUE(window.finish_processing());
   EXPECT_FALSE(window.finish_processing());
 
   // A consumer that is behind holds the window shut, though the pool is idle.
-  while (window.can_add_block()) window.add_block(100, 0);
+  while (window.can_add_block()) reservations.push_back(window.add_block(100, 0));
   EXPECT_EQ(window.get_running_count(), 2);
   EXPECT_FALSE(window.finish_processing());
-  EXPECT_FALSE(window.finish_consuming(100));
-  EXPECT_TRUE(window.finish_consuming(100));
+  EXPECT_FALSE(window.finish_consuming(std::move(reservations[0])));
+  EXPECT_TRUE(window.finish_consuming(std::move(reservations[1])));
 }
 
 TEST(BlockWindow, MissingCellsShortenBlocksOnlyWhenMemoryIsScarce) {
@@ -32,7 +33,7 @@ TEST(BlockWindow, MissingCellsShortenBlocksOnlyWhenMemoryIsScarce) {
   BlockWindow window(limits);
   // Before the first block, no two batches may share a row.
   EXPECT_EQ(window.get_target_block_size(1), 400);
-  window.add_block(4000, 0, 4);
+  const auto reservation = window.add_block(4000, 0, 4);
   EXPECT_EQ(window.get_target_block_size(1), 1000);
   limits.max_output_size_bytes = 2000;
   EXPECT_EQ(window.get_target_block_size(1), 250);

@@ -253,7 +253,7 @@ TEST(HedgePolicy, InactivityTimeoutFollowsTheNetworkMoreThanTheDisks) {
   EXPECT_EQ(get_limit({.latency = 2s, .inactivity = 500ms}), 1500ms);
 }
 
-TEST(HedgePolicy, RacesOfSilentNodesLengthenTheInactivityTimeoutUntilTheyAreRepaid) {
+TEST(HedgePolicy, RacesOfUnresponsiveNodesLengthenTheInactivityTimeoutUntilTheyAreRepaid) {
   HedgePolicy policy;
   policy.record_response({10ms}, 0);
   policy.charge_budget(1e12);

@@ -7,18 +7,20 @@ namespace fidelis {
 bool BlockWindow::can_add_block() {
   // Set before the check, so that a block that leaves in between cannot miss the waiter.
   is_waiting_ = true;
-  if (running_count_ >= limits_.max_running_block_count || size_bytes_ > limit_bytes_) return false;
+  if (running_count_ >= limits_.max_running_block_count || !output_budget_.has_room(0))
+    return false;
   is_waiting_ = false;
   return true;
 }
 
-void BlockWindow::add_block(uint64_t size_bytes, uint64_t slab_bytes, double row_expansion) {
+std::shared_ptr<void> BlockWindow::add_block(uint64_t size_bytes, uint64_t slab_bytes,
+                                             double row_expansion) {
   slab_bytes_ = slab_bytes;
   row_expansion_ = row_expansion;
   const auto output_bytes = static_cast<uint64_t>(limits_.min_output_size_bytes * row_expansion);
-  limit_bytes_ = std::min(output_bytes + slab_bytes, limits_.max_output_size_bytes);
-  size_bytes_ += size_bytes;
+  output_budget_.set_capacity(std::min(output_bytes + slab_bytes, limits_.max_output_size_bytes));
   ++running_count_;
+  return output_budget_.reserve_bytes(size_bytes);
 }
 
 uint64_t BlockWindow::get_target_block_size(size_t thread_count) const {
@@ -42,15 +44,14 @@ bool BlockWindow::finish_processing() {
   return take_wake_up();
 }
 
-bool BlockWindow::finish_consuming(uint64_t size_bytes) {
-  size_bytes_ -= size_bytes;
+bool BlockWindow::finish_consuming(std::shared_ptr<void> reservation) {
+  reservation.reset();
   return take_wake_up();
 }
 
 bool BlockWindow::take_wake_up() {
   return running_count_ <= limits_.refill_running_block_count &&
-         size_bytes_ + limits_.min_output_size_bytes / 4 <= limit_bytes_ &&
-         is_waiting_.exchange(false);
+         output_budget_.has_room(limits_.min_output_size_bytes / 4) && is_waiting_.exchange(false);
 }
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <optional>
 
+#include "base/byte_budget.h"
 #include "query/scan/pipeline/scan_limits.h"
 
 namespace fidelis {
@@ -19,8 +20,9 @@ class BlockWindow {
   bool can_add_block();
   /// `slab_bytes` is the size of the slabs that the block ends in. Leaving room for them
   /// lets the decoding of the next ones overlap the consumer. `row_expansion` is from
-  /// estimate_row_expansion(), and `size_bytes` includes it.
-  void add_block(uint64_t size_bytes, uint64_t slab_bytes, double row_expansion = 1);
+  /// estimate_row_expansion(), and `size_bytes` includes it. Returns the block's reservation.
+  [[nodiscard]] std::shared_ptr<void> add_block(uint64_t size_bytes, uint64_t slab_bytes,
+                                                double row_expansion = 1);
   /// Returns how large one batch's records should make the next block. Slabs too large for a core's
   /// cache are cut into no more blocks than there are threads, because each block wakes the
   /// consumer.
@@ -28,7 +30,7 @@ class BlockWindow {
 
   /// These two return whether the caller has to wake the control thread.
   bool finish_processing();
-  bool finish_consuming(uint64_t size_bytes);
+  bool finish_consuming(std::shared_ptr<void> reservation);
 
   /// The blocks that are queued or running in the pool.
   size_t get_running_count() const { return running_count_; }
@@ -41,8 +43,8 @@ class BlockWindow {
   /// Of the latest block.
   std::optional<double> row_expansion_;
   std::atomic<size_t> running_count_ = 0;
-  std::atomic<uint64_t> size_bytes_ = 0;
-  std::atomic<uint64_t> limit_bytes_ = 0;
+  /// Of the blocks that have not been consumed.
+  ByteBudget output_budget_{0};
   std::atomic<bool> is_waiting_ = false;
 };
 
