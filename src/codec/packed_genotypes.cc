@@ -133,6 +133,9 @@ void pack_genotypes(const TypedValue& cells, uint32_t sample_count, uint32_t all
 void pack_genotypes(const CellBlock& cells, uint32_t first_site_index, uint32_t site_count,
                     const PackedDestination& destination) {
   const FieldColumn& column = cells.columns[0];
+  if (destination.allele_counts != nullptr)
+    std::copy_n(cells.allele_counts.begin() + first_site_index, site_count,
+                destination.allele_counts);
   for (uint32_t index = 0; index < site_count; ++index) {
     const size_t site = first_site_index + index;
     const FieldShape shape = column.shapes[site];

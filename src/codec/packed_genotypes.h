@@ -75,6 +75,8 @@ struct PackedDestination {
   /// Is appended to, with samples numbered from `first_sample_index`.
   std::vector<ListedCode>* listed_codes = nullptr;
   uint32_t first_sample_index = 0;
+  /// If not null, element i gets the number of alleles of site i.
+  uint16_t* allele_counts = nullptr;
 };
 
 /// Writes the `sample_count` GT `cells` of a record with `allele_count` alleles to site

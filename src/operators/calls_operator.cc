@@ -124,27 +124,18 @@ Result<std::vector<uint32_t>> list_carrier_sites(const proto::CallsOperator& req
   constexpr std::array<uint32_t, 1> kFirstAlternate = {1};
   std::vector<uint32_t> carrier_sites;
   RequestedAlleles requested(request);
-  const size_t word_count = count_genotype_words(tile.selection.sample_indexes.size());
-  std::vector<GenotypeWord> words;
-  std::vector<ListedCode> listed_codes;
-  TileSelection slice{{}, tile.selection.sample_indexes, {&genotype_id, 1}};
-  for (std::span<const uint32_t> remaining = tile.selection.site_indexes; !remaining.empty();) {
-    slice.site_indexes = take_unit_sites(remaining, tile.reader.get_aligned_site_count());
-    words.resize(slice.site_indexes.size() * word_count);
-    listed_codes.clear();
-    FIDELIS_TRY(tile.reader.decode_packed_genotypes(slice, tile.fragments,
-                                                    {words.data(), word_count, &listed_codes}));
-    auto listed = listed_codes.begin();
-    for (size_t site = 0; site < slice.site_indexes.size(); ++site) {
-      const std::span<const uint32_t> alleles = requested.take_site_alleles();
-      bool may_have_carrier = !std::ranges::equal(alleles, kFirstAlternate);
-      for (const GenotypeWord& word : std::span(words).subspan(site * word_count, word_count))
-        may_have_carrier |= (word.first_alternates | word.last_alternates) != 0;
-      for (; listed != listed_codes.end() && listed->site_index == site; ++listed)
-        may_have_carrier = true;
-      if (may_have_carrier && !alleles.empty()) carrier_sites.push_back(slice.site_indexes[site]);
-    }
-  }
+  FIDELIS_TRY(tile.decode_packed_slices(
+      genotype_id, [&](auto site_indexes, auto /*allele_counts*/, std::span<const PackedRow> rows) {
+        for (size_t site = 0; site < rows.size(); ++site) {
+          const std::span<const uint32_t> alleles = requested.take_site_alleles();
+          bool may_have_carrier =
+              !std::ranges::equal(alleles, kFirstAlternate) || !rows[site].listed_codes.empty();
+          for (const GenotypeWord& word : rows[site].words)
+            may_have_carrier |= (word.first_alternates | word.last_alternates) != 0;
+          if (may_have_carrier && !alleles.empty()) carrier_sites.push_back(site_indexes[site]);
+        }
+        return Status();
+      }));
   return carrier_sites;
 }
 

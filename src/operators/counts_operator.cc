@@ -9,6 +9,31 @@
 #include "operators/tile_counts.h"
 
 namespace fidelis {
+namespace {
+
+/// Counts the stored GT of all selected samples from its bits. Only the evidence needs cells.
+Status count_packed_genotypes(const SelectedTile& tile, FieldId genotype_id, bool lists_carriers,
+                              DerivationCounter& derivation_counter, proto::TileCounts& encoded) {
+  FIDELIS_TRY(tile.decode_packed_slices(
+      genotype_id, [&](auto /*site_indexes*/, auto allele_counts, std::span<const PackedRow> rows) {
+        GenotypeCounts counts(allele_counts, lists_carriers);
+        for (uint32_t site = 0; site < rows.size(); ++site) counts.add_genotypes(site, rows[site]);
+        append_tile_counts(counts, tile.selection.sample_indexes.size(), encoded);
+        return Status();
+      }));
+  const std::vector<uint32_t> evidence_sites =
+      derivation_counter.select_evidence_sites(tile.selection.site_indexes);
+  SelectedTile evidence_tile = tile;
+  evidence_tile.selection.site_indexes = evidence_sites;
+  return evidence_tile.decode_slices(
+      [&](std::span<const uint32_t> site_indexes, const CellBlock& cells) {
+        for (uint32_t site = 0; site < cells.site_count; ++site)
+          derivation_counter.add_site(site_indexes[site], cells, site);
+        return Status();
+      });
+}
+
+}  // namespace
 
 Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const SelectedTile& tile) {
   const auto sample_count = static_cast<uint32_t>(tile.selection.sample_indexes.size());
@@ -47,7 +72,14 @@ Result<Bytes> run_counts_operator(const proto::CountsOperator& request, const Se
     }
     return Status();
   };
-  FIDELIS_TRY(tile.decode_slices(count_slice));
+  const bool counts_stored_bits = fields.genotype && !fields.computes_genotypes() &&
+                                  groups.empty() && tile.hidden_sample_indexes.empty() &&
+                                  tile.reader.get_layout() == Layout::kPositionMajor &&
+                                  sample_count == tile.reader.get_sample_count();
+  FIDELIS_TRY(counts_stored_bits
+                  ? count_packed_genotypes(tile, *fields.genotype, request.lists_carriers(),
+                                           derivation_counter, encoded)
+                  : tile.decode_slices(count_slice));
   const auto tallies = derivation_counter.compute_tallies(0, sample_count, groups);
   append_derived_counts(tallies.total, sample_count, encoded);
   for (int index = 0; index < encoded.groups_size(); ++index) {

@@ -13,6 +13,16 @@ DerivationCounter::DerivationCounter(std::span<const Derivation> derivations,
   }
 }
 
+std::vector<uint32_t> DerivationCounter::select_evidence_sites(
+    std::span<const uint32_t> site_indexes) const {
+  std::vector<uint32_t> selected;
+  for (const auto& [key, cells] : cells_by_key_) {
+    if (std::ranges::binary_search(site_indexes, key)) selected.push_back(key);
+  }
+  std::ranges::sort(selected);
+  return selected;
+}
+
 void DerivationCounter::add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index) {
   const auto found = cells_by_key_.find(site_key);
   if (found == cells_by_key_.end()) return;

@@ -18,6 +18,9 @@ class DerivationCounter {
   /// The number of different records among the evidence.
   size_t get_site_count() const { return cells_by_key_.size(); }
 
+  /// Returns those of `site_indexes` that are the key of an Evidence.
+  std::vector<uint32_t> select_evidence_sites(std::span<const uint32_t> site_indexes) const;
+
   /// Copies site `site_index` of `cells` if `site_key` is that of an Evidence.
   void add_site(uint64_t site_key, const CellBlock& cells, uint32_t site_index);
 

@@ -95,6 +95,10 @@ void GenotypeCounts::add_genotypes(uint32_t site_index, const FieldCells& genoty
       packer.pack_row(genotypes.get_cells(sample_count), sample_count, counter.get_allele_count()));
 }
 
+void GenotypeCounts::add_genotypes(uint32_t site_index, const PackedRow& row) {
+  SiteCounter(*this, site_index, 0).add_row(row);
+}
+
 void append_carriers(const PackedRow& row, uint32_t allele_index, uint32_t first_sample_index,
                      std::vector<uint32_t>& carriers) {
   const ptrdiff_t first_index = std::ssize(carriers);

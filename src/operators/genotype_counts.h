@@ -47,6 +47,8 @@ struct GenotypeCounts {
   /// The same for `sample_count` cells from read_genotypes().
   void add_genotypes(uint32_t site_index, const FieldCells& genotypes, uint32_t sample_count,
                      uint32_t first_sample_index);
+  /// The same for packed cells, numbered from 0.
+  void add_genotypes(uint32_t site_index, const PackedRow& row);
 
   bool operator==(const GenotypeCounts&) const = default;
 

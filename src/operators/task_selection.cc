@@ -114,4 +114,35 @@ Status SelectedTile::decode_slices(const SliceVisitor& visit_slice,
   return {};
 }
 
+Status SelectedTile::decode_packed_slices(FieldId genotype_id,
+                                          const PackedVisitor& visit_slice) const {
+  std::vector<uint8_t> word_sample_counts;
+  append_word_sample_counts(selection.sample_indexes.size(), word_sample_counts);
+  const size_t word_count = word_sample_counts.size();
+  std::vector<GenotypeWord> words;
+  std::vector<ListedCode> listed_codes;
+  std::vector<uint16_t> allele_counts;
+  std::vector<PackedRow> rows;
+  TileSelection slice{{}, selection.sample_indexes, {&genotype_id, 1}};
+  for (std::span<const uint32_t> remaining = selection.site_indexes; !remaining.empty();) {
+    slice.site_indexes = take_unit_sites(remaining, reader.get_aligned_site_count());
+    const size_t site_count = slice.site_indexes.size();
+    words.resize(site_count * word_count);
+    allele_counts.resize(site_count);
+    rows.resize(site_count);
+    listed_codes.clear();
+    FIDELIS_TRY(reader.decode_packed_genotypes(
+        slice, fragments, {words.data(), word_count, &listed_codes, 0, allele_counts.data()}));
+    auto listed_end = listed_codes.begin();
+    for (size_t site = 0; site < site_count; ++site) {
+      const auto listed_start = listed_end;
+      while (listed_end != listed_codes.end() && listed_end->site_index == site) ++listed_end;
+      rows[site] = {std::span(words).subspan(site * word_count, word_count), word_sample_counts,
+                    std::span(listed_start, listed_end)};
+    }
+    FIDELIS_TRY(visit_slice(slice.site_indexes, allele_counts, rows));
+  }
+  return {};
+}
+
 }  // namespace fidelis

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "codec/packed_genotypes.h"
 #include "codec/tile_reader.h"
 #include "proto/tile_task.pb.h"
 
@@ -56,6 +57,13 @@ struct SelectedTile {
   /// The slices depend on the layout, but end only at multiples of `alignment_site_count`, which is
   /// a power of two.
   Status decode_slices(const SliceVisitor& visit_slice, uint32_t alignment_site_count = 1) const;
+
+  using PackedVisitor = std::function<Status(std::span<const uint32_t> site_indexes,
+                                             std::span<const uint16_t> allele_counts,
+                                             std::span<const PackedRow> rows)>;
+  /// As decode_slices(), for the stored GT alone, in a fraction of the time. It does not hide
+  /// samples.
+  Status decode_packed_slices(FieldId genotype_id, const PackedVisitor& visit_slice) const;
 
   const TileReader& reader;
   TileSelection selection;

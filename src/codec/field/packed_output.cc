@@ -103,6 +103,8 @@ void store_packed_genotypes(const Grid& grid, const FieldPlanes& field,
                 destination.words + first_site_index * destination.row_stride,
                 destination.row_stride);
   }
+  for (size_t index = 0; destination.allele_counts != nullptr && index < rows.size(); ++index)
+    destination.allele_counts[first_site_index + index] = allele_counts[rows[index]];
   const bool has_irregular_cells = field.genotypes.has_flag(kIrregularFlag);
   // Without branches, because few rows need more, and they are unpredictable.
   const Plane<uint32_t> other_indexes(rows.size() + 1);

@@ -28,6 +28,9 @@ bool BatchPrefetcher::request_windows() {
   const uint64_t min_read_bytes = context_.fetch.resources.read_sizer.get_min_tile_read_bytes();
   const uint64_t window_bytes = context_.limits.get_window_size(min_read_bytes);
   prefetch_budget_.set_capacity(context_.limits.get_prefetch_size(min_read_bytes));
+  // A row's context may keep a slab until later windows have arrived.
+  if (decoding_window_ && (decoding_window_->last_slab.expired() || windows_.empty()))
+    decoding_window_.reset();
   while (stream_.has_unrequested_sites() && prefetch_budget_.has_room(window_bytes / 2)) {
     const auto [ranks, size_bytes] = stream_.choose_window(window_bytes);
     stream_.request_window(ranks, 1.0 * requested_site_count_ / get_estimated_site_count());
@@ -56,6 +59,8 @@ bool BatchPrefetcher::produce_slab() {
   }
   if (ranks.end == windows_.front().end_rank) {
     stream_.release_window(ranks.end);
+    decoding_window_ = std::move(windows_.front());
+    decoding_window_->last_slab = slab_rows.slab;
     windows_.pop_front();
   }
   return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "base/byte_budget.h"
 #include "query/scan/pipeline/batch_stream.h"
@@ -28,6 +29,8 @@ class BatchPrefetcher {
   struct Window {
     uint32_t end_rank;
     ByteBudget::Reservation reservation;
+    /// Set once the window is released.
+    std::weak_ptr<const BatchSlab> last_slab;
   };
 
   /// These two return whether they have taken a step.
@@ -42,6 +45,9 @@ class BatchPrefetcher {
   ByteBudget prefetch_budget_{0};
   /// Requested and not released.
   std::deque<Window> windows_;
+  /// The latest released window, while its slabs keep its bytes. The next window then reuses their
+  /// memory, which saves a wide scan a third of its buffers.
+  std::optional<Window> decoding_window_;
   /// Of all the windows so far.
   uint64_t requested_site_count_ = 0;
 };
