@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <limits>
 #include <memory>
 #include <tuple>
 
@@ -15,6 +16,17 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kWakeTimeout = 10ms;
+
+/// Appends up to `count` threads to `threads`. Errors: kOutOfMemory.
+Status start_threads(size_t count, const auto& function, std::list<std::thread>& threads) {
+  return catch_allocation_failure([&] {
+    for (size_t index = 0; index < count; ++index) {
+      check_address_space(kThreadStackBytes);
+      threads.emplace_back(function);
+    }
+    return Status();
+  });
+}
 
 }  // namespace
 
@@ -51,6 +63,13 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
   TaskQueue new_tasks;
   auto node = new_tasks.extract(new_tasks.emplace(now + deferral, std::move(task)));
   const MutexLock lock(mutex_);
+  const bool is_unlimited = max_thread_count_ == std::numeric_limits<unsigned>::max();
+  if (is_unlimited && tasks_.size() >= idle_thread_count_ + waking_thread_count_) {
+    // Tasks of such a pool may wait for each other, so none may rely on a start that can fail.
+    if (!start_threads(1, [this] { run_worker(); }, threads_)) throw std::bad_alloc();
+    ++thread_count_;
+    ++waking_thread_count_;
+  }
   const std::function<void()>* const queued_task = &node.mapped();
   tasks_.insert(tasks_.end(), std::move(node));
   // Waking a thread takes as long as preparing a task, so the workers wake each other.
@@ -60,6 +79,7 @@ void ThreadPool::submit_task(std::function<void()> task, Duration deferral) {
     if (node) throw std::bad_alloc();
     return;
   }
+  if (is_unlimited) wake_workers(1);
   // glibc can lose a notification (its bug 25847), which would stop the pool for good.
   if (notification_count_ > 0 && now > wake_time_ + kWakeTimeout) {
     wake_time_ = now;
@@ -102,13 +122,7 @@ bool ThreadPool::wake_workers(size_t count) {
   {
     const MutexUnlock unlock(mutex_);
     for (size_t index = 0; index < notify_count; ++index) condition_.notify_one();
-    status = catch_allocation_failure([&] {
-      while (threads.size() < start_count) {
-        check_address_space(kThreadStackBytes);
-        threads.emplace_back([this] { run_worker(); });
-      }
-      return Status();
-    });
+    status = start_threads(start_count, [this] { run_worker(); }, threads);
   }
   thread_count_ -= start_count - threads.size();
   waking_thread_count_ -= start_count - threads.size();

@@ -1,9 +1,8 @@
 #include "coordinator/heartbeat_service.h"
 
 #include <ctime>
-#include <ranges>
 
-#include "proto/node.pb.h"
+#include "coordinator/node_probe.h"
 #include "rpc/expired_servers.h"
 
 namespace fidelis {
@@ -14,8 +13,6 @@ constexpr size_t kMinRelayedNodeCount = 32;
 constexpr Duration kRelayInterval = 250ms;
 constexpr Duration kRelayTimeout = 3s;
 constexpr Duration kProbeTimeout = 400ms;
-/// Per relay interval. A probe may need a handshake, and a failed relay makes many nodes overdue.
-constexpr size_t kMaxProbeCount = 8;
 
 /// A node's open connections can outlive the certificate that it presents to new clients.
 Status check_node_certificate(const proto::HeartbeatRequest& heartbeat) {
@@ -36,7 +33,7 @@ HeartbeatService::HeartbeatService(const CoordinatorContext& context,
       calls_(context.session.get_rpc_client()),
       relay_task_(kRelayInterval, [this] {
         relay_heartbeats();
-        probe_overdue_nodes();
+        probe_overdue_nodes(context_.registry, calls_, kProbeTimeout);
       }) {
   context.server.add_async_method<proto::HeartbeatRequest>(
       Access::kServerOnly, [this](proto::HeartbeatRequest request, const auto& call) {
@@ -66,17 +63,6 @@ Result<proto::HeartbeatResponse> HeartbeatService::answer_heartbeat(
   response.set_is_relaying(is_relaying_);
   if (request.needs_relay()) *batch_.add_heartbeats() = std::move(request);
   return response;
-}
-
-void HeartbeatService::probe_overdue_nodes() {
-  const std::vector<proto::HeartbeatRequest> nodes = context_.registry.list_overdue_nodes();
-  for (const proto::HeartbeatRequest& node : nodes | std::views::take(kMaxProbeCount)) {
-    calls_.start_call<proto::ReadChunksResponse>(
-        node.address(), proto::ReadChunksRequest(), kProbeTimeout,
-        [this, node_id = node.node_id()](const auto& response) {
-          if (!response) context_.registry.record_failed_probe(node_id);
-        });
-  }
 }
 
 void HeartbeatService::relay_heartbeats() {

@@ -21,8 +21,6 @@ class HeartbeatService {
  private:
   Result<proto::HeartbeatResponse> answer_heartbeat(proto::HeartbeatRequest request);
   void relay_heartbeats();
-  /// A heartbeat is also lost with its relay, so only a failed probe tells clients to avoid a node.
-  void probe_overdue_nodes();
 
   const CoordinatorContext& context_;
   const EtcdSupervisor& supervisor_;

@@ -13,24 +13,25 @@ namespace {
 constexpr Duration kDecodeTime = 1ns;
 constexpr Duration kOperatorTime = 1ns;
 
+Status check_operator_count(const proto::TileTask& task) {
+  const int operator_count = task.has_cells() + task.has_counts() + task.has_calls() +
+                             task.has_sites() + task.has_carriers();
+  if (operator_count == 1) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the task has operator_count={}, expected 1",
+                    operator_count);
+}
+
 Result<Bytes> run_operator(const proto::TileTask& task, const SelectedTile& tile) {
-  switch (task.operation_case()) {
-    case proto::TileTask::kCells:
-      return run_cells_operator(task.cells(), tile);
-    case proto::TileTask::kCounts:
-      return run_counts_operator(task.counts(), tile);
-    case proto::TileTask::kCalls:
-      return run_calls_operator(task.calls(), tile);
-    case proto::TileTask::kCarriers:
-      return run_carriers_operator(task.carriers(), tile);
-    default:
-      return make_error(ErrorCode::kInvalidArgument, "the task has no operator");
-  }
+  if (task.has_cells()) return run_cells_operator(task.cells(), tile);
+  if (task.has_counts()) return run_counts_operator(task.counts(), tile);
+  if (task.has_calls()) return run_calls_operator(task.calls(), tile);
+  return run_carriers_operator(task.carriers(), tile);
 }
 
 }  // namespace
 
 Result<TaskPlan> plan_tile_task(const proto::TileTask& task, const OpenedIndex& index) {
+  FIDELIS_TRY(check_operator_count(task));
   if (task.has_sites() != (index.site != nullptr)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the operator does not apply to this kind of chunk");
@@ -51,6 +52,7 @@ Result<TaskPlan> plan_tile_task(const proto::TileTask& task, const OpenedIndex& 
 
 Result<TaskResult> run_tile_task(const proto::TileTask& task, const OpenedIndex& index,
                                  const ChunkFragments& fragments) {
+  FIDELIS_TRY(check_operator_count(task));
   if (task.has_sites()) return run_sites_operator(task.sites(), *index.site, fragments);
   const TileReader& reader = *index.tile;
   const auto selection = FIDELIS_TRY(TaskSelection::expand_task(task, reader.get_sample_count()));

@@ -1,11 +1,11 @@
 #include "coordinator/operations/access_service.h"
 
-#include <future>
 #include <vector>
 
 #include "base/log.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
+#include "coordinator/operations/announcement.h"
 #include "coordinator/operations/grant_keys.h"
 #include "coordinator/operations/user_records.h"
 #include "etcd/revocation_file.h"
@@ -17,6 +17,7 @@ namespace {
 /// Also how long a confirmation holds, so a coordinator that has missed an announcement asks the
 /// quorum before it serves again.
 constexpr Duration kAnnouncementTimeout = 2s;
+constexpr Duration kBusyAnnouncementTimeout = 10s;
 /// A coordinator without a catalog, such as a standby, asks the others this often.
 constexpr Duration kRemoteInterval = 10s;
 constexpr Duration kRemoteTimeout = 500ms;
@@ -61,13 +62,8 @@ void AccessService::announce_change() {
   *request.mutable_revocations() = AccessPolicy(std::move(state)).get_state().revocations();
   std::vector<std::string> addresses = context_.session.get_coordinator_addresses();
   for (const auto& node : context_.registry.list_live_nodes()) addresses.push_back(node.address());
-  std::vector<std::future<Result<Reply<proto::Empty>>>> calls;
-  calls.reserve(addresses.size());
-  for (const std::string& address : addresses) {
-    calls.push_back(context_.session.get_rpc_client().submit_call<proto::Empty>(
-        address, request, {.timeout = kAnnouncementTimeout}));
-  }
-  for (const auto& call : calls) call.wait();
+  send_announcement(context_.session.get_rpc_client(), addresses, request, kAnnouncementTimeout,
+                    kBusyAnnouncementTimeout);
   const MutexLock lock(cache_mutex_);
   announced_digest_ = compute_access_digest(*snapshot).serialize_bytes();
 }

@@ -5,8 +5,12 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <array>
 #include <atomic>
 
+#include "coordinator/node_probe.h"
+#include "proto/node.pb.h"
+#include "rpc/rpc_server.h"
 #include "tests/support/local_etcd.h"
 
 namespace fidelis {
@@ -24,12 +28,12 @@ class NodeRegistryTest : public ::testing::Test {
     send_heartbeat(2);
   }
 
-  void send_heartbeat(uint32_t node_id) {
+  void send_heartbeat(uint32_t node_id, const std::string& address = "") {
     proto::HeartbeatRequest heartbeat;
     heartbeat.set_cluster_id("cluster");
     heartbeat.set_node_id(node_id);
     heartbeat.set_machine(fmt::format("machine-{}", node_id));
-    heartbeat.set_address(fmt::format("machine-{}:7401", node_id));
+    heartbeat.set_address(address.empty() ? fmt::format("machine-{}:7401", node_id) : address);
     ASSERT_TRUE(registry_.record_heartbeat(heartbeat));
   }
 
@@ -86,6 +90,40 @@ TEST_F(NodeRegistryTest, ProbeThatFailsAfterAHeartbeatIsIgnored) {
   send_heartbeat(1);
   registry_.record_failed_probe(1);
   EXPECT_TRUE(is_live_in_plans(1));
+}
+
+TEST_F(NodeRegistryTest, ProbeMarksOnlyAnOverdueNodeThatDoesNotAnswer) {
+  std::vector<std::unique_ptr<RpcServer>> servers;
+  std::vector<std::string> addresses;
+  std::array<std::atomic<int>, 4> call_counts{};
+  for (const uint32_t node_id : {1, 2, 3}) {
+    RpcServer& server = *servers.emplace_back(
+        RpcServer::create_server({"127.0.0.1:0", member_.get_tls()}).take_value());
+    // A call that is dropped fails.
+    server.add_async_method<proto::ReadChunksRequest>(
+        Access::kAnyRole, [&, node_id](const auto&, const auto& call) {
+          ++call_counts[node_id];
+          if (node_id == 1) call->send_response(proto::ReadChunksResponse());
+        });
+    server.start_serving();
+    addresses.push_back(fmt::format("127.0.0.1:{}", server.get_port()));
+    send_heartbeat(node_id, addresses.back());
+  }
+  advance_time(kLivenessTimeout / 2);
+  send_heartbeat(3, addresses.back());
+
+  const auto client = RpcClient::create_client({.tls = member_.get_tls()}).take_value();
+  CallGroup calls(*client);
+  probe_overdue_nodes(registry_, calls, 1h);
+  // These replies follow those of the probes.
+  for (const std::string& address : addresses) {
+    std::ignore =
+        client->call_method<proto::ReadChunksResponse>(address, proto::ReadChunksRequest());
+  }
+  EXPECT_THAT(std::vector<int>(call_counts.begin(), call_counts.end()), ElementsAre(0, 2, 2, 1));
+  EXPECT_TRUE(is_live_in_plans(1));
+  EXPECT_FALSE(is_live_in_plans(2));
+  EXPECT_TRUE(is_live_in_plans(3));
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ TEST_F(ReconstructionTest, EveryOperatorGivesTheSameBytesOnEveryMachineAndFromEv
       read_range(locate_chunk(1, true), {0, secondary.size_bytes()}).take_value()));
   const ChunkFragments decoded_pages = decode_in_client(1);
   for (const proto::TileTask& task : make_tasks()) {
-    SCOPED_TRACE(task.operation_case());
+    SCOPED_TRACE(task.ShortDebugString().substr(0, 200));
     const Bytes expected = run_local_task(task, primary_pages, index_size_bytes);
     EXPECT_EQ(run_local_task(task, secondary_pages, secondary.index_size_bytes()), expected);
     EXPECT_EQ(run_local_task(task, decoded_pages, index_size_bytes), expected);

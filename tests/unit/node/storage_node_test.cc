@@ -93,6 +93,10 @@ TEST_F(StorageNodeTest, TombstoneForAnotherNodeDeletesNothing) {
   EXPECT_TRUE(read_slot(2).has_code(ErrorCode::kNotFound));
 }
 
+TEST_F(StorageNodeTest, ProbeOfACoordinatorIsAnswered) {
+  EXPECT_TRUE(call_node(Role::kServer, proto::ReadChunksRequest()));
+}
+
 TEST_F(StorageNodeTest, InvalidRequestsAreRefused) {
   proto::ReadChunksRequest read;
   read.add_reads()->add_first_pages(0);

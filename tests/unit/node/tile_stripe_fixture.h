@@ -62,7 +62,12 @@ class TileStripeFixture : public NodeFixture {
     calls.mutable_allele_indexes()->Resize(300, 1);
     *tasks[3].mutable_carriers()->mutable_call_fields() = calls.call_fields();
     // Only the Sites operator, which reads no cell, is left out.
-    EXPECT_EQ(tasks.size() + 1, proto::TileTask::descriptor()->oneof_decl(0)->field_count());
+    const auto& descriptor = *proto::TileTask::descriptor();
+    size_t operator_count = 0;
+    for (int index = 0; index < descriptor.field_count(); ++index) {
+      operator_count += descriptor.field(index)->message_type() != nullptr;
+    }
+    EXPECT_EQ(tasks.size() + 1, operator_count);
     return tasks;
   }
 

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "coordinator/operations/announcement.h"
 #include "executor/coordinator_call.h"
 #include "proto/coordinator.pb.h"
 #include "rpc/certificate_authority.h"
@@ -121,6 +122,18 @@ TEST_F(RetryTest, ReplyOfAServerIsPreferredToATransportError) {
     message = send_request<ReadRequest>(timeout).get_error().message;
   }
   EXPECT_THAT(message, ::testing::EndsWith("no quorum"));
+}
+
+TEST_F(RetryTest, AnnouncementWaitsForASlowServerAndNotForAPausedOne) {
+  std::atomic<bool> is_applied = false;
+  add_paused_server();
+  add_server([&](ServerCall&) {
+    std::this_thread::sleep_for(2500ms);
+    is_applied = true;
+    return Status();
+  });
+  send_announcement(*client_, addresses_, ReadRequest(), 2s, 1h);
+  EXPECT_TRUE(is_applied);
 }
 
 TEST_F(RetryTest, ConnectionOpensWithoutACall) {

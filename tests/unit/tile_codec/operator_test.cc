@@ -98,6 +98,7 @@ TEST(TileOperators, GenotypeResultsDoNotDependOnTheLayout) {
   expect_value(result.decode_alternate_counts(selection.get_view(), actual.data(), stride));
   EXPECT_EQ(actual, expected);
 
+  task.clear_cells();
   *task.mutable_counts()->mutable_call_fields() =
       encode_call_fields({.genotype = selection.field_ids[0]});
   encode_groups({{0}, {0, 1}}, *task.mutable_counts());
@@ -108,6 +109,7 @@ TEST(TileOperators, GenotypeResultsDoNotDependOnTheLayout) {
 /// Asks for the first ALT allele of every site.
 proto::TileTask make_calls_task(const StoredTestTile& stored, const OwnedSelection& selection) {
   proto::TileTask task = make_cells_task(selection, stored.tile.cells);
+  task.clear_cells();
   proto::CallsOperator& calls = *task.mutable_calls();
   *calls.mutable_call_fields() = encode_call_fields({.genotype = stored.find_genotype_field()});
   *calls.mutable_returned_field_ids() = task.field_ids();
@@ -181,14 +183,16 @@ TEST(TileOperators, InvalidTasksAndResultsAreRefused) {
   const StoredTestTile stored(generate_realistic_tile(1, 100, 8));
   OwnedSelection selection = select_all(stored.tile.cells);
   const proto::TileTask valid_task = make_cells_task(selection, stored.tile.cells);
-  std::vector tasks(8, valid_task);
-  tasks[0].clear_operation();
+  std::vector tasks(9, valid_task);
+  tasks[0].clear_cells();
   tasks[1].add_site_counts(1);
   tasks[2].set_site_counts(0, kMaxTaskSiteCount + 1);
   tasks[3].set_first_site_indexes(0, UINT32_MAX);
   tasks[4].add_sample_indexes(8);
   tasks[5].add_field_ids(0);
   tasks[6].mutable_cells()->set_frame_site_count(0);
+  tasks[8].mutable_counts();
+  tasks[7].clear_cells();
   *tasks[7].mutable_counts()->mutable_call_fields() = encode_call_fields({.genotype = 77});
   for (const proto::TileTask& task : tasks) {
     EXPECT_TRUE(stored.run_task(task, 1).has_code(ErrorCode::kInvalidArgument))
