@@ -6,7 +6,9 @@
 namespace fidelis {
 
 /// Keeps freed memory for reuse, unless that would be much of the peak under `memory_limit_bytes`.
-void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count);
+/// A lookup gets no huge pages: each thread would wait for longer to clear one than it then saves.
+void configure_query_memory(size_t memory_limit_bytes, unsigned thread_count,
+                            bool is_lookup = false);
 
 /// Ends the process without joining its threads and freeing their memory, which takes a sixth of a
 /// short query's time (journal/start-up.md). Do not call it after a corrupt read, whose report may

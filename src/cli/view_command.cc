@@ -54,12 +54,25 @@ void exit_on_closed_pipe() {
   std::raise(SIGPIPE);
 }
 
+/// Whether `request` selects no more positions than a few exons have.
+bool is_lookup(const ScanRequest& request) {
+  if (!request.regions) return false;
+  int64_t remaining_count = 10'000;
+  for (const auto& [contig, ranges] : request.regions->get_contigs()) {
+    for (const PositionRange& range : ranges) {
+      if (range.end - remaining_count > range.start) return false;
+      remaining_count -= range.end - range.start;
+    }
+  }
+  return true;
+}
+
 Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   FIDELIS_TRY(complete_arguments(arguments));
-  configure_query_memory(arguments.memory_limit_bytes, arguments.thread_count);
   const StatsFile stats_file = FIDELIS_TRY(StatsFile::open_path(arguments.stats_path));
   const auto session = FIDELIS_TRY(command_line.open_session(arguments.thread_count));
   ScanRequest request = FIDELIS_TRY(resolve_selection(*session, arguments.selection));
+  configure_query_memory(arguments.memory_limit_bytes, arguments.thread_count, is_lookup(request));
   request.layout = FIDELIS_TRY(parse_layout(arguments.layout));
   request.memory_limit_bytes = arguments.memory_limit_bytes;
   request.loads_sample_names = arguments.output.includes_header;
@@ -74,7 +87,8 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
     print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
   }
   const ScanStats stats = view.scan->get_stats();
-  const Status stats_status = stats_file.write_json(format_stats_json(stats));
+  const Status stats_status =
+      arguments.stats_path.empty() ? Status() : stats_file.write_json(format_stats_json(stats));
   if (status.has_code(ErrorCode::kCancelled)) exit_on_closed_pipe();
   FIDELIS_TRY(status);
   FIDELIS_TRY(stats_status);
