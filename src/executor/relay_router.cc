@@ -58,17 +58,17 @@ class RelayRouter::RelayedCall : public std::enable_shared_from_this<RelayedCall
 
 void RelayRouter::assign_relays(const NodeEndpoints& nodes, size_t slot_count) {
   const MutexLock lock(mutex_);
-  if (std::exchange(has_assigned_relays_, true) ||
-      static_cast<size_t>(nodes.size()) < options_.min_node_count) {
-    return;
-  }
+  if (std::exchange(has_assigned_relays_, true)) return;
+  // A node that is its own relay is called directly.
+  const uint32_t group_size =
+      std::cmp_less(nodes.size(), options_.min_node_count) ? 1 : options_.group_size;
   std::map<uint32_t, const std::string*> live_addresses;
   for (const proto::NodeEndpoint& node : nodes) {
     if (node.is_live()) live_addresses.emplace(node.node_id(), &node.address());
   }
   std::map<uint32_t, std::shared_ptr<Relay>> group_relays;
   for (const auto& [node_id, address] : live_addresses) {
-    std::shared_ptr<Relay>& relay = group_relays[node_id / options_.group_size];
+    std::shared_ptr<Relay>& relay = group_relays[node_id / group_size];
     if (relay) {
       routes_[*address].relay = relay;
     } else {

@@ -39,7 +39,8 @@ class RelayRouter {
       : rpc_client_(rpc_client), options_(options) {}
 
   /// Chooses the relays from the first node list. Nodes that it lacks are called directly. If
-  /// `slot_count` reads are likely to need every relay, it starts connecting to them.
+  /// `slot_count` reads are likely to need every relay, or every node of a cluster without relays,
+  /// it starts connecting to them.
   void assign_relays(const NodeEndpoints& nodes, size_t slot_count = 0);
 
   /// As RpcClient::start_raw_call(), for a read without an attachment.

@@ -128,7 +128,11 @@ void MaintenanceService::add_leader_method(Access access,
             {.timeout = std::min(kForwardTimeout, call.get_deadline() - Clock::now()),
              .request_id = call.get_request_id()});
         if (response) return response;
-        return add_alarm_context(response.get_error(), space_monitor_.get_own_space());
+        Error error = response.get_error();
+        // As for a leader whose certificate has expired. Every coordinator would repeat this
+        // refusal, so the client would take it for final.
+        if (error.code == ErrorCode::kPermissionDenied) error.code = ErrorCode::kUnavailable;
+        return add_alarm_context(error, space_monitor_.get_own_space());
       });
 }
 
