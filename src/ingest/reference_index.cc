@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <cctype>
 #include <set>
+#include <utility>
 
+#include "base/failpoint.h"
 #include "codec/site_page.h"
 #include "codec/typed_value.h"
-#include "executor/catalog_queries.h"
 
 namespace fidelis {
 namespace {
@@ -109,15 +110,26 @@ RegionSet::RangesByContig ReferenceIndex::list_ranges(
 
 Status ReferenceIndex::compare_batches(ScanClient& scan_client,
                                        std::vector<uint64_t>& checked_attempt_ids) const {
-  // A batch that is withdrawn during the comparison fails it once.
-  if (scan_batches(scan_client, checked_attempt_ids)) return {};
-  return scan_batches(scan_client, checked_attempt_ids);
+  auto batches = FIDELIS_TRY(list_batches(scan_client.get_session()));
+  for (bool has_failed = false;;) {
+    Status status = scan_batches(scan_client, batches, checked_attempt_ids);
+    if (status) return status;
+    // Each withdrawal of a listed batch may fail the comparison. Another failure is retried once.
+    const auto listed_batches =
+        std::exchange(batches, FIDELIS_TRY(list_batches(scan_client.get_session())));
+    const auto is_withdrawn = [&](const proto::BatchSummary& batch) {
+      return std::ranges::count(batches, batch.attempt_id(), &proto::BatchSummary::attempt_id) == 0;
+    };
+    if (std::ranges::none_of(listed_batches, is_withdrawn) && std::exchange(has_failed, true)) {
+      return status;
+    }
+  }
 }
 
 Status ReferenceIndex::scan_batches(ScanClient& scan_client,
+                                    std::vector<proto::BatchSummary> batches,
                                     std::vector<uint64_t>& checked_attempt_ids) const {
   const std::set<uint64_t> checked_ids(checked_attempt_ids.begin(), checked_attempt_ids.end());
-  auto batches = FIDELIS_TRY(list_batches(scan_client.get_session()));
   std::erase_if(batches, [&](const proto::BatchSummary& batch) {
     return checked_ids.contains(batch.attempt_id());
   });
@@ -127,6 +139,7 @@ Status ReferenceIndex::scan_batches(ScanClient& scan_client,
       list_ranges(FIDELIS_TRY(list_contigs(scan_client.get_session())));
   // A scan of several batches would merge their rows, in more than linear time.
   for (const proto::BatchSummary& batch : batches) {
+    hit_failpoint("ingest.before_comparison");
     if (!ranges.empty()) FIDELIS_TRY(scan_batch(scan_client, batch.name(), ranges));
     checked_attempt_ids.push_back(batch.attempt_id());
   }

@@ -8,6 +8,7 @@
 #include "base/lru_cache.h"
 #include "codec/site_chunk.h"
 #include "codec/spill_store.h"
+#include "executor/catalog_queries.h"
 #include "query/scan/scan_client.h"
 
 namespace fidelis {
@@ -41,7 +42,8 @@ class ReferenceIndex {
   static constexpr size_t kDecodedPageCacheBytes = 16 << 20;
 
   Result<std::shared_ptr<const SiteBlock>> load_page(const Page& page) const;
-  Status scan_batches(ScanClient& scan_client, std::vector<uint64_t>& checked_attempt_ids) const;
+  Status scan_batches(ScanClient& scan_client, std::vector<proto::BatchSummary> batches,
+                      std::vector<uint64_t>& checked_attempt_ids) const;
   Status scan_batch(ScanClient& scan_client, const std::string& batch_name,
                     const RegionSet::RangesByContig& ranges) const;
   RegionSet::RangesByContig list_ranges(const std::vector<proto::Contig>& known_contigs) const;
