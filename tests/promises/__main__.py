@@ -1,6 +1,7 @@
 """Records clients of a local cluster under faults, and checks the record against the promises."""
 
 import argparse
+import gc
 import json
 import sys
 from pathlib import Path
@@ -35,6 +36,8 @@ def main() -> int:
             topology = arguments.machines, arguments.nodes_per_machine
             record_run(record, arguments.seed, arguments.seconds, *topology)
     run = json.loads((record.path / "run.json").read_text())
+    # The model's objects form no cycles, and traversing them would double the time.
+    gc.disable()
     operations = record.read_operations()
     report = check_record(record, operations, arguments.processes)
     violations = run.pop("errors") + report.violations

@@ -1,9 +1,9 @@
 """The reference model of docs/matrix.md: absent cells, masks and remapped values."""
 
 import re
-from functools import cache
+from functools import cache, lru_cache
 
-from promises.batches import Record, split_call
+from promises.batches import Record, Region, split_call
 from promises.queries import Query
 from promises.rows import MatrixRow, normalize_allele, passes_filters
 from promises.selection import SelectedBatch
@@ -63,10 +63,10 @@ def is_called_in(record: Record, sample_index: int, query: Query) -> bool:
     return "." not in genotype and passes_filters(record, query)
 
 
-def carries_overlapping_allele(records: list[Record], row: MatrixRow, sample_index: int) -> bool:
+def carries_overlapping_allele(records: list[Record], span: Region, sample_index: int) -> bool:
     return any(
         record.position + len(normalize_allele(record.ref, record.alts[int(allele) - 1])[0])
-        > row.span.start
+        > span.start
         for record in records
         for allele in split_call(record.get_fields(sample_index)["GT"])
         if allele not in ".0"
@@ -74,15 +74,15 @@ def carries_overlapping_allele(records: list[Record], row: MatrixRow, sample_ind
 
 
 def derive_from_blocks(
-    records: list[Record], row: MatrixRow, sample_index: int, query: Query
+    records: list[Record], span: Region, sample_index: int, query: Query
 ) -> Cell:
     """Rules 3 and 4."""
-    covered_end = row.span.start - 1
+    covered_end = span.start - 1
     called_records = [record for record in records if is_called_in(record, sample_index, query)]
     for record in called_records:
         if record.position <= covered_end + 1:
             covered_end = max(covered_end, record.end)
-    if covered_end < row.span.end or carries_overlapping_allele(records, row, sample_index):
+    if covered_end < span.end or carries_overlapping_allele(records, span, sample_index):
         return MISSING
     sources = [record.get_fields(sample_index) for record in called_records]
     fields = {"GT": "/".join("0" * len(split_call(sources[0]["GT"])))}
@@ -90,6 +90,22 @@ def derive_from_blocks(
         values = [source[name] for source in sources if source.get(name, ".") != "."]
         fields[name] = min(values, key=int, default=".")
     return "derived", fields
+
+
+def covers_span(record: Record, span: Region) -> bool:
+    return record.position <= span.start and span.end <= record.end
+
+
+@lru_cache(maxsize=64)
+def derive_inside_block(
+    block: Record, contig: str, sample_indexes: tuple[int, ...], min_gq: int, min_dp: int
+) -> list[Cell]:
+    """These cells are the same for all rows inside `block`, so the cache saves most of the time."""
+    span, query = (
+        Region(contig, block.position, block.end),
+        Query("view", min_gq=min_gq, min_dp=min_dp),
+    )
+    return [derive_from_blocks([block], span, index, query) for index in sample_indexes]
 
 
 def list_unlisted_cells(
@@ -104,11 +120,13 @@ def list_unlisted_cells(
         return [UNLISTED] * len(indexes)
     if contig == "chrY" and not any(batch.y_ploidies):
         return [UNDEFINED] * len(indexes)
+    if not records and contig != "chrY":
+        return [("assumed", {"GT": "0/0"})] * len(indexes)
     cells: list[Cell] = []
     for index in indexes:
         ploidy = batch.get_ploidy(contig, index)
         is_called = all(is_called_in(record, index, query) for record in records)
-        if ploidy and is_called and not carries_overlapping_allele(records, row, index):
+        if ploidy and is_called and not carries_overlapping_allele(records, row.span, index):
             cells.append(("assumed", {"GT": "/".join("0" * ploidy)}))
         else:
             cells.append(MISSING)
@@ -131,8 +149,11 @@ def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> 
         if query.form == "stored":
             return [UNDEFINED] * len(indexes)
         return [derive_non_carrier(passing_variants, index, query) for index in indexes]
+    if len(records) == 1 and records[0].is_block and covers_span(records[0], row.span):
+        mask = query.min_gq, query.min_dp
+        return derive_inside_block(records[0], row.span.contig, indexes, *mask)
     if selected.batch.has_blocks:
-        return [derive_from_blocks(records, row, index, query) for index in indexes]
+        return [derive_from_blocks(records, row.span, index, query) for index in indexes]
     return list_unlisted_cells(records, row, selected, query)
 
 

@@ -12,7 +12,7 @@ FILE_KINDS = {
     "chunks": ["chunks/*/*.chunk"],
     "commit-records": ["chunks/*/records/*"],
     "node-identity": ["chunks/*/identity.toml", "chunks/*/owner", "chunks/*/records.migrated"],
-    "node-state": ["chunks/*/access_state", "chunks/*/tombstones.log"],
+    "access-and-tombstones": ["**/access_state", "chunks/*/tombstones.log", "etcd_revocations.crl"],
     "etcd-database": ["etcd/**/snap/*"],
     "etcd-wal": ["etcd/**/wal/*.wal"],
     "etcd-membership": ["etcd_membership.pb"],

@@ -30,8 +30,12 @@ def apply_withdrawal(selected: SelectedBatch, change: Change, loses_sites: bool)
         return selected
     if loses_sites and change.kind == "withdraw-batch":
         return replace(selected, erased_samples=frozenset(), has_lost_sites=True)
-    names = change.samples or selected.batch.sample_names
-    return replace(selected, erased_samples=selected.erased_samples.union(names))
+    names = selected.erased_samples.union(change.samples or selected.batch.sample_names)
+    # With --keep-info, the erasure also removes the other INFO keys.
+    state = replace(selected.state, withdrawn_samples=names, kept_info_key=change.keep_info)
+    return replace(
+        selected, erased_samples=names, state=state if change.keep_info else selected.state
+    )
 
 
 def apply_running_withdrawals(selection: Selection, effects: list[Effect]) -> list[Selection]:
