@@ -37,6 +37,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 - [Arrays for Python](python-arrays.md)
 - [A lazy dataset on Dask](python-dataset.md)
 - [The source layout, the installed API and the wheel](cpp-api.md)
+- [One mechanism for each job](one-mechanism.md)
 
 ## The read path
 

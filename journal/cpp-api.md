@@ -48,4 +48,4 @@ keepalive timer requests the stop. `CancelFunction` stays in `rpc`, and `cancel_
 watch still polls a predicate, which compares epochs.
 
 Annotations for `-Wthread-safety` were not added: libstdc++'s mutex and locks have none, so 101 mutexes in 84 files
-would need wrapper types first.
+would need wrapper types first. [One mechanism for each job](one-mechanism.md) later added them, and removed `CancelFunction`.

@@ -4,14 +4,11 @@
 #include <map>
 
 #include "executor/manifest_cache.h"
+#include "executor/tuning.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
 namespace {
-
-/// About half a millisecond of parsing; less is not worth waking a thread for.
-constexpr size_t kParseTaskBytes = 128 << 10;
-constexpr size_t kNamePageBytes = 1 << 20;
 
 Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan_request,
                             proto::BatchPlan& plan) {
@@ -37,7 +34,7 @@ std::vector<NamePage> split_name_pages(std::span<const std::string> names) {
   std::vector<NamePage> pages;
   while (!names.empty()) {
     size_t name_count = 0;
-    for (size_t size_bytes = 0; name_count < names.size() && size_bytes < kNamePageBytes;) {
+    for (size_t size_bytes = 0; name_count < names.size() && size_bytes < tuning::kNamePageBytes;) {
       size_bytes += names[name_count++].size() + kFieldOverheadBytes;
     }
     pages.push_back(names.first(name_count));
@@ -101,7 +98,7 @@ Result<proto::PlanScanResponse> parse_scan_plan(const proto::SerializedPlan& ser
   const auto& serialized_batches = serialized_plan.batches();
   std::vector<proto::BatchPlan> batches(serialized_batches.size());
   const size_t task_count =
-      thread_pool != nullptr ? 1 + (serialized_plan.ByteSizeLong() / kParseTaskBytes) : 1;
+      thread_pool != nullptr ? 1 + (serialized_plan.ByteSizeLong() / tuning::kParseTaskBytes) : 1;
   const auto parse_share = [&](size_t task_index) -> Status {
     bool is_valid = true;
     if (task_index == 0) {

@@ -6,16 +6,11 @@
 #include <span>
 
 #include "base/mutex.h"
+#include "executor/tuning.h"
 #include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
 namespace {
-
-/// A live coordinator sends a keepalive every 40 ms.
-constexpr Duration kScanHedgeDelay = 60ms;
-constexpr Duration kHedgeDelay = 150ms;
-/// The keepalives of a queued call are at least this far apart.
-constexpr Duration kQueuedPollInterval = 500ms;
 
 /// The calls of one request, at most one per coordinator at a time. Their callbacks share it.
 struct Attempts {
@@ -169,7 +164,7 @@ class CoordinatorCall {
   void wait_for_pending_calls() FIDELIS_REQUIRES(attempts_->mutex) {
     const bool is_read = request_.method.kind == MethodKind::kRead;
     // The second and third hedges start together, so 3 paused coordinators cost two delays.
-    const Duration delay = is_scan_ ? kScanHedgeDelay : kHedgeDelay;
+    const Duration delay = is_scan_ ? tuning::kPlanHedgeDelay : tuning::kCoordinatorHedgeDelay;
     const Duration hedge_delay =
         attempts_->pending_calls.size() == kParitySlotCount
             ? Duration::zero()
@@ -188,7 +183,8 @@ class CoordinatorCall {
       Duration timeout = inactivity < hedge_delay ? hedge_delay - inactivity : delay;
       // A redundant hedge is to be cancelled before its handshake.
       if (attempts_->pending_calls.size() > 1) timeout = std::min(timeout, delay);
-      if (queued_call_index && attempts_->pending_calls.size() == 1) timeout = kQueuedPollInterval;
+      if (queued_call_index && attempts_->pending_calls.size() == 1)
+        timeout = tuning::kQueuedPollInterval;
       // The inactivity does not grow while the I/O thread is stalled.
       const TimePoint wait_start_time = Clock::now();
       attempts_->condition.wait_for(attempts_->mutex, std::max<Duration>(timeout, 2ms));

@@ -3,20 +3,10 @@
 #include <algorithm>
 
 #include "executor/source_choice.h"
+#include "executor/tuning.h"
 #include "model/stripe_record.h"
 
 namespace fidelis {
-namespace {
-
-/// Of one tile. A larger read outlasts the node's cache, so no other scan shares its decode, and it
-/// would keep that node's link and cores from the lookups.
-constexpr double kMaxNodeDecodedBytes = 8 << 20;
-/// Each delegate connects to the whole stripe, so more would save little. A prime, so that the
-/// stride between a tile's samples does not select one delegate.
-constexpr size_t kMaxDelegateCount = 7;
-constexpr uint64_t kDelegatedBlockPageCount = 32;
-
-}  // namespace
 
 std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t slot_index) {
   std::deque<uint32_t> node_ids;
@@ -31,13 +21,13 @@ std::deque<uint32_t> rank_decoder_nodes(const proto::Stripe& stripe, uint32_t sl
 }
 
 uint32_t choose_delegate_node(const std::deque<uint32_t>& decoder_node_ids, uint64_t page_index) {
-  const size_t delegate_count = std::min(kMaxDelegateCount, decoder_node_ids.size() - 1);
-  return decoder_node_ids[1 + (page_index / kDelegatedBlockPageCount % delegate_count)];
+  const size_t delegate_count = std::min(tuning::kMaxDelegateCount, decoder_node_ids.size() - 1);
+  return decoder_node_ids[1 + (page_index / tuning::kDelegatedBlockPageCount % delegate_count)];
 }
 
 bool prefers_decoder_node(const proto::Slot& slot, double cost_bytes) {
   return slot.kind() == proto::SLOT_KIND_SITE ||
-         cost_bytes <= kParityCostFactor * kMaxNodeDecodedBytes;
+         cost_bytes <= kParityCostFactor * tuning::kMaxNodeDecodedBytes;
 }
 
 }  // namespace fidelis

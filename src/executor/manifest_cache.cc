@@ -3,18 +3,13 @@
 #include <algorithm>
 
 #include "executor/session.h"
+#include "executor/tuning.h"
 #include "model/manifest_encoding.h"
 #include "model/manifest_parts.h"
 #include "proto/manifest_parts.pb.h"
 
 namespace fidelis {
 namespace {
-
-constexpr size_t kMaxRequestedPartCount = 1024;
-/// A client that selects samples finds their batches one by one. It takes small descriptions with
-/// each plan, although it may have them, until this many plans in a row have needed none.
-constexpr uint64_t kWarmHitCount = 16;
-constexpr uint32_t kSpeculativeDescriptionBytes = 32 << 10;
 
 size_t estimate_parsed_bytes(const proto::Manifest& part) {
   constexpr size_t kStringOverheadBytes = 40;
@@ -74,7 +69,7 @@ Result<std::vector<ManifestContent>> ManifestCache::load_manifests(
     return insert_part(*included_loads[index], included_loads[index]->query->description_frame);
   }));
   for (std::span<PartLoad* const> rest = misses; !rest.empty();) {
-    const auto page = rest.first(std::min(rest.size(), kMaxRequestedPartCount));
+    const auto page = rest.first(std::min(rest.size(), tuning::kMaxRequestedPartCount));
     rest = rest.subspan(FIDELIS_TRY(fetch_parts(session, page, thread_pool)));
   }
   std::vector<ManifestContent> contents(queries.size());
@@ -116,7 +111,9 @@ Status ManifestCache::insert_part(PartLoad& load, std::string_view frame) {
 
 uint32_t ManifestCache::choose_max_description_bytes(bool names_samples) const {
   if (is_empty_) return UINT32_MAX;
-  return names_samples && consecutive_hit_count_ < kWarmHitCount ? kSpeculativeDescriptionBytes : 0;
+  return names_samples && consecutive_hit_count_ < tuning::kWarmHitCount
+             ? tuning::kSpeculativeDescriptionBytes
+             : 0;
 }
 
 std::shared_ptr<const ContigList> ManifestCache::get_contigs() const {

@@ -9,11 +9,6 @@
 namespace fidelis {
 namespace {
 
-/// Nominal units of the codec; the real ones are in the indexes, which are read after the choice.
-constexpr uint32_t kMinUnitSiteCount = 32;
-constexpr uint32_t kPositionMajorUnitCellCount = 16 << 10;
-constexpr uint32_t kSampleMajorUnitSiteCount = 4096;
-
 /// Returns the share of the tile's sites that the units around the selected ones hold.
 double estimate_site_fraction(const TileReadShape& shape, double unit_site_count) {
   return std::min(1.0, (shape.selected_site_count + shape.site_run_count * unit_site_count) /
@@ -52,9 +47,9 @@ bool prefers_cells(const proto::Slot& slot, const TileReadShape& shape, double p
 }  // namespace
 
 uint32_t estimate_unit_site_count(Source source, uint32_t tile_sample_count) {
-  if (source != Source::kSecondary) return kSampleMajorUnitSiteCount;
-  return std::bit_floor(std::clamp(kPositionMajorUnitCellCount / tile_sample_count,
-                                   kMinUnitSiteCount, kSampleMajorUnitSiteCount));
+  if (source != Source::kSecondary) return tuning::kSampleMajorUnitSiteCount;
+  return std::bit_floor(std::clamp(tuning::kPositionMajorUnitCellCount / tile_sample_count,
+                                   tuning::kMinUnitSiteCount, tuning::kSampleMajorUnitSiteCount));
 }
 
 double estimate_result_site_bytes(const proto::Slot& slot, const TileReadShape& shape) {

@@ -2,13 +2,11 @@
 
 #include <algorithm>
 
+#include "executor/tuning.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
 namespace {
-
-/// A record takes a few kilobytes.
-constexpr size_t kMaxRequestedStripeCount = 1024;
 
 /// Returns nothing when the batch has been withdrawn.
 Result<std::optional<proto::BatchSummary>> fetch_batch_summary(Transport& transport,
@@ -67,7 +65,7 @@ void StripeDirectory::flush_requests() {
   for (auto& [batch, waiters] : std::exchange(queued_waiters_, {})) {
     while (!waiters.empty()) {
       Waiters page;
-      while (!waiters.empty() && page.size() < kMaxRequestedStripeCount) {
+      while (!waiters.empty() && page.size() < tuning::kMaxRequestedStripeCount) {
         page.insert(waiters.extract(waiters.begin()));
       }
       send_request(*batch, std::move(page));

@@ -1,12 +1,10 @@
 #include "executor/transport.h"
 
 #include "executor/relay_router.h"
+#include "executor/tuning.h"
 
 namespace fidelis {
 namespace {
-
-/// The reads retry, and a short call lets the client's destructor return promptly.
-constexpr Duration kCoordinatorTimeout = 5s;
 
 class SessionTransport final : public Transport {
  public:
@@ -31,14 +29,17 @@ class SessionTransport final : public Transport {
     fidelis::report_corruption(session_->get_rpc_client(), address, chunk);
   }
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override {
-    return session_->call_coordinator<proto::GetStripesResponse>(request, kCoordinatorTimeout);
+    return session_->call_coordinator<proto::GetStripesResponse>(request,
+                                                                 tuning::kCoordinatorTimeout);
   }
   Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request) override {
-    return session_->call_coordinator<proto::GetGrantsResponse>(request, kCoordinatorTimeout);
+    return session_->call_coordinator<proto::GetGrantsResponse>(request,
+                                                                tuning::kCoordinatorTimeout);
   }
   Result<proto::ListBatchesResponse> list_batches(
       const proto::ListBatchesRequest& request) override {
-    return session_->call_coordinator<proto::ListBatchesResponse>(request, kCoordinatorTimeout);
+    return session_->call_coordinator<proto::ListBatchesResponse>(request,
+                                                                  tuning::kCoordinatorTimeout);
   }
   Result<RecoveredChunk> recover_primary(const NodeEndpoints& nodes, const proto::Stripe& stripe,
                                          uint32_t slot_index,

@@ -99,4 +99,38 @@ inline constexpr Duration kMaxDeferral = 500ms;
 /// The estimated results of the tasks that share a request, and so wait for each other.
 inline constexpr uint64_t kMaxTaskResponseBytes = 512 << 10;
 
+// The choice of a source and of a decoder.
+
+/// Nominal units of the codec; the real ones are in the indexes, which are read after the choice.
+inline constexpr uint32_t kMinUnitSiteCount = 32;
+inline constexpr uint32_t kPositionMajorUnitCellCount = 16 << 10;
+inline constexpr uint32_t kSampleMajorUnitSiteCount = 4096;
+/// Of one tile. A larger read outlasts the node's cache, so no other scan shares its decode, and it
+/// would keep that node's link and cores from the lookups.
+inline constexpr double kMaxNodeDecodedBytes = 8 << 20;
+/// Each delegate connects to the whole stripe, so more would save little. A prime, so that the
+/// stride between a tile's samples does not select one delegate.
+inline constexpr size_t kMaxDelegateCount = 7;
+inline constexpr uint64_t kDelegatedBlockPageCount = 32;
+
+// Calls to coordinators.
+
+/// A live coordinator sends a keepalive every 40 ms.
+inline constexpr Duration kPlanHedgeDelay = 60ms;
+inline constexpr Duration kCoordinatorHedgeDelay = 150ms;
+/// The keepalives of a queued call are at least this far apart.
+inline constexpr Duration kQueuedPollInterval = 500ms;
+/// The reads retry, and a short call lets the client's destructor return promptly.
+inline constexpr Duration kCoordinatorTimeout = 5s;
+/// A record takes a few kilobytes.
+inline constexpr size_t kMaxRequestedStripeCount = 1024;
+inline constexpr size_t kMaxRequestedPartCount = 1024;
+/// A client that selects samples finds their batches one by one. It takes small descriptions with
+/// each plan, although it may have them, until this many plans in a row have needed none.
+inline constexpr uint64_t kWarmHitCount = 16;
+inline constexpr uint32_t kSpeculativeDescriptionBytes = 32 << 10;
+/// About half a millisecond of parsing; less is not worth waking a thread for.
+inline constexpr size_t kParseTaskBytes = 128 << 10;
+inline constexpr size_t kNamePageBytes = 1 << 20;
+
 }  // namespace fidelis::tuning

@@ -37,7 +37,7 @@ WriteService::WriteService(const NodeContext& context)
 
 void WriteService::enqueue_part(Part part) {
   const UploadKey key{part.call->get_connection_id(), make_chunk_key(part.request.chunk_id())};
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (uploads_.size() >= kMaxUploadCount && !uploads_.contains(key)) {
     return part.call->send_error(
         make_error(ErrorCode::kUnavailable, "too many uploads: limit={}", kMaxUploadCount));
@@ -49,7 +49,7 @@ void WriteService::enqueue_part(Part part) {
 }
 
 void WriteService::write_queued_parts(const UploadKey& key, Upload& upload) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   while (!upload.parts.empty()) {
     const Part part = std::move(upload.parts.front());
     upload.parts.pop_front();
@@ -91,7 +91,7 @@ Status WriteService::write_part(const Part& part, std::unique_ptr<ChunkFileWrite
 void WriteService::remove_abandoned_uploads() {
   // Declared first, so that the files are removed after the lock is released.
   std::vector<std::unique_ptr<ChunkFileWriter>> abandoned_writers;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (auto entry = uploads_.begin(); entry != uploads_.end();) {
     Upload& upload = entry->second;
     if (upload.has_task || Clock::now() < upload.last_active_time + kUploadIdleTimeout) {

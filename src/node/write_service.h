@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <map>
-#include <mutex>
 
+#include "base/mutex.h"
 #include "base/periodic_task.h"
 #include "node/node_context.h"
 
@@ -37,8 +37,8 @@ class WriteService {
   void remove_abandoned_uploads();
 
   const NodeContext context_;
-  std::mutex mutex_;
-  std::map<UploadKey, Upload> uploads_;
+  Mutex mutex_;
+  std::map<UploadKey, Upload> uploads_ FIDELIS_GUARDED_BY(mutex_);
   ThreadPool write_pool_;
   PeriodicTask cleanup_task_;
 };

@@ -61,8 +61,9 @@ ChunkReader::ChunkReader(Disk& disk, const ChunkReaderOptions& options)
       cache_(options.cache_size_bytes) {}
 
 void ChunkReader::wait_for_pending_reads() {
-  std::unique_lock lock(mutex_);
-  idle_condition_.wait(lock, [&] { return pending_request_count_ == 0; });
+  const MutexLock lock(mutex_);
+  idle_condition_.wait(mutex_,
+                       [&]() FIDELIS_REQUIRES(mutex_) { return pending_request_count_ == 0; });
 }
 
 void ChunkReader::start_read(PageReadRequest request) {
@@ -72,7 +73,7 @@ void ChunkReader::start_read(PageReadRequest request) {
       coalesce_runs(read->request.runs, get_request_cost_bytes() / kPageBytes);
 
   std::vector<std::shared_ptr<Extent>> queued_extents;
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   for (const PageRange& run : joined_runs) {
     std::ranges::move(attach_extents(read, run), std::back_inserter(queued_extents));
   }
@@ -87,7 +88,7 @@ void ChunkReader::start_read(PageReadRequest request) {
     disk_.get_scheduler().submit_request(read->request.flow, extent->pages.page_count * kPageBytes,
                                          [this, read, extent] {
                                            run_disk_request(read, extent);
-                                           const std::lock_guard count_lock(mutex_);
+                                           const MutexLock count_lock(mutex_);
                                            if (--pending_request_count_ == 0)
                                              idle_condition_.notify_all();
                                          });
@@ -133,7 +134,7 @@ std::vector<std::shared_ptr<Extent>> ChunkReader::attach_extents(
 
 void ChunkReader::run_disk_request(const std::shared_ptr<PendingRead>& read,
                                    const std::shared_ptr<Extent>& extent) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (extent->state != Extent::State::kQueued) return;
 
   std::vector<std::shared_ptr<PendingRead>> answered_reads = {read};
@@ -170,7 +171,7 @@ Result<Buffer> ChunkReader::read_extent(const PageReadRequest& request, PageRang
 }
 
 Result<std::shared_ptr<const File>> ChunkReader::get_open_file(const StoredChunk& chunk) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   if (const auto found = open_files_.find(chunk.file_id); found != open_files_.end()) {
     return found->second;
   }
@@ -190,13 +191,13 @@ Result<std::shared_ptr<const File>> ChunkReader::get_open_file(const StoredChunk
 void ChunkReader::evict_file(uint64_t file_id) {
   // Closing a deleted file frees its blocks, which is slow, so it happens after the unlock.
   decltype(open_files_)::node_type open_file;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   cache_.remove_file(file_id);
   open_file = open_files_.extract(file_id);
 }
 
 void ChunkReader::clear_cache() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   cache_.remove_all_extents();
 }
 

@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <unordered_map>
 
+#include "base/mutex.h"
 #include "storage/disk.h"
 #include "storage/extent_cache.h"
 #include "storage/page_arena.h"
@@ -53,7 +54,7 @@ class ChunkReader {
  private:
   /// Needs `mutex_`. Returns the extents that `read` must request from the scheduler.
   std::vector<std::shared_ptr<Extent>> attach_extents(const std::shared_ptr<PendingRead>& read,
-                                                      PageRange pages);
+                                                      PageRange pages) FIDELIS_REQUIRES(mutex_);
   void run_disk_request(const std::shared_ptr<PendingRead>& read,
                         const std::shared_ptr<Extent>& extent);
   Result<Buffer> read_extent(const PageReadRequest& request, PageRange pages);
@@ -64,12 +65,12 @@ class ChunkReader {
   Metric& hit_bytes_;
   Metric& cached_bytes_;
   const std::shared_ptr<PageArena> arena_;
-  std::mutex mutex_;
-  ExtentCache cache_;
-  std::unordered_map<uint64_t, std::shared_ptr<const File>> open_files_;
-  std::deque<uint64_t> open_file_order_;
-  size_t pending_request_count_ = 0;
-  std::condition_variable idle_condition_;
+  Mutex mutex_;
+  ExtentCache cache_ FIDELIS_GUARDED_BY(mutex_);
+  std::unordered_map<uint64_t, std::shared_ptr<const File>> open_files_ FIDELIS_GUARDED_BY(mutex_);
+  std::deque<uint64_t> open_file_order_ FIDELIS_GUARDED_BY(mutex_);
+  size_t pending_request_count_ FIDELIS_GUARDED_BY(mutex_) = 0;
+  ConditionVariable idle_condition_;
 };
 
 }  // namespace fidelis

@@ -6,7 +6,7 @@ namespace {
 /// The recent extents serve the scans that closely follow a first one (journal/cache-policy.md).
 constexpr uint64_t kRecentShareDivisor = 8;
 
-/// An extent's own memory and its entries in the index and in a segment.
+/// An extent's own memory and its entries in the index and in a partition.
 constexpr uint64_t kExtentOverheadBytes = 512;
 
 uint64_t get_charged_bytes(const Extent& extent) {
@@ -17,16 +17,18 @@ std::pair<uint64_t, uint64_t> get_index_key(const Extent& extent) {
   return {extent.file_id, extent.pages.get_end_page()};
 }
 
-/// `segment` may be null. Takes a copy of the pointer because the caller's may be the segment's.
-void move_to_segment(const std::shared_ptr<Extent> extent, CacheSegment* segment, double rank = 0) {
-  if (extent->segment != nullptr) {
-    extent->segment->size_bytes -= get_charged_bytes(*extent);
-    extent->segment->extents.erase(extent->position);
+/// `partition` may be null. Takes a copy of the pointer because the caller's may be the
+/// partition's.
+void move_to_partition(const std::shared_ptr<Extent> extent, CachePartition* partition,
+                       double rank = 0) {
+  if (extent->partition != nullptr) {
+    extent->partition->size_bytes -= get_charged_bytes(*extent);
+    extent->partition->extents.erase(extent->position);
   }
-  extent->segment = segment;
-  if (segment != nullptr) {
-    segment->size_bytes += get_charged_bytes(*extent);
-    extent->position = segment->extents.emplace(rank, extent);
+  extent->partition = partition;
+  if (partition != nullptr) {
+    partition->size_bytes += get_charged_bytes(*extent);
+    extent->position = partition->extents.emplace(rank, extent);
   }
 }
 
@@ -49,7 +51,7 @@ void ExtentCache::add_pending_extent(const std::shared_ptr<Extent>& extent) {
 void ExtentCache::admit_extent(const std::shared_ptr<Extent>& extent) {
   if (!is_indexed(extent)) return;
   history_.record_misses(extent->pages.page_count);
-  move_to_segment(extent, &recent_);
+  move_to_partition(extent, &recent_);
   while (recent_.size_bytes > capacity_bytes_ / kRecentShareDivisor) {
     rank_by_frequency(recent_.extents.begin()->second);
   }
@@ -62,16 +64,16 @@ void ExtentCache::admit_extent(const std::shared_ptr<Extent>& extent) {
 void ExtentCache::record_reads(const std::shared_ptr<Extent>& extent, PageRange pages,
                                uint32_t read_count) {
   history_.record_reads(extent->file_id, pages, read_count);
-  if (extent->segment == &frequent_) rank_by_frequency(extent);
+  if (extent->partition == &frequent_) rank_by_frequency(extent);
 }
 
 void ExtentCache::rank_by_frequency(const std::shared_ptr<Extent>& extent) {
-  move_to_segment(extent, &frequent_, history_.compute_score(extent->file_id, extent->pages));
+  move_to_partition(extent, &frequent_, history_.compute_score(extent->file_id, extent->pages));
 }
 
 void ExtentCache::remove_extent(const std::shared_ptr<Extent>& extent) {
   if (!is_indexed(extent)) return;
-  move_to_segment(extent, nullptr);
+  move_to_partition(extent, nullptr);
   index_.erase(get_index_key(*extent));
 }
 

@@ -8,7 +8,7 @@
 
 namespace fidelis {
 
-struct CacheSegment;
+struct CachePartition;
 struct PendingRead;
 
 /// The pages of one disk request, from the time it is queued until they are evicted.
@@ -23,12 +23,12 @@ struct Extent {
   Buffer bytes;
   std::vector<std::shared_ptr<PendingRead>> waiting_reads;
 
-  /// The cache's segment that holds it, or null.
-  CacheSegment* segment = nullptr;
+  /// The cache's partition that holds it, or null.
+  CachePartition* partition = nullptr;
   Ranking::iterator position;
 };
 
-struct CacheSegment {
+struct CachePartition {
   /// The first leaves first. Extents of equal rank are in the order of their latest use.
   Extent::Ranking extents;
   uint64_t size_bytes = 0;
@@ -68,9 +68,9 @@ class ExtentCache {
   /// Keyed by file_id and end page.
   std::map<std::pair<uint64_t, uint64_t>, std::shared_ptr<Extent>> index_;
   AccessHistory history_;
-  CacheSegment recent_;
+  CachePartition recent_;
   /// Ranked by the scores of `history_`.
-  CacheSegment frequent_;
+  CachePartition frequent_;
 };
 
 }  // namespace fidelis

@@ -1,6 +1,7 @@
 """The build refuses an #include across an edge that the source layout forbids."""
 
 import json
+import re
 import shlex
 
 import pytest
@@ -44,3 +45,10 @@ def test_library_cannot_include_forbidden_headers(library, forbidden_libraries):
     includable_libraries = list_includable_libraries(library)
     assert {"base", library} <= includable_libraries
     assert includable_libraries.isdisjoint(forbidden_libraries)
+
+
+def test_only_base_uses_the_unannotated_mutex():
+    """-Wthread-safety checks nothing that a std::mutex guards."""
+    paths = [*SOURCE_DIRECTORY.rglob("*.h"), *SOURCE_DIRECTORY.rglob("*.cc")]
+    users = [path for path in paths if re.search(r"\bstd::\w*mutex\b", path.read_text())]
+    assert users == [SOURCE_DIRECTORY / "base" / "mutex.h"]

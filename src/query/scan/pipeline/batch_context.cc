@@ -4,12 +4,10 @@
 
 #include "matrix/record_schema.h"
 #include "model/info_keys.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
-
-/// A decoded site with about 10 INFO keys.
-constexpr uint64_t kDecodedSiteBytes = 160;
 
 InfoKeyFilter make_info_key_filter(const ScanRequest& request, const ScanBatch& batch) {
   // A withdrawal's hidden keys are not among the definitions.
@@ -45,7 +43,7 @@ std::shared_ptr<const SiteRequest> make_site_request(const ScanRequest& request,
 bool fits_site_cache(const BatchPlan& plan, const ScanClientOptions& options) {
   uint64_t site_count = 0;
   for (const GroupPlan& group : plan.groups) site_count += group.estimated_site_count;
-  return site_count * kDecodedSiteBytes <= options.site_cache_bytes / 2;
+  return site_count * tuning::kDecodedSiteBytes <= options.site_cache_bytes / 2;
 }
 
 }  // namespace

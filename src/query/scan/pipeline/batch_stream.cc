@@ -1,12 +1,8 @@
 #include "query/scan/pipeline/batch_stream.h"
 
+#include "query/scan/pipeline/tuning.h"
+
 namespace fidelis {
-namespace {
-
-/// Windows of a few bytes would otherwise let the indexes of a whole genome pile up.
-constexpr size_t kMaxPrefetchedGroupFactor = 4;
-
-}  // namespace
 
 BatchStream::BatchStream(BatchContext& context) : context_(context), pages_(context) {
   for (const GroupPlan& group : context.plan.groups)
@@ -24,7 +20,7 @@ void BatchStream::open_groups(bool is_blocking_output) {
   const size_t limit = context_.limits.open_group_count;
   while (next_group_index_ < context_.plan.groups.size() &&
          groups_.size() < requested_count_ + limit &&
-         groups_.size() < kMaxPrefetchedGroupFactor * limit) {
+         groups_.size() < tuning::kMaxPrefetchedGroupFactor * limit) {
     groups_.emplace_back(context_, context_.plan.groups[next_group_index_++], pages_);
   }
   for (size_t i = open_count_; i < groups_.size(); ++i) {

@@ -6,17 +6,10 @@
 #include "matrix/record_schema.h"
 #include "operators/carriers_operator.h"
 #include "operators/count_request.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
-
-/// More samples have a carrier at too many sites.
-constexpr size_t kMaxSampleCount = 8;
-/// Fewer sites take less time than another round trip.
-constexpr uint32_t kMinSiteCount = 16 << 10;
-/// About a millisecond of a node's time per sample.
-constexpr uint32_t kTaskSiteCount = 512 << 10;
-constexpr uint32_t kEstimatedSitesPerCarrier = 16;
 
 /// Returns the runs of the set bits of `ranges`, all relative to `first_site_index`.
 std::vector<SiteRange> find_set_ranges(std::span<const uint64_t> site_bits,
@@ -42,8 +35,8 @@ std::vector<SiteRange> find_set_ranges(std::span<const uint64_t> site_bits,
 bool CarrierSearch::is_useful(const BatchContext& context, const GroupPlan& group) {
   const ScanBatch& batch = *context.plan.batch;
   return context.request.needs_only_carrier_rows && !group.tile_slots.empty() &&
-         batch.sample_indexes.size() <= kMaxSampleCount &&
-         group.estimated_site_count >= kMinSiteCount &&
+         batch.sample_indexes.size() <= tuning::kMaxCarrierSampleCount &&
+         group.estimated_site_count >= tuning::kMinCarrierSearchSiteCount &&
          find_field_id(*batch.manifest, kGenotypeFieldName).has_value();
 }
 
@@ -66,7 +59,7 @@ CarrierSearch::CarrierSearch(BatchContext& context, const GroupPlan& group,
       site_count += range.count;
       end_index = first_index + range.count;
     }
-    if (site_count < kTaskSiteCount) continue;
+    if (site_count < tuning::kCarrierTaskSiteCount) continue;
     start_tasks(std::exchange(sites, {}));
     site_count = 0;
   }
@@ -95,7 +88,7 @@ void CarrierSearch::start_tasks(const proto::TileTask& sites) {
     reads_.push_back(SlotRead::start_read(
         context_.fetch, make_task_sources(std::move(sources)),
         {.make_task = [task] { return task; },
-         .estimated_result_bytes = shape.selected_site_count / kEstimatedSitesPerCarrier}));
+         .estimated_result_bytes = shape.selected_site_count / tuning::kEstimatedSitesPerCarrier}));
   }
 }
 

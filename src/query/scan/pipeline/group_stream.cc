@@ -4,13 +4,10 @@
 #include <cmath>
 #include <utility>
 
+#include "query/scan/pipeline/tuning.h"
+
 namespace fidelis {
 namespace {
-
-/// Planning a few tiles is enough to size the windows.
-constexpr size_t kMeasuredTileCount = 4;
-/// The usual size of one field of a cell, in BCF's layout.
-constexpr double kDecodedFieldBytes = 2.5;
 
 std::string describe_span(const proto::Manifest& manifest, const SelectedSpan& span) {
   const int64_t start = std::max(span.regions.front().start, span.span->first_position());
@@ -55,7 +52,7 @@ void GroupStream::open_tile(const TileSamples& samples, const proto::LocatedSlot
     shape.site_run_count = run_count;
     shape.max_decoded_site_count = std::max(
         1.0, std::max(context_.limits.max_slab_size_bytes, context_.limits.max_stage_size_bytes) /
-                 (kDecodedFieldBytes * plan.batch->field_ids.size() *
+                 (tuning::kDecodedFieldBytes * plan.batch->field_ids.size() *
                   plan.batch->sample_indexes.size()));
     return shape;
   };
@@ -131,7 +128,7 @@ double GroupStream::estimate_site_size() const {
   double total_cost = 0;
   for (size_t i = 0; i < tiles_.size(); ++i) {
     total_cost += tiles_[i].get_estimated_cost();
-    if (i >= kMeasuredTileCount) continue;
+    if (i >= tuning::kMeasuredTileCount) continue;
     measured_bytes += tiles_[i].measure_selection();
     measured_cost = total_cost;
   }

@@ -4,24 +4,10 @@
 
 #include "operators/site_search.h"
 #include "proto/tile_task.pb.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
-
-/// Up to this many edge pages are read with all their columns and kept, which saves reading them
-/// again. More would hold too much memory until the scan reaches them.
-constexpr size_t kMaxKeptPageCount = 4;
-/// Of the pages of short regions, only the selected sites are kept.
-constexpr size_t kMaxKeptShortPageCount = 32;
-/// An eighth of a page.
-constexpr uint64_t kMaxShortRegionSiteCount = 512;
-/// Bounds the size of a request.
-constexpr uint32_t kMaxSearchedRegionCount = 1 << 16;
-/// Regions that start within about this many positions are likely to need the same page.
-constexpr int64_t kRepetitionWindowSize = 1 << 16;
-constexpr uint64_t kEstimatedSiteBytes = 32;
-/// Decoding a result of this size takes less than the trip through a busy pool.
-constexpr size_t kMaxInlineResultBytes = 2 << 10;
 
 /// The `span` of a page is null, and `span_indexes` has its index.
 struct FoundPages {
@@ -76,7 +62,7 @@ SiteLocator::SiteLocator(BatchContext& context, const GroupPlan& group,
 }
 
 bool SiteLocator::has_short_regions() const {
-  return group_.estimated_site_count < group_.region_count * kMaxShortRegionSiteCount;
+  return group_.estimated_site_count < group_.region_count * tuning::kMaxShortRegionSiteCount;
 }
 
 bool SiteLocator::suits_node_search() const {
@@ -85,19 +71,20 @@ bool SiteLocator::suits_node_search() const {
            span.span->last_position() < span.regions[0].end;
   };
   return (has_short_regions() || group_.estimated_site_count <= kMaxReturnedSiteCount) &&
-         group_.region_count <= kMaxSearchedRegionCount &&
+         group_.region_count <= tuning::kMaxSearchedRegionCount &&
          !std::ranges::all_of(group_.spans, is_whole);
 }
 
 bool SiteLocator::record_repetition() const {
   // The client would not keep so many pages.
-  if (group_.region_count > kMaxKeptShortPageCount &&
-      group_.estimated_site_count > kMaxKeptShortPageCount * kMaxShortRegionSiteCount) {
+  if (group_.region_count > tuning::kMaxKeptShortPageCount &&
+      group_.estimated_site_count >
+          tuning::kMaxKeptShortPageCount * tuning::kMaxShortRegionSiteCount) {
     return false;
   }
   const SelectedSpan& span = group_.spans.front();
-  const uint64_t window =
-      mix_bits(span.span->first_site_index()) + (span.regions[0].start / kRepetitionWindowSize);
+  const uint64_t window = mix_bits(span.span->first_site_index()) +
+                          (span.regions[0].start / tuning::kRepetitionWindowSize);
   const SitePageKey key{Digest::parse_bytes(group_.site_slot->slot().primary().digest()),
                         static_cast<uint32_t>(window), context_.site_request->projection};
   auto& searches = context_.fetch.resources.site_searches;
@@ -120,9 +107,10 @@ void SiteLocator::start_node_search() {
   }
   const uint64_t site_count =
       std::min<uint64_t>(group_.estimated_site_count, kMaxReturnedSiteCount);
-  read_ = SlotRead::start_read(context_.fetch, make_task_sources(*sources_),
-                               {.make_task = [task] { return task; },
-                                .estimated_result_bytes = site_count * kEstimatedSiteBytes});
+  read_ =
+      SlotRead::start_read(context_.fetch, make_task_sources(*sources_),
+                           {.make_task = [task] { return task; },
+                            .estimated_result_bytes = site_count * tuning::kEstimatedSiteBytes});
 }
 
 bool SiteLocator::advance_search(bool is_blocking_output) {
@@ -169,7 +157,7 @@ void SiteLocator::parse_node_search() {
       locator.pages_[index].span = &locator.group_.spans[found->span_indexes[index]];
     locator.has_listed_pages_ = true;
   };
-  if (result.bytes.size() <= kMaxInlineResultBytes) return store(*this, parse());
+  if (result.bytes.size() <= tuning::kMaxInlineResultBytes) return store(*this, parse());
   context_.fetch.loop->offload_task(*context_.fetch.resources.options.thread_pool, std::move(parse),
                                     bind_weakly(*this, store));
 }
@@ -198,8 +186,8 @@ Status SiteLocator::list_pages() {
 }
 
 void SiteLocator::load_edge_pages() {
-  keeps_edge_pages_ =
-      edge_pages_.size() <= (has_short_regions() ? kMaxKeptShortPageCount : kMaxKeptPageCount);
+  keeps_edge_pages_ = edge_pages_.size() <= (has_short_regions() ? tuning::kMaxKeptShortPageCount
+                                                                 : tuning::kMaxKeptPageCount);
   std::vector<SitePageLoad*> loads;
   for (const EdgePage& edge : edge_pages_) loads.push_back(edge.load);
   start_page_loads(context_.fetch, sources_,
@@ -218,7 +206,7 @@ void SiteLocator::start_filter(const EdgePage& edge) {
     return FilteredPage{sites, find_overlapping_sites(*sites, regions)};
   };
   // Filtering a cached page takes less than the trip through a busy pool.
-  if (load.sites && edge_pages_.size() <= kMaxKeptPageCount)
+  if (load.sites && edge_pages_.size() <= tuning::kMaxKeptPageCount)
     return finish_filter(load, task, filter());
   context_.fetch.loop->offload_task(
       *context_.fetch.resources.options.thread_pool, std::move(filter),
@@ -237,7 +225,7 @@ void SiteLocator::finish_filter(SitePageLoad& load, const SitePageTask& task,
   load.sites = keeps_edge_pages_ ? std::move(filtered->sites) : nullptr;
   if (!load.sites) return;
   context_.fetch.stats.useful_bytes += task.count_useful_bytes(load);
-  if (load.count_selected_sites() < kMaxShortRegionSiteCount) {
+  if (load.count_selected_sites() < tuning::kMaxShortRegionSiteCount) {
     load.sites = std::make_shared<const SiteBlock>(copy_site_ranges(*load.sites, load.ranges));
   }
 }

@@ -2,14 +2,10 @@
 
 #include "operators/sites_operator.h"
 #include "proto/tile_task.pb.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
-
-/// A node selects the sites if at most 1 in this many is selected.
-constexpr uint64_t kMinFilterFactor = 2;
-/// A few milliseconds of a node's time.
-constexpr size_t kMaxTaskPageCount = 32;
 
 PlanFunction make_plan_function(std::span<SitePageLoad* const> pages) {
   std::vector<uint32_t> page_indexes;
@@ -51,7 +47,7 @@ bool selects_few_sites(std::span<SitePageLoad* const> pages) {
     selected_count += load->count_selected_sites();
     site_count += load->page.site_count;
   }
-  return selected_count * kMinFilterFactor <= site_count;
+  return selected_count * tuning::kMinFilterFactor <= site_count;
 }
 
 }  // namespace
@@ -84,7 +80,7 @@ void start_page_loads(FetchContext& context, const std::shared_ptr<const SlotSou
   }
   const std::shared_ptr<const SlotSources> task_sources = make_task_sources(*sources);
   for (std::span remaining = missing_pages; !remaining.empty();) {
-    const size_t page_count = std::min(remaining.size(), kMaxTaskPageCount);
+    const size_t page_count = std::min(remaining.size(), tuning::kMaxTaskPageCount);
     start_sites_task(context, task_sources, remaining.first(page_count), output_fraction);
     remaining = remaining.subspan(page_count);
   }

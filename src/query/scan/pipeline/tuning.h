@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+/// The tuning constants of a scan's pipeline. executor/tuning.h has those of its reads.
+namespace fidelis::tuning {
+
+// Groups and windows.
+
+/// Windows of a few bytes would otherwise let the indexes of a whole genome pile up.
+inline constexpr size_t kMaxPrefetchedGroupFactor = 4;
+/// Planning a few tiles is enough to size the windows.
+inline constexpr size_t kMeasuredTileCount = 4;
+/// The usual size of one field of a cell, in BCF's layout.
+inline constexpr double kDecodedFieldBytes = 2.5;
+
+// Locating sites.
+
+/// Up to this many edge pages are read with all their columns and kept, which saves reading them
+/// again. More would hold too much memory until the scan reaches them.
+inline constexpr size_t kMaxKeptPageCount = 4;
+/// Of the pages of short regions, only the selected sites are kept.
+inline constexpr size_t kMaxKeptShortPageCount = 32;
+/// An eighth of a page.
+inline constexpr uint64_t kMaxShortRegionSiteCount = 512;
+/// Bounds the size of a request.
+inline constexpr uint32_t kMaxSearchedRegionCount = 1 << 16;
+/// Regions that start within about this many positions are likely to need the same page.
+inline constexpr int64_t kRepetitionWindowSize = 1 << 16;
+inline constexpr uint64_t kEstimatedSiteBytes = 32;
+/// Decoding a result of this size takes less than the trip through a busy pool.
+inline constexpr size_t kMaxInlineResultBytes = 2 << 10;
+
+// Site pages.
+
+/// A decoded site with about 10 INFO keys.
+inline constexpr uint64_t kDecodedSiteBytes = 160;
+/// A node selects the sites if at most 1 in this many is selected.
+inline constexpr uint64_t kMinFilterFactor = 2;
+/// A few milliseconds of a node's time.
+inline constexpr size_t kMaxTaskPageCount = 32;
+
+// The search for carriers.
+
+/// More samples have a carrier at too many sites.
+inline constexpr size_t kMaxCarrierSampleCount = 8;
+/// Fewer sites take less time than another round trip.
+inline constexpr uint32_t kMinCarrierSearchSiteCount = 16 << 10;
+/// About a millisecond of a node's time per sample.
+inline constexpr uint32_t kCarrierTaskSiteCount = 512 << 10;
+inline constexpr uint32_t kEstimatedSitesPerCarrier = 16;
+
+}  // namespace fidelis::tuning
