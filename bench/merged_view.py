@@ -7,6 +7,7 @@ time is a median.
 
 import argparse
 import contextlib
+import re
 import statistics
 import tempfile
 from collections.abc import Callable
@@ -43,9 +44,15 @@ def make_load_command(options: list[str], cluster: Cluster) -> list[str]:
     return [str(program), f"--config={cluster.config_path}", *options]
 
 
-def can_load_realistic_cohort(cluster: Cluster) -> bool:
-    """False for version 0.1.0, whose fidelis-load fails on contigs without a number."""
-    return "--realistic" in run_program(*make_load_command(["--help"], cluster)).stdout
+def write_batch(cohort: Cohort, directory: Path, batch_index: int) -> Path:
+    """Omits the contigs without a digit, on which the fidelis-load of version 0.1.0 fails."""
+    path = cohort.write_batch(directory, batch_index, index=False)
+    text_path = path.with_suffix(".vcf")
+    text = run_program("bcftools", "view", path).stdout
+    text_path.write_text(re.sub(r"(?m)^##contig=<ID=[^\d,]*,.*\n", "", text))
+    run_program("bcftools", "view", "-Ob", "-l1", "-o", path, text_path)
+    text_path.unlink()
+    return path
 
 
 def compare_versions(
@@ -80,7 +87,8 @@ def run_cases(name: str, clusters: list[Cluster], arguments: argparse.Namespace)
         make_command = partial(make_view_command, options)
         compare_versions(f"{name}: {case}", make_command, clusters, arguments.repeats)
     options = [
-        *cohort.get_options(),
+        # Without a check, the options only locate the genes, and version 0.1.0 lacks this one.
+        *(option for option in cohort.get_options() if option != "--realistic"),
         threads,
         f"--batches={arguments.batches}",
         f"--classes=region/{cohort.profile}",
@@ -88,7 +96,6 @@ def run_cases(name: str, clusters: list[Cluster], arguments: argparse.Namespace)
         *["--concurrency=1", "--warmup-seconds=0", "--seconds=600", "--sweep", "--no-check"],
     ]
     make_command = partial(make_load_command, options)
-    clusters = [cluster for cluster in clusters if can_load_realistic_cohort(cluster)]
     compare_versions(
         f"{name}: {LIBRARY_QUERY_COUNT} library scans", make_command, clusters, arguments.repeats
     )
@@ -117,8 +124,8 @@ def main() -> None:
                 for version, path in programs.items()
             ]
             with ThreadPoolExecutor(8) as executor:
-                write_batch = partial(COHORTS[name].write_batch, directory, index=False)
-                paths = list(executor.map(write_batch, range(arguments.batches)))
+                write_cohort_batch = partial(write_batch, COHORTS[name], directory)
+                paths = list(executor.map(write_cohort_batch, range(arguments.batches)))
                 list(executor.map(partial(ingest_batches, paths), clusters))
             run_cases(name, clusters, arguments)
 
