@@ -62,3 +62,23 @@ later gave 2,598 M cells per core-second (2,470-2,880) against pgenlib's 3,509: 
 to /dev/null reached 3,508, and the library's ALT counts 7,041. The prototype's 0.088 ns a cell excluded what the CLI must also do:
 starting and planning take 0.03 s, the nodes 0.03, and the kernel about 0.08 for the sockets and 27 MB of files. Those
 alone take all of the target's 0.12 to 0.14 s. The next step would be not to store and reread the reference words, for an estimated 0.07 s.
+
+## Where the rest goes
+
+A call graph of the same query under load, as shares of the client:
+
+| Share | Work |
+|---|---|
+| 39% | Moving bits: storing them by row, listing the calls of other alleles, and finding the words that are not reference |
+| 14% | Encoding records |
+| 10% | The codec |
+| 25% | The kernel: sockets, page faults and 28 MB of files |
+| 12% | Start-up, site columns and the `.pvar` |
+
+A slab has 5 MB, so the first part waits for the L3 cache or for memory. Prefetching the words, and choosing the
+multi-allelic rows without a branch, took the client from 0.50 to 0.40 s, as medians of 5 alternating runs; finding the words fell
+from 14.8% to 9.2%, and storing them did not change. Even without that whole part, the client would be 1.6 times faster
+where the target needs 2.7.
+
+Storing only the words that are not reference was not built. By the generator's frequency spectrum, a little under half of
+the words have a carrier, and with 1% of missing calls half of the rest would be stored too.

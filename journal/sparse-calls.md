@@ -76,3 +76,28 @@ timed on real servers.
 
 `runner sparse-gene --batches 25 --samples 1024 --sites 16000 --users 1` on one machine, with 24 emulated disks of 32 MiB/s, where the servers
 of an interrupted benchmark were probably still running. Medians of 3: 0.1.0's `view -Ou` 1.41 s, and now 1.40; `calls` 0.61, and 0.49 with `--max-af 0.01`.
+
+## Third pass: the client's critical path
+
+On 400 servers each tile of a gene has its own node, which needs about 3 ms for it. So the time is the client's serial
+steps and its round trips. The store here is 25 batches of 1,024 samples and 4,200 sites: 200 tiles, 3.3 M calls in
+179 MB, and 0.42 M with `--max-af 0.01`. The figures are single runs at a load of 50 to 100. The method was a `perf`
+profile cut into intervals of 10 ms, of a client pinned to 4 cores, which shows what runs alone.
+
+| Finding | Change | By itself |
+|---|---|---|
+| The memory estimate of a record, 416 bytes, also sized the fetches: 19 of them, with or without `--max-af`, 4 at a time | Only the cells size a fetch; the estimate still bounds it | Tasks 4,000 to 2,000 |
+| Each record had 3 vectors, 6 padded arena blocks, and 5 parsed descriptors per tile | One buffer per site group and field, and descriptors compared as bytes | With the row above and the next: user time 0.95 to 0.66 s, and 0.44 to 0.30 for rare calls. Nodes 2.4 to 1.9 s, and 1.55 to 1.18 |
+| Formatting branched on each value's shape | A list of table lookups per record, and the general code for a cell that has no entry | `format_calls` 24% to 20% of the smaller total. What remains is cache misses on names and cells |
+| Nothing was written for 370 to 460 ms, and then the writer was the limit | The first count has 1,024 alleles and the first fetch a quarter of its size; both then double | First output at 260 ms; the end at 690 instead of 790 |
+| Summing the batches of each row took 24 ms on the thread that writes; parsing the counts, 60 ms on one thread | Both run on workers. Three columns that are zero for diploid calls are omitted | Not isolated |
+| A rare gene's sites were 1,500 runs in each of 200 requests | Gaps of under 8 sites are listed without alleles | Not isolated |
+| A task's result was estimated from its selection, at 10 times the size of rare calls, so it never used a relay | The counts give the size | Not timed: it needs over 64 nodes |
+| With at most 4 cores, each of about 20 threads had a heap on huge pages | `calls` no longer uses them | After 2.5 s of idleness, when the hypervisor has taken free pages back: 0.36 to 0.60 s before, 0.30 to 0.35 after; RSS 155 to 117 MB |
+| Counts decoded GT into cells and packed it again | It counts the codec's bits, and decodes cells only for evidence | `count` of 1.4 billion cells: nodes 1.6 to 1.9 s before, 1.0 to 1.1 after |
+
+Both versions write to one file on one thread, and 0.1.0's BCF is 7.6 times the size of the calls. Where both are bound by
+that file, the ratio cannot exceed 7.6. On the nodes, decoding is half of `calls`, zstd a tenth, and no other part over 8%.
+
+Not built: opening the connections to the tiles' nodes while the sites are read. Whether a query needs them is known only
+from its counts, and a rare gene or an exon is cheaper through the relays.
