@@ -48,7 +48,7 @@ def wait_for_reclamation(cluster):
 
 def test_parts_are_invisible_until_all_are_committed(store, batch, whole_path):
     batch.ingest_part(2)
-    assert "missing parts: 1,3 of 3" in batch.get_refusal("--commit")
+    assert "missing parts: 1,3 (part_count=3)" in batch.get_refusal("--commit")
     assert "parted: 1 of 3 finished; missing: 1,3\n" in store.run_command("status").stdout
     batch.ingest_part(3)
     batch.ingest_part(1)

@@ -18,7 +18,7 @@ def test_parts_are_aborted_or_committed(cluster, tmp_path):
         assert [client.abort_ingest("week") for _ in range(2)] == [True, False]
 
         assert client.ingest("week", second_path, part=(2, 2)) == fidelis.IngestResult(2, 10, False)
-        with pytest.raises(fidelis.ConflictError, match="missing parts: 1 of 2"):
+        with pytest.raises(fidelis.ConflictError, match=r"missing parts: 1 \(part_count=2\)"):
             client.commit_ingest("week")
         client.ingest("week", first_path, part=(1, 2))
         assert client.list_batches() == []

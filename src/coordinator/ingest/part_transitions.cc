@@ -110,10 +110,11 @@ void add_window_release(PartSet parts, uint64_t writer_id, uint32_t stripe_index
 Status check_all_parts_finished(const PartSet& parts) {
   const std::vector<uint32_t> missing_parts = parts.list_missing_parts();
   if (missing_parts.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "batch \"{}\" has missing parts: {} of {}; the finished parts are kept",
-                    parts.plan.reservation().batch_name(), fmt::join(missing_parts, ","),
-                    parts.plan.part_count());
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "batch \"{}\" has missing parts: {} (part_count={}); the finished parts are kept",
+      parts.plan.reservation().batch_name(), fmt::join(missing_parts, ","),
+      parts.plan.part_count());
 }
 
 Result<size_t> delete_abandoned_stripes(Catalog& catalog, const Batch& batch,
