@@ -22,6 +22,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 - [The ingest pipeline](ingest-pipeline.md)
 - [Ingest on many cores](ingest-speed.md)
 - [One batch from many hosts](ingest-parts.md)
+- [Short queries beside an ingest](ingest-interference.md)
 
 ## Queries and their output
 

@@ -5,10 +5,11 @@ import contextlib
 import json
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from concurrent_ingest import WAIT_TIMEOUT
+from load_records import get_percentile
 from loaded_store import QUERY_MIX
 
 from scenarios.ingest_input import BATCH_NAME, IngestInput, list_sites, open_ingest_input
@@ -19,6 +20,8 @@ from scenarios.tail_latency import sleep_until
 from scenarios.testbed import Drivers, Testbed
 
 MAX_OBSERVED_SECONDS = 1800
+# The classes that an ingest delays most, pooled so that a p99 has enough queries.
+SHORT_CLASSES = ("variant/all", "variant/gt", "exons/gt", "region-subset/gt")
 
 
 def add_ingest_parts_options(parser: argparse.ArgumentParser) -> None:
@@ -57,11 +60,17 @@ class PartedIngest:
         store.host_index, store.host_count = shard
         return drivers
 
-    def finish_scans(self, name: str, drivers: Drivers) -> float:
-        """Returns the p99 of all classes."""
-        figures = summarize_load(self.testbed.finish_trace(name, drivers))
-        self.testbed.report.add_figures(name, figures)
-        return float(figures["classes"]["all"]["p99_seconds"])
+    def finish_scans(self, name: str, drivers: Drivers) -> dict[str, float]:
+        """Returns percentiles of the latency, of all classes and of the short ones."""
+        result = self.testbed.finish_trace(name, drivers)
+        self.testbed.report.add_figures(name, summarize_load(result))
+        latencies = result.get_latencies()
+        short_latencies = [value for key in SHORT_CLASSES for value in latencies.get(key, [])]
+        return {
+            "p99": get_percentile(latencies["all"], 99),
+            "short_p50": get_percentile(short_latencies, 50),
+            "short_p99": get_percentile(short_latencies, 99),
+        }
 
     def ingest_part(self, part_index: int, part_count: int) -> Figures:
         """Returns the --stats."""
@@ -111,7 +120,9 @@ class PartedIngest:
         }
         self.testbed.report.add_figures(name, figures)
 
-    def run_ingest(self, part_count: int, idle_p99_seconds: float) -> tuple[float, list[Figures]]:
+    def run_ingest(
+        self, part_count: int, idle_seconds: Mapping[str, float]
+    ) -> tuple[float, list[Figures]]:
         """Returns the cells per second, and the --stats of the parts."""
         name = f"ingest/{part_count}"
         self.testbed.drop_caches()
@@ -122,14 +133,13 @@ class PartedIngest:
         stats = self.ingest_parts(part_count)
         seconds = time.time() - start_time
         cell_count = sum(part["cell_count"] for part in stats)
-        part_seconds = [part["total_seconds"] for part in stats]
+        scan_seconds = self.finish_scans(f"{name}/scans", drivers)
         figures = {
             "seconds": seconds,
             "cells_per_second": cell_count / seconds,
-            "min_part_seconds": min(part_seconds),
-            "max_part_seconds": max(part_seconds),
+            "part_seconds": [part["total_seconds"] for part in stats],
             "spilled_bytes": sum(part["spilled_bytes"] for part in stats),
-            "p99_to_idle": self.finish_scans(f"{name}/scans", drivers) / idle_p99_seconds,
+            **{f"{key}_to_idle": value / idle_seconds[key] for key, value in scan_seconds.items()},
         }
         self.testbed.report.add_figures(name, figures)
         return cell_count / seconds, stats
@@ -178,13 +188,13 @@ class PartedIngest:
         self.write_inputs()
         self.testbed.drop_caches()
         drivers = self.start_scans(self.testbed.choose_start_time())
-        idle_p99_seconds = self.finish_scans("ingest/idle", drivers)
+        idle_seconds = self.finish_scans("ingest/idle", drivers)
         rates = {}
         for part_count in sorted(self.arguments.parts, reverse=True):
             measures_storage = self.testbed.hosts.is_leader and part_count == self.max_part_count
             name = "ingest/storage"
             with self.observe_writes(name) if measures_storage else contextlib.nullcontext():
-                rates[part_count], stats = self.run_ingest(part_count, idle_p99_seconds)
+                rates[part_count], stats = self.run_ingest(part_count, idle_seconds)
             if measures_storage:
                 self.report_storage(name, stats)
             self.check_batch(part_count)
