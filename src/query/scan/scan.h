@@ -34,7 +34,8 @@ class Scan {
   /// only if GT is the only field of every batch.
   void pack_genotypes();
   /// Lets a block with BatchRows::site_slots omit the shapes and the rows of its cells, which take
-  /// one sample longer than the cells themselves. Call it before run_scan().
+  /// one sample longer than the cells themselves. Consecutive blocks may then also share a
+  /// sequence_number. Call it before run_scan().
   void omit_cell_columns();
   /// Counts the reads of `stats`, which prepared this scan from `start_time` on, as its own. Call
   /// it before run_scan().

@@ -9,6 +9,7 @@
 #include "base/allocation_failure.h"
 #include "query/scan/pipeline/batch_prefetcher.h"
 #include "query/scan/pipeline/block_builder.h"
+#include "query/scan/pipeline/block_splitter.h"
 #include "query/scan/pipeline/merged_rows.h"
 
 namespace fidelis {
@@ -20,9 +21,9 @@ double read_thread_cpu_seconds() {
   return static_cast<double>(time.tv_sec) + (1e-9 * static_cast<double>(time.tv_nsec));
 }
 
-/// Counts the rows, sites and cells of `block` that are not context.
-BlockResult measure_block(const RowBlock& block, bool has_context) {
-  BlockResult result{.row_count = block.row_count};
+/// Adds the rows, sites and cells of `block` that are not context to `result`.
+void measure_block(const RowBlock& block, bool has_context, BlockResult& result) {
+  result.row_count += block.row_count;
   for (const BatchRows& batch : block.batches) {
     const std::vector<int64_t>& positions = batch.sites->positions;
     const uint64_t site_count = std::ranges::lower_bound(positions, block.end_position) -
@@ -37,7 +38,6 @@ BlockResult measure_block(const RowBlock& block, bool has_context) {
     if (!block.owns_position(batch.sites->positions[batch.site_indexes[row_index]]))
       --result.row_count;
   }
-  return result;
 }
 
 }  // namespace
@@ -234,18 +234,31 @@ void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction
 Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlices slices,
                                              const Scan::ProcessFunction& process) const {
   FIDELIS_TRY(blocks_.get_status());
-  const TimePoint decode_start = Clock::now();
+  const TimePoint start_time = Clock::now();
+  BlockResult result;
+  const auto visit_block = [&](BlockSlices block) {
+    return process_block(sequence_number, std::move(block), process, result);
+  };
+  const BatchLimits& limits = limits_.batches[0];
+  FIDELIS_TRY(limits.may_defer_site_columns
+                  ? split_block(std::move(slices), limits.row_model, limits_.split_block_size_bytes, visit_block)
+                  : visit_block(std::move(slices)));
+  result.decode_seconds = get_elapsed_seconds(start_time) - result.process_seconds;
+  return result;
+}
+
+Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices,
+                                    const Scan::ProcessFunction& process, BlockResult& result) const {
   ThreadPool& thread_pool = *resources_.options.thread_pool;
   RowBlock block = FIDELIS_TRY(
       build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,
                       thread_pool.get_max_thread_count() / window_.get_running_count()));
   block.sequence_number = sequence_number;
-  BlockResult result = measure_block(block, includes_context_);
-  const TimePoint process_start = Clock::now();
-  result.decode_seconds = convert_to_seconds(process_start - decode_start);
-  result.consume = FIDELIS_TRY(process(block));
-  result.process_seconds = get_elapsed_seconds(process_start);
-  return result;
+  measure_block(block, includes_context_, result);
+  const TimePoint start_time = Clock::now();
+  result.consume_functions.push_back(FIDELIS_TRY(process(block)));
+  result.process_seconds += get_elapsed_seconds(start_time);
+  return {};
 }
 
 void ScanExecution::consume_results(const ProgressCallback& progress) {
@@ -253,8 +266,11 @@ void ScanExecution::consume_results(const ProgressCallback& progress) {
   while (std::optional<Result<BlockResult>> next = blocks_.take_result()) {
     Result<BlockResult>& result = *next;
     if (!result) return stop_scan(result.get_error());
-    if (const Status status = std::exchange(result->consume, {})(); !status) {
-      return stop_scan(status.get_error());
+    for (Scan::ConsumeFunction& consume : result->consume_functions) {
+      // A cancellation may come from within the previous one.
+      Status status = blocks_.get_status();
+      if (status) status = std::exchange(consume, {})();
+      if (!status) return stop_scan(status.get_error());
     }
     if (window_.finish_consuming(std::move(result->reservation))) loop_->wake_thread();
     if (stats_.row_count == 0) stats_.first_block_seconds = get_elapsed_seconds(start_time_);

@@ -20,7 +20,8 @@ class FetchContext;
 
 /// A block that has been processed and awaits the consumer.
 struct BlockResult {
-  Scan::ConsumeFunction consume;
+  /// One per part of split_block().
+  std::vector<Scan::ConsumeFunction> consume_functions;
   /// From BlockWindow::add_block().
   std::shared_ptr<void> reservation;
   uint64_t row_count = 0;
@@ -63,6 +64,9 @@ class ScanExecution {
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
   Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
                                 const Scan::ProcessFunction& process) const;
+  /// Adds the block of `slices` to `result`.
+  Status process_block(uint64_t sequence_number, BlockSlices slices,
+                       const Scan::ProcessFunction& process, BlockResult& result) const;
   void consume_results(const ProgressCallback& progress);
 
   ScanResources& resources_;

@@ -51,12 +51,7 @@ bool BatchPrefetcher::produce_slab() {
   if (ranks.end == ranks.first) return false;
 
   SlabRows slab_rows = stream_.make_slab(ranks);
-  uint32_t first_slab_site = 0;
-  for (SiteSlice& slice : slab_rows.sites) {
-    const uint32_t site_count = slice.range.count;
-    rows_.push_rows({std::move(slice), slab_rows.slab, first_slab_site});
-    first_slab_site += site_count;
-  }
+  rows_.push_slab(std::move(slab_rows.sites), slab_rows.slab);
   if (ranks.end == windows_.front().end_rank) {
     stream_.release_window(ranks.end);
     decoding_window_ = std::move(windows_.front());

@@ -44,11 +44,15 @@ BatchSlab::BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites,
       sites_(std::move(sites)),
       input_(std::move(input)),
       description_(std::move(description)) {
-  cells_.site_count = input_->site_count;
+  for (const SiteSlice& slice : sites_) cells_.site_count += slice.range.count;
   cells_.sample_count = static_cast<uint32_t>(plan.batch->sample_indexes.size());
   allocation_job_.set_job_count(1);
   join_job_.set_job_count(1);
   jobs_.set_job_count(input_->jobs.size());
+}
+
+bool BatchSlab::has_deferred_pages() const {
+  return std::ranges::any_of(sites_, [](const SiteSlice& slice) { return slice.page->decode_page != nullptr; });
 }
 
 void BatchSlab::help_decode_stages() {

@@ -22,6 +22,13 @@ class BatchSlab {
   BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites,
             std::shared_ptr<const SlabInput> input, std::shared_ptr<const std::string> description);
 
+  /// Such a slab is never decoded: split_block() replaces it by parts.
+  bool has_deferred_pages() const;
+  /// Returns a slab of some consecutive sites of this one, with decoded pages.
+  std::shared_ptr<BatchSlab> make_part(std::vector<SiteSlice> sites) const {
+    return std::make_shared<BatchSlab>(plan_, std::move(sites), input_, description_);
+  }
+
   void help_decode_stages();
   Status wait_for_stages();
   void help_decode();

@@ -105,15 +105,14 @@ void add_site_runs(std::vector<SiteRun>& runs, const SiteSlice& slice) {
   }
 }
 
-Status add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
+void add_sites(BatchRows& rows, std::span<const RowSlice> slices) {
   static const auto kNoSites = std::make_shared<const SiteBlock>();
   std::vector<SiteSlice> site_slices;
   for (const RowSlice& slice : slices) {
     site_slices.push_back(slice.sites);
     add_site_runs(rows.site_runs, slice.sites);
   }
-  rows.sites = slices.empty() ? kNoSites : FIDELIS_TRY(concatenate_sites(site_slices));
-  return {};
+  rows.sites = slices.empty() ? kNoSites : concatenate_sites(site_slices);
 }
 
 }  // namespace
@@ -130,7 +129,7 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
   for (const size_t index : slices.truncated_batch_indexes)
     block.batches[index].is_withdrawn = true;
   for (size_t i = 0; i < block.batches.size(); ++i)
-    FIDELIS_TRY(add_sites(block.batches[i], slices.batches[i]));
+    add_sites(block.batches[i], slices.batches[i]);
   merge_rows(block, schemas);
   // Last, so that the cells are still in the cache when the block is processed.
   FIDELIS_TRY(decode_slabs(slices, thread_pool, max_thread_count));

@@ -51,6 +51,15 @@ void RowQueue::push_rows(RowSlice slice) {
   slices_.push_back(std::move(slice));
 }
 
+void RowQueue::push_slab(std::vector<SiteSlice> sites, const std::shared_ptr<BatchSlab>& slab) {
+  uint32_t first_slab_site = 0;
+  for (SiteSlice& slice : sites) {
+    const uint32_t site_count = slice.range.count;
+    push_rows({std::move(slice), slab, first_slab_site});
+    first_slab_site += site_count;
+  }
+}
+
 RowPosition RowQueue::get_first_position() const {
   return slices_.empty() ? kEndPosition : slices_.front().sites.get_position(0);
 }

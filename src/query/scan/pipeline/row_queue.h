@@ -29,6 +29,8 @@ class RowQueue {
   explicit RowQueue(RowSizeModel model) : model_(model) {}
 
   void push_rows(RowSlice slice);
+  /// `sites` are all those of `slab`.
+  void push_slab(std::vector<SiteSlice> sites, const std::shared_ptr<BatchSlab>& slab);
   /// Promises that rows pushed from now on are not before `position`.
   void raise_frontier(RowPosition position) { frontier_ = std::max(frontier_, position); }
 

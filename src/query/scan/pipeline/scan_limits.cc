@@ -48,6 +48,20 @@ uint64_t weigh_long_units(const BatchPlan& plan) {
          (is_lagging || !plan.sample_major_field_ids.empty() ? kLagWeight : 1);
 }
 
+/// The control thread takes about a tenth of a worker's time to submit a block of one sample, so with
+/// many threads a task has several blocks.
+uint64_t choose_task_block_count(std::span<const BatchPlan> plans, size_t thread_count) {
+  constexpr uint64_t kThreadsPerBlock = 8;
+  constexpr uint64_t kMaxBlockCount = 8;
+  constexpr uint64_t kBlockSiteCount = 4096;
+  if (plans.size() != 1 || !plans[0].omits_cell_columns) return 1;
+  uint64_t site_count = 0;
+  for (const GroupPlan& group : plans[0].groups) site_count += group.estimated_site_count;
+  return std::clamp<uint64_t>(
+      std::min(thread_count / kThreadsPerBlock, site_count / kBlockSiteCount / thread_count), 1,
+      kMaxBlockCount);
+}
+
 }  // namespace
 
 uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
@@ -81,8 +95,14 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
   const uint64_t stage_bytes = memory_limit_bytes / 8;
   const uint64_t prefetch_bytes =
       stage_bytes + (stage_bytes - std::min(stage_bytes, kFullStageBytes));
-  limits.target_block_size_bytes =
+  const uint64_t block_bytes =
       std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
+  // The window must still hold a task for every thread.
+  const uint64_t task_block_count =
+      std::min(choose_task_block_count(plans, thread_count),
+               std::max<uint64_t>(1, stage_bytes / (block_bytes + 1) / (thread_count + 2)));
+  limits.target_block_size_bytes = task_block_count * block_bytes;
+  limits.split_block_size_bytes = task_block_count > 1 ? block_bytes : UINT64_MAX / 2;
   limits.max_running_block_count = 2 * thread_count + 3;
   limits.refill_running_block_count = thread_count + thread_count / 4;
   limits.max_output_size_bytes = stage_bytes;
@@ -101,7 +121,7 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .decoder_prefetch_size_bytes = take_share(kPrefetchBytesPerThread * thread_count),
         .open_group_count =
             std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
-        .decoded_page_count = 2 + take_share(2 * thread_count),
+        .decoded_page_count = 2 + (take_share(2 * thread_count) * task_block_count),
         .target_slab_size_bytes = take_share(limits.target_block_size_bytes),
         .max_slab_size_bytes = take_share(stage_bytes),
         .max_stage_size_bytes =

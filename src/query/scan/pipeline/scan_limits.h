@@ -47,7 +47,10 @@ struct ScanLimits {
   std::vector<BatchLimits> batches;
   /// Sizes a merged row from one batch's record.
   RowSizeModel row_model;
+  /// Of a task of the pool.
   uint64_t target_block_size_bytes = 0;
+  /// With BatchLimits::may_defer_site_columns, the worker splits its task into blocks of this size.
+  uint64_t split_block_size_bytes = 0;
   /// Blocks that are queued or running in the pool, which other scans may share.
   size_t max_running_block_count = 0;
   /// More are submitted once they have fallen to this count, which still occupies every thread.

@@ -8,19 +8,28 @@
 namespace fidelis {
 namespace {
 
-void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
-                   bool has_alternate_counts) {
-  const SiteBlock& sites = *selected.sites;
+/// Returns the bytes per sample of each format, and appends to `format_shapes` as in SelectedSites.
+std::vector<uint64_t> measure_formats(const SiteBlock& sites, std::span<const FieldId> field_ids,
+                                      bool has_alternate_counts, std::vector<FieldShape>& format_shapes) {
+  format_shapes.reserve(field_ids.size() * sites.formats.size());
   std::vector<uint64_t> format_sizes(sites.formats.size());
   for (const FieldId field_id : field_ids) {
     for (size_t format = 0; format < format_sizes.size(); ++format) {
       const FieldShape shape = has_alternate_counts
                                    ? kAlternateCountShape
                                    : find_field_shape(sites.formats[format], field_id);
-      selected.format_shapes.push_back(shape);
+      format_shapes.push_back(shape);
       format_sizes[format] += shape.get_cell_size();
     }
   }
+  return format_sizes;
+}
+
+void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
+                   bool has_alternate_counts) {
+  const SiteBlock& sites = *selected.sites;
+  const std::vector<uint64_t> format_sizes =
+      measure_formats(sites, field_ids, has_alternate_counts, selected.format_shapes);
   selected.cell_size_sums.resize(sites.get_site_count() + 1);
   uint64_t sum = 0;
   uint64_t* next_sum = selected.cell_size_sums.data() + 1;
@@ -33,7 +42,7 @@ void measure_cells(SelectedSites& selected, std::span<const FieldId> field_ids,
 SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first_site_index,
                            std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
                            bool has_alternate_counts) {
-  SelectedSites selected;
+  SelectedSites selected{.first_site_index = first_site_index};
   for (const SiteRange range : ranges) selected.site_count += range.count;
   if (selected.site_count == page->get_site_count()) {
     selected.sites = std::move(page);
@@ -52,10 +61,32 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
   return selected;
 }
 
+SelectedSites summarize_sites(SiteBlock core, uint32_t first_site_index,
+                              std::span<const FieldId> field_ids, bool has_alternate_counts) {
+  std::vector<FieldShape> shapes;
+  const std::vector<uint64_t> format_sizes =
+      measure_formats(core, field_ids, has_alternate_counts, shapes);
+  SelectedSites summary{.first_site_index = first_site_index,
+                        .site_count = core.get_site_count(),
+                        .first_position = core.positions.front(),
+                        .last_position = core.positions.back()};
+  summary.cell_size_sum =
+      std::transform_reduce(core.format_indexes.begin(), core.format_indexes.end(), uint64_t{0},
+                            std::plus(), [&](uint32_t format) { return format_sizes[format]; });
+  summary.sites = std::make_shared<const SiteBlock>(
+      SiteBlock{.contig_index = core.contig_index, .positions = std::move(core.positions)});
+  return summary;
+}
+
 uint64_t SiteSlice::measure_sites(const RowSizeModel& model, uint32_t site_count) const {
-  const uint64_t* sums = page->cell_size_sums.data() + range.first;
+  const auto sum_cell_sizes = [&](uint32_t count) {
+    return page->decode_page ? page->cell_size_sum * count / page->site_count
+                             : page->cell_size_sums[count];
+  };
   const uint64_t cell_bytes =
-      site_count == page->site_count ? page->cell_size_sum : sums[site_count] - sums[0];
+      site_count == page->site_count
+          ? page->cell_size_sum
+          : sum_cell_sizes(range.first + site_count) - sum_cell_sizes(range.first);
   return cell_bytes * model.sample_count + site_count * model.site_size_bytes;
 }
 
@@ -85,23 +116,15 @@ uint64_t sum_slice_sizes(std::span<const SiteSlice> slices, const RowSizeModel& 
   return size_bytes;
 }
 
-Result<std::shared_ptr<const SiteBlock>> concatenate_sites(std::span<const SiteSlice> slices) {
-  if (const auto& [page, range] = slices.front(); slices.size() == 1) {
-    if (page->decode_columns)
-      return std::make_shared<const SiteBlock>(FIDELIS_TRY(page->decode_columns(range)));
-    if (range.count == page->site_count) return page->sites;
-  }
+std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> slices) {
+  if (const auto& [page, range] = slices.front(); slices.size() == 1 && range.count == page->site_count)
+    return page->sites;
   // For fewer sites, two vectors per INFO key cost more than they save.
   constexpr uint64_t kMinKeyColumnSiteCount = 128;
   const bool keeps_keys = sum_slice_sizes(slices, {.site_size_bytes = 1}) >= kMinKeyColumnSiteCount;
   SiteBlock sites;
-  for (const auto& [page, range] : slices) {
-    if (page->decode_columns) {
-      sites.append_sites(FIDELIS_TRY(page->decode_columns(range)), 0, range.count, keeps_keys);
-    } else {
-      sites.append_sites(*page->sites, range.first, range.count, keeps_keys);
-    }
-  }
+  for (const auto& [page, range] : slices)
+    sites.append_sites(*page->sites, range.first, range.count, keeps_keys);
   return std::make_shared<const SiteBlock>(std::move(sites));
 }
 

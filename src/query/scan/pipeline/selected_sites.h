@@ -25,11 +25,14 @@ inline constexpr RowPosition kEndPosition{std::numeric_limits<uint32_t>::max(), 
 /// The selected sites of one site page, with what sizing and decoding their cells needs. Immutable.
 struct SelectedSites {
   std::shared_ptr<const SiteBlock> sites;
-  /// If set, `sites` has only kSiteCore, and this returns all the columns of some of them.
-  std::function<Result<SiteBlock>(SiteRange)> decode_columns;
+  /// If set, the page is **deferred**: all of its sites are selected, `sites` has only the
+  /// positions, and the vectors are empty. This returns the complete page.
+  std::function<Result<SelectedSites>()> decode_page;
   /// Index into ScanSnapshot::contigs.
   uint32_t contig_index = 0;
   uint32_t site_group_index = 0;
+  /// Of the page, in the site group.
+  uint32_t first_site_index = 0;
   /// These repeat the ends of the columns. The control thread mostly needs no other element, and
   /// each would be a miss in its cache.
   uint32_t site_count = 0;
@@ -51,6 +54,11 @@ SelectedSites select_sites(std::shared_ptr<const SiteBlock> page, uint32_t first
                            std::span<const SiteRange> ranges, std::span<const FieldId> field_ids,
                            bool has_alternate_counts = false);
 
+/// Returns a deferred page without its function. `core` needs only kSiteCore. The other arguments
+/// are those of select_sites().
+SelectedSites summarize_sites(SiteBlock core, uint32_t first_site_index,
+                              std::span<const FieldId> field_ids, bool has_alternate_counts);
+
 /// Estimates the memory of decoded rows.
 struct RowSizeModel {
   uint64_t sample_count = 0;
@@ -70,7 +78,7 @@ struct SiteSlice {
     if (index + 1 == page->site_count) return {page->contig_index, page->last_position};
     return {page->contig_index, page->sites->positions[index]};
   }
-  /// Of the first `site_count` sites.
+  /// Of the first `site_count` sites. Those of a deferred page count as equally large.
   uint64_t measure_sites(const RowSizeModel& model, uint32_t site_count) const;
   uint64_t get_size_bytes(const RowSizeModel& model) const {
     return measure_sites(model, range.count);
@@ -84,7 +92,6 @@ struct SiteSlice {
 uint64_t sum_slice_sizes(std::span<const SiteSlice> slices, const RowSizeModel& model);
 
 /// Returns the sites of the non-empty `slices` in one block; without a copy for one whole page.
-/// Errors: those of SelectedSites::decode_columns.
-Result<std::shared_ptr<const SiteBlock>> concatenate_sites(std::span<const SiteSlice> slices);
+std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> slices);
 
 }  // namespace fidelis

@@ -13,6 +13,9 @@ constexpr uint32_t kTaskSiteCount = 4096;
 constexpr uint32_t kPageCostSiteCount = 256;
 constexpr uint32_t kCoreSitesPerSite = 16;
 
+/// The sites of a page with larger cells differ too much in size to be cut by their mean.
+constexpr uint64_t kMaxDeferredCellBytes = 256;
+
 struct DecodedPage {
   std::shared_ptr<const SiteBlock> whole_page;
   std::shared_ptr<const SelectedSites> selected;
@@ -27,7 +30,7 @@ struct SitePageQueue::PageDecode {
   SitePageTask task;
   std::vector<SiteRange> ranges;
   std::shared_ptr<const std::string> description;
-  std::vector<FieldId> field_ids;
+  std::shared_ptr<const std::vector<FieldId>> field_ids;
   bool has_alternate_counts;
   uint32_t contig_index;
   uint32_t site_group_index;
@@ -39,27 +42,40 @@ struct SitePageQueue::PageDecode {
     return kPageCostSiteCount + (is_selected ? count_range_sites(ranges) : task.page.site_count);
   }
 
-  Result<DecodedPage> decode_page() const {
-    SitePageTask first_task = task;
-    if (defers_columns)
-      first_task.request = std::make_shared<SiteRequest>(task.request->make_span_request());
-    const auto page = FIDELIS_TRY(first_task.decode_page(ranges));
-    SelectedSites selected =
-        select_sites(page, task.page.first_site_index, ranges, field_ids, has_alternate_counts);
+  SelectedSites select_page_sites(std::shared_ptr<const SiteBlock> page) const {
+    SelectedSites selected = select_sites(std::move(page), task.page.first_site_index, ranges,
+                                          *field_ids, has_alternate_counts);
     selected.contig_index = contig_index;
     selected.site_group_index = site_group_index;
-    if (defers_columns) {
-      selected.decode_columns = [task = task,
-                                 description = description](SiteRange range) -> Result<SiteBlock> {
-        const auto rows = range.count == task.page.site_count ? std::vector<uint32_t>()
-                                                              : list_range_sites({&range, 1});
-        auto sites = task.request->decode_page(*task.data->index.site, task.page_index,
-                                               task.data->fragments, rows);
-        if (!sites) return sites.get_error().add_context(*description);
-        return sites;
-      };
+    return selected;
+  }
+
+  /// Returns nothing if the page must not be deferred.
+  Result<std::optional<SelectedSites>> defer_page() const {
+    SelectedSites summary = summarize_sites(
+        FIDELIS_TRY(task.request->make_span_request().decode_page(
+            *task.data->index.site, task.page_index, task.data->fragments, {})),
+        task.page.first_site_index, *field_ids, has_alternate_counts);
+    if (summary.site_count != task.page.site_count ||
+        summary.cell_size_sum > kMaxDeferredCellBytes * summary.site_count) {
+      return std::optional<SelectedSites>();
     }
-    return DecodedPage{page, std::make_shared<const SelectedSites>(std::move(selected))};
+    summary.contig_index = contig_index;
+    summary.site_group_index = site_group_index;
+    summary.decode_page = [*this]() -> Result<SelectedSites> {
+      auto page = task.decode_page(ranges);
+      if (!page) return page.get_error().add_context(*description);
+      return select_page_sites(page.take_value());
+    };
+    return std::optional(std::move(summary));
+  }
+
+  Result<DecodedPage> decode_page() const {
+    std::optional<SelectedSites> summary;
+    if (defers_columns) summary = FIDELIS_TRY(defer_page());
+    if (summary) return DecodedPage{nullptr, std::make_shared<const SelectedSites>(std::move(*summary))};
+    const auto page = FIDELIS_TRY(task.decode_page(ranges));
+    return DecodedPage{page, std::make_shared<const SelectedSites>(select_page_sites(page))};
   }
 
   void store_page(BatchContext& context, Result<DecodedPage> decoded) const {
@@ -119,7 +135,7 @@ SitePageQueue::PageDecode SitePageQueue::take_input(Entry& entry) {
           std::move(task),
           std::move(load.ranges),
           entry.description,
-          batch.field_ids,
+          field_ids_,
           batch.has_alternate_counts,
           load.span->contig_index,
           load.span->site_group_index,

@@ -44,6 +44,9 @@ class SitePageQueue {
   void start_task(std::vector<PageDecode> decodes);
 
   BatchContext& context_;
+  /// A copy, because a decode may outlive the scan.
+  const std::shared_ptr<const std::vector<FieldId>> field_ids_ =
+      std::make_shared<const std::vector<FieldId>>(context_.plan.batch->field_ids);
   std::deque<Entry> entries_;
   /// The entries from the start whose decoding has begun, and their sites.
   size_t started_count_ = 0;
