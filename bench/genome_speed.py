@@ -2,7 +2,7 @@
 
 The batch is streamed from the generator, which also writes the expected answers, so no file holds
 the input. With --release, each version ingests the same batch into its own cluster, and their runs
-alternate. Each figure is a median. The One scan target is also measured here, against concurrent
+alternate. It prints medians, and --output has every run. The One scan target is also measured here, against concurrent
 scans, which share the disks and the link.
 """
 
@@ -17,7 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -59,6 +59,9 @@ class Cost:
     peak_memory_bytes: float = 0
     # Of Python's calling thread.
     thread_seconds: float = 0
+
+    def sum_cpu_seconds(self) -> float:
+        return self.client_seconds + self.node_seconds
 
 
 @dataclass(frozen=True)
@@ -195,20 +198,17 @@ class GenomeBenchmark:
                 raise RuntimeError(f"the versions differ: {release_answer} and {answer}")
 
     def summarize_runs(self, costs: list[Cost]) -> Figures:
-        cost = Cost(*map(statistics.median, zip(*map(dataclasses.astuple, costs), strict=True)))
+        """Returns the lists of the runs' figures; times and bytes are per stored row."""
         scale = 1e9 / self.row_count
         figures = {
-            "seconds": cost.seconds,
-            "client_ns": scale * cost.client_seconds,
-            "node_ns": scale * cost.node_seconds,
-            "caller_ns": scale * cost.thread_seconds,
-            "row_bytes": cost.received_bytes / self.row_count,
-            "peak_mib": max(run.peak_memory_bytes for run in costs) / 2**20,
+            "seconds": [cost.seconds for cost in costs],
+            "client_ns": [scale * cost.client_seconds for cost in costs],
+            "node_ns": [scale * cost.node_seconds for cost in costs],
+            "caller_ns": [scale * cost.thread_seconds for cost in costs],
+            "row_bytes": [cost.received_bytes / self.row_count for cost in costs],
+            "peak_mib": [cost.peak_memory_bytes / 2**20 for cost in costs],
         }
-        for number, run in enumerate(costs, 1):
-            figures[f"seconds_{number}"] = run.seconds
-            figures[f"ns_{number}"] = scale * (run.client_seconds + run.node_seconds)
-        return {key: value for key, value in figures.items() if value}
+        return {key: values for key, values in figures.items() if any(values)}
 
     def measure_case(
         self, name: str, measure: Callable[[Version], Cost], versions: list[Version], is_alone: bool
@@ -227,24 +227,27 @@ class GenomeBenchmark:
                     costs = executor.map(measure, versions[-1:] * CONCURRENT_SCAN_COUNT)
                 seconds = max(run.seconds for run in costs) / CONCURRENT_SCAN_COUNT
                 one_scan_ratios.append(seconds / cost.seconds)
-        new = self.summarize_runs(runs["current"])
+        figures = self.summarize_runs(runs["current"])
         if "release" in runs:
-            old = self.summarize_runs(runs["release"])
-            self.add_figures(f"{name}/release", old)
-            new["client_ratio"] = old["client_ns"] / new["client_ns"]
-            new["ratio"] = (old["client_ns"] + old["node_ns"]) / (new["client_ns"] + new["node_ns"])
-            if "row_bytes" in new:
-                new["byte_ratio"] = old["row_bytes"] / new["row_bytes"]
+            self.add_figures(f"{name}/release", self.summarize_runs(runs["release"]))
+            pairs = list(zip(runs["release"], runs["current"], strict=True))
+            figures["ratio"] = [old.sum_cpu_seconds() / new.sum_cpu_seconds() for old, new in pairs]
+            figures["client_ratio"] = [old.client_seconds / new.client_seconds for old, new in pairs]
+            if "row_bytes" in figures:
+                figures["byte_ratio"] = [old.received_bytes / new.received_bytes for old, new in pairs]
         if one_scan_ratios:
-            new["one_scan"] = statistics.median(one_scan_ratios)
-            new |= {f"one_scan_{number}": ratio for number, ratio in enumerate(one_scan_ratios, 1)}
-        self.add_figures(name, new)
+            figures["one_scan"] = one_scan_ratios
+        self.add_figures(name, figures)
 
-    def add_figures(self, name: str, figures: Figures) -> None:
-        rounded = {key: float(f"{value:.4g}") for key, value in figures.items()}
-        if not self.report.output_path:
-            print(name, *(f"{key}={value:g}" for key, value in rounded.items()), flush=True)
-        self.report.add_figures(name, rounded)
+    def add_figures(self, name: str, figures: Mapping[str, Sequence[float]]) -> None:
+        """Reports every run, and prints the medians."""
+        self.report.figures[name] = {
+            key: [value if isinstance(value, int) else float(f"{value:.4g}") for value in values]
+            for key, values in figures.items()
+        }
+        self.report.write_file()
+        medians = (f"{key}={statistics.median(values):.4g}" for key, values in figures.items())
+        print(name, *medians, flush=True)
 
     def measure_cases(self, name: str, versions: list[Version], is_healthy: bool) -> None:
         batches = json.loads(versions[-1].cluster.run_command("batches", "--json").stdout)
@@ -252,7 +255,7 @@ class GenomeBenchmark:
         cases = self.arguments.cases
         python_versions = [v for v in versions if v.name != "release" or v.python_path]
         self.check_answers(versions, python_versions if set(PYTHON_CASES) & set(cases) else [])
-        self.add_figures(name, {"row_count": self.row_count})
+        self.add_figures(name, {"row_count": [self.row_count]})
         for case in cases:
             measure: Callable[[Version], Cost]
             if case in CLI_CASES:

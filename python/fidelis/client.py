@@ -322,8 +322,25 @@ def _iterate_blocks(cursor: _native.Cursor) -> Generator[Arrays, None, None]:
     stream = cursor.start_stream()
     try:
         header_arrays = cursor.read_header_arrays()
-        while (row_arrays := stream.read_deferred_block()) is not None:
-            yield Arrays([*header_arrays, *row_arrays], cursor.get_shard())
+        header_values = {name: values for name, _, values in header_arrays}
+        shard = cursor.get_shard()
+        # Creating the names of each block would take longer than a worker needs for its share.
+        previous_layout = None
+        dimensions: dict[str, list[str]] = {}
+        while (block := stream.read_deferred_block()) is not None:
+            layout, row_arrays = block
+            if layout != previous_layout:
+                previous_layout = layout
+                dimensions = {array.get_name(): array.get_dimensions() for array in row_arrays}
+                names = list(dimensions)
+                dimensions = {name: axes for name, axes, _ in header_arrays} | dimensions
+            arrays = Arrays(shard=shard)
+            arrays.update(header_values)
+            arrays.update(zip(names, row_arrays, strict=True))  # type: ignore[arg-type]
+            arrays.dimensions.update(dimensions)
+            del block, row_arrays
+            yield arrays
+            del arrays
         _finish_scan(cursor)
     finally:
         # A traceback would keep the scan running through this frame.

@@ -49,11 +49,29 @@ void write_file(const Cursor& cursor, const std::string& path, const std::string
   });
 }
 
-nb::object read_next_block(BlockStream& stream, bool defers_arrays) {
+std::optional<ArraySet> take_block(BlockStream& stream) {
   wait_interruptibly([&](Duration timeout) { return stream.wait_for_block(timeout); });
-  std::optional<ArraySet> arrays = take_value(stream.take_block());
+  return take_value(stream.take_block());
+}
+
+nb::object read_next_block(BlockStream& stream) {
+  const std::optional<ArraySet> arrays = take_block(stream);
   if (!arrays) return nb::none();
-  return defers_arrays ? defer_arrays(std::move(*arrays)) : convert_arrays(*arrays);
+  return convert_arrays(*arrays);
+}
+
+/// Returns a key that is equal for blocks with the same names and dimensions, and the arrays.
+nb::object read_deferred_block(BlockStream& stream) {
+  std::optional<ArraySet> arrays = take_block(stream);
+  if (!arrays) return nb::none();
+  std::string layout;
+  for (const Array& array : *arrays) {
+    layout.append(array.name).push_back('\0');
+    for (const std::string& dimension : array.dimensions) layout.append(dimension).push_back('\n');
+  }
+  nb::list list;
+  for (Array& array : *arrays) list.append(nb::cast(std::move(array)));
+  return nb::make_tuple(nb::bytes(layout.data(), layout.size()), list);
 }
 
 void bind_parameters(nb::module_& module) {
@@ -103,11 +121,13 @@ void bind_parameters(nb::module_& module) {
 
 void bind_queries(nb::module_& module) {
   bind_parameters(module);
-  nb::class_<Array>(module, "DeferredArray").def("convert_array", convert_array);
+  nb::class_<Array>(module, "DeferredArray")
+      .def("get_name", [](const Array& array) { return convert_text(array.name); })
+      .def("get_dimensions", [](const Array& array) { return convert_texts(array.dimensions); })
+      .def("convert_array", convert_array);
   nb::class_<BlockStream>(module, "BlockStream")
-      .def("read_next_block", [](BlockStream& stream) { return read_next_block(stream, false); })
-      .def("read_deferred_block",
-           [](BlockStream& stream) { return read_next_block(stream, true); });
+      .def("read_next_block", read_next_block)
+      .def("read_deferred_block", read_deferred_block);
   nb::class_<Cursor>(module, "Cursor")
       .def("read_header_arrays",
            [](const Cursor& cursor) {

@@ -15,6 +15,9 @@ struct SiteCells;
 /// As in PLINK 2.
 constexpr int8_t kMissingAlternateCount = -9;
 
+/// Whether a sample's call has an ALT allele of its site.
+enum class CarrierState : uint8_t { kOther, kCarrier, kUndecided };
+
 /// Cells of one tile. Each list is strictly ascending; indexes are relative to the tile.
 struct TileSelection {
   std::span<const uint32_t> site_indexes;
@@ -62,6 +65,11 @@ class TileReader {
   /// slots.
   virtual Status decode_sample(const TileSelection& selection, const ChunkFragments& fragments,
                                const SiteCells& output) const = 0;
+
+  /// As decode_sample() for GT, which is the only field of `selection`, with one state per site.
+  /// Calls other than plain haploid and diploid ones are kUndecided.
+  virtual Status decode_carrier_states(const TileSelection& selection, const ChunkFragments& fragments,
+                                       std::span<CarrierState> states) const = 0;
 
   /// As decode_cells(), for callers without the site chunk: returns a new block of exactly the
   /// selection, with the stored shapes and allele counts.

@@ -291,6 +291,22 @@ Status ChunkReader::decode_alternate_counts(const TileSelection& selection,
       });
 }
 
+Status ChunkReader::decode_carrier_states(const TileSelection& selection, const ChunkFragments& fragments,
+                                          std::span<CarrierState> states) const {
+  const ScratchScope scratch_scope;
+  const std::vector<PlannedField> fields = FIDELIS_TRY(plan_genotype_field(selection));
+  FIDELIS_CHECK(has_sample_units() && selection.sample_indexes.size() == 1 &&
+                states.size() == selection.site_indexes.size());
+  std::ranges::fill(states, CarrierState::kUndecided);
+  return visit_units(
+      selection, fragments, fields,
+      [&](UnitDecoder& decoder, const PlannedField& field, const SelectionPart& part) -> Status {
+        store_carrier_states(*FIDELIS_TRY(decoder.decode_field(field.index)), decoder.get_order(),
+                             part.rows, &states[part.first_site_index]);
+        return {};
+      });
+}
+
 Status ChunkReader::read_shapes(const TileSelection& selection, const ChunkFragments& fragments,
                                 CellBlock& output) const {
   std::vector<PlannedField> fields = FIDELIS_TRY(plan_fields(selection));

@@ -27,6 +27,8 @@ class ChunkReader final : public TileReader {
   }
   Status decode_sample(const TileSelection& selection, const ChunkFragments& fragments,
                        const SiteCells& output) const override;
+  Status decode_carrier_states(const TileSelection& selection, const ChunkFragments& fragments,
+                               std::span<CarrierState> states) const override;
   Result<CellBlock> decode_block(const TileSelection& selection,
                                  const ChunkFragments& fragments) const override;
   Status decode_alternate_counts(const TileSelection& selection, const ChunkFragments& fragments,

@@ -70,7 +70,8 @@ Result<const FieldPlanes*> UnitDecoder::decode_field(size_t field_index) {
   const FieldModel* const model = field.model.load_model();
   if (model == nullptr) return make_record_error(field_index);
   PlaneDecoder decoder(grid_, *model, streams);
-  codec_.decode_shapes(field_index, field.max_cell_size, decoder);
+  if (codec_.decode_uniform_shapes(field_index, field.max_cell_size, site_reader) == nullptr)
+    codec_.decode_shapes(field_index, field.max_cell_size, decoder);
   const FieldPlanes& planes = codec_.decode_cells(field_index, decoder);
   if (decoder.has_failed()) return make_record_error(field_index);
   return &planes;
@@ -79,6 +80,8 @@ Result<const FieldPlanes*> UnitDecoder::decode_field(size_t field_index) {
 Result<const FieldPlanes*> UnitDecoder::decode_shapes(size_t field_index) {
   const ChunkField& field = header_.fields[field_index];
   BitReader reader = FIDELIS_TRY(open_site_stream(field_index));
+  if (const FieldPlanes* uniform = codec_.decode_uniform_shapes(field_index, field.max_cell_size, reader))
+    return uniform;
   // Site columns use no model.
   const FieldModel no_model;
   PlaneDecoder decoder(grid_, no_model, {&reader});

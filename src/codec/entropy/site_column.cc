@@ -83,4 +83,10 @@ void read_site_column(BitReader& reader, std::span<int32_t> values) {
   });
 }
 
+std::optional<int32_t> read_constant_site_column(BitReader& reader) {
+  const uint32_t center = unfold_sign(reader.read_gamma());
+  if (reader.read_gamma() != 0) return std::nullopt;
+  return static_cast<int32_t>(center);
+}
+
 }  // namespace fidelis::codec

@@ -1,5 +1,6 @@
 #include "codec/field/block_codec.h"
 
+#include "codec/entropy/site_column.h"
 #include "codec/field/genotype_codec.h"
 #include "codec/field/numeric_coder.h"
 #include "codec/field/numeric_rows.h"
@@ -108,10 +109,29 @@ const FieldPlanes& BlockCodec::decode_shapes(size_t field_index, uint32_t max_ce
   return field;
 }
 
+const FieldPlanes* BlockCodec::decode_uniform_shapes(size_t field_index, uint32_t max_cell_size,
+                                                     BitReader& reader) {
+  const FieldRole role = roles_[field_index];
+  // The predictors of these two roles read the forms.
+  if (grid_.pitch != 1 || order_.row_count == 0 || role == FieldRole::kDosages || role == FieldRole::kProbabilities)
+    return nullptr;
+  BitReader next = reader;
+  const int32_t type = read_constant_site_column(next).value_or(0);
+  if (type != static_cast<int32_t>(ValueType::kInt8) && type != static_cast<int32_t>(ValueType::kInt16))
+    return nullptr;
+  const std::optional<int32_t> count_offset = read_constant_site_column(next);
+  if (!count_offset || read_constant_site_column(next) != kIntegerForm || next.has_failed()) return nullptr;
+  std::optional<FieldPlanes> field =
+      make_uniform_field(role, order_, static_cast<ValueType>(type), *count_offset, max_cell_size);
+  if (!field) return nullptr;
+  reader = next;
+  return &(fields_[field_index] = std::move(*field));
+}
+
 const FieldPlanes& BlockCodec::decode_cells(size_t field_index, PlaneCoder& coder) {
   FieldPlanes& field = fields_[field_index];
   if (coder.has_failed()) return field;
-  classify_rows(order_.row_count, field);
+  if (!field.is_uniform()) classify_rows(order_.row_count, field);
   code_cells(field_index, coder);
   return field;
 }

@@ -35,6 +35,10 @@ class BlockCodec {
   /// cell is larger than `max_cell_size`.
   const FieldPlanes& decode_shapes(size_t field_index, uint32_t max_cell_size, PlaneCoder& coder);
 
+  /// Replaces decode_shapes() if `reader` starts with the shapes of a uniform field. Otherwise it
+  /// returns null, and does not advance `reader`.
+  const FieldPlanes* decode_uniform_shapes(size_t field_index, uint32_t max_cell_size, BitReader& reader);
+
   /// Continues after decode_shapes(). The result is usable unless `coder` has failed.
   const FieldPlanes& decode_cells(size_t field_index, PlaneCoder& coder);
 

@@ -48,6 +48,10 @@ struct FieldPlanes {
   const FieldPlanes* block = nullptr;
   uint32_t first_row = 0;
 
+  /// Unless kAbsent, the field is **uniform**: every row is numeric and has this integer type. Of
+  /// the site columns it then has only `numeric_counts`. Only the decoder of one sample makes such
+  /// fields, since the columns are several times as large as its cells.
+  ValueType uniform_type = ValueType::kAbsent;
   Plane<int32_t> types;
   Plane<int32_t> value_counts;
   Plane<int32_t> forms;
@@ -81,7 +85,10 @@ struct FieldPlanes {
     return row_counts[index < kFullPlaneCount ? 0 : index];
   }
   bool has_genotype_bits() const { return genotypes.alleles.get_row_count() != 0; }
+  bool is_uniform() const { return uniform_type != ValueType::kAbsent; }
+  const int32_t* get_row_keys() const { return (is_uniform() ? numeric_counts : row_keys).data(); }
   FieldShape get_shape(size_t row) const {
+    if (is_uniform()) return {uniform_type, static_cast<uint32_t>(numeric_counts[row])};
     return {static_cast<ValueType>(types[row]), static_cast<uint32_t>(value_counts[row])};
   }
 };

@@ -13,7 +13,7 @@ template <bool kPrefetches = false, typename RowStore>
 [[gnu::always_inline]] inline size_t store_run(const FieldPlanes& field,
                                                const RowDestination destination, size_t index,
                                                int32_t key, FieldShape shape, RowStore store_row) {
-  const int32_t* keys = field.row_keys.data();
+  const int32_t* keys = field.get_row_keys();
   const size_t offset = destination.first_output_sample * shape.get_cell_size();
   for (; index < destination.rows.size(); ++index) {
     const size_t row = destination.rows[index];
@@ -31,7 +31,7 @@ template <bool kPrefetches = false, typename RowStore>
                                                      size_t index) {
   const size_t first_row = destination.rows[index];
   const FieldShape shape = field.get_shape(first_row);
-  const int32_t key = field.row_keys[first_row];
+  const int32_t key = field.get_row_keys()[first_row];
   if (shape != destination.output_shapes[index]) return 0;
   if (key == kOpaqueRowKey) {
     store_opaque_row(field, destination, index);
@@ -65,7 +65,7 @@ template <bool kPrefetches = false, typename RowStore>
   const Plane<uint8_t> cells((last_row + 1) * shape.get_cell_size());
   size_t index = 0;
   const auto copy_cells = [&](const auto& converter) {
-    index = store_run(field, destination, index, field.row_keys[last_row], shape,
+    index = store_run(field, destination, index, field.get_row_keys()[last_row], shape,
                       [=, cells = cells.data()](size_t row, uint8_t* output) {
                         std::memcpy(output, cells + row * converter.get_cell_size(),
                                     converter.get_cell_size());
@@ -98,7 +98,7 @@ void store_opaque_row(const FieldPlanes& field, const RowDestination& destinatio
 
 bool store_rows(const Grid& grid, const FieldPlanes& field, const RowDestination& destination) {
   if (grid.pitch == 1 && !field.values.empty() &&
-      field.row_keys[field.row_counts[0] - 1] != kOpaqueRowKey) {
+      field.get_row_keys()[field.row_counts[0] - 1] != kOpaqueRowKey) {
     return run_vectorized([&] { return store_one_sample(field, destination); });
   }
   return run_vectorized([&] {

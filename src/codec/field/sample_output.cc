@@ -214,25 +214,32 @@ class SampleWriter {
     for (size_t index = 0; index < kGroupPlaneCount; ++index)
       planes[index] = {pairs[std::min(index, pair_count)].data(), row_count};
     for (size_t index = 0; index < unit_.fields.size(); ++index) {
-      if (unit_.fields[index] == nullptr) continue;
-      const Plane<uint16_t> descriptors = describe_rows(*unit_.fields[index]);
-      for_each_lane(
-          Grid(1), row_count,
-          [lanes = pairs[index / 2].data(), descriptors = descriptors.data(),
-           shift = index % 2 * 8](size_t row) { lanes[row] |= descriptors[row] << shift; });
+      if (unit_.fields[index] != nullptr)
+        add_descriptors(*unit_.fields[index], index % 2 * 8, pairs[index / 2].data());
     }
     descriptors_ = transpose_planes(planes);
   }
 
-  Plane<uint16_t> describe_rows(const FieldPlanes& field) const {
-    Plane<uint16_t> descriptors(unit_.order.row_count);
-    for_each_lane(Grid(1), unit_.order.row_count,
+  void add_descriptors(const FieldPlanes& field, uint32_t shift, uint16_t* lanes) const {
+    const uint32_t row_count = unit_.order.row_count;
+    if (field.is_uniform()) {
+      // Uniform GT has one shape, so the order of its rows does not matter.
+      return for_each_lane(Grid(1), row_count, [=, type = static_cast<uint32_t>(field.uniform_type),
+                           counts = field.numeric_counts.data()](size_t row) {
+        const uint32_t count = counts[row];
+        lanes[row] |= (count <= kMaxValueCount ? (count << 4) | type : kOtherCell) << shift;
+      });
+    }
+    Plane<uint16_t> descriptors(row_count);
+    for_each_lane(Grid(1), row_count,
                   [output = descriptors.data(), types = field.types.data(),
                    counts = field.value_counts.data(), forms = field.forms.data()](size_t row) {
-                    output[row] = describe_shape(types[row], counts[row],
-                                                 forms[row] == kIntegerForm, kOtherCell);
+                    output[row] = describe_shape(types[row], counts[row], forms[row] == kIntegerForm, kOtherCell);
                   });
-    return order_rows(field, std::move(descriptors));
+    descriptors = order_rows(field, std::move(descriptors));
+    for_each_lane(Grid(1), row_count, [=, descriptors = descriptors.data()](size_t row) {
+      lanes[row] |= descriptors[row] << shift;
+    });
   }
 
   void plan_steps(FormatPlan& plan) {
@@ -353,6 +360,29 @@ class SampleWriter {
 
 bool store_sample(const SampleUnit& unit, const SiteCells& output) {
   return SampleWriter(unit, output).store_sites();
+}
+
+void store_carrier_states(const FieldPlanes& field, const SiteOrder& order,
+                          std::span<const uint32_t> sites, CarrierState* states) {
+  if (!field.has_genotype_bits()) return;
+  const Plane<CarrierState> site_states(order.row_count);
+  for_each_lane(Grid(1), order.row_count,
+                [output = site_states.data(), cells = field.genotypes.sample_cells.data(),
+                 ploidies = field.numeric_counts.data(), allele_counts = order.allele_counts.data()](size_t site) {
+                  const uint32_t cell = cells[site];
+                  const int32_t ploidy = ploidies[site];
+                  const bool is_haploid = (ploidy == 1) | (get_cell_flag(cell, kHaploidFlag) != 0);
+                  const bool is_carrier = ((cell & (is_haploid ? 0xff : 0xffff)) != 0) &
+                                          (get_cell_flag(cell, kMissingFlag) == 0);
+                  const bool is_plain = (ploidy != 0) & (get_cell_flag(cell, kIrregularFlag) == 0) & (allele_counts[site] > 1);
+                  const CarrierState state = is_carrier ? CarrierState::kCarrier : CarrierState::kOther;
+                  output[site] = is_plain ? state : CarrierState::kUndecided;
+                });
+  if (is_range(sites)) {
+    std::copy_n(&site_states[sites[0]], sites.size(), states);
+  } else {
+    std::ranges::transform(sites, states, [&](uint32_t site) { return site_states[site]; });
+  }
 }
 
 }  // namespace fidelis::codec

@@ -4,6 +4,7 @@
 
 #include "codec/field/field_planes.h"
 #include "codec/site_cells.h"
+#include "codec/tile_reader.h"
 
 namespace fidelis::codec {
 
@@ -20,5 +21,9 @@ struct SampleUnit {
 /// Writes the selected sites of `unit` as BCF to all sites of `output`. Returns false if a shape
 /// differs.
 bool store_sample(const SampleUnit& unit, const SiteCells& output);
+
+/// Writes the state of each of `sites` of one sample's GT, unless the field has no coded rows.
+void store_carrier_states(const FieldPlanes& field, const SiteOrder& order,
+                          std::span<const uint32_t> sites, CarrierState* states);
 
 }  // namespace fidelis::codec

@@ -167,7 +167,7 @@ template <typename Visitor>
 [[gnu::always_inline]] inline void visit_row_converter(const FieldPlanes& field, size_t row,
                                                        Visitor visit) {
   const size_t count = field.numeric_counts[row];
-  switch (static_cast<ValueType>(field.types[row])) {
+  switch (field.get_shape(row).type) {
     case ValueType::kInt8:
       return visit_value_count(Int8Converter(), field, count, visit);
     case ValueType::kInt16:

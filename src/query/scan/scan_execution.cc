@@ -241,14 +241,16 @@ Result<BlockResult> ScanExecution::run_block(uint64_t sequence_number, BlockSlic
   };
   const BatchLimits& limits = limits_.batches[0];
   FIDELIS_TRY(limits.may_defer_site_columns
-                  ? split_block(std::move(slices), limits.row_model, limits_.split_block_size_bytes, visit_block)
+                  ? split_block(std::move(slices), limits.row_model, limits_.split_block_size_bytes,
+                                visit_block)
                   : visit_block(std::move(slices)));
   result.decode_seconds = get_elapsed_seconds(start_time) - result.process_seconds;
   return result;
 }
 
 Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices,
-                                    const Scan::ProcessFunction& process, BlockResult& result) const {
+                                    const Scan::ProcessFunction& process,
+                                    BlockResult& result) const {
   ThreadPool& thread_pool = *resources_.options.thread_pool;
   RowBlock block = FIDELIS_TRY(
       build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,

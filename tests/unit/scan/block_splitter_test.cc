@@ -34,21 +34,24 @@ class DeferredSlab {
   /// Returns the site indexes of each block.
   Result<std::vector<std::vector<uint32_t>>> split_slab(uint64_t block_size_bytes) {
     RowQueue queue(kModel);
-    queue.push_slab(sites_, std::make_shared<BatchSlab>(
-                                plan_, sites_,
-                                std::make_shared<SlabInput>(std::vector<SlabTile>(), site_count_), nullptr));
+    queue.push_slab(
+        sites_, std::make_shared<BatchSlab>(
+                    plan_, sites_,
+                    std::make_shared<SlabInput>(std::vector<SlabTile>(), site_count_), nullptr));
     std::vector<std::vector<uint32_t>> blocks;
-    FIDELIS_TRY(split_block({0, {queue.take_rows(kEndPosition)}}, kModel, block_size_bytes,
-                            [&](const BlockSlices& block) {
-      std::vector<uint32_t>& indexes = blocks.emplace_back();
-      for (const auto& [sites, slab, first_slab_site, is_context] : block.batches[0]) {
-        EXPECT_FALSE(slab->has_deferred_pages());
-        EXPECT_EQ(sites.page->site_indexes[sites.range.first] % kUnitSiteCount, first_slab_site);
-        for (uint32_t index = sites.range.first; index < sites.range.get_end(); ++index)
-          indexes.push_back(sites.page->site_indexes[index]);
-      }
-      return Status();
-    }));
+    FIDELIS_TRY(split_block(
+        {0, {queue.take_rows(kEndPosition)}}, kModel, block_size_bytes,
+        [&](const BlockSlices& block) {
+          std::vector<uint32_t>& indexes = blocks.emplace_back();
+          for (const auto& [sites, slab, first_slab_site, is_context] : block.batches[0]) {
+            EXPECT_FALSE(slab->has_deferred_pages());
+            EXPECT_EQ(sites.page->site_indexes[sites.range.first] % kUnitSiteCount,
+                      first_slab_site);
+            for (uint32_t index = sites.range.first; index < sites.range.get_end(); ++index)
+              indexes.push_back(sites.page->site_indexes[index]);
+          }
+          return Status();
+        }));
     return blocks;
   }
 

@@ -118,6 +118,25 @@ proto::TileTask make_calls_task(const StoredTestTile& stored, const OwnedSelecti
   return task;
 }
 
+// One sample's units take a shorter path than the position-major ones.
+TEST(TileOperators, CarriersDoNotDependOnTheLayout) {
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    const StoredTestTile stored(
+        (seed < 2 ? generate_realistic_tile : generate_irregular_tile)(seed, 1100, 2));
+    OwnedSelection selection =
+        seed % 2 == 0 ? select_all(stored.tile.cells) : draw_sparse_selection(stored.tile.cells, seed);
+    selection.sample_indexes = {1};
+    selection.field_ids = {stored.find_genotype_field()};
+    proto::TileTask task = make_cells_task(selection, stored.tile.cells);
+    *task.mutable_carriers()->mutable_call_fields() =
+        encode_call_fields({.genotype = selection.field_ids[0]});
+    const std::string expected = expect_value(stored.run_task(task, 1));
+    EXPECT_FALSE(expected.empty());
+    EXPECT_EQ(expect_value(stored.run_task(task, 0)), expected);
+  }
+}
+
 TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
   const StoredTestTile stored(generate_realistic_tile(1, 4500, 40));
   const OwnedSelection selection = draw_sparse_selection(stored.tile.cells, 2);

@@ -52,7 +52,8 @@ BatchSlab::BatchSlab(const BatchPlan& plan, std::vector<SiteSlice> sites,
 }
 
 bool BatchSlab::has_deferred_pages() const {
-  return std::ranges::any_of(sites_, [](const SiteSlice& slice) { return slice.page->decode_page != nullptr; });
+  return std::ranges::any_of(
+      sites_, [](const SiteSlice& slice) { return slice.page->decode_page != nullptr; });
 }
 
 void BatchSlab::help_decode_stages() {

@@ -18,7 +18,8 @@ Status move_slab_part(std::span<RowSlice>& rows, RowQueue& queue) {
   uint32_t end_index = 0;
   while (!rows.empty() && rows.front().slab == slab) {
     SiteSlice& sites = rows.front().sites;
-    if (!slices.empty() && sites.page->decode_page && sites.page->first_site_index >= end_index) break;
+    if (!slices.empty() && sites.page->decode_page && sites.page->first_site_index >= end_index)
+      break;
     if (sites.page->decode_page)
       sites.page = std::make_shared<const SelectedSites>(FIDELIS_TRY(sites.page->decode_page()));
     const auto indexes =

@@ -48,8 +48,8 @@ uint64_t weigh_long_units(const BatchPlan& plan) {
          (is_lagging || !plan.sample_major_field_ids.empty() ? kLagWeight : 1);
 }
 
-/// The control thread takes about a tenth of a worker's time to submit a block of one sample, so with
-/// many threads a task has several blocks.
+/// The control thread takes about a tenth of a worker's time to submit a block of one sample, so
+/// with many threads a task has several blocks.
 uint64_t choose_task_block_count(std::span<const BatchPlan> plans, size_t thread_count) {
   constexpr uint64_t kThreadsPerBlock = 8;
   constexpr uint64_t kMaxBlockCount = 8;

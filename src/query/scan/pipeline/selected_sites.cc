@@ -10,7 +10,8 @@ namespace {
 
 /// Returns the bytes per sample of each format, and appends to `format_shapes` as in SelectedSites.
 std::vector<uint64_t> measure_formats(const SiteBlock& sites, std::span<const FieldId> field_ids,
-                                      bool has_alternate_counts, std::vector<FieldShape>& format_shapes) {
+                                      bool has_alternate_counts,
+                                      std::vector<FieldShape>& format_shapes) {
   format_shapes.reserve(field_ids.size() * sites.formats.size());
   std::vector<uint64_t> format_sizes(sites.formats.size());
   for (const FieldId field_id : field_ids) {
@@ -117,7 +118,8 @@ uint64_t sum_slice_sizes(std::span<const SiteSlice> slices, const RowSizeModel& 
 }
 
 std::shared_ptr<const SiteBlock> concatenate_sites(std::span<const SiteSlice> slices) {
-  if (const auto& [page, range] = slices.front(); slices.size() == 1 && range.count == page->site_count)
+  if (const auto& [page, range] = slices.front();
+      slices.size() == 1 && range.count == page->site_count)
     return page->sites;
   // For fewer sites, two vectors per INFO key cost more than they save.
   constexpr uint64_t kMinKeyColumnSiteCount = 128;

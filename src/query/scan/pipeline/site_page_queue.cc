@@ -52,10 +52,10 @@ struct SitePageQueue::PageDecode {
 
   /// Returns nothing if the page must not be deferred.
   Result<std::optional<SelectedSites>> defer_page() const {
-    SelectedSites summary = summarize_sites(
-        FIDELIS_TRY(task.request->make_span_request().decode_page(
-            *task.data->index.site, task.page_index, task.data->fragments, {})),
-        task.page.first_site_index, *field_ids, has_alternate_counts);
+    SelectedSites summary =
+        summarize_sites(FIDELIS_TRY(task.request->make_span_request().decode_page(
+                            *task.data->index.site, task.page_index, task.data->fragments, {})),
+                        task.page.first_site_index, *field_ids, has_alternate_counts);
     if (summary.site_count != task.page.site_count ||
         summary.cell_size_sum > kMaxDeferredCellBytes * summary.site_count) {
       return std::optional<SelectedSites>();
@@ -73,7 +73,8 @@ struct SitePageQueue::PageDecode {
   Result<DecodedPage> decode_page() const {
     std::optional<SelectedSites> summary;
     if (defers_columns) summary = FIDELIS_TRY(defer_page());
-    if (summary) return DecodedPage{nullptr, std::make_shared<const SelectedSites>(std::move(*summary))};
+    if (summary)
+      return DecodedPage{nullptr, std::make_shared<const SelectedSites>(std::move(*summary))};
     const auto page = FIDELIS_TRY(task.decode_page(ranges));
     return DecodedPage{page, std::make_shared<const SelectedSites>(select_page_sites(page))};
   }
