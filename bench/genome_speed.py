@@ -2,8 +2,8 @@
 
 The batch is streamed from the generator, which also writes the expected answers, so no file holds
 the input. With --release, each version ingests the same batch into its own cluster, and their runs
-alternate. It prints medians, and --output has every run. The One scan target is also measured here, against concurrent
-scans, which share the disks and the link.
+alternate. It prints medians, and --output has every run. The One scan target is also measured here,
+against concurrent scans, which share the disks and the link.
 """
 
 import argparse
@@ -232,9 +232,13 @@ class GenomeBenchmark:
             self.add_figures(f"{name}/release", self.summarize_runs(runs["release"]))
             pairs = list(zip(runs["release"], runs["current"], strict=True))
             figures["ratio"] = [old.sum_cpu_seconds() / new.sum_cpu_seconds() for old, new in pairs]
-            figures["client_ratio"] = [old.client_seconds / new.client_seconds for old, new in pairs]
+            figures["client_ratio"] = [
+                old.client_seconds / new.client_seconds for old, new in pairs
+            ]
             if "row_bytes" in figures:
-                figures["byte_ratio"] = [old.received_bytes / new.received_bytes for old, new in pairs]
+                figures["byte_ratio"] = [
+                    old.received_bytes / new.received_bytes for old, new in pairs
+                ]
         if one_scan_ratios:
             figures["one_scan"] = one_scan_ratios
         self.add_figures(name, figures)

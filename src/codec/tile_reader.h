@@ -68,7 +68,8 @@ class TileReader {
 
   /// As decode_sample() for GT, which is the only field of `selection`, with one state per site.
   /// Calls other than plain haploid and diploid ones are kUndecided.
-  virtual Status decode_carrier_states(const TileSelection& selection, const ChunkFragments& fragments,
+  virtual Status decode_carrier_states(const TileSelection& selection,
+                                       const ChunkFragments& fragments,
                                        std::span<CarrierState> states) const = 0;
 
   /// As decode_cells(), for callers without the site chunk: returns a new block of exactly the

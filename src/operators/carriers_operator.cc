@@ -11,16 +11,20 @@ namespace fidelis {
 namespace {
 
 /// Decides the sites that are kUndecided in `states`, which has one element per selected site.
-Status decide_carriers(SelectedTile tile, const CallFields& fields, std::span<CarrierState> states) {
+Status decide_carriers(SelectedTile tile, const CallFields& fields,
+                       std::span<CarrierState> states) {
   std::vector<uint32_t> site_indexes;
   std::vector<CarrierState*> undecided;
-  for (auto state = states.begin(); (state = std::find(state, states.end(), CarrierState::kUndecided)) != states.end(); ++state) {
+  for (auto state = states.begin();
+       (state = std::find(state, states.end(), CarrierState::kUndecided)) != states.end();
+       ++state) {
     site_indexes.push_back(tile.selection.site_indexes[state - states.begin()]);
     *undecided.emplace_back(&*state) = CarrierState::kOther;
   }
   tile.selection.site_indexes = site_indexes;
   return tile.decode_slices([&](std::span<const uint32_t> slice, const CellBlock& cells) {
-    for (const uint32_t site : find_carrier_sites(count_site_alleles(cells, fields), cells.allele_counts))
+    for (const uint32_t site :
+         find_carrier_sites(count_site_alleles(cells, fields), cells.allele_counts))
       *undecided[&slice[site] - site_indexes.data()] = CarrierState::kCarrier;
     return Status();
   });
@@ -43,7 +47,8 @@ Result<Bytes> run_carriers_operator(const proto::CarriersOperator& request,
   std::vector<uint32_t> carriers(std::ranges::count(states, CarrierState::kCarrier) + 1);
   uint32_t* next_carrier = carriers.data();
 #pragma clang loop unroll_count(4)
-  for (const uint32_t* site_index = selection.site_indexes.data(); const CarrierState state : states) {
+  for (const uint32_t* site_index = selection.site_indexes.data();
+       const CarrierState state : states) {
     *next_carrier = *site_index++;
     next_carrier += state == CarrierState::kCarrier;
   }

@@ -291,7 +291,8 @@ Status ChunkReader::decode_alternate_counts(const TileSelection& selection,
       });
 }
 
-Status ChunkReader::decode_carrier_states(const TileSelection& selection, const ChunkFragments& fragments,
+Status ChunkReader::decode_carrier_states(const TileSelection& selection,
+                                          const ChunkFragments& fragments,
                                           std::span<CarrierState> states) const {
   const ScratchScope scratch_scope;
   const std::vector<PlannedField> fields = FIDELIS_TRY(plan_genotype_field(selection));

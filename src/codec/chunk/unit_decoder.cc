@@ -80,7 +80,8 @@ Result<const FieldPlanes*> UnitDecoder::decode_field(size_t field_index) {
 Result<const FieldPlanes*> UnitDecoder::decode_shapes(size_t field_index) {
   const ChunkField& field = header_.fields[field_index];
   BitReader reader = FIDELIS_TRY(open_site_stream(field_index));
-  if (const FieldPlanes* uniform = codec_.decode_uniform_shapes(field_index, field.max_cell_size, reader))
+  if (const FieldPlanes* uniform =
+          codec_.decode_uniform_shapes(field_index, field.max_cell_size, reader))
     return uniform;
   // Site columns use no model.
   const FieldModel no_model;

@@ -113,14 +113,17 @@ const FieldPlanes* BlockCodec::decode_uniform_shapes(size_t field_index, uint32_
                                                      BitReader& reader) {
   const FieldRole role = roles_[field_index];
   // The predictors of these two roles read the forms.
-  if (grid_.pitch != 1 || order_.row_count == 0 || role == FieldRole::kDosages || role == FieldRole::kProbabilities)
+  if (grid_.pitch != 1 || order_.row_count == 0 || role == FieldRole::kDosages ||
+      role == FieldRole::kProbabilities)
     return nullptr;
   BitReader next = reader;
   const int32_t type = read_constant_site_column(next).value_or(0);
-  if (type != static_cast<int32_t>(ValueType::kInt8) && type != static_cast<int32_t>(ValueType::kInt16))
+  if (type != static_cast<int32_t>(ValueType::kInt8) &&
+      type != static_cast<int32_t>(ValueType::kInt16))
     return nullptr;
   const std::optional<int32_t> count_offset = read_constant_site_column(next);
-  if (!count_offset || read_constant_site_column(next) != kIntegerForm || next.has_failed()) return nullptr;
+  if (!count_offset || read_constant_site_column(next) != kIntegerForm || next.has_failed())
+    return nullptr;
   std::optional<FieldPlanes> field =
       make_uniform_field(role, order_, static_cast<ValueType>(type), *count_offset, max_cell_size);
   if (!field) return nullptr;

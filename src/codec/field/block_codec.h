@@ -37,7 +37,8 @@ class BlockCodec {
 
   /// Replaces decode_shapes() if `reader` starts with the shapes of a uniform field. Otherwise it
   /// returns null, and does not advance `reader`.
-  const FieldPlanes* decode_uniform_shapes(size_t field_index, uint32_t max_cell_size, BitReader& reader);
+  const FieldPlanes* decode_uniform_shapes(size_t field_index, uint32_t max_cell_size,
+                                           BitReader& reader);
 
   /// Continues after decode_shapes(). The result is usable unless `coder` has failed.
   const FieldPlanes& decode_cells(size_t field_index, PlaneCoder& coder);

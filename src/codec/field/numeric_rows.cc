@@ -144,24 +144,29 @@ void classify_rows(uint32_t row_count, FieldPlanes& field) {
     count_plane_rows(row_count, field.role == FieldRole::kGenotype ? 1 : max_count, field);
 }
 
-std::optional<FieldPlanes> make_uniform_field(FieldRole role, const SiteOrder& order, ValueType type,
-                                              int32_t count_offset, uint32_t max_cell_size) {
-  FieldPlanes field{.role = role, .uniform_type = type, .numeric_counts = Plane<int32_t>(order.row_count)};
+std::optional<FieldPlanes> make_uniform_field(FieldRole role, const SiteOrder& order,
+                                              ValueType type, int32_t count_offset,
+                                              uint32_t max_cell_size) {
+  FieldPlanes field{
+      .role = role, .uniform_type = type, .numeric_counts = Plane<int32_t>(order.row_count)};
   const auto [min_count, max_count] = run_vectorized(
       [role, count_offset, row_count = order.row_count, counts = field.numeric_counts.data(),
        allele_counts = order.allele_counts.data()] {
         std::pair<uint32_t, uint32_t> range(UINT32_MAX, 0);
         for (size_t row = 0; row < row_count; ++row) {
-          const uint32_t count = static_cast<uint32_t>(count_offset) + get_expected_value_count(role, allele_counts[row]);
+          const uint32_t count = static_cast<uint32_t>(count_offset) +
+                                 get_expected_value_count(role, allele_counts[row]);
           counts[row] = static_cast<int32_t>(count);
-          range = {count < range.first ? count : range.first, count > range.second ? count : range.second};
+          range = {count < range.first ? count : range.first,
+                   count > range.second ? count : range.second};
         }
         return range;
       });
   // A count that grows with the alleles stays within their genotypes; others must suit any site.
   const bool follows_alleles = count_offset == 0;
   if (min_count == 0 || uint64_t{max_count} * get_value_size(type) > max_cell_size ||
-      !allows_numeric_form(role, static_cast<uint32_t>(type), max_count, follows_alleles ? kMaxNumericValueCount : 0)) {
+      !allows_numeric_form(role, static_cast<uint32_t>(type), max_count,
+                           follows_alleles ? kMaxNumericValueCount : 0)) {
     return std::nullopt;
   }
   count_plane_rows(order.row_count, role == FieldRole::kGenotype ? 1 : max_count, field);

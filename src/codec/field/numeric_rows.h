@@ -32,8 +32,9 @@ void classify_rows(uint32_t row_count, FieldPlanes& field);
 
 /// Returns the uniform field whose rows have `count_offset` values more than expected, as after
 /// classify_rows(). Returns nothing unless all these shapes are valid and numeric.
-std::optional<FieldPlanes> make_uniform_field(FieldRole role, const SiteOrder& order, ValueType type,
-                                              int32_t count_offset, uint32_t max_cell_size);
+std::optional<FieldPlanes> make_uniform_field(FieldRole role, const SiteOrder& order,
+                                              ValueType type, int32_t count_offset,
+                                              uint32_t max_cell_size);
 
 /// Allocates the values and the ends of `field` for its row counts.
 void allocate_value_planes(const Grid& grid, FieldPlanes& field);

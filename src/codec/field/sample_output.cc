@@ -224,17 +224,20 @@ class SampleWriter {
     const uint32_t row_count = unit_.order.row_count;
     if (field.is_uniform()) {
       // Uniform GT has one shape, so the order of its rows does not matter.
-      return for_each_lane(Grid(1), row_count, [=, type = static_cast<uint32_t>(field.uniform_type),
-                           counts = field.numeric_counts.data()](size_t row) {
-        const uint32_t count = counts[row];
-        lanes[row] |= (count <= kMaxValueCount ? (count << 4) | type : kOtherCell) << shift;
-      });
+      return for_each_lane(
+          Grid(1), row_count,
+          [=, type = static_cast<uint32_t>(field.uniform_type),
+           counts = field.numeric_counts.data()](size_t row) {
+            const uint32_t count = counts[row];
+            lanes[row] |= (count <= kMaxValueCount ? (count << 4) | type : kOtherCell) << shift;
+          });
     }
     Plane<uint16_t> descriptors(row_count);
     for_each_lane(Grid(1), row_count,
                   [output = descriptors.data(), types = field.types.data(),
                    counts = field.value_counts.data(), forms = field.forms.data()](size_t row) {
-                    output[row] = describe_shape(types[row], counts[row], forms[row] == kIntegerForm, kOtherCell);
+                    output[row] = describe_shape(types[row], counts[row],
+                                                 forms[row] == kIntegerForm, kOtherCell);
                   });
     descriptors = order_rows(field, std::move(descriptors));
     for_each_lane(Grid(1), row_count, [=, descriptors = descriptors.data()](size_t row) {
@@ -368,14 +371,17 @@ void store_carrier_states(const FieldPlanes& field, const SiteOrder& order,
   const Plane<CarrierState> site_states(order.row_count);
   for_each_lane(Grid(1), order.row_count,
                 [output = site_states.data(), cells = field.genotypes.sample_cells.data(),
-                 ploidies = field.numeric_counts.data(), allele_counts = order.allele_counts.data()](size_t site) {
+                 ploidies = field.numeric_counts.data(),
+                 allele_counts = order.allele_counts.data()](size_t site) {
                   const uint32_t cell = cells[site];
                   const int32_t ploidy = ploidies[site];
                   const bool is_haploid = (ploidy == 1) | (get_cell_flag(cell, kHaploidFlag) != 0);
                   const bool is_carrier = ((cell & (is_haploid ? 0xff : 0xffff)) != 0) &
                                           (get_cell_flag(cell, kMissingFlag) == 0);
-                  const bool is_plain = (ploidy != 0) & (get_cell_flag(cell, kIrregularFlag) == 0) & (allele_counts[site] > 1);
-                  const CarrierState state = is_carrier ? CarrierState::kCarrier : CarrierState::kOther;
+                  const bool is_plain = (ploidy != 0) & (get_cell_flag(cell, kIrregularFlag) == 0) &
+                                        (allele_counts[site] > 1);
+                  const CarrierState state =
+                      is_carrier ? CarrierState::kCarrier : CarrierState::kOther;
                   output[site] = is_plain ? state : CarrierState::kUndecided;
                 });
   if (is_range(sites)) {

@@ -124,11 +124,12 @@ TEST(TileOperators, CarriersDoNotDependOnTheLayout) {
     SCOPED_TRACE(seed);
     const StoredTestTile stored(
         (seed < 2 ? generate_realistic_tile : generate_irregular_tile)(seed, 1100, 2));
-    OwnedSelection selection =
-        seed % 2 == 0 ? select_all(stored.tile.cells) : draw_sparse_selection(stored.tile.cells, seed);
+    OwnedSelection selection = seed % 2 == 0 ? select_all(stored.tile.cells)
+                                             : draw_sparse_selection(stored.tile.cells, seed);
     selection.sample_indexes = {1};
     selection.field_ids = {stored.find_genotype_field()};
     proto::TileTask task = make_cells_task(selection, stored.tile.cells);
+    task.clear_cells();
     *task.mutable_carriers()->mutable_call_fields() =
         encode_call_fields({.genotype = selection.field_ids[0]});
     const std::string expected = expect_value(stored.run_task(task, 1));
