@@ -1,6 +1,7 @@
 #include "ingest/tile_pipeline.h"
 
 #include <algorithm>
+#include <future>
 
 #include "model/stripe_record.h"
 
