@@ -29,10 +29,10 @@ does this for every N on the I/O threads. A wider sweep over all threads tried a
 |---|---|---|
 | `register_connection` deadlocked, because a `shared_ptr` that fails to allocate runs its deleter under the lock | 2 | Fixed |
 | `TaskExecutor` aborted while it copied its final error | 1 | Fixed |
-| SIGSEGV in protobuf 3.21, which sets a `oneof`'s case before it allocates the member | 4 | Open: generated code is not exception-safe |
-| A worker of the control pool failed to start another, and a queued control task waited for it | 1 | Open: the query hangs until it is interrupted |
+| SIGSEGV in protobuf 3.21, which sets a `oneof`'s case before it allocates the member | 4 | Fixed: `TileTask`'s operators are plain fields, and a node refuses a task with two |
+| A worker of the control pool failed to start another, and a queued control task waited for it | 1 | Fixed: in a pool without a thread limit, the submitter starts the thread before it queues the task |
 
-The open ones need an allocation of tens of bytes or a thread start to fail, after the checks that make large
+The last two need an allocation of tens of bytes or a thread start to fail, after the checks that make large
 allocations fail first.
 
 ## Descriptors

@@ -64,3 +64,32 @@ The client's profile is now flat: the network threads take 37% and page faults 1
 coordinator's handshake, the plan, the sample names, the site index, the site page and the cells. The handshakes with
 the relays were a further step, and now start when the plan arrives; that was not timed by itself. The names could
 overlap with the scan, and the site index could be skipped by a task on the node; neither was built.
+
+## The remaining time
+
+One lookup on 400 local nodes with `--threads 4`, from timestamps of its system calls, at a load average of 60 with a raised
+scheduling weight:
+
+| Until, ms | Step |
+|---|---|
+| 5.6 | Process start, loader and command line |
+| 10.3 | OpenSSL's set-up and the certificate files |
+| 16.4 | The coordinator's handshake and the plan, 86 kB |
+| 24.9 | Parsing the plan; 7 relay handshakes beside the request for the sample names |
+| 30.2 | The header of 25,600 samples, and the scan's set-up |
+| 34 | The site searches |
+| 63 | 400 tile tasks |
+| 67.6 | Decoding, output and exit |
+
+There are three round trips to the coordinator, three to a relay and one per stage of the scan; the names overlap with the
+relays' handshakes. The tile tasks take the nodes 250 ms of CPU time with a flat profile, which only a single machine has to
+share. The client takes 61 ms, a third of it in page faults.
+
+| Change | Gain |
+|---|---|
+| No huge pages for the heaps of a `view` of at most 10,000 positions | With 4 threads and 2.5 s between lookups, so that the hypervisor reclaims free pages: 92 to 78 ms, and 85 to 68 ms of CPU time. Back to back, 71 to 70 ms |
+| `view` formats its statistics only with `--stats` | 1.2 ms of CPU time in the profile |
+| Without relays, the nodes' handshakes start when the plan arrives | Not timed. Before it, a lookup on 24 real servers took 72 to 79 ms, and 55 to 60 with 0.1.0 |
+
+The [smaller OpenSSL provider](overload.md) would save about 4 ms more. Leaving out OpenSSL's error strings saves 0.7 ms, and
+they cannot be loaded later.

@@ -110,3 +110,43 @@ timeout for a session whose last call was queued.
 
 At ca17bda, on the idle machine, the sweep gave 1,351, 1,830, 1,860, 3,855 and 4,204 scans/s at 24, 48, 96, 192 and 384 sessions,
 without a failure. The whole script was stopped after 100 s, in its overload step, which so gave no figure.
+
+## Third attempt: the causes
+
+`bench/runner.py overload` replaced `bench/overload.py`. The figures of this section are single runs at a load average of
+100 to 250, with a raised scheduling weight, 7 cores for the clients and a driver that only plans, so that the load
+generator is not the limit. The driver logged the reason of every call after a request's first. 4,320 sessions, measured
+from second 18 to 23:
+
+| Build | Handshakes per session | Coordinator µs per scan, with the ramp | Scans/s | At 192 sessions |
+|---|---|---|---|---|
+| Before | 2.69 | 1,931 | 219 | 1,948 |
+| The hedge delay follows the recent latency | 1.63 | 546 | 4,892 | 2,316 |
+| And every handshake step is queued; users are served in order of arrival | 1.006 | 351 | 4,810 | 3,518 |
+
+Duplicate plans were not the cause: 1.03 per scan before. `perf` showed the core still in OpenSSL after 18 s. A handshake
+costs 1.3 to 2 ms and a plan 0.2, and two mechanisms kept making new ones:
+
+1. **Hedges of connected sessions.** 42 runnable threads share the core, so a request lay unread for over 60 ms, which looks
+   like a paused coordinator. The hedge needed a handshake, which made the next request later. A session now waits as long as
+   its recent scan calls took. Such hedges fell to about 40 in a run.
+2. **False loss of the quorum.** The rest, 2,600 calls, followed "the catalog has no quorum". Only a handshake's first step
+   was queued, and a vote waited for a step in each of its three iterations. A majority then seemed unresponsive, and one
+   failed check sent every queued call to another coordinator. Now all steps are queued, one per 4 iterations. The two parts
+   of this change were not measured apart.
+
+The last column has a third cause. Users took turns in the order of their names, so a call that had just arrived was often
+next, and needed a quorum check of its own. In order of arrival, one check serves a rotation.
+
+A new session still spends its 3 hedges when thousands connect at once. They are closed before their handshakes, unless the
+client itself is short of CPU: 2,880 sessions with whole scans on the 7 loaded cores made 1.67 handshakes each, and
+spent 91% of their time outside planning.
+
+Not built:
+
+- **A busy reply with a retry time.** No call was refused in these runs; waiting in the queue costs one keepalive per 2 s.
+- **Votes from only a majority.** It would save half of a quorum check, but a plan would wait for the slowest of 4 voters, not
+  the fourth of 7, which lengthens the tail on busy one-core servers.
+- **A cheaper handshake.** OpenSSL 3.0 searches all of its decoders for each certificate's key. In a test program, a provider that
+  exposes only the algorithms in use took a handshake from 1,250 to 820 µs on the server and from 950 to 660 on the client. It
+  would bypass the providers of `openssl.cnf`.
