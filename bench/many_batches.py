@@ -12,36 +12,44 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from ingest_runs import BenchmarkStore, ProcessUsage
+from ingest_runs import BenchmarkStore
+from scenarios.report import Report
 
 from harness import Cluster, Cohort, run_program
 from harness.counting_proxy import count_coordinator_bytes
 from harness.deployment import fetch_metrics
 
-MAX_COST_RATIO = 1.5
+ROUND_COUNT = 5
 REGION = "chr17:43000001-43010000"
 
 
-def format_times(usage: ProcessUsage) -> str:
+def report_command(report: Report, store: BenchmarkStore, name: str, *arguments: object) -> None:
     """Omits the peak memory, which a child inherits from this process and its lists of names."""
-    return f"{usage.seconds:.2f} s, {usage.cpu_seconds:.2f} CPU s"
+    usage = store.measure_command(*arguments)
+    report.add_figures(name, {"seconds": usage.seconds, "cpu_seconds": usage.cpu_seconds})
 
 
-def ingest_batches(store: BenchmarkStore, cohort: Cohort, batch_count: int) -> list[Path]:
+def ingest_batches(
+    report: Report, store: BenchmarkStore, cohort: Cohort, batch_count: int
+) -> list[Path]:
     paths = []
     for index in range(batch_count):
         paths.append(cohort.write_batch(store.directory, index, index=False))
-        usage = store.measure_command("ingest", f"--batch=batch-{index}", paths[-1])
+        command = ("ingest", f"--batch=batch-{index}", paths[-1])
         if index in (0, 24, 99, batch_count - 1):
-            print(f"ingest of batch {index + 1}: {format_times(usage)}")
+            report_command(report, store, f"ingest/{index + 1}", *command)
+        else:
+            store.cluster.run_command(*command)
     store.cluster.wait_for_chunks(timeout=3600)
     return paths
 
 
-def run_measured(store: BenchmarkStore, label: str, *arguments: object) -> list[str]:
-    """Returns the lines of a first run, and prints the cost of a second."""
+def run_measured(
+    report: Report, store: BenchmarkStore, label: str, *arguments: object
+) -> list[str]:
+    """Returns the lines of a first run, and reports the cost of a second."""
     lines: list[str] = store.cluster.run_command(*arguments).stdout.splitlines()
-    print(f"{label}: {format_times(store.measure_command(*arguments))}")
+    report_command(report, store, label, *arguments)
     return lines
 
 
@@ -64,27 +72,25 @@ def count_input_alleles(path: Path, names: list[str]) -> Counter[str]:
 
 
 def measure_large_queries(
-    store: BenchmarkStore, cohort: Cohort, paths: list[Path], selected_count: int
+    report: Report, store: BenchmarkStore, cohort: Cohort, paths: list[Path], selected_count: int
 ) -> None:
     names_by_batch = [cohort.get_sample_names(index) for index in range(len(paths))]
     names = [name for batch_names in names_by_batch for name in batch_names]
-    check_equal("samples", run_measured(store, "samples", "samples"), names)
+    check_equal("samples", run_measured(report, store, "samples", "samples"), names)
     selected = random.Random(cohort.seed).sample(names, min(selected_count, len(names)))
     list_path = store.directory / "samples.txt"
     list_path.write_text("\n".join(selected) + "\n")
     for label, options, expected_names in (
         ("view", [], names),
-        (f"view -S of {len(selected)} names", ["-S", str(list_path)], selected),
+        ("view-selected", ["-S", str(list_path)], selected),
     ):
-        lines = run_measured(store, label, "view", "-r", REGION, *options)
+        lines = run_measured(report, store, label, "view", "-r", REGION, *options)
         header = next(line for line in lines if line.startswith("#CHROM"))
         check_equal(label, header.split("\t")[9:], expected_names)
         check_equal(label, lines[-1].count("\t"), 8 + len(expected_names))
-    run_measured(store, "count", "count")
+    run_measured(report, store, "count", "count")
     counts: Counter[str] = Counter()
-    for line in run_measured(
-        store, f"count -S of {len(selected)} names", "count", "-H", "-S", list_path
-    ):
+    for line in run_measured(report, store, "count-selected", "count", "-H", "-S", list_path):
         _, position, reference, alternate, allele_count = line.split("\t")[:5]
         if len(reference) == len(alternate) == 1:
             counts[position] += int(allele_count)
@@ -109,32 +115,28 @@ def measure_sample_scans(store: BenchmarkStore, names: list[str]) -> dict[str, f
     runs = [store.measure_command("view", "-s", name) for name in names]
     plan_seconds += read_plan_seconds(store.cluster)
     return {
-        "ms": 1e3 * statistics.median(run.seconds for run in runs),
-        "client CPU ms": 1e3 * statistics.median(run.cpu_seconds for run in runs),
-        "plan ms": 1e3 * plan_seconds / len(names),
-        "coordinator kB": count_coordinator_bytes(store.cluster, "view", "-s", names[0]) / 1e3,
+        "seconds": statistics.median(run.seconds for run in runs),
+        "client_cpu_seconds": statistics.median(run.cpu_seconds for run in runs),
+        "plan_seconds": plan_seconds / len(names),
+        "coordinator_bytes": count_coordinator_bytes(store.cluster, "view", "-s", names[0]),
     }
 
 
-def compare_sample_scans(small: BenchmarkStore, large: BenchmarkStore, names: list[str]) -> None:
+def compare_sample_scans(
+    report: Report, small: BenchmarkStore, large: BenchmarkStore, names: list[str]
+) -> None:
     records = [store.cluster.view_records("-s", names[0]) for store in (small, large)]
     check_equal("view -s", *records)
-    ratios: dict[str, list[float]] = {}
     # The first round builds each coordinator's indexes.
-    for round_index in range(6):
-        small_costs, large_costs = (measure_sample_scans(store, names) for store in (small, large))
-        costs = [
-            f"{cost:.2f} and {large_costs[unit]:.2f} {unit}" for unit, cost in small_costs.items()
-        ]
-        print(
-            f"one sample in the small and the large store, round {round_index}: {'; '.join(costs)}"
-        )
-        for unit, cost in small_costs.items():
-            ratios.setdefault(unit, []).append(large_costs[unit] / cost)
-    medians = {unit: round(statistics.median(values[1:]), 2) for unit, values in ratios.items()}
-    print(
-        f"median ratios {medians}: {'pass' if max(medians.values()) <= MAX_COST_RATIO else 'FAIL'}"
+    _, *rounds = (
+        [measure_sample_scans(store, names) for store in (small, large)]
+        for _ in range(1 + ROUND_COUNT)
     )
+    for unit in rounds[0][0]:
+        small_costs, large_costs = ([costs[side][unit] for costs in rounds] for side in (0, 1))
+        ratios = [new / old for old, new in zip(small_costs, large_costs, strict=True)]
+        figures = {"one_batch": small_costs, "all_batches": large_costs, "ratio": ratios}
+        report.add_figures(f"one-sample/{unit}", figures)
 
 
 def main() -> None:
@@ -144,7 +146,9 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=400, help="distinct sites, under 8,000")
     parser.add_argument("--selected", type=int, default=2_000_000, help="names of the -S list")
     parser.add_argument("--directory", type=Path, help="parent of the temporary files")
+    parser.add_argument("--output", type=Path, required=True, help="JSON file")
     arguments = parser.parse_args()
+    report = Report(arguments, arguments.output)
     cohort = Cohort(arguments.samples, arguments.sites, "gt", is_realistic=True)
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.directory)))
@@ -152,10 +156,12 @@ def main() -> None:
             BenchmarkStore(stack.enter_context(Cluster(directory / name / "cluster")))
             for name in ("small", "large")
         )
-        ingest_batches(small, cohort, 1)
-        paths = ingest_batches(large, cohort, arguments.batches)
-        compare_sample_scans(small, large, cohort.get_sample_names()[:: arguments.samples // 40])
-        measure_large_queries(large, cohort, paths, arguments.selected)
+        ingest_batches(report, small, cohort, 1)
+        paths = ingest_batches(report, large, cohort, arguments.batches)
+        compare_sample_scans(
+            report, small, large, cohort.get_sample_names()[:: arguments.samples // 40]
+        )
+        measure_large_queries(report, large, cohort, paths, arguments.selected)
 
 
 if __name__ == "__main__":

@@ -35,6 +35,9 @@ does this for every N on the I/O threads. A wider sweep over all threads tried a
 The last two need an allocation of tens of bytes or a thread start to fail, after the checks that make large
 allocations fail first.
 
+After the fixes, about 6,500 values of N on the worker threads, over `read`, `count`, `calls` and two interleaved scans, gave no
+crash, hang or wrong answer. Above N = 1,400 or so only every second value was tried. `test_memory.py` tries every seventh.
+
 ## Descriptors
 
 `test_clients_share_the_descriptors_of_their_process[128]` failed in 3 of 4 runs on a loaded machine with "epoll: Too

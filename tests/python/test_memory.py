@@ -28,19 +28,22 @@ resource.setrlimit(resource.RLIMIT_AS, limits)
 assert client.read("chr17:43000001-43001000")["call_genotype"].sum() == expected
 """
 
-# Each allocation that the I/O threads make for a new client's query fails in turn.
-IO_THREAD_SCRIPT = """
-import ctypes, itertools
+# Each allocation that the I/O threads make for a new client's query fails in turn, or every
+# seventh of the workers.
+ALLOCATION_SCRIPT = """
+import ctypes, itertools, sys
 import fidelis
 
 fail_allocation = ctypes.CDLL(None).fail_allocation
 fail_allocation.argtypes, fail_allocation.restype = [ctypes.c_long], ctypes.c_long
+if sys.argv[1] == "worker":
+    ctypes.CDLL(None).select_worker_threads()
 
 def sum_genotypes(client):
     return client.read("chr17:43000001-43000500", "S0000007", "GT")["call_genotype"].sum()
 
 expected = sum_genotypes(fidelis.connect())
-for count in itertools.count(1):
+for count in itertools.count(1, 7 if sys.argv[1] == "worker" else 1):
     with fidelis.connect(thread_count=1) as client:
         fail_allocation(count)
         try:
@@ -84,7 +87,15 @@ def test_failed_allocation_in_a_worker_raises_memory_error(store, free_mebibytes
     assert "MemoryError" in run_limited(store, "list(client.scan())", free_mebibytes)
 
 
-def test_failed_allocation_on_an_io_thread_leaves_the_client_usable(store):
+@pytest.mark.parametrize("thread_kind", ["io", "worker"])
+def test_failed_allocation_on_a_thread_leaves_the_client_usable(store, thread_kind):
     shim_path = get_program_path("libfidelis_allocation_shim.so")
     environment = store.environment | {"LD_PRELOAD": str(shim_path)}
-    assert int(run_program(sys.executable, "-c", IO_THREAD_SCRIPT, env=environment).stdout) > 20
+    assert (
+        int(
+            run_program(
+                sys.executable, "-c", ALLOCATION_SCRIPT, thread_kind, env=environment
+            ).stdout
+        )
+        > 20
+    )
