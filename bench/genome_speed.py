@@ -121,9 +121,10 @@ def measure_python(options: list[str], row_count: int, version: Version) -> Cost
 def make_cohort(sample_count: int, row_count: float, key_count: int) -> Cohort:
     """Returns a cohort whose first batch lists at least about `row_count` sites."""
     cohort = Cohort(sample_count, PROBED_SITE_COUNT, is_realistic=key_count == 15)
-    records = run_program(*cohort.get_generate_command(0), "-Ou", text=False).stdout
-    lines = run_program("bcftools", "query", "-f", "%POS\n", input=records, text=False).stdout
-    site_count = int(1.01 * row_count * PROBED_SITE_COUNT / lines.count(b"\n"))
+    # A child's peak RSS starts at that of this process, which therefore never holds the records.
+    with subprocess.Popen([*cohort.get_generate_command(0), "-Ou"], stdout=subprocess.PIPE) as probe:
+        lines = run_program("bcftools", "query", "-f", "%POS\n", stdin=probe.stdout).stdout
+    site_count = int(1.01 * row_count * PROBED_SITE_COUNT / lines.count("\n"))
     gene_count = max(
         min(site_count // 4000, DEFAULT_GENE_COUNT), site_count // MAX_GENE_SITE_COUNT + 1
     )

@@ -88,18 +88,28 @@ class ArrayWriter {
     const std::span elements = get_rows<uint8_t>(kAlleleArray, row_size);
     std::ranges::fill(elements, 0);
     ByteColumn& strings = arrays_[kAlleleArray].strings[part_index_];
-    for (size_t row = 0; row < row_count_; ++row) {
+    // Most rows are two typed strings of one letter. The others are not predictable, so they are
+    // listed first.
+    const PaddedColumn column(sites_.alleles);
+    std::vector<uint32_t> other_rows(row_count_ + 1);
+    uint32_t* next_other = other_rows.data();
+    const uint16_t* const allele_counts = sites_.allele_counts.data();
+    for (size_t row = 0, row_count = row_count_; row < row_count; ++row) {
+      const uint32_t offset = column.offsets[row];
+      const auto word = load_unaligned<uint32_t>(column.bytes + offset);
+      const bool is_usual = (column.offsets[row + 1] - offset == 4) &
+                            ((word & 0xc0ffc0ff) == 0x40174017) & (allele_counts[row] == 2);
+      if (row_size >= 2) {
+        store_unaligned<uint16_t>(&elements[row * row_size],
+                                  is_usual ? ((word >> 8) & 0xff) | ((word >> 16) & 0xff00) : 0);
+      }
+      *next_other = row;
+      next_other += is_usual ? 0 : 1;
+    }
+    for (const uint32_t row : std::span(other_rows.data(), next_other)) {
       ByteSpan alleles = sites_.alleles.get_value(row);
-      // Most rows are two typed strings of one letter.
-      if (alleles.size() == 4 &&
-          (load_unaligned<uint32_t>(alleles.data()) & 0xc0ffc0ff) == 0x40174017 &&
-          sites_.allele_counts[row] == 2) {
-        store_unaligned<uint16_t>(&elements[row * row_size], alleles[1] | (alleles[3] << 8));
-        continue;
-      }
-      for (uint8_t& element : elements.subspan(row * row_size, sites_.allele_counts[row])) {
+      for (uint8_t& element : elements.subspan(row * row_size, allele_counts[row]))
         element = encode_string_element(take_typed_value(alleles).data, strings);
-      }
     }
   }
 
@@ -108,7 +118,14 @@ class ArrayWriter {
     const std::span flags = get_rows<uint8_t>(kFilterArray, row_size);
     std::ranges::fill(flags, 0);
     for (size_t row = 0; row < row_count_; ++row) {
-      const TypedValue filters = parse_typed_value(sites_.filters.get_value(row));
+      const ByteSpan bytes = sites_.filters.get_value(row);
+      // Most rows have one int8.
+      if (bytes.size() == 2 && bytes[0] == 0x11) [[likely]] {
+        const int32_t filter_index = find_index(schema_.filter_indexes, static_cast<int8_t>(bytes[1]));
+        if (filter_index != kNoKey) flags[(row * row_size) + filter_index] = 1;
+        continue;
+      }
+      const TypedValue filters = parse_typed_value(bytes);
       for (uint32_t index = 0; filters.is_integer() && index < filters.shape.value_count; ++index) {
         const int32_t filter_index = find_index(schema_.filter_indexes, filters.get_integer(index));
         if (filter_index != kNoKey) flags[(row * row_size) + filter_index] = 1;
@@ -155,8 +172,14 @@ class ArrayWriter {
       if (row_size_bytes <= kRunBytes / 8) {
         const size_t max_end = std::min(row_count_, first + (kRunBytes / (row_size_bytes + 1)));
         uint8_t* run_end = run.data();
-        for (end = first; end < max_end && column.get_cells(end).shape == values.shape; ++end)
-          run_end = copy_padded(column.get_cells(end).data, row_size_bytes, run_end);
+        const FormatColumn::Layout* const layouts = column.layouts.data();
+        const uint32_t* const format_indexes = column.format_indexes.data();
+        const uint8_t* const* const rows = column.rows;
+        for (end = first; end < max_end; ++end) {
+          const auto& [shape, offset] = layouts[format_indexes[end]];
+          if (shape != values.shape) break;
+          run_end = copy_padded(rows[end] + offset, row_size_bytes, run_end);
+        }
         values.data = run.data();
       }
       key_writers_[index].advance_to_row(first_row_index_ + first);

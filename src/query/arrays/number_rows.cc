@@ -13,7 +13,11 @@ namespace {
 namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr size_t kLaneCount = 4;
-constexpr hn::FixedTag<uint8_t, kLaneCount * sizeof(uint32_t)> kByteTag;
+constexpr size_t kVectorBytes = kLaneCount * sizeof(uint32_t);
+constexpr hn::FixedTag<uint8_t, kVectorBytes> kByteTag;
+/// The least last byte of a negative integer, and of -1 and -2.
+constexpr uint8_t kNegativeByte = 0x80;
+constexpr uint8_t kArraySentinelByte = 0xfe;
 /// Stands for any shape without a one-byte descriptor.
 constexpr uint8_t kLongDescriptor = 0xf0;
 
@@ -22,30 +26,35 @@ struct ShortRow {
   const uint8_t* values;
 };
 
-/// How to convert the cells that have one type descriptor.
-struct alignas(64) Conversion {
+/// Returns a bit for each of 16 bytes that is at least `minimum`.
+uint32_t find_large_bytes(const uint8_t* bytes, uint8_t minimum) {
+  uint8_t bits[8] = {};
+  const auto values = hn::LoadU(kByteTag, bytes);
+  hn::StoreMaskBits(kByteTag, hn::Eq(hn::Max(values, hn::Set(kByteTag, minimum)), values), bits);
+  return load_unaligned<uint16_t>(bits);
+}
+
+/// How to convert the cells that have one type descriptor, into up to two vectors.
+struct alignas(16) Conversion {
   /// For each output byte, its input byte, or 0x80 for a zero.
-  std::array<uint8_t, 16> byte_indexes{};
+  std::array<uint8_t, 2 * kVectorBytes> byte_indexes{};
   /// For the lanes without a value.
-  std::array<uint32_t, kLaneCount> fill_values{};
+  std::array<uint32_t, 2 * kLaneCount> fill_values{};
   /// A bit for the last byte of each integer.
   uint32_t sign_bits = 0;
   /// Set unless the row can be plain.
   uint32_t irregular_bit = 0;
   uint32_t size_bytes = 0;
 
-  bool is_plain(const uint8_t* values) const {
-    uint8_t bits[8] = {};
-    const hn::RebindToSigned<decltype(kByteTag)> tag;
-    hn::StoreMaskBits(tag, hn::Lt(hn::BitCast(tag, hn::LoadU(kByteTag, values)), hn::Zero(tag)),
-                      bits);
-    return ((load_unaligned<uint16_t>(bits) & sign_bits) | irregular_bit) == 0;
+  /// Whether the cell can be plain, and the last byte of each integer is below `limit`.
+  bool is_plain(const uint8_t* values, uint8_t limit) const {
+    return ((find_large_bytes(values, limit) & sign_bits) | irregular_bit) == 0;
   }
-  void convert_cell(const uint8_t* values, uint32_t* output) const {
-    const auto bytes = hn::TableLookupBytesOr0(hn::LoadU(kByteTag, values),
-                                               hn::Load(kByteTag, byte_indexes.data()));
-    const auto fill = hn::Load(kByteTag, reinterpret_cast<const uint8_t*>(fill_values.data()));
-    hn::StoreU(hn::Or(bytes, fill), kByteTag, reinterpret_cast<uint8_t*>(output));
+  void convert_lanes(const uint8_t* values, size_t first_lane, uint32_t* output) const {
+    const auto indexes = hn::Load(kByteTag, &byte_indexes[first_lane * sizeof(uint32_t)]);
+    const auto fill = hn::Load(kByteTag, reinterpret_cast<const uint8_t*>(&fill_values[first_lane]));
+    hn::StoreU(hn::Or(hn::TableLookupBytesOr0(hn::LoadU(kByteTag, values), indexes), fill), kByteTag,
+               reinterpret_cast<uint8_t*>(output + first_lane));
   }
 };
 using ConversionTable = std::array<Conversion, 256>;
@@ -67,11 +76,13 @@ constexpr ConversionTable make_conversions(std::optional<bool> is_float) {
     const auto [type, count] = get_shape(descriptor);
     Conversion& entry = table[descriptor];
     const bool has_integers = type >= ValueType::kInt8 && type <= ValueType::kInt32;
-    const bool is_plain = count == 0 || (has_integers && is_float != true && count <= kLaneCount) ||
-                          (type == ValueType::kFloat && is_float != false && count == 1);
+    const size_t value_size = get_value_size(type);
+    const bool fits = count <= 2 * kLaneCount && count * value_size <= kVectorBytes;
+    // A vector of floats may have stale values after its end, which only measuring ignores.
+    const bool has_floats = type == ValueType::kFloat && is_float != false && (count == 1 || !is_float.has_value());
+    const bool is_plain = count == 0 || (fits && ((has_integers && is_float != true) || has_floats));
     entry.irregular_bit = is_plain ? 0 : 1;
     if (!is_plain) continue;
-    const size_t value_size = get_value_size(type);
     entry.size_bytes = value_size * count;
     entry.byte_indexes.fill(0x80);
     entry.fill_values.fill(count == 0 ? missing : end);
@@ -233,7 +244,7 @@ std::vector<uint32_t> NumberRows::measure_plain_rows(FieldShape& shape) const {
       const Conversion& conversion = kAnyConversions[descriptor];
       bool is_plain = cell_count <= kMaxShortRowCellCount;
       for (size_t cell = 0; cell < cell_count && is_plain; ++cell)
-        is_plain = conversion.is_plain(values + (cell * conversion.size_bytes));
+        is_plain = conversion.is_plain(values + (cell * conversion.size_bytes), kArraySentinelByte);
       if (is_plain) [[likely]] {
         has_descriptor[descriptor] = true;
       } else {
@@ -262,11 +273,11 @@ size_t NumberRows::write_rows(FieldShape shape, uint32_t* const output) const {
       output[row] = load_unaligned<uint32_t>(values + (row * stride));
     return row_count_;
   }
-  if (width > kLaneCount)
+  if (width > 2 * kLaneCount)
     std::fill_n(output, row_count_ * cell_count_ * width, get_sentinels(is_float).second);
   // A vector reaches into the next cells, which after the last rows are another thread's.
   const size_t vector_row_count = row_count_ - std::min(row_count_, kLaneCount - 1);
-  const uint8_t min_descriptor = width > kLaneCount ? 1 << 4 : 0;
+  const uint8_t min_descriptor = width > 2 * kLaneCount ? 1 << 4 : 0;
   return call_with_reader([=, this, row_count = row_count_](auto read_row, auto cell_count) {
     uint32_t* row_output = output;
     for (size_t row = 0; row < row_count; ++row, row_output += cell_count * width) {
@@ -275,8 +286,9 @@ size_t NumberRows::write_rows(FieldShape shape, uint32_t* const output) const {
       bool is_plain = row < vector_row_count && descriptor >= min_descriptor;
       for (size_t cell = 0; cell < cell_count && is_plain; ++cell) {
         const uint8_t* const cell_values = values + (cell * conversion.size_bytes);
-        is_plain = conversion.is_plain(cell_values);
-        conversion.convert_cell(cell_values, row_output + (cell * width));
+        is_plain = conversion.is_plain(cell_values, kNegativeByte);
+        conversion.convert_lanes(cell_values, 0, row_output + (cell * width));
+        if (width > kLaneCount) conversion.convert_lanes(cell_values, kLaneCount, row_output + (cell * width));
       }
       if (!is_plain && !write_row(get_row(row), cell_count, shape, row_output)) [[unlikely]]
         return row;
