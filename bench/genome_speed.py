@@ -122,7 +122,9 @@ def make_cohort(sample_count: int, row_count: float, key_count: int) -> Cohort:
     """Returns a cohort whose first batch lists at least about `row_count` sites."""
     cohort = Cohort(sample_count, PROBED_SITE_COUNT, is_realistic=key_count == 15)
     # A child's peak RSS starts at that of this process, which therefore never holds the records.
-    with subprocess.Popen([*cohort.get_generate_command(0), "-Ou"], stdout=subprocess.PIPE) as probe:
+    with subprocess.Popen(
+        [*cohort.get_generate_command(0), "-Ou"], stdout=subprocess.PIPE
+    ) as probe:
         lines = run_program("bcftools", "query", "-f", "%POS\n", stdin=probe.stdout).stdout
     site_count = int(1.01 * row_count * PROBED_SITE_COUNT / lines.count("\n"))
     gene_count = max(

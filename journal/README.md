@@ -31,6 +31,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 - [Cheaper BGZF](bgzf.md)
 - [PGEN output](pgen.md)
 - [A genome by column](column-batch.md)
+- [One sample without a shape and an address per field](sample-slots.md)
 - [A gene of 500,000 samples](dense-gene.md)
 - [Allele counts on the nodes](count.md)
 - [Finding carriers on the nodes](sparse-calls.md)

@@ -121,7 +121,8 @@ class ArrayWriter {
       const ByteSpan bytes = sites_.filters.get_value(row);
       // Most rows have one int8.
       if (bytes.size() == 2 && bytes[0] == 0x11) [[likely]] {
-        const int32_t filter_index = find_index(schema_.filter_indexes, static_cast<int8_t>(bytes[1]));
+        const int32_t filter_index =
+            find_index(schema_.filter_indexes, static_cast<int8_t>(bytes[1]));
         if (filter_index != kNoKey) flags[(row * row_size) + filter_index] = 1;
         continue;
       }

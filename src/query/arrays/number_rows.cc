@@ -52,9 +52,10 @@ struct alignas(16) Conversion {
   }
   void convert_lanes(const uint8_t* values, size_t first_lane, uint32_t* output) const {
     const auto indexes = hn::Load(kByteTag, &byte_indexes[first_lane * sizeof(uint32_t)]);
-    const auto fill = hn::Load(kByteTag, reinterpret_cast<const uint8_t*>(&fill_values[first_lane]));
-    hn::StoreU(hn::Or(hn::TableLookupBytesOr0(hn::LoadU(kByteTag, values), indexes), fill), kByteTag,
-               reinterpret_cast<uint8_t*>(output + first_lane));
+    const auto fill =
+        hn::Load(kByteTag, reinterpret_cast<const uint8_t*>(&fill_values[first_lane]));
+    hn::StoreU(hn::Or(hn::TableLookupBytesOr0(hn::LoadU(kByteTag, values), indexes), fill),
+               kByteTag, reinterpret_cast<uint8_t*>(output + first_lane));
   }
 };
 using ConversionTable = std::array<Conversion, 256>;
@@ -79,8 +80,10 @@ constexpr ConversionTable make_conversions(std::optional<bool> is_float) {
     const size_t value_size = get_value_size(type);
     const bool fits = count <= 2 * kLaneCount && count * value_size <= kVectorBytes;
     // A vector of floats may have stale values after its end, which only measuring ignores.
-    const bool has_floats = type == ValueType::kFloat && is_float != false && (count == 1 || !is_float.has_value());
-    const bool is_plain = count == 0 || (fits && ((has_integers && is_float != true) || has_floats));
+    const bool has_floats =
+        type == ValueType::kFloat && is_float != false && (count == 1 || !is_float.has_value());
+    const bool is_plain =
+        count == 0 || (fits && ((has_integers && is_float != true) || has_floats));
     entry.irregular_bit = is_plain ? 0 : 1;
     if (!is_plain) continue;
     entry.size_bytes = value_size * count;
@@ -288,7 +291,8 @@ size_t NumberRows::write_rows(FieldShape shape, uint32_t* const output) const {
         const uint8_t* const cell_values = values + (cell * conversion.size_bytes);
         is_plain = conversion.is_plain(cell_values, kNegativeByte);
         conversion.convert_lanes(cell_values, 0, row_output + (cell * width));
-        if (width > kLaneCount) conversion.convert_lanes(cell_values, kLaneCount, row_output + (cell * width));
+        if (width > kLaneCount)
+          conversion.convert_lanes(cell_values, kLaneCount, row_output + (cell * width));
       }
       if (!is_plain && !write_row(get_row(row), cell_count, shape, row_output)) [[unlikely]]
         return row;

@@ -6,8 +6,8 @@
 /// Rows of a few numbers each: an INFO key, or a FORMAT key of a few samples. Their shapes change
 /// too often for loops over runs, so a table by type descriptor converts a cell without a branch.
 ///
-/// A **plain** row is absent, or has cells of at most 8 numbers in 16 bytes. For writing, they must be
-/// non-negative integers or one float. For measuring, no integer may be -1 or -2.
+/// A **plain** row is absent, or has cells of at most 8 numbers in 16 bytes. For writing, they must
+/// be non-negative integers or one float. For measuring, no integer may be -1 or -2.
 namespace fidelis {
 
 /// With more samples, a vector loop per run of rows is faster.
