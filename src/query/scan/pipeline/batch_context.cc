@@ -40,10 +40,10 @@ std::shared_ptr<const SiteRequest> make_site_request(const ScanRequest& request,
   return std::make_shared<const SiteRequest>(std::move(site_request));
 }
 
-bool fits_site_cache(const BatchPlan& plan, const ScanClientOptions& options) {
+uint64_t estimate_site_count(const BatchPlan& plan) {
   uint64_t site_count = 0;
   for (const GroupPlan& group : plan.groups) site_count += group.estimated_site_count;
-  return site_count * tuning::kDecodedSiteBytes <= options.site_cache_bytes / 2;
+  return site_count;
 }
 
 }  // namespace
@@ -55,7 +55,9 @@ BatchContext::BatchContext(FetchContext& fetch_context, const ScanRequest& scan_
       plan(batch_plan),
       limits(batch_limits),
       site_request(make_site_request(request, plan)),
-      caches_site_pages(fits_site_cache(plan, fetch.resources.options)) {}
+      estimated_site_count(estimate_site_count(plan)),
+      caches_site_pages(estimated_site_count * tuning::kDecodedSiteBytes <=
+                        fetch.resources.options.site_cache_bytes / 2) {}
 
 std::shared_ptr<SlotState> BatchContext::get_slot_state(const proto::LocatedSlot& located) {
   return share_slot_state(*plan.batch, located, slot_states_[&located]);

@@ -30,6 +30,8 @@ class BatchContext {
   const BatchPlan& plan;
   const BatchLimits& limits;
   const std::shared_ptr<const SiteRequest> site_request;
+  /// By the plan, of all its groups.
+  const uint64_t estimated_site_count;
   /// False when the scan's site pages would only flush the client's cache.
   const bool caches_site_pages;
 

@@ -5,8 +5,7 @@
 namespace fidelis {
 
 BatchStream::BatchStream(BatchContext& context) : context_(context), pages_(context) {
-  for (const GroupPlan& group : context.plan.groups)
-    estimated_site_count_ += group.estimated_site_count;
+  estimated_site_count_ = context.estimated_site_count;
 }
 
 bool BatchStream::advance_opening(bool is_blocking_output) {

@@ -116,10 +116,13 @@ void GroupStream::finish_opening() {
 
 void GroupStream::update_unit_site_count() {
   if (tiles_.empty()) return;
-  unit_site_count_ = std::numeric_limits<uint32_t>::max();
+  unit_site_count_ = long_unit_site_count_ = std::numeric_limits<uint32_t>::max();
   for (const TileStream& tile : tiles_) {
     unit_site_count_ = std::min(unit_site_count_, tile.get_unit_site_count());
+    long_unit_site_count_ = std::min(long_unit_site_count_, tile.get_aligned_site_count());
   }
+  if (context_.estimated_site_count / long_unit_site_count_ < tuning::kMinLongSlabCount)
+    long_unit_site_count_ = unit_site_count_;
 }
 
 double GroupStream::estimate_site_size() const {
@@ -200,6 +203,11 @@ uint32_t GroupStream::choose_slab_end(const Window& window) const {
       produced_rank_ + pages_.count_ready_sites(limits.target_slab_size_bytes);
   if (target_end >= window.end_rank) return window.end_rank;
   if (target_end >= unit_end) return selection_.find_unit_start(target_end, unit_site_count_);
+  const uint32_t cached_count =
+      pages_.count_ready_sites(tuning::kUncachedSlabFactor * limits.target_slab_size_bytes);
+  if (cached_count < unit_site_count_) {
+    if (const uint32_t end = extend_slab(window, unit_end); end > unit_end) return end;
+  }
   // A unit over the maximum is cut into equal parts, each of which decodes it again.
   const uint32_t unit_count = unit_end - produced_rank_;
   const bool is_sample_major =
@@ -210,6 +218,13 @@ uint32_t GroupStream::choose_slab_end(const Window& window) const {
   const uint32_t max_count = std::max(1U, pages_.count_ready_sites(max_size_bytes));
   const uint32_t part_count = (unit_count + max_count - 1) / max_count;
   return produced_rank_ + unit_count / part_count;
+}
+
+uint32_t GroupStream::extend_slab(const Window& window, uint32_t unit_end) const {
+  const uint32_t end =
+      std::min(window.end_rank, selection_.find_unit_end(produced_rank_, long_unit_site_count_));
+  const uint32_t max_count = pages_.count_ready_sites(context_.limits.max_slab_size_bytes / 2);
+  return end - produced_rank_ <= max_count ? end : unit_end;
 }
 
 std::shared_ptr<const SlabInput> GroupStream::make_slab_input(Window& window, RankRange ranks,

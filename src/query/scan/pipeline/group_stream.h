@@ -43,8 +43,8 @@ class GroupStream final : public SiteStream<SlabRows> {
   uint32_t get_site_count() const { return selection_.get_site_count(); }
   bool has_unrequested_sites() const { return requested_rank_ < get_site_count(); }
   bool is_finished() const { return !has_unrequested_sites() && windows_.empty(); }
-  /// The shortest unit of the tiles.
-  uint32_t get_unit_site_count() const { return unit_site_count_; }
+  /// A slab may need the site pages of this many sites.
+  uint32_t get_unit_site_count() const { return long_unit_site_count_; }
 
   /// Returns the next window, of up to about `max_size_bytes`.
   WindowChoice choose_window(uint64_t max_size_bytes) const;
@@ -71,6 +71,8 @@ class GroupStream final : public SiteStream<SlabRows> {
   double estimate_site_size() const;
   void request_pages(uint32_t end_rank, double output_fraction);
   uint32_t choose_slab_end(const Window& window) const;
+  /// Returns the end of GT's unit, or `unit_end` if its cells take too much memory.
+  uint32_t extend_slab(const Window& window, uint32_t unit_end) const;
   std::shared_ptr<const SlabInput> make_slab_input(Window& window, RankRange ranks,
                                                    std::span<const SiteSlice> sites);
 
@@ -87,6 +89,9 @@ class GroupStream final : public SiteStream<SlabRows> {
   std::deque<TileStream> tiles_;
   bool is_open_ = false;
   uint32_t unit_site_count_ = 1;
+  /// The shortest unit of GT if the batch has sites for many of them, and otherwise
+  /// `unit_site_count_`.
+  uint32_t long_unit_site_count_ = 1;
   /// Compressed bytes per selected site.
   double site_size_bytes_ = 0;
 

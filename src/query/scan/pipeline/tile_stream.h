@@ -33,6 +33,10 @@ class TileStream final : public SiteStream<SlabTile> {
   uint32_t get_unit_site_count() const {
     return reader_ ? get_unit_site_count(*reader_) : frame_site_count_;
   }
+  /// The same for GT, whose unit may hold several of the other fields'.
+  uint32_t get_aligned_site_count() const {
+    return reader_ ? reader_->get_aligned_site_count() : frame_site_count_;
+  }
   bool is_sample_major() const { return reader_ && reader_->get_layout() == Layout::kSampleMajor; }
   double get_estimated_cost() const { return sources_->ranking.front().cost_bytes; }
   /// Returns the compressed bytes of the whole selection.

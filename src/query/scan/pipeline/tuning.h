@@ -12,6 +12,11 @@ namespace fidelis::tuning {
 inline constexpr size_t kMaxPrefetchedGroupFactor = 4;
 /// Planning a few tiles is enough to size the windows.
 inline constexpr size_t kMeasuredTileCount = 4;
+/// A unit of this many times the target size of a slab has left the L2 cache anyway. Its slab then
+/// takes a whole unit of GT, which is so decoded once, if there are enough such slabs to repay
+/// their fresh memory (journal/dense-gene.md).
+inline constexpr uint64_t kUncachedSlabFactor = 4;
+inline constexpr uint32_t kMinLongSlabCount = 64;
 /// The usual size of one field of a cell, in BCF's layout.
 inline constexpr double kDecodedFieldBytes = 2.5;
 
