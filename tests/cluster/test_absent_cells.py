@@ -10,18 +10,6 @@ BLOCK_KEYS = [*COMMON_KEYS, *(f"FORMAT {name} 1 Integer" for name in ("DP", "GQ"
 DECLARATION = "--unlisted=reference"
 
 
-@pytest.fixture(scope="module")
-def store(start_module_cluster):
-    return start_module_cluster()
-
-
-@pytest.fixture
-def batches(store, tmp_path):
-    batches = LiteralBatches(store, tmp_path)
-    yield batches
-    batches.withdraw_batches()
-
-
 def test_other_records_at_the_position_give_non_carriers(batches):
     batches.add_batch([f"{position} A G . . GT 0/1" for position in (10, 20, 30)])
     batches.add_batch(

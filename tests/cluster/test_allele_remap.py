@@ -5,23 +5,11 @@ import struct
 import pytest
 
 from harness.ingest_checks import view_bcf_records
-from harness.literal_batches import COMMON_KEYS, LiteralBatches
+from harness.literal_batches import COMMON_KEYS
 
 LOCAL_KEYS = ["FORMAT LAD . Integer", "FORMAT LPL . Integer"]
 HAIL_KEYS = ["FORMAT LGT 1 String", "FORMAT LA . Integer", *LOCAL_KEYS]
 DRAGEN_KEYS = [*COMMON_KEYS, "FORMAT LAA . String", *LOCAL_KEYS]
-
-
-@pytest.fixture(scope="module")
-def store(start_module_cluster):
-    return start_module_cluster()
-
-
-@pytest.fixture
-def batches(store, tmp_path):
-    batches = LiteralBatches(store, tmp_path)
-    yield batches
-    batches.withdraw_batches()
 
 
 def test_spellings_of_one_variant_are_one_row(batches):

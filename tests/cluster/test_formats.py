@@ -14,11 +14,6 @@ META_LINES = """##contig=<ID=1,length=9000>
 """
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(start_module_cluster):
-    return start_module_cluster()
-
-
 @pytest.fixture
 def store(shared_cluster):
     with withdraw_batches_at_exit(shared_cluster):

@@ -16,11 +16,6 @@ PUBLIC_DIRECTORY = SHARED_INPUT_DIRECTORY / "public"
 pytestmark = pytest.mark.skipif(not CASE_DIRECTORY.is_dir(), reason="../shared/inputs is absent")
 
 
-@pytest.fixture(scope="module")
-def shared_cluster(start_module_cluster):
-    return start_module_cluster()
-
-
 @pytest.fixture
 def store(shared_cluster):
     with withdraw_batches_at_exit(shared_cluster):

@@ -4,21 +4,9 @@ import itertools
 
 import pytest
 
-from harness.literal_batches import COMMON_KEYS, LiteralBatches
+from harness.literal_batches import COMMON_KEYS
 
 LOCAL_KEYS = ["FORMAT LAA . Integer", "FORMAT LAD LR Integer", "FORMAT LPL LG Integer"]
-
-
-@pytest.fixture(scope="module")
-def store(start_module_cluster):
-    return start_module_cluster()
-
-
-@pytest.fixture
-def batches(store, tmp_path):
-    batches = LiteralBatches(store, tmp_path)
-    yield batches
-    batches.withdraw_batches()
 
 
 def list_calls(batches, *options):

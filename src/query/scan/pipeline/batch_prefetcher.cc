@@ -1,11 +1,8 @@
 #include "query/scan/pipeline/batch_prefetcher.h"
 
+#include "query/scan/pipeline/tuning.h"
+
 namespace fidelis {
-namespace {
-
-constexpr uint64_t kMinSeparateWindowBytes = 256 << 10;
-
-}  // namespace
 
 BatchPrefetcher::BatchPrefetcher(FetchContext& fetch, const ScanRequest& request,
                                  const BatchPlan& plan, const BatchLimits& limits,
@@ -36,7 +33,7 @@ bool BatchPrefetcher::request_windows() {
     stream_.request_window(ranks, 1.0 * requested_site_count_ / get_estimated_site_count());
     requested_site_count_ += ranks.end - ranks.first;
     windows_.push_back({ranks.end, prefetch_budget_.reserve_bytes(size_bytes)});
-    if (size_bytes >= kMinSeparateWindowBytes) context_.fetch.fetcher.close_requests();
+    if (size_bytes >= tuning::kMinSeparateWindowBytes) context_.fetch.fetcher.close_requests();
   }
   return windows_.size() > previous_count;
 }

@@ -3,15 +3,13 @@
 #include <algorithm>
 
 #include "query/scan/pipeline/batch_slab.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
 
-/// A multiple of every codec unit.
-constexpr uint32_t kPartSiteCount = 4096;
-
 /// Moves the leading `rows` to `queue`, up to the end of their slab or the next multiple of
-/// kPartSiteCount in the site group. They get decoded pages, and a slab of their own.
+/// tuning::kPartSiteCount in the site group. They get decoded pages, and a slab of their own.
 Status move_slab_part(std::span<RowSlice>& rows, RowQueue& queue) {
   const std::shared_ptr<BatchSlab> slab = rows.front().slab;
   std::vector<SiteSlice> slices;
@@ -24,7 +22,8 @@ Status move_slab_part(std::span<RowSlice>& rows, RowQueue& queue) {
       sites.page = std::make_shared<const SelectedSites>(FIDELIS_TRY(sites.page->decode_page()));
     const auto indexes =
         std::span(sites.page->site_indexes).subspan(sites.range.first, sites.range.count);
-    if (slices.empty()) end_index = ((indexes.front() / kPartSiteCount) + 1) * kPartSiteCount;
+    if (slices.empty())
+      end_index = ((indexes.front() / tuning::kPartSiteCount) + 1) * tuning::kPartSiteCount;
     const uint32_t site_count = std::ranges::lower_bound(indexes, end_index) - indexes.begin();
     if (site_count > 0) slices.push_back(sites.take_sites(site_count));
     if (sites.range.count > 0) break;

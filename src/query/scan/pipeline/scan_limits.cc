@@ -3,22 +3,10 @@
 #include <algorithm>
 
 #include "codec/site_cells.h"
+#include "query/scan/pipeline/tuning.h"
 
 namespace fidelis {
 namespace {
-
-/// Decoded bytes that stay in a core's L2 cache until they are processed.
-constexpr uint64_t kTargetBlockBytes = 1 << 20;
-/// A block has a fixed cost per batch.
-constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
-/// Prefetch per disk, and per tile when there are more tiles than disks.
-constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
-/// About what a thread decodes in 100 ms.
-constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
-/// With a larger stage, less of the limit is needed for what the allocators retain, and the
-/// prefetch gets the excess twice.
-constexpr uint64_t kFullStageBytes = 256 << 20;
-constexpr size_t kMaxOpenGroupCount = 32;
 
 uint64_t estimate_site_size(const BatchPlan& plan) {
   // Decoded and formatted.
@@ -65,7 +53,7 @@ uint64_t choose_task_block_count(std::span<const BatchPlan> plans, size_t thread
 }  // namespace
 
 uint64_t BatchLimits::get_prefetch_size(uint64_t min_read_bytes) const {
-  const uint64_t source_bytes = std::max(kPrefetchBytesPerSource, 2 * min_read_bytes);
+  const uint64_t source_bytes = std::max(tuning::kPrefetchBytesPerSource, 2 * min_read_bytes);
   const uint64_t two_window_bytes = 2 * source_count * min_read_bytes;
   return std::min({max_prefetch_size_bytes,
                    static_cast<uint64_t>(prefetch_source_count * source_bytes),
@@ -94,9 +82,10 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
   // before it is freed, and the memory that the allocators retain.
   const uint64_t stage_bytes = memory_limit_bytes / 8;
   const uint64_t prefetch_bytes =
-      stage_bytes + (stage_bytes - std::min(stage_bytes, kFullStageBytes));
+      stage_bytes + (stage_bytes - std::min(stage_bytes, tuning::kFullStageBytes));
   const uint64_t block_bytes =
-      std::min(std::max(kTargetBlockBytes, kMinBatchBlockBytes * batch_count), stage_bytes / 4);
+      std::min(std::max(tuning::kTargetBlockBytes, tuning::kMinBatchBlockBytes * batch_count),
+               stage_bytes / 4);
   // The window must still hold a task for every thread.
   const uint64_t task_block_count =
       std::min(choose_task_block_count(plans, thread_count),
@@ -118,9 +107,9 @@ ScanLimits choose_scan_limits(std::span<const BatchPlan> plans, uint64_t memory_
         .max_prefetch_size_bytes = take_share(prefetch_bytes),
         .source_count = sources,
         .prefetch_source_count = share * std::max<uint64_t>(node_count, source_count),
-        .decoder_prefetch_size_bytes = take_share(kPrefetchBytesPerThread * thread_count),
+        .decoder_prefetch_size_bytes = take_share(tuning::kPrefetchBytesPerThread * thread_count),
         .open_group_count =
-            std::clamp<size_t>(take_share(2 * node_count) / sources, 2, kMaxOpenGroupCount),
+            std::clamp<size_t>(take_share(2 * node_count) / sources, 2, tuning::kMaxOpenGroupCount),
         .decoded_page_count = 2 + (take_share(2 * thread_count) * task_block_count),
         .target_slab_size_bytes = take_share(limits.target_block_size_bytes),
         .max_slab_size_bytes = take_share(stage_bytes),

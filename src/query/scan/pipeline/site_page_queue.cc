@@ -1,20 +1,9 @@
 #include "query/scan/pipeline/site_page_queue.h"
 
+#include "query/scan/pipeline/tuning.h"
+
 namespace fidelis {
 namespace {
-
-/// Copying this many sites of a cached page, or keeping all of it, takes less than the trip through
-/// a busy pool.
-constexpr uint32_t kMaxInlineSiteCount = 1024;
-
-/// A task takes pages until it decodes about this many sites, since each costs two thread switches.
-constexpr uint32_t kTaskSiteCount = 4096;
-/// In those sites: the fixed cost of a page, and how many sites of only kSiteCore count as one.
-constexpr uint32_t kPageCostSiteCount = 256;
-constexpr uint32_t kCoreSitesPerSite = 16;
-
-/// The sites of a page with larger cells differ too much in size to be cut by their mean.
-constexpr uint64_t kMaxDeferredCellBytes = 256;
 
 struct DecodedPage {
   std::shared_ptr<const SiteBlock> whole_page;
@@ -37,9 +26,11 @@ struct SitePageQueue::PageDecode {
   bool defers_columns;
 
   uint32_t estimate_cost() const {
-    if (defers_columns) return kPageCostSiteCount + (task.page.site_count / kCoreSitesPerSite);
+    if (defers_columns)
+      return tuning::kPageCostSiteCount + (task.page.site_count / tuning::kCoreSitesPerSite);
     const bool is_selected = task.data && task.data->task_result;
-    return kPageCostSiteCount + (is_selected ? count_range_sites(ranges) : task.page.site_count);
+    return tuning::kPageCostSiteCount +
+           (is_selected ? count_range_sites(ranges) : task.page.site_count);
   }
 
   SelectedSites select_page_sites(std::shared_ptr<const SiteBlock> page) const {
@@ -57,7 +48,7 @@ struct SitePageQueue::PageDecode {
                             *task.data->index.site, task.page_index, task.data->fragments, {})),
                         task.page.first_site_index, *field_ids, has_alternate_counts);
     if (summary.site_count != task.page.site_count ||
-        summary.cell_size_sum > kMaxDeferredCellBytes * summary.site_count) {
+        summary.cell_size_sum > tuning::kMaxDeferredCellBytes * summary.site_count) {
       return std::optional<SelectedSites>();
     }
     summary.contig_index = contig_index;
@@ -107,13 +98,13 @@ void SitePageQueue::start_decodes(uint32_t min_site_count) {
     started_site_count_ += site_count;
     PageDecode decode = take_input(entry);
     if (decode.task.sites &&
-        (site_count <= kMaxInlineSiteCount || site_count == decode.task.page.site_count)) {
+        (site_count <= tuning::kMaxInlineSiteCount || site_count == decode.task.page.site_count)) {
       decode.store_page(context_, decode.decode_page());
       continue;
     }
     cost += decode.estimate_cost();
     decodes.push_back(std::move(decode));
-    if (cost < kTaskSiteCount) continue;
+    if (cost < tuning::kPageTaskSiteCount) continue;
     start_task(std::exchange(decodes, {}));
     cost = 0;
   }

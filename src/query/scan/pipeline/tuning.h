@@ -8,6 +8,7 @@ namespace fidelis::tuning {
 
 // Groups and windows.
 
+inline constexpr uint64_t kMinSeparateWindowBytes = 256 << 10;
 /// Windows of a few bytes would otherwise let the indexes of a whole genome pile up.
 inline constexpr size_t kMaxPrefetchedGroupFactor = 4;
 /// Planning a few tiles is enough to size the windows.
@@ -39,6 +40,16 @@ inline constexpr size_t kMaxInlineResultBytes = 2 << 10;
 
 // Site pages.
 
+/// Copying this many sites of a cached page, or keeping all of it, takes less than the trip through
+/// a busy pool.
+inline constexpr uint32_t kMaxInlineSiteCount = 1024;
+/// A task takes pages until it decodes about this many sites, since each costs two thread switches.
+inline constexpr uint32_t kPageTaskSiteCount = 4096;
+/// In those sites: the fixed cost of a page, and how many sites of only kSiteCore count as one.
+inline constexpr uint32_t kPageCostSiteCount = 256;
+inline constexpr uint32_t kCoreSitesPerSite = 16;
+/// The sites of a page with larger cells differ too much in size to be cut by their mean.
+inline constexpr uint64_t kMaxDeferredCellBytes = 256;
 /// A decoded site with about 10 INFO keys.
 inline constexpr uint64_t kDecodedSiteBytes = 160;
 /// A node selects the sites if at most 1 in this many is selected.
@@ -55,5 +66,22 @@ inline constexpr uint32_t kMinCarrierSearchSiteCount = 16 << 10;
 /// About a millisecond of a node's time per sample.
 inline constexpr uint32_t kCarrierTaskSiteCount = 512 << 10;
 inline constexpr uint32_t kEstimatedSitesPerCarrier = 16;
+
+// Blocks and memory.
+
+/// Decoded bytes that stay in a core's L2 cache until they are processed.
+inline constexpr uint64_t kTargetBlockBytes = 1 << 20;
+/// A block has a fixed cost per batch.
+inline constexpr uint64_t kMinBatchBlockBytes = 64 << 10;
+/// Prefetch per disk, and per tile when there are more tiles than disks.
+inline constexpr uint64_t kPrefetchBytesPerSource = 4 << 20;
+/// About what a thread decodes in 100 ms.
+inline constexpr uint64_t kPrefetchBytesPerThread = 24 << 20;
+/// With a larger stage, less of the limit is needed for what the allocators retain, and the
+/// prefetch gets the excess twice.
+inline constexpr uint64_t kFullStageBytes = 256 << 20;
+inline constexpr size_t kMaxOpenGroupCount = 32;
+/// A multiple of every codec unit.
+inline constexpr uint32_t kPartSiteCount = 4096;
 
 }  // namespace fidelis::tuning
