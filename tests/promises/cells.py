@@ -118,7 +118,10 @@ def list_unlisted_cells(
         return [UNLISTED if policy else UNDEFINED] * len(indexes)
     if not batch.records[contig] or not batch.is_callable(row.span):
         return [UNLISTED] * len(indexes)
-    if contig == "chrY" and not any(batch.y_ploidies):
+    if contig == "chrY" and not any(
+        ploidy and name not in selected.state.withdrawn_samples
+        for name, ploidy in zip(batch.sample_names, batch.y_ploidies, strict=True)
+    ):
         return [UNDEFINED] * len(indexes)
     if not records and contig != "chrY":
         return [("assumed", {"GT": "0/0"})] * len(indexes)
@@ -169,9 +172,9 @@ def list_cells(
         ]
     else:
         cells = list_absent_cells(row, selected, query)
-        if row.span.contig == "chrY":
-            cells = [(origin, {"GT": "."} if f is NO_CALL else f) for origin, f in cells]
-    if not selected.erased_samples:
-        return cells
-    pairs = zip(selected.list_sample_names(), cells, strict=True)
-    return [MISSING if name in selected.erased_samples else cell for name, cell in pairs]
+    if selected.erased_samples:
+        pairs = zip(selected.list_sample_names(), cells, strict=True)
+        cells = [MISSING if name in selected.erased_samples else cell for name, cell in pairs]
+    if row.span.contig == "chrY":
+        cells = [(origin, {"GT": "."} if fields is NO_CALL else fields) for origin, fields in cells]
+    return cells
