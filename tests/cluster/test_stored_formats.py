@@ -1,6 +1,7 @@
 """Every release opens the clusters in tests/fixtures/format-*/, which never change."""
 
 import base64
+import functools
 import gzip
 import json
 import re
@@ -9,9 +10,17 @@ import tomllib
 
 import pytest
 
-from harness import REPOSITORY_DIRECTORY, run_program, wait_until
+from harness import REPOSITORY_DIRECTORY, run_program, split_records, wait_until
 from harness.etcd_gateway import call_etcd, find_etcd_leader
-from harness.stored_deployment import assert_release_output, keep_hidden_info_keys
+from harness.stored_deployment import (
+    assert_release_output,
+    keep_hidden_info_keys,
+    lock_fixed_ports,
+    restore_deployment,
+    run_as_stored_user,
+)
+
+FORMAT_2_DIRECTORY = REPOSITORY_DIRECTORY / "tests" / "fixtures" / "format-2"
 
 
 @pytest.fixture(params=["format-1"])
@@ -80,3 +89,48 @@ def test_stored_catalog_and_chunks_are_read_and_repaired(stored_cluster, fixture
 def test_catalog_is_recovered_from_the_stored_records(stored_cluster, fixture_directory):
     assert "Recovered" in stored_cluster.run_command("admin", "recover-catalog").stderr
     assert_expected_output(stored_cluster, fixture_directory)
+
+
+@pytest.fixture
+def format_2_directory(tmp_path_factory):
+    """The stopped cluster of tests/fixtures/write_format_2_cluster.py."""
+    directory = tmp_path_factory.mktemp("cluster")
+    restore_deployment(FORMAT_2_DIRECTORY / "cluster.tar.xz", directory)
+    with lock_fixed_ports():
+        yield directory
+
+
+def test_format_2_is_read_repaired_and_recovered(format_2_directory, start_cluster):
+    expected = read_json(FORMAT_2_DIRECTORY / "expected.json.gz")
+    cluster = start_cluster(format_2_directory, machine_count=8)
+    run_as_user = functools.partial(run_as_stored_user, cluster)
+
+    def assert_store_is_whole():
+        for command, lines in expected["outputs"].items():
+            assert split_records(run_as_user("reader", *command.split()).stdout) == lines, command
+        assert "is revoked" in run_as_user("revoked", "samples", check=False).stderr
+
+    assert_store_is_whole()
+    status = cluster.get_status()
+    assert status["missing_chunk_count"] == 0
+    assert status["erasure"]["pending_stripe_count"] > 0
+
+    # Rebuilt chunks must have the stored digests.
+    machines = cluster.get_machine_names()
+    cluster.wipe_machines(machines[:3])
+    cluster.start_cluster()
+    cluster.run_command("admin", "resume-maintenance")
+    cluster.wait_for_chunks()
+    assert cluster.get_status()["erasure"]["is_complete"]
+    # These scans need the repaired chunks.
+    cluster.kill_machines(machines[3:6])
+    assert_store_is_whole()
+
+    cluster.stop_cluster()
+    for directory in cluster.directory.glob("machines/*/etcd"):
+        shutil.rmtree(directory)
+    cluster.start_cluster()
+    assert "Recovered" in cluster.run_command("admin", "recover-catalog").stderr
+    assert_store_is_whole()
+    run_as_user("ingester", "ingest", "--batch=uncommitted", "--commit")
+    assert cluster.view_records("--batch=uncommitted") == expected["uncommitted_records"]

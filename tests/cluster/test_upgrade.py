@@ -1,5 +1,6 @@
 """The stopped clusters in tests/fixtures/release-*/ were written by those releases' programs."""
 
+import functools
 import gzip
 import json
 
@@ -13,6 +14,7 @@ from harness.stored_deployment import (
     keep_hidden_info_keys,
     lock_fixed_ports,
     restore_deployment,
+    run_as_stored_user,
 )
 
 
@@ -34,10 +36,7 @@ def test_store_opens_whole_is_repaired_and_takes_a_batch(
 ):
     expected = json.loads(gzip.decompress((fixture_directory / "expected.json.gz").read_bytes()))
     cluster = start_cluster(restored_directory, machine_count=8)
-
-    def run_as_user(user, *arguments, **options):
-        config_path = restored_directory / "users" / user / "client.toml"
-        return cluster.run_command(*arguments, f"--config={config_path}", **options)
+    run_as_user = functools.partial(run_as_stored_user, cluster)
 
     def assert_store_is_whole():
         for command in expected:

@@ -5,9 +5,11 @@ import fcntl
 import itertools
 import re
 import shutil
+import subprocess
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from harness.cluster import Cluster
 from harness.cohort import split_records
@@ -61,7 +63,14 @@ def restore_deployment(archive_path: Path, directory: Path) -> None:
     """Changes only the dates of the certificates, so that the archive never expires."""
     run_program("tar", "-xf", archive_path, "--no-same-owner", "--touch", "-C", directory)
     etcd_paths = {*directory.glob("config/*/etcd*.crt"), directory / "ca/etcd/ca.crt"}
-    cluster_paths = set(directory.rglob("*.crt")) - etcd_paths
+    # Since format 2, a user's certificate is signed by an issuer, whose certificate follows it.
+    issuer_paths = {
+        user_path: issuer_path
+        for user_path in directory.glob("users/*/user.crt")
+        for issuer_path in directory.glob("config/*/issuer.crt")
+        if issuer_path.read_text() in user_path.read_text()
+    }
+    cluster_paths = set(directory.rglob("*.crt")) - etcd_paths - set(issuer_paths)
     for authority, paths in (("cluster", cluster_paths), ("etcd", etcd_paths)):
         root_path = directory / "ca" / authority / "ca.crt"
         key_path = root_path.with_suffix(".key")
@@ -71,6 +80,19 @@ def restore_deployment(archive_path: Path, directory: Path) -> None:
                 path.write_text(root)
             else:
                 path.write_text(reissue_certificate(path, "-CA", root_path, "-CAkey", key_path))
+    for path, issuer_path in issuer_paths.items():
+        options = ["-CA", issuer_path, "-CAkey", issuer_path.with_suffix(".key")]
+        path.write_text(reissue_certificate(path, *options) + issuer_path.read_text())
+
+
+def run_as_stored_user(
+    cluster: Cluster, user: str, *arguments: object, **options: Any
+) -> subprocess.CompletedProcess[Any]:
+    """The catalog ends a user's access at the original expiry, so then the administrator acts."""
+    rows = map(str.split, cluster.run_command("user", "list").stdout.splitlines())
+    state = next(row[2] for row in rows if row[0] == user)
+    directory = cluster.directory if state == "expired" else cluster.directory / "users" / user
+    return cluster.run_command(*arguments, f"--config={directory / 'client.toml'}", **options)
 
 
 def split_info_column(row: list[str]) -> dict[str, str]:
