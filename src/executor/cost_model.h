@@ -12,7 +12,7 @@ struct SourceLoad {
   /// As in proto::NodeLoad.
   double active_user_count = 0;
   double disk_bytes_per_second = 1;
-  /// What this scan has requested from the node and not yet received.
+  /// What the node has yet to read for this scan's pages and tasks.
   double backlog_bytes = 0;
   /// What the disk transfers in the time of a seek.
   double seek_bytes = 0;

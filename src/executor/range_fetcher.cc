@@ -118,7 +118,7 @@ std::shared_ptr<RangeRead> RangeFetcher::start_read(const ChunkLocation& locatio
   for (RequestPart& part : parts) {
     part.amplification = order.amplification;
     if (node.page_request.page_count + part.page_count > max_page_count) close_page_request(node);
-    add_part(node, node.open_reads, read, part.page_count * kPageBytes, order.output_fraction);
+    add_part(node, node.open_reads, read, part.page_count * kPageBytes, order);
     node.page_request.page_count += part.page_count;
     node.page_request.parts.push_back(std::move(part));
   }
@@ -173,21 +173,23 @@ std::shared_ptr<TaskRead> RangeFetcher::start_task(const ChunkLocation& location
       node.open_tasks.size_bytes + size_bytes > tuning::kMaxTaskResponseBytes) {
     close_task_request(node);
   }
-  add_part(node, node.open_tasks, read, size_bytes, order.output_fraction);
+  add_part(node, node.open_tasks, read, size_bytes, order);
   node.task_parts.push_back({location, index_size_bytes, std::move(task), order.amplification});
   return read;
 }
 
 void RangeFetcher::add_part(Node& node, OpenRequest& request, std::weak_ptr<NodeRead> read,
-                            uint64_t size_bytes, double output_fraction) {
+                            uint64_t size_bytes, const ReadOrder& order) {
   if (request.reads.empty()) {
     queued_nodes_.push_back(&node);
-    request.output_fraction = output_fraction;
+    request.output_fraction = order.output_fraction;
   }
-  request.output_fraction = std::min(request.output_fraction, output_fraction);
+  request.output_fraction = std::min(request.output_fraction, order.output_fraction);
   request.reads.push_back(std::move(read));
   request.size_bytes += size_bytes;
-  node.backlog_bytes += size_bytes;
+  const uint64_t input_bytes = std::max(size_bytes, order.input_bytes);
+  request.input_bytes += input_bytes;
+  node.backlog_bytes += input_bytes;
   unsent_bytes_ += size_bytes;
 }
 
@@ -204,7 +206,7 @@ void RangeFetcher::flush_requests() {
   while (true) {
     while (!unsent_calls_.empty() && !unsent_calls_.begin()->second.has_waiting_read()) {
       const Call call = std::move(unsent_calls_.extract(unsent_calls_.begin()).mapped());
-      call.node->backlog_bytes -= call.size_bytes;
+      call.node->backlog_bytes -= call.input_bytes;
       unsent_bytes_ -= call.size_bytes;
     }
     link_share_.update_state(pending_bytes_ - std::min(stalled_bytes_, pending_bytes_),
@@ -260,8 +262,8 @@ RangeFetcher::Call& RangeFetcher::queue_call(Node& node, OpenRequest& request,
                                              std::function<void(CallIterator)> send_request) {
   OpenRequest closed = std::exchange(request, {});
   return unsent_calls_
-      .emplace(closed.output_fraction,
-               Call{&node, std::move(closed.reads), closed.size_bytes, std::move(send_request)})
+      .emplace(closed.output_fraction, Call{&node, std::move(closed.reads), closed.size_bytes,
+                                            closed.input_bytes, std::move(send_request)})
       ->second;
 }
 
@@ -282,7 +284,7 @@ RangeFetcher::Call RangeFetcher::finish_call(CallIterator call_iterator, Duratio
   Call call = std::move(*call_iterator);
   calls_.erase(call_iterator);
   Node& node = *call.node;
-  node.backlog_bytes -= call.size_bytes;
+  node.backlog_bytes -= call.input_bytes;
   node.pending_bytes -= call.size_bytes;
   pending_bytes_ -= call.size_bytes;
   if (call.reads.empty()) return call;

@@ -26,6 +26,8 @@ struct ReadOrder {
   /// As in proto::ChunkRead.
   uint32_t amplification = 1;
   EdgeTrim trim;
+  /// For a task: about the pages that its node reads.
+  uint64_t input_bytes = 0;
 };
 
 /// Reads verified byte ranges from nodes, and sends them tile tasks. Between two flushes, a node
@@ -89,6 +91,8 @@ class RangeFetcher {
     std::vector<std::weak_ptr<NodeRead>> reads;
     /// Of the response; an estimate for tasks.
     uint64_t size_bytes = 0;
+    /// What the node reads for it.
+    uint64_t input_bytes = 0;
     /// The least of its parts'.
     double output_fraction = 0;
   };
@@ -99,7 +103,7 @@ class RangeFetcher {
     PageRequest page_request;
     OpenRequest open_tasks;
     std::vector<TaskPart> task_parts;
-    /// Of all the requests that have not finished, sent or not.
+    /// The input of all the requests that have not finished, sent or not.
     uint64_t backlog_bytes = 0;
     /// Of the calls that have been sent and not finished.
     uint64_t pending_bytes = 0;
@@ -116,6 +120,7 @@ class RangeFetcher {
     std::vector<std::weak_ptr<NodeRead>> reads;
     /// Of the response; an estimate for a task.
     uint64_t size_bytes = 0;
+    uint64_t input_bytes = 0;
     std::function<void(CallIterator)> send_request;
     /// Larger reads from the node are then likely to follow.
     bool reads_tile_pages = false;
@@ -131,7 +136,7 @@ class RangeFetcher {
   };
 
   void add_part(Node& node, OpenRequest& request, std::weak_ptr<NodeRead> read, uint64_t size_bytes,
-                double output_fraction);
+                const ReadOrder& order);
   void close_page_request(Node& node);
   void close_task_request(Node& node);
   Call& queue_call(Node& node, OpenRequest& request,

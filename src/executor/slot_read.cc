@@ -49,26 +49,45 @@ SlotRead::SlotRead(FetchContext& context, std::shared_ptr<const SlotSources> sou
       tried_source_mask_(state_.failed_source_mask),
       tried_placements_(get_placements(state_.slot)) {}
 
-const RankedSource* SlotRead::find_next_source(bool accepts_fallback, const RankedSource* skipped) {
+const RankedSource* SlotRead::find_next_source(bool accepts_fallback) {
   const RankedSource* fallback = nullptr;
   for (const RankedSource& candidate : sources_->ranking) {
-    const Source source = candidate.source;
-    if ((tried_source_mask_ & get_source_bit(source)) != 0 || &candidate == skipped) continue;
-    if (source == Source::kParity) return &candidate;
-    if (is_direct(source)) {
-      const uint32_t node_id = get_chunk(state_.slot, source == Source::kSecondary).node_id();
-      if (node_id == 0) continue;
-      if (context_.fetcher.is_node_healthy(node_id)) return &candidate;
-    }
+    if (!is_untried(candidate.source)) continue;
+    if (is_healthy(candidate.source)) return &candidate;
     if (fallback == nullptr) fallback = &candidate;
   }
   return accepts_fallback ? fallback : nullptr;
 }
 
+const RankedSource* SlotRead::find_fastest_source() {
+  const RankedSource* fastest = nullptr;
+  for (const RankedSource& candidate : sources_->ranking) {
+    if (is_untried(candidate.source) && is_healthy(candidate.source) &&
+        (fastest == nullptr || estimate_cost(candidate).time < estimate_cost(*fastest).time)) {
+      fastest = &candidate;
+    }
+  }
+  return fastest;
+}
+
+uint32_t SlotRead::get_node_id(Source source) const {
+  return is_direct(source) ? get_chunk(state_.slot, source == Source::kSecondary).node_id() : 0;
+}
+
+bool SlotRead::is_untried(Source source) const {
+  return (tried_source_mask_ & get_source_bit(source)) == 0 &&
+         (!is_direct(source) || get_node_id(source) != 0);
+}
+
+bool SlotRead::is_healthy(Source source) {
+  return is_direct(source) ? context_.fetcher.is_node_healthy(get_node_id(source))
+                           : source == Source::kParity;
+}
+
 const RankedSource* SlotRead::avoid_slow_node(const RankedSource* cheapest) {
   const ReadCost cost = estimate_cost(*cheapest);
   if (context_.estimate_switch_gain(cost, {}) <= tuning::kMinSwitchGain) return cheapest;
-  const RankedSource* const next = find_next_source(false, cheapest);
+  const RankedSource* const next = find_fastest_source();
   if (next == nullptr ||
       context_.estimate_switch_gain(cost, estimate_cost(*next)) <= tuning::kMinSwitchGain) {
     return cheapest;
@@ -103,7 +122,7 @@ bool SlotRead::check_progress(TimePoint now) {
   }
   cancel_needless_attempts();
   advance_read();
-  if (is_blocking_output_ && !is_waiting_for_record_ && attempts_.size() == 1) hedge_straggler(now);
+  if (is_blocking_output_ && !is_waiting_for_record_ && !attempts_.empty()) hedge_straggler(now);
   return true;
 }
 
@@ -119,23 +138,23 @@ void SlotRead::cancel_needless_attempts() {
   }
 }
 
+double SlotRead::estimate_window_fraction() const {
+  return std::min(1.0, context_.resources.read_sizer.get_min_tile_read_bytes() /
+                           std::max(1.0, sources_->ranking.front().page_bytes));
+}
+
 ReadCost SlotRead::estimate_cost(const RankedSource& ranked) const {
-  const proto::Chunk& chunk = get_chunk(state_.slot, ranked.source == Source::kSecondary);
-  // A longer selection is read in windows.
-  const double fraction = std::min(1.0, context_.resources.read_sizer.get_min_tile_read_bytes() /
-                                            std::max(1.0, sources_->ranking.front().page_bytes));
-  return estimate_read_cost(
-      ranked, fraction,
-      context_.fetcher.get_source_load(is_direct(ranked.source) ? chunk.node_id() : 0));
+  return estimate_read_cost(ranked, estimate_window_fraction(),
+                            context_.fetcher.get_source_load(get_node_id(ranked.source)));
 }
 
 void SlotRead::hedge_straggler(TimePoint now) {
-  const SourceRead& attempt = *attempts_.front();
+  const SourceRead& attempt = *attempts_.back();
   // A parity read replaces its own stragglers.
   if (attempt.get_node_read() == nullptr) return;
   const Duration age = attempt.get_node_read()->get_age(now);
   if (context_.estimate_hedge_gain(age, {}) <= tuning::kMinSwitchGain) return;
-  const RankedSource* next = find_next_source(false);
+  const RankedSource* next = find_fastest_source();
   if (next == nullptr) return;
   const ReadCost cost = estimate_cost(*next);
   const double gain = context_.estimate_hedge_gain(age, cost);
@@ -148,9 +167,15 @@ void SlotRead::hedge_straggler(TimePoint now) {
 void SlotRead::start_source(Source source) {
   if (!is_direct(source) && !state_.record) return request_record(TimePoint::min());
   tried_source_mask_ |= get_source_bit(source);
+  const RankedSource& ranked = *std::ranges::find(sources_->ranking, source, &RankedSource::source);
+  // A degraded task counts as the one that it replaces. It would otherwise drive the scan's other
+  // reads from its node, to sources that are as costly, and the scan would end no sooner.
+  const double input_bytes = estimate_window_fraction() * sources_->ranking.front().page_bytes;
+  const ReadOrder order{.output_fraction = plan_.output_fraction,
+                        .amplification = estimate_amplification(sources_->ranking, source),
+                        .input_bytes = static_cast<uint64_t>(input_bytes)};
   const auto attempt = std::make_shared<SourceRead>(
-      context_, state_, *std::ranges::find(sources_->ranking, source, &RankedSource::source),
-      estimate_amplification(sources_->ranking, source), plan_,
+      context_, state_, ranked, order, plan_,
       bind_weakly(*this, [source](SlotRead& read, Result<SlotData> data) {
         read.finish_source(source, std::move(data));
       }));

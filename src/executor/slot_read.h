@@ -41,14 +41,21 @@ class SlotRead : public TimedRead, public std::enable_shared_from_this<SlotRead>
   bool check_progress(TimePoint now) override;
 
  private:
-  /// Returns the cheapest source that this round has not tried, or null. With `skipped`, it is the
-  /// cheapest after that one.
-  const RankedSource* find_next_source(bool accepts_fallback,
-                                       const RankedSource* skipped = nullptr);
-  /// Returns the source after `cheapest` instead if the node of `cheapest` is much slower.
+  /// Returns the cheapest source that this round has not tried, or null. A fallback is one that is
+  /// not healthy.
+  const RankedSource* find_next_source(bool accepts_fallback);
+  /// Returns the healthy, untried source of the least expected time, or null.
+  const RankedSource* find_fastest_source();
+  /// Returns 0 unless one node has the chunk of `source`.
+  uint32_t get_node_id(Source source) const;
+  bool is_untried(Source source) const;
+  bool is_healthy(Source source);
+  /// Returns the fastest source instead of `cheapest` if the node of that is much slower.
   const RankedSource* avoid_slow_node(const RankedSource* cheapest);
   void advance_read();
   void cancel_needless_attempts();
+  /// Returns the share of the selection that one read takes. A long one is read in windows.
+  double estimate_window_fraction() const;
   ReadCost estimate_cost(const RankedSource& ranked) const;
   void hedge_straggler(TimePoint now);
   void start_source(Source source);

@@ -22,11 +22,11 @@ std::shared_ptr<SlotState> share_slot_state(const ScanBatch& batch,
 }
 
 SourceRead::SourceRead(FetchContext& context, SlotState& state, const RankedSource& source,
-                       uint32_t amplification, const ReadPlan& plan, Callback callback)
+                       const ReadOrder& order, const ReadPlan& plan, Callback callback)
     : context_(context),
       state_(state),
       runs_on_node_(source.runs_on_node),
-      amplification_(amplification),
+      order_(order),
       plan_(plan),
       callback_(std::move(callback)),
       record_(state.record),
@@ -146,8 +146,7 @@ void SourceRead::start_first_step() {
   }
   task_read_ = context_.fetcher.start_task(
       location_, chunk_.index_size_bytes(), task_parts_->get_next_part(),
-      task_parts_->get_part_size() + 1, bind_weakly(*this, &SourceRead::finish_node_task),
-      {.output_fraction = plan_.output_fraction, .amplification = amplification_});
+      task_parts_->get_part_size() + 1, bind_weakly(*this, &SourceRead::finish_node_task), order_);
 }
 
 void SourceRead::finish_node_task(TaskOutcome outcome) {
@@ -252,7 +251,7 @@ void SourceRead::fetch_planned_ranges() {
     reservation_ = context_.task_input_budget.reserve_bytes(sum_range_sizes(*ranges));
   }
   fetch_ranges(ranges.take_value(), &SourceRead::finish_read,
-               {plan_.output_fraction, latest_read.lock(), amplification_, plan_.trim});
+               {order_.output_fraction, latest_read.lock(), order_.amplification, plan_.trim});
   if (range_read_) latest_read = range_read_;
 }
 

@@ -82,9 +82,8 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   using Callback = std::function<void(Result<SlotData>)>;
 
   /// Source::kParity and Source::kRecovery need `state.record`. The references must outlive it.
-  /// `amplification` is as in proto::ChunkRead.
   SourceRead(FetchContext& context, SlotState& state, const RankedSource& source,
-             uint32_t amplification, const ReadPlan& plan, Callback callback);
+             const ReadOrder& order, const ReadPlan& plan, Callback callback);
   ~SourceRead() override;
 
   /// The callback runs as a later event.
@@ -129,7 +128,7 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   FetchContext& context_;
   SlotState& state_;
   const bool runs_on_node_;
-  const uint32_t amplification_;
+  const ReadOrder order_;
   const ReadPlan& plan_;
   const Callback callback_;
   const std::shared_ptr<const LocatedStripe> record_;

@@ -149,6 +149,27 @@ TEST(FailoverSimulation, FarSlowerDiskIsHedgedEvenOnABusyLink) {
   EXPECT_EQ(simulation.stats.hedged_read_count, 1);
 }
 
+TEST(FailoverSimulation, HedgeOnAnotherSlowDiskIsHedgedAgain) {
+  FailoverSimulation simulation(2);
+  simulation.nodes->slow_disk_time = 100s;
+  simulation.inject_fault(0, true, NodeFault::kSlow);
+  simulation.inject_fault(0, false, NodeFault::kSlow);
+  EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 1.5);
+  EXPECT_EQ(simulation.stats.parity_read_count, 1);
+}
+
+TEST(FailoverSimulation, TileOnTwoNodesThatReportSlowDisksIsReadFromParity) {
+  FailoverSimulation simulation(2, 1);
+  for (const bool is_secondary : {false, true}) {
+    const uint32_t node_id = get_chunk(simulation.nodes->stripes[0], 0, is_secondary).node_id();
+    simulation.nodes->endpoints[static_cast<int>(node_id) - 1]
+        .mutable_load()
+        ->set_disk_bytes_per_second(1e4);
+  }
+  EXPECT_TRUE(simulation.run_tasks().is_ok());
+  EXPECT_EQ(simulation.stats.parity_read_count, 1);
+}
+
 TEST(FailoverSimulation, SlowDiskIsNotHedgedWhileAnotherScanCongestsTheLink) {
   FailoverSimulation simulation(2);
   simulation.nodes->slow_disk_time = 500ms;
