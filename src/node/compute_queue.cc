@@ -23,14 +23,6 @@ constexpr int kDeferralFactor = 32;
 constexpr int kSlowdownWindow = 64;
 /// So that one pause of the process does not make the node refuse all work.
 constexpr int kMaxSlowdown = 32;
-/// On a saturated core, an I/O thread then gets 3 times the share of queued work. It answers the
-/// short requests of all users (journal/hot-region.md).
-constexpr int kNiceIncrement = 5;
-
-void lower_thread_priority() {
-  [[maybe_unused]] thread_local const int result =
-      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceIncrement);
-}
 
 }  // namespace
 
@@ -61,7 +53,8 @@ void ComputeQueue::submit_work(const std::string& user_name, Duration cpu_time,
 }
 
 void ComputeQueue::run_next_work() {
-  lower_thread_priority();
+  [[maybe_unused]] thread_local const int priority_result =
+      setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + nice_increment_);
   MutexLock lock(mutex_);
   User& user = std::ranges::min_element(users_, {}, [](const auto& entry) {
                  const User& candidate = entry.second;

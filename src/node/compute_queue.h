@@ -10,11 +10,13 @@
 namespace fidelis {
 
 /// Schedules a node's CPU: users get equal shares, and a user's short work runs before their long
-/// work. Its threads yield to the process's others. Thread-safe. The destructor runs the queued
+/// work. Thread-safe. The destructor runs the queued
 /// work.
 class ComputeQueue {
  public:
-  explicit ComputeQueue(unsigned thread_count) : pool_(thread_count) {}
+  /// The threads' nice value is `nice_increment` above the process's.
+  explicit ComputeQueue(unsigned thread_count, int nice_increment = 0)
+      : nice_increment_(nice_increment), pool_(thread_count) {}
 
   /// Whether work of about `cpu_time` would wait so long that the user is faster with its pages.
   bool is_congested(const std::string& user_name, Duration cpu_time) const;
@@ -36,6 +38,7 @@ class ComputeQueue {
 
   void run_next_work();
 
+  const int nice_increment_;
   mutable Mutex mutex_;
   /// Those with queued work, or ahead of `virtual_time_`.
   std::map<std::string, User> users_ FIDELIS_GUARDED_BY(mutex_);

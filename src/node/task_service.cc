@@ -131,7 +131,7 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   Dispatch choose_dispatch(Duration cpu_time) const {
     if (cpu_time <= kMaxInlineTime) return Dispatch::kInline;
     // A masked task always waits, because the user cannot read its pages.
-    if (masked_task_ || !service_.compute_queue_.is_congested(batch_->flow.user_name, cpu_time)) {
+    if (masked_task_ || !compute_queue_.is_congested(batch_->flow.user_name, cpu_time)) {
       return Dispatch::kQueue;
     }
     // Work that costs less than its pages does not wait behind a full queue, as they would not.
@@ -144,9 +144,8 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     const Dispatch dispatch = choose_dispatch(cpu_time);
     if (dispatch == Dispatch::kInline) run_step(step);
     if (dispatch != Dispatch::kQueue) return;
-    service_.compute_queue_.submit_work(
-        batch_->flow.user_name, cpu_time,
-        std::bind_front(&TaskRun::run_step, shared_from_this(), step));
+    compute_queue_.submit_work(batch_->flow.user_name, cpu_time,
+                               std::bind_front(&TaskRun::run_step, shared_from_this(), step));
   }
 
   void run_step(Step step) {
@@ -226,6 +225,9 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
   TaskService& service_ = batch_->service;
   const NodeContext& context_ = service_.context_;
   const proto::ChunkTask& request_;
+  ComputeQueue& compute_queue_ = request_.task().has_cells() || request_.task().has_sites()
+                                     ? service_.selection_queue_
+                                     : service_.analysis_queue_;
   Result<std::optional<TaskResult>>& outcome_;
   const ChunkKey key_ = make_chunk_key(request_.chunk_id());
   /// Replaces the request's task for a tile that holds a withdrawn sample.

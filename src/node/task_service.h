@@ -30,7 +30,11 @@ class TaskService {
   const std::shared_ptr<ConnectionQuota> quota_;
   /// Each request shares it, so its future is ready once all have released it.
   std::shared_ptr<std::promise<void>> lifetime_ = std::make_shared<std::promise<void>>();
-  ComputeQueue compute_queue_{get_cpu_count()};
+  /// For the Cells and Sites operators, which serve lookups and degraded reads.
+  ComputeQueue selection_queue_{get_cpu_count()};
+  /// For the operators that process whole regions. On a saturated core they get a third of the
+  /// share of an I/O thread, which answers every user's short requests (journal/hot-region.md).
+  ComputeQueue analysis_queue_{get_cpu_count(), /*nice_increment=*/5};
 };
 
 }  // namespace fidelis
