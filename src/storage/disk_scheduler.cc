@@ -8,12 +8,15 @@ namespace {
 constexpr Duration kScanActivityDuration = 2s;
 constexpr uint64_t kBackgroundSizeDivisor = 4;
 /// A request at the device cannot be reordered or preempted, so on a slow disk these times bound
-/// the device's queue and a background request (journal/tail-latency.md).
-constexpr Duration kMaxDeviceQueueTime = 50ms;
-constexpr Duration kMaxBackgroundRequestTime = 20ms;
+/// the device's queue and each request (journal/tail-latency.md, journal/disk-bound-tail.md).
+constexpr Duration kMaxDeviceQueueTime = 20ms;
+constexpr Duration kMaxRequestTime = 15ms;
 /// A fast disk needs more requests in parallel to reach its rate (journal/node-throughput.md).
 constexpr Duration kMinDeviceQueueTime = 4ms;
-constexpr uint64_t kMinBackgroundRequestBytes = 64 << 10;
+constexpr uint64_t kMinRequestBytes = 64 << 10;
+/// A request is not shortened below this many times the cost of starting it.
+constexpr uint64_t kScanCostFactor = 16;
+constexpr uint64_t kBackgroundCostFactor = 2;
 /// Bounds the share that a client gains by declaring its reads degraded.
 constexpr uint32_t kMaxAmplification = 32;
 /// One request transfers while the next one waits at the device.
@@ -59,13 +62,15 @@ double DiskScheduler::get_bytes_per_second() const {
 }
 
 uint64_t DiskScheduler::get_request_page_count(proto::TrafficClass traffic_class) const {
+  const bool is_scan = traffic_class == proto::TRAFFIC_CLASS_SCAN;
   uint64_t size_bytes = options_.request_size_bytes;
-  if (traffic_class != proto::TRAFFIC_CLASS_SCAN && Clock::now() < scans_active_until_.load()) {
-    size_bytes /= kBackgroundSizeDivisor;
+  if (is_scan || Clock::now() < scans_active_until_.load()) {
+    if (!is_scan) size_bytes /= kBackgroundSizeDivisor;
     const uint64_t min_bytes =
-        std::max(kMinBackgroundRequestBytes, 2 * options_.request_cost_bytes);
+        std::max(kMinRequestBytes,
+                 (is_scan ? kScanCostFactor : kBackgroundCostFactor) * options_.request_cost_bytes);
     const MutexLock lock(mutex_);
-    size_bytes = std::clamp(rate_.estimate_bytes(kMaxBackgroundRequestTime).value_or(size_bytes),
+    size_bytes = std::clamp(rate_.estimate_bytes(kMaxRequestTime).value_or(size_bytes),
                             std::min(min_bytes, size_bytes), size_bytes);
   }
   return std::max<uint64_t>(1, size_bytes / kPageBytes);

@@ -29,7 +29,7 @@ struct DiskFlow {
 struct DiskSchedulerOptions {
   /// The most requests at the device at once.
   uint64_t queue_depth = 8;
-  /// The largest request. About twice this is at the device at once, but 4 to 50 ms of work, which
+  /// The largest request. About twice this is at the device at once, but 4 to 20 ms of work, which
   /// bounds the wait of a newly arrived lookup.
   uint64_t request_size_bytes = 1 << 20;
   /// What the disk could transfer in the time that starting one request takes.
@@ -51,8 +51,8 @@ class DiskScheduler {
   /// Reports a finished transfer, so that the scheduler knows the disk's rate.
   void record_transfer(uint64_t size_bytes, TimePoint start_time, TimePoint end_time);
 
-  /// Returns the size into which a transfer should be split. Background requests are smaller
-  /// while scans run, because a request at the device cannot be preempted.
+  /// Returns the size into which a transfer should be split. It is smaller while scans run,
+  /// on a slow disk and for background work, because a request at the device cannot be preempted.
   uint64_t get_request_page_count(proto::TrafficClass traffic_class) const;
   /// Returns the disk's rate while it is busy, or 0 before the first transfer.
   double get_bytes_per_second() const;

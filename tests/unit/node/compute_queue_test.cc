@@ -67,7 +67,8 @@ TEST_F(ComputeQueueTest, ManyUsersCongestTheQueueLongBeforeOneUserDoes) {
 TEST(ComputeQueue, WorkYieldsToTheOtherThreads) {
   const int process_nice_value = getpriority(PRIO_PROCESS, getpid());
   int nice_value = 0;
-  ComputeQueue(1, 5).submit_work("a", 1ms, [&] { nice_value = getpriority(PRIO_PROCESS, gettid()); });
+  ComputeQueue(1, 5).submit_work("a", 1ms,
+                                 [&] { nice_value = getpriority(PRIO_PROCESS, gettid()); });
   EXPECT_EQ(nice_value, std::min(19, process_nice_value + 5));
   EXPECT_EQ(getpriority(PRIO_PROCESS, getpid()), process_nice_value);
 }

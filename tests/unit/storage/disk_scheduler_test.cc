@@ -3,6 +3,7 @@
 #include <future>
 #include <latch>
 
+#include "model/page_format.h"
 #include "tests/unit/storage/test_support.h"
 
 namespace fidelis {
@@ -133,6 +134,17 @@ TEST(DiskScheduler, SlowDiskGetsOneLargeRequestAtATime) {
     release.set_value();
   }
   EXPECT_EQ(order, "em");
+}
+
+TEST(DiskScheduler, ScanRequestsAreShortOnASlowDiskUnlessItSeeks) {
+  const auto get_request_size = [](uint64_t request_cost_bytes, Duration transfer_time) {
+    DiskScheduler scheduler({.request_cost_bytes = request_cost_bytes});
+    scheduler.record_transfer(kLargeBytes, {}, TimePoint() + transfer_time);
+    return scheduler.get_request_page_count(proto::TRAFFIC_CLASS_SCAN) * kPageBytes;
+  };
+  EXPECT_EQ(get_request_size(0, 1s), 64 << 10);
+  EXPECT_EQ(get_request_size(200'000, 1s), 1 << 20);
+  EXPECT_EQ(get_request_size(0, 1ms), 1 << 20);
 }
 
 TEST(DiskScheduler, FastDiskGetsLargeRequestsUpToTheQueueDepth) {
