@@ -70,3 +70,32 @@ sleeping and waking, 11% in the allocator and 6% on index models. A whole gene o
 A read that reuses its predecessor's last page is copied out of the response into a new buffer, under 128 KiB from
 the heap. Read in three windows, the wide scan took 148,000 page faults and 3.0 GB, against 40,000 and 2.2 GB in one.
 But a scan of one window, as this one now is, decodes nothing until all of it has arrived.
+
+## Second pass
+
+The figures of this section are from a load of 40 to 190. Two versions were compared on one core at the same time, or by a
+function's share of a profile against that of the entropy stage, which no change touched.
+
+| Change | By itself |
+|---|---|
+| A field's entropy tables are built by the first worker that decodes it, and not when the index is opened | They had been 20% of the control thread. Wide, 3,000 sites: serial time 0.48 to 0.29 ns a cell, at 8 and at 32 threads |
+| A window's reservation lasts until its last slab is decoded. The next window had been requested just before, so three were held | One batch, 7,600 sites: RSS 337 to 267 MB |
+| From 16,384 sites on, a slab that exceeds the L2 cache anyway takes GT's whole unit of 256 sites | 2 batches of 5,000 samples and 19,000 sites, five pairs: user time 0.83 to 0.93 times, serial time 0.75 to 0.87 times. RSS rose by 45 MB, and system time by 0.08 to 0.27 s of the 0.12 to 0.31 s saved |
+
+The last change had been rejected above. It loses on a short scan and gains on a long one, since its memory is cleared once.
+
+| Rejected | Result |
+|---|---|
+| Prefetching output rows 2, 8 or 16 rows ahead instead of 4 | Storing rows ÷ the entropy stage and PL: 0.53, 0.51 and 0.54, against 0.50 to 0.54 |
+| Prefetching all of a field's output into L2 before decoding it | Storing fell to 0.44, and the prefetches took 0.18. So rows that fit L2 would save an eighth of the storing, 2% of the client |
+| A TLS read buffer of 64 or 34 KiB, because OpenSSL moves the rest of its 128 KiB after each record | The copies fell from 0.40 to 0.25 and 0.21 of the cipher's time, and the network threads' total rose from 4.0 to 4.2 and 4.3 |
+| Masking the padding of each row of contexts by vector instead of `memset` | No measurable change |
+| Shorter windows for few threads | Not built. They would cut the fresh memory, but a node's time grows with its disk requests |
+
+Wrong guess: that storing rows waits for memory. It is bound by unaligned stores and by reading the planes from L2.
+
+After these changes no function of the control thread has over 5% of it, and `malloc` has 1.2% of the client.
+
+Library scans that merge 25 batches had taken 9% to 10% more CPU time than in 0.1.0. `merged_view --repeats 9` now gives
+0.803 s against 0.773 with 200 samples a batch, and 0.239 against 0.225 with GT alone. In the first, OpenSSL 3.0's cipher is 3.8% of
+the profile, and 0.1.0's was three times faster. The second is a process of 8 scans of 10 ms, and its 14 ms were not isolated.
