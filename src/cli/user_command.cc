@@ -98,8 +98,12 @@ Status update_user(Session& session, const UserArguments& arguments) {
   return {};
 }
 
-/// Converts what `openssl x509 -text` prints, "0xee4c" or "0e:e4:c5", to the listed form.
+/// Converts what `openssl x509 -text` prints, "0xee4c" or "0e:e4:c5", to the listed form. Other
+/// text stays as it is, for the error message.
 std::string normalize_serial_number(std::string text) {
+  if (text.find_first_not_of("0123456789abcdefABCDEF:", text.starts_with("0x") ? 2 : 0) !=
+      std::string::npos)
+    return text;
   if (text.starts_with("0x")) text.erase(0, 2);
   std::erase(text, ':');
   for (char& digit : text) digit = static_cast<char>(std::toupper(static_cast<uint8_t>(digit)));
