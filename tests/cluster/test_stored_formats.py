@@ -105,9 +105,10 @@ def test_format_2_is_read_repaired_and_recovered(format_2_directory, start_clust
     cluster = start_cluster(format_2_directory, machine_count=8)
     run_as_user = functools.partial(run_as_stored_user, cluster)
 
-    def assert_store_is_whole():
+    def assert_store_is_whole(position_layout="position"):
         for command, lines in expected["outputs"].items():
-            assert split_records(run_as_user("reader", *command.split()).stdout) == lines, command
+            arguments = command.replace("=position", f"={position_layout}").split()
+            assert split_records(run_as_user("reader", *arguments).stdout) == lines, command
         assert "is revoked" in run_as_user("revoked", "samples", check=False).stderr
 
     assert_store_is_whole()
@@ -122,9 +123,9 @@ def test_format_2_is_read_repaired_and_recovered(format_2_directory, start_clust
     cluster.run_command("admin", "resume-maintenance")
     cluster.wait_for_chunks()
     assert cluster.get_status()["erasure"]["is_complete"]
-    # These scans need the repaired chunks.
+    # These scans need the repaired chunks. The position-major layout has no parity.
     cluster.kill_machines(machines[3:6])
-    assert_store_is_whole()
+    assert_store_is_whole(position_layout="auto")
 
     cluster.stop_cluster()
     for directory in cluster.directory.glob("machines/*/etcd"):
