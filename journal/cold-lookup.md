@@ -89,7 +89,7 @@ share. The client takes 61 ms, a third of it in page faults.
 |---|---|
 | No huge pages for the heaps of a `view` of at most 10,000 positions | With 4 threads and 2.5 s between lookups, so that the hypervisor reclaims free pages: 92 to 78 ms, and 85 to 68 ms of CPU time. Back to back, 71 to 70 ms |
 | `view` formats its statistics only with `--stats` | 1.2 ms of CPU time in the profile |
-| Without relays, the nodes' handshakes start when the plan arrives | Not timed. Before it, a lookup on 24 real servers took 72 to 79 ms, and 55 to 60 with 0.1.0 |
+| Without relays, the nodes' handshakes start when the plan arrives | On 24 local nodes under load, medians of 25: 87 to 76 ms, and 78 to 73. Before both changes, a lookup on 24 real servers took 72 to 79 ms, and 55 to 60 with 0.1.0 |
 
 The [smaller OpenSSL provider](overload.md) would save about 4 ms more. Leaving out OpenSSL's error strings saves 0.7 ms, and
 they cannot be loaded later.
