@@ -60,6 +60,6 @@ only in the first seven rows above, and write the same records. Each figure is t
 | Direct clock calls | Coordinator calls, relays and the reconciler's thread use real timers. The decisions of failover and repair take the time as an input |
 | The versions of tile and site chunks | `codec` is below `model`. The site encoder and decoder both dispatch on the version |
 | `SiteRange`, `RankRange`, `SiteRun`, `SiteSlice`, `RowSlice` | Indexes in a page or tile, ranks in a selection, indexes in a site group, and two slices that own decoded data. One type would let them be confused |
-| Constants inside one function, or derived from a format limit | They stay beside their use |
+| Some constants of the read path | Those inside one function or class, derived from a format limit, or of chunk transfers, planning and declined tasks stay beside their use |
 
 "Segment" now means only 4,096 sites of a tile or of the input. The cache has partitions, and etcd's log has files.
