@@ -181,6 +181,31 @@ TEST(TileOperators, CallsAreTheCarriersAndTheSameBytesFromEitherLayout) {
                   .has_code(ErrorCode::kCorruption));
 }
 
+/// Returns a tile of 10 samples with one allele, whose one carrier has the `cell` of one field.
+TileCalls make_tile_calls(uint32_t first_sample_index, uint8_t carrier, const Bytes& cell) {
+  Bytes alleles = {1};
+  append_type_descriptor(alleles, {ValueType::kInt8, static_cast<uint32_t>(cell.size())});
+  return {{Buffer::copy_from(alleles), Buffer::copy_from(Bytes{carrier}), Buffer::copy_from(cell)},
+          first_sample_index,
+          10};
+}
+
+TEST(TileOperators, CallsOfSeveralTilesAreJoinedUnlessTheyDisagree) {
+  const TileCalls first = make_tile_calls(0, 3, {2, 4});
+  CallsReader reader({first, make_tile_calls(10, 9, {4, 4})}, 1);
+  const std::span<const uint32_t> carriers = expect_value(reader.read_allele());
+  EXPECT_EQ(std::vector(carriers.begin(), carriers.end()), (std::vector<uint32_t>{3, 19}));
+  const ByteSpan cells = reader.get_fields()[0].get_cells(2).data;
+  EXPECT_EQ(Bytes(cells.begin(), cells.end()), (Bytes{2, 4, 4, 4}));
+
+  TileCalls truncated = make_tile_calls(10, 9, {4, 4});
+  truncated.streams.back() = truncated.streams.back().get_slice(0, 1);
+  for (const TileCalls& second :
+       {make_tile_calls(10, 9, {4}), make_tile_calls(10, 10, {4, 4}), truncated}) {
+    EXPECT_TRUE(CallsReader({first, second}, 1).read_allele().has_code(ErrorCode::kCorruption));
+  }
+}
+
 TEST(TileOperators, InvalidAllelesAndGroupsAreRefused) {
   const StoredTestTile stored(generate_realistic_tile(1, 100, 8));
   std::vector tasks(4, make_calls_task(stored, select_all(stored.tile.cells)));
