@@ -17,10 +17,14 @@ constexpr size_t kTransferPartBytes = size_t{2} << 20;
 /// node's latest response says that it serves no scans (journal/ingest-interference.md).
 class PartWindow {
  public:
-  static constexpr size_t kYieldingPartBytes = size_t{256} << 10;
+  static constexpr size_t kMaintenancePartBytes = size_t{256} << 10;
+  /// Larger, because the write window limits how many machines an ingest's bytes can use.
+  static constexpr size_t kIngestPartBytes = size_t{512} << 10;
 
   PartWindow(proto::TrafficClass traffic_class, size_t max_part_count)
       : is_background_(traffic_class != proto::TRAFFIC_CLASS_SCAN),
+        small_part_bytes_(traffic_class == proto::TRAFFIC_CLASS_INGEST ? kIngestPartBytes
+                                                                       : kMaintenancePartBytes),
         max_part_count_(max_part_count) {}
 
   void record_load(const proto::NodeLoad& load) {
@@ -28,7 +32,7 @@ class PartWindow {
   }
 
   uint64_t get_page_count() const {
-    return (is_yielding_ ? kYieldingPartBytes : kTransferPartBytes) / kPageBytes;
+    return (is_yielding_ ? small_part_bytes_ : kTransferPartBytes) / kPageBytes;
   }
   size_t get_part_count() const { return is_yielding_ ? 1 : max_part_count_; }
 
@@ -37,6 +41,7 @@ class PartWindow {
   static constexpr float kMinActiveUserCount = 1e-5F;
 
   const bool is_background_;
+  const size_t small_part_bytes_;
   const size_t max_part_count_;
   bool is_yielding_ = is_background_;
 };

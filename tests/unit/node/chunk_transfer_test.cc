@@ -3,7 +3,8 @@
 namespace fidelis {
 namespace {
 
-constexpr size_t kSmallPart = PartWindow::kYieldingPartBytes;
+constexpr size_t kSmallPart = PartWindow::kMaintenancePartBytes;
+constexpr size_t kIngestPart = PartWindow::kIngestPartBytes;
 
 class ChunkTransferTest : public NodeFixture {
  protected:
@@ -34,7 +35,7 @@ class ChunkTransferTest : public NodeFixture {
 
 TEST_F(ChunkTransferTest, BackgroundPartsAreSmallWhileTheNodeServesScans) {
   EXPECT_EQ(list_part_sizes(proto::TRAFFIC_CLASS_INGEST, {0.01F}),
-            std::vector(3 * kTransferPartBytes / kSmallPart, kSmallPart));
+            std::vector(3 * kTransferPartBytes / kIngestPart, kIngestPart));
   EXPECT_EQ(list_part_sizes(proto::TRAFFIC_CLASS_MAINTENANCE, {0, 1, 0}),
             (std::vector{kSmallPart, kTransferPartBytes, kSmallPart, kTransferPartBytes,
                          kTransferPartBytes - (2 * kSmallPart)}));
