@@ -89,13 +89,48 @@ The batch of 16 parts took 232.5 GB: 2.126 times one layout, and 0.854 times the
 one gene. Written ÷ stored was 1.000, and no chunk was moved. The second layout was complete 102 s after the commit. On the
 host that ran alone, bcftools converted 20 M cells/s.
 
-**8 hosts miss 0.85.** The hosts' CPUs were full for the first 38 to 42 s, in the run alone too. A part this short has two
-site groups, so half of its bytes are sent after that: in 9 s alone, at 500 MB/s, and in 11 to 18 s among eight, at 160 to
-640 MB/s. The batch also waits for the slowest of eight unequal hosts; the fastest of them took 7% longer than the host alone.
-Such a tail is one site group, whatever the length of the part, so it should matter less in a real part. That was not measured.
-
 The p99 of the mix stays within 1.10 times, but the short classes do not: 4 of the 12, with 66 to 141 queries each, reach 1.65
-to 2.0 times with 8 or 16 hosts. The likely cause is that a one-core server spends its core on the tunnel and on TLS while it
-receives a chunk. `background_share` divides only the disk.
+to 2.0 times with 8 or 16 hosts. [ingest-interference.md](ingest-interference.md) has the cause and the change.
 
 Not measured: the load of hundreds of concurrent writers on etcd.
+
+## Why 8 hosts are less than 8 times one
+
+Each host's CPU time and sent bytes, sampled every 2 s in the run above, divide the 13 s that eight hosts lost. The times are good to about 2 s.
+
+| Stage | One host | Eight | Lost | Cause |
+|---|---|---|---|---|
+| Encoding ends | 38 s | 40 s on that host, 44 s on the slowest | 6 s | Unequal processors; the host that ran alone was among the fastest |
+| Sending the last site group, half of the bytes | 9 s | 15 s | 6 s | Together the hosts sent at most 2.6 GB/s, against 8 × 0.48 |
+| The commit | | 1 s | 1 s | |
+
+2.6 GB/s is 50 MB/s for each of the 51 servers being written. One such server takes at most 69 MB/s, and 56 while it transposes. So the write window and the
+servers' single cores bound the last stage, and the hosts' links do not.
+
+**Wrong guess:** that sending did not overlap with encoding. The CPUs stayed full while the first site group was sent. Only the last group
+cannot overlap, because a sample-major chunk needs all of its sites.
+
+| Not built | Why |
+|---|---|
+| A shorter last site group | With two groups, sending then starts later. By arithmetic the best split, 60 to 40, saves 3 of 54 s |
+| More site groups | Extents below 128 KiB would cost every later genome scan over 3% |
+| A larger window | More than 80 machines |
+
+A second run had about five site groups per part, which should have shortened that stage: 40 one-core servers, 8 hosts with 4 cores, and 2 hosts that ran the mix.
+`--write-window 2` kept the share of written servers near that of the first run. It had the [small parts](ingest-interference.md) of 256 KiB, at 50c1322.
+
+```sh
+runner.py ingest --hosts 10 --batches 10 --samples 256 --sites 200000 --seed 92 --users 72 --rate 20 --parts 1 8 \
+  --ingest-samples 5000 --part-genes 80 --input-level 1 --warmup-seconds 3 --seconds 50 --ingest-option=--write-window=2 ...
+```
+
+| Hosts | Seconds | Encoding ends, s | M cells/s | ÷ hosts × one host | Sent, MB/s | Machines written at once |
+|---|---|---|---|---|---|---|
+| 1 | 41.5 | 39 | 36.5 | 1 | 100 on average | |
+| 8 | 72.1; parts 57 to 70 | 38 to 55 | 168 | **0.58** | 79 per host throughout | 33 |
+
+Alone, the last stage fell to 2 s, as predicted. Eight hosts were worse than before, for two reasons. The same work took 101 to 146 s of user time on the different hosts,
+and 112 on the one that ran alone, which by itself limits the ratio to 0.77. And the halved window, with those parts, carried only 630 MB/s, so all hosts sent at that limit from their first stripe to
+their last while the servers' cores were half idle. That led to parts of 512 KiB. Written ÷ stored was 1.000, no byte was rewritten, the batch took 0.812 times its BCF and 2.120 times one layout, and every answer was right.
+
+So 0.85 is still missed. It needs equal hosts or more parts than hosts, and servers that take the hosts' rate through 80 machines.
