@@ -5,8 +5,11 @@ and `new` for this checkout, and digits at the end of LABEL distinguish repeats.
 
     figures[LABEL][VERSION][measurement][figure] = [the value of each repeat]
 
-For a load of queries it also has `pooled`: the latencies of all repeats' queries by class, where
-the classes under 5% of the mix count as one. Paths, addresses and error messages are left out.
+A single input with any other name gives figures[measurement][figure].
+
+For a load of queries the output also has `pooled`: the latencies of all repeats' queries by
+class, where the classes under 5% of the mix count as one. Paths, addresses and error messages are
+left out.
 """
 
 import argparse
@@ -27,7 +30,7 @@ MIN_CLASS_SHARE = 0.05
 RARE_CLASSES_NAME = "rare-classes"
 CLASS_FIGURES = ("query_count", "p50_seconds", "p99_seconds", "read_amplification")
 # Arguments that describe the measuring machines.
-LOCAL_ARGUMENTS = {"config", "directory", "fault_time", "leader", "output", "programs", "store"}
+LOCAL_ARGUMENT = re.compile(r"config|.*directory|fault_time|leader|output|programs|release.*|store")
 SIGNIFICANT_DIGITS = 4
 
 
@@ -82,12 +85,14 @@ def condense_runs(runs: Sequence[Mapping[str, Any]]) -> Figures:
     return {**figures, "error_count": [len(run["errors"]) for run in runs]}
 
 
+def select_arguments(run: Mapping[str, Any]) -> dict[str, Any]:
+    arguments = run["arguments"]
+    return {key: value for key, value in arguments.items() if not LOCAL_ARGUMENT.fullmatch(key)}
+
+
 def condense_arguments(runs_by_label: Mapping[str, Mapping[str, Any]]) -> dict[str, Any]:
     """Returns the arguments that all labels share, and under `by_label` the others."""
-    arguments = {
-        label: {key: value for key, value in run["arguments"].items() if key not in LOCAL_ARGUMENTS}
-        for label, run in runs_by_label.items()
-    }
+    arguments = {label: select_arguments(run) for label, run in runs_by_label.items()}
     shared = {
         key: value
         for key, value in next(iter(arguments.values())).items()
@@ -105,8 +110,16 @@ def read_run(path: Path) -> dict[str, Any]:
     return dict(json.loads(gzip.decompress(content) if path.suffix == ".gz" else content))
 
 
-def condense_files(paths: Iterable[Path]) -> dict[str, Any]:
-    """Raises ValueError for a file whose name does not match FILE_NAME."""
+def condense_single_run(run: Mapping[str, Any]) -> dict[str, Any]:
+    error_count = len(run["errors"])
+    errors = [f"{error_count=}"] if error_count else []
+    return {"arguments": select_arguments(run), "errors": errors, "figures": condense_runs([run])}
+
+
+def condense_files(paths: Sequence[Path]) -> dict[str, Any]:
+    """Raises ValueError if the name of one of several files does not match FILE_NAME."""
+    if len(paths) == 1 and not FILE_NAME.fullmatch(paths[0].name):
+        return condense_single_run(read_run(paths[0]))
     runs: dict[tuple[str, str], list[dict[str, Any]]] = collections.defaultdict(list)
     for path in sorted(paths, key=lambda path: path.name):
         if not (match := FILE_NAME.fullmatch(path.name)):

@@ -59,6 +59,17 @@ def test_repeats_and_rare_classes_are_pooled_without_local_names(tmp_path):
     }
 
 
+def test_single_run_has_no_labels(tmp_path):
+    path = write_run(tmp_path / "node.json.gz", {"node": {"rate": 5, "seconds": [1, 2]}})
+    assert condense_files([path]) == {
+        "arguments": {"seed": 1},
+        "errors": [],
+        "figures": {"node": {"rate": [5], "seconds": [1, 2]}, "error_count": [0]},
+    }
+    with pytest.raises(ValueError, match="node.json.gz"):
+        condense_files([path, write_run(tmp_path / "node-old.json.gz", {})])
+
+
 @pytest.mark.parametrize(
     ("rates", "expected_cell"),
     [([25, 21, 19], "2.1 (1.9–2.5)"), ([19.99], "**2**"), ([], "not measured")],
