@@ -126,7 +126,7 @@ runner.py ingest --hosts 10 --batches 10 --samples 256 --sites 200000 --seed 92 
 
 | Hosts | Seconds | Encoding ends, s | M cells/s | ÷ hosts × one host | Sent, MB/s | Machines written at once |
 |---|---|---|---|---|---|---|
-| 1 | 41.5 | 39 | 36.5 | 1 | 100 on average | |
+| 1 | 41.5 | 39 | 36.5 | 1 | 90 on average | |
 | 8 | 72.1; parts 57 to 70 | 38 to 55 | 168 | **0.58** | 79 per host throughout | 33 |
 
 Alone, the last stage fell to 2 s, as predicted. Eight hosts were worse than before, for two reasons. The same work took 101 to 146 s of user time on the different hosts,
