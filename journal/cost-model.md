@@ -39,7 +39,33 @@ passed no queue. Now:
 | None starts while more than 3 machines are late | The base latency | `CongestedLinkCausesNoSecondRead` |
 | It needs no budget after 32 latencies and 1 s | A gain of 10 | `FarSlowerDiskIsHedgedEvenOnABusyLink` |
 
-The rules were replaced together, not one at a time. The simulation's 125 combinations of faults kept their limit of 1.5 s.
+The rules were replaced together. The simulation's 125 combinations of faults kept their limit of 1.5 s.
+
+### Each removal by itself
+
+Temporary switches in the seeded simulation, before the changes of [disk-bound-tail.md](disk-bound-tail.md), turned off one term at a time. The
+first four rows are the terms that took over the removed rules, so each shows what its rule would have been worth. An entry is the mean simulated seconds of a scan,
+and its second reads; a dot means no change. The scans have 20 tiles, and 200 on the full link.
+
+| Without | Three faults, 125 seeds | A disk of 20 s, link delay 80 ms | A disk of 0.5 s, link delay 300 ms | The scan fills its link | A disk of 0.5 s, all nodes report 100 users | A disk of 1 s that reports 100 users |
+|---|---|---|---|---|---|---|
+| Nothing | 0.15; 1.5 | 0.19; 1.1 | 0.70; 0 | 5.15; 0 | 0.70; 0.1 | 0.04; 1.1 |
+| The next source's time in a hedge | . | . | . | . | 0.09; 1.1 | . |
+| The link delay in the base latency | . | 0.09; 1.1 | 0.09; 1.1 | . | . | . |
+| The fourth slowest machine in it | . | . | . | . | . | . |
+| Hedges without tokens at a gain of 10 | . | . | . | . | . | . |
+| The p90 latency in the base latency | . | . | . | . | . | . |
+| All three terms of the base latency | . | 0.09; 1.1 | 0.09; 1.1 | **8.89; 191** | . | . |
+| The token bucket | 0.14; 1.5 | . | . | . | . | . |
+| The active users | . | . | . | . | 0.11; 1.1 | 0.09; 1.1 |
+| Replacing unsent reads | . | . | . | . | 0.70; 0 | 0.09; 1.1 |
+| Hedging | 0.25; 0.8 | **28; 0** | . | . | . | . |
+| The inactivity timeout | **0.42, at most 4.35 instead of 0.47** | . | . | . | . | . |
+
+- On a full link any two of the base latency's three terms suffice. With none, nearly every tile is read twice.
+- The next source's time, the link delay and the active users each save one second read, and cost this scan time. Their gain is the other
+  users', which the simulation does not have.
+- Its tiles take a few kilobytes, so the bucket never runs out, and neither rule about tokens shows. [hedging.md](hedging.md) has the collapse that the bucket prevents.
 
 **Wrong guess:** that a scan's own backlog at a node is a sign of a slow node. A healthy gene of 1,975 tiles on a
 loaded machine moved 477 reads to sample-major chunks, and took 60% more CPU time and twice the memory. An unsent
@@ -58,6 +84,11 @@ read is now never taken to end before the scan's backlog has crossed the link, a
 The bottleneck had moved to the clients' CPU. On one machine, under load, a gene with all fields took 1.2 core-seconds, an
 exon list 0.19, a GT gene 0.095 and a variant 0.022. Whole genes are thus three quarters of the mix's client CPU, and
 nine tenths of its bytes. Both versions receive and decode them alike, so the capacity of these clients cannot double.
+
+**Why a gene is slower at saturation** (a median of 10.8 s against 7.1 in 0.1.0). In a closed loop the 120 users are always in some query,
+so the mean latency is 120 ÷ the throughput: 2.8 s against 3.6. Short queries now go first, and their users start the next gene sooner. By Little's law, with medians
+for means, 6.4 genes a second × 10.8 s are 69 users in a gene, against 4.9 × 7.1 = 35. Twice as many genes share the same links. Shortening them would need a lower
+throughput or slower lookups, so nothing was changed. At equal offered load a gene's p99 is half of 0.1.0's.
 
 ## Failure detection that clients share
 

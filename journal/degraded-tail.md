@@ -66,3 +66,26 @@ coordinators had nice 10. No query failed or had a wrong answer. A cluster's run
 - A cold lookup in 0.1.0 took a median of 0.21 s, against the 0.14 above.
 - The scripts of [cost-model.md](cost-model.md) let a client's step overrun its time slot after a pause. The next trace may then have started some
   seconds after its failure, so those fault figures are less reliable than these, whose start times were checked.
+
+## Where each slow query waits
+
+Temporary traces of every request and task, on 48 servers as above, with traces of 13 s and answers unchecked. With 3 machines killed or paused:
+
+| Wait | Figures |
+|---|---|
+| A tile without both layouts. 3 failures among 48 machines leave about 3, so nearly every query needs one | The three runs' slowest variant took 2.5 to 2.6 s. The index took 0.1 to 0.4 s, and the pages 0.8 to 2.2: one core received 18 times 1.1 to 2.4 MB for each unit, at about 8 ns a byte |
+| The compute queue of a saturated voter | 1.0 to 1.2 s, also for healthy tasks of the same scan |
+| Detecting a pause | 0.3 to 0.4 s |
+| The disks | Under 0.2 s |
+
+A node's CPU time in the first 4 s: decoding about a sixth, new memory pages 15%, and zstd for the results 9%. Each run restarts the nodes, so their heaps are cold.
+
+| Option | Result |
+|---|---|
+| The decoder delegates pages to 7 other nodes of the stripe | Chosen. On a second cluster, with and without: a variant's median 0.59 and 1.10 s, its maximum 2.59 and 2.84; an exon list's 2.00 and 2.69, and 3.48 and 4.34. One run each. Both had all compute threads at nice 5, which made a voter's queue the tail ([hot-region.md](hot-region.md)) |
+| The client spreads the pages over the decoders | Simpler, but a lookup receives over 1 MB instead of 25 kB |
+| One decoder per unit | An exon list's task spans several units, and the first lookup gains nothing |
+| Decoding part of a sample-major unit | The format orders a unit by plane, so no prefix holds a whole site |
+| glibc's thresholds for returning memory | No effect, because the node uses mimalloc |
+
+A delegate must not wait behind reads that delegate, or two decoders could wait for each other. Its requests therefore have a mode and a queue of their own.
