@@ -38,7 +38,7 @@ predictor did not fall with its instructions: its recurrence bounds it.
 | Other change | Before | After |
 |---|---|---|
 | Python creates the names and dimensions once per layout: ns per row on the calling thread | 25 | 17 to 22 |
-| The Carriers operator reads GT's words, and decodes shapes once: the nodes' ns per stored row, with the uniform fields | 146 | 119 |
+| The Carriers operator reads GT's words, together with the uniform fields: the nodes' ns per stored row of `--non-reference`, 4 and 15 keys | 146; 179 | 100; 117 |
 | Arrays: cells of up to 8 numbers by table, and the usual alleles and filter without a branch | | not measured apart |
 
 ## Wrong guesses

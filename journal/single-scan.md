@@ -115,3 +115,18 @@ Wrong guesses, for one thread and 20,000 samples: prefetching output 8, 16 or 32
 of 4 changed neither GT (0.25 to 0.31 ns per cell) nor all fields (6.0 to 8.3), and windows of a
 quarter or an eighth, which stay in the retained memory, took 6.8 to 8.8 ns against 6.4 to 6.7.
 Prefetching in the BCF writer gained nothing for one sample either.
+
+## Several blocks per task
+
+With [slots](sample-slots.md), a worker needs about 0.3 ms for a block of one sample, so 32 workers need a block every 10 us. The control
+thread took 25 to 35 us a block under load, 5% of the workers' samples, although callgrind counted only 20,000 instructions: it waited
+for cache lines that workers had written, and woke a thread per block. It also kept only 66 pages decoded ahead of 67 running blocks.
+
+| Option | Verdict |
+|---|---|
+| Blocks of 16,384 rows | Not built. Their pages would be concatenated, and leave the cache |
+| No decoding before the cut, with sizes from the tile's largest cell | Not built. One site with 50 alleles makes that bound 200 times too large |
+| A task of up to 8 blocks, which its worker cuts | Chosen. The control thread keeps each page's positions and total size, and pages with over 256 bytes a cell stay as before |
+
+With 32 threads on 8 loaded cores and 40 M rows, the serial time fell from 0.237 and 0.239 s to 0.165 and 0.135, or 3% of the workers'
+samples. The peak RSS rose from 450 to 550 MiB. The installed C++ API still has one block per task, because it numbers its blocks.
