@@ -39,7 +39,6 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 - [Arrays for Python](python-arrays.md)
 - [A lazy dataset on Dask](python-dataset.md)
 - [The source layout, the installed API and the wheel](cpp-api.md)
-- [One mechanism for each job](one-mechanism.md)
 
 ## The read path
 
@@ -52,6 +51,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 - [A cold lookup's fan-out](cold-lookup.md)
 - [Failed allocations and results larger than memory](out-of-memory.md)
 - [Failed allocations on library threads](allocation-failures.md)
+- [One mechanism for each job](one-mechanism.md)
 
 ## Tail latency
 
@@ -60,10 +60,13 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 - [One cost model, and the CPU of a saturated cluster](cost-model.md)
 - [Decoding parity on a node](node-parity.md)
 - [Small queries in the first seconds after a failure](degraded-tail.md)
+- [The tail on slow disks](disk-bound-tail.md)
+- [Other users beside a hot region](hot-region.md)
 
 ## Nodes and the network
 
 - [Disk scheduler and cache](disk-scheduler-and-cache.md)
+- [Fewer disk reads](cache-policy.md)
 - [A node's CPU time per byte, and its rate](node-throughput.md)
 - [Transport](transport.md)
 - [OpenSSL's cipher in place of our own provider](tls-provider.md)
