@@ -221,3 +221,98 @@ request, which was only read.
 | | Finding | Found by | Change |
 |---|---|---|---|
 | 12 | **Wrong parity with a later ISA-L.** The Reed-Solomon coefficients came from `ec_encode_data_base`, with the tables of `ec_init_tables`. On a CPU with GFNI, later releases lay out those tables differently. Debian 12 and the packages have 2.30 and were not affected; ae8033d was right with both | Reading; with conda-forge's `libisal.so.2.0.32`, 3 of the 4 erasure tests failed | c308223 calls `ec_encode_data`, and the tests pass with both libraries. CI runs only 2.30 |
+
+## Fourth check: a new checker, which also damages metadata
+
+The earlier checkers were never in the repository, and their input had one site list. This one is
+`tests/promises/` (`make check-promises`). Its author, a model, wrote none of the code under test. It wrote
+the checker from the documents, and reused only the harness that starts processes and the network namespace.
+
+### The promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P1 | An acknowledged batch, also one in parts, survives any 3 faulty machines | Every read. At the end, all cells from both layouts, and again after all machines are killed and 3 stay down |
+| P2 | All of a batch or none; an uncommitted or aborted one is never seen; what one read has shown stays | Each answer must be that of one prefix of the commits and of the withdrawals, and later reads have no shorter prefix |
+| P3 | A read that starts after an acknowledgment has the batch | The prefixes that its start and end allow |
+| P4 | No wrong value | Every cell, site column, tally and carrier against the model |
+| P5 | Reads and writes succeed with 3 machines down; a server replaces its own bad files | Any failure that no unknown name explains; `cluster up` and `wait` after each round; no healthy server ends |
+| Parts | A commit with a missing part, a commit after an abort, and an abort after a commit fail; a killed step can be repeated | Exit codes, and the later reads |
+| Matrix | The three row forms, the five rules for absent cells, `--unlisted`, `--callable`, ploidy on chrY, filters, masks, `--max-af`, remapped AD and PL, merged INFO | The model, for VCF, BCF, PGEN, `count`, `calls`, Python's arrays and Arrow |
+| Withdrawal | No later read has the sample or its batch's hidden INFO keys. An overtaken read warns, and changes only that sample's cells. The erasure completes | The model; `status` at the end |
+| Freezes, shards | A freeze keeps its batches and is listed. Shards with one digest concatenate to the whole, and digests differ only across a withdrawal | The model |
+| Users | An added user can read, and a revoked one never again | Reads with each user's key |
+
+Not checked here: partitions, lost unsynced writes, full disks, expired certificates, catalog recovery, grants
+against a modified client and the audit log, which have their own tests; nor `count --groups`, Dask, structural
+variants, chrX, and alleles whose normalization moves POS. Configuration files are not damaged, only keys, certificates
+and `listed_keys`. A client has no cache on disk to damage; one long-lived Python client keeps its caches
+through all faults. Manifests are damaged where they are stored: in commit records and in etcd.
+
+### Runs on the final code
+
+Commit c553315, release build, eight clusters at a time on 32 cores beside other work (load average 140 to 185).
+Seeds from 101 had 270 s of faults, and those from 201 had 130 s. Odd seeds run without the nodes' cache.
+
+| Seed | Machines × nodes | Rounds | Faults | Queries | Commits | Withdrawals | Values (M) |
+|---|---|---|---|---|---|---|---|
+| 101 | 7 | 20 | 70 | 2,923 | 56 | 88 | 50 |
+| 102 | 10 × 2 | 23 | 85 | 3,013 | 55 | 93 | 50 |
+| 103 | 13 | 20 | 78 | 2,972 | 68 | 99 | 46 |
+| 104 | 13 | 24 | 76 | 2,989 | 54 | 94 | 43 |
+| 105 | 24 | 22 | 73 | 2,673 | 60 | 94 | 54 |
+| 106 | 22 × 3 | 21 | 77 | 3,004 | 56 | 96 | 54 |
+| 107 | 22 × 3 | 22 | 79 | 2,980 | 59 | 100 | 72 |
+| 108 | 66 | 22 | 70 | 3,054 | 61 | 91 | 58 |
+| 201 | 7 | 9 | 37 | 1,238 | 28 | 42 | 42 |
+| 202 | 10 × 2 | 11 | 38 | 1,199 | 21 | 50 | 52 |
+| 203 | 13 | 11 | 42 | 1,306 | 31 | 53 | 24 |
+| 204 | 13 | 9 | 33 | 1,530 | 34 | 36 | 15 |
+| 205 | 24 | 11 | 44 | 1,392 | 29 | 41 | 33 |
+| 206 | 22 × 3 | 11 | 40 | 1,362 | 29 | 55 | 41 |
+| 207 | 22 × 3 | 10 | 37 | 1,526 | 31 | 53 | 25 |
+| 208 | 66 | 10 | 35 | 1,520 | 30 | 56 | 45 |
+| All | | 256 | 914 | 34,681 | 702 | 1,141 | 703 |
+
+No record has a violation, after the correction of the checker that is described below. Each run's 30 altered
+records were all reported. The slowest read took 11.2 s and the slowest write 13.0 s, the clients' own pauses included.
+
+| Subject | Counts |
+|---|---|
+| Processes | 74 kills, 42 restart loops, 111 pauses, 37 series of short pauses, 41 machines down until repaired |
+| Disks | 38 empty, 73 old, 34 foreign |
+| Files: flipped, zeroed, truncated, deleted, swapped, stale or foreign | Chunks 122, commit records 58, identity 33, access state and tombstones 62, etcd's database 35, its WAL 33, its membership file 43, credentials 30, any file 48 |
+| Voters among a round's 3 machines | 3 in 109 rounds, 2 in 112, 1 in 32, none in 3 |
+| `view` | 10,284 as VCF, 2,073 compressed, 2,005 as BCF, 2,050 as PGEN, 4,879 through Python, 645 in shards |
+| `count`, `calls` | 6,332 and 6,413, of which 3,259 through Arrow and 714 in shards |
+| Reads, with 10,935 listings | 43,132 exact, 209 overtaken by a withdrawal, 2,129 refused as documented, 146 sets of shards across a withdrawal |
+| Other operations | 1,053 parts, 129 aborts, 416 writes killed and repeated, 852 required refusals, 350 freezes, 350 revocations, 1,374 reads with a revoked key |
+| Nodes, since their latest start | 44,493 relayed calls, 302,618 tasks, 15,390 reconstructed pages |
+
+### Findings
+
+| | Finding | Found by | Change |
+|---|---|---|---|
+| 13 | **An ingest failed** with `unknown batch` when two other batches were withdrawn during its comparison of REF alleles, which was retried only once. Nothing was lost. 0.1.0 has the same limit | Record, seed 10 on 7 machines; reproduced | Retried after each withdrawal: `test_ingest_succeeds_while_the_compared_batches_are_withdrawn` |
+| 14 | A shard fails if a withdrawal changes its freeze while it starts. The documents promised that it finishes | Record, seed 2 | Documented, and allowed for exactly that message. It is deliberate: the digest would be wrong |
+| 15 | The documents lacked the ploidy of a missing cell, the GQ and DP of a variant between blocks, the order of merged rows, the site columns under a mask, and `--max-af` beside a withdrawn batch | The model differed | Documented |
+| 16 | The upgrade test would have failed from 2037: the catalog ends a user's access at the recorded expiry, whatever the reissued certificate says | A fixture written with a clock 500 days behind | The administrator stands in for an expired user |
+
+Two earlier runs, of separate clusters, each had one write that timed out after 30 s. Both were in the same
+30 s, during which reads in both clusters were about 20 times slower and starting a process took 11 s, at a
+load average near 150. So the host is the likely cause. The writes succeeded when repeated, and it did not recur.
+
+### Corrections of the checker
+
+No limit, workload or seed was changed to make a run pass; the same records were checked again.
+
+- The first model differed on 141 of 536 reads. Most were spellings, such as `N_UNLISTED=0`, and the gaps of
+  finding 15. For the rest the author read `src/matrix/`, so the model is not independent in these cases: a
+  filtered record beside a passing one, a half call under rule 2, and overlapping records between blocks.
+  The order of the rows at one position is not compared under `--merge-alleles` or `-f`.
+- It had overlooked documented rules: a batch without any known ploidy, the refusal of a hidden INFO key, and
+  that an operator removes another node's directory and unlisted chunks.
+- A read that a withdrawal overtakes is compared with bounds, value by value, and only if it warned. The bounds
+  were too narrow four times. The last was on the final code, with 7 reads of seeds 101, 104, 105 and 107, all of which
+  overlapped `withdraw --batch` and warned: 5 counts with `--max-af` had finished, as the guarantee requires, and in 2
+  reads a batch had lost its site list before a withdrawn sample's cells became missing. The seeds from 201 ran after that.

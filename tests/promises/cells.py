@@ -138,7 +138,10 @@ def list_unlisted_cells(
 
 def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> list[Cell]:
     indexes = selected.sample_indexes
-    if row.is_block or selected.has_lost_sites:
+    if selected.has_lost_sites:
+        # A running read must finish, so this does not make --max-af fail.
+        return [UNLISTED] * len(indexes)
+    if row.is_block:
         return [UNDEFINED] * len(indexes)
     records = selected.batch.find_records(row.span)
     if variants := [r for r in records if r.position == row.span.start and not r.is_block]:

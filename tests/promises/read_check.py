@@ -39,11 +39,15 @@ def apply_withdrawal(selected: SelectedBatch, change: Change, loses_sites: bool)
 
 
 def apply_running_withdrawals(selection: Selection, effects: list[Effect]) -> list[Selection]:
-    """Returns `selection`, and the same after each of `effects` with and without site lists."""
+    """Returns `selection`, and the same after each of `effects` with and without site lists.
+
+    A batch may lose its site list before an earlier withdrawal of samples has had any effect.
+    """
     selections = [selection]
-    for loses_sites in (False, True):
+    batch_effects = [effect for effect in effects if effect.change.kind == "withdraw-batch"]
+    for sequence, loses_sites in ((effects, False), (effects, True), (batch_effects, True)):
         current = selection
-        for effect in effects:
+        for effect in sequence:
             current = tuple(apply_withdrawal(s, effect.change, loses_sites) for s in current)
             selections.append(current)
     return list(dict.fromkeys(selections))
