@@ -78,7 +78,7 @@ Status run_coordinator(const std::filesystem::path& config_path,
   AccessService* access_pointer = nullptr;
   RequestLog request_log(catalog, [&] {
     access_pointer->ensure_announcement();
-    return event_log.replicate_events();
+    return access_pointer->replicate_events();
   });
   request_log.attach_to_server(*server, *pool);
   AuditLog audit_log(operations_config.audit);

@@ -10,6 +10,10 @@ AccessControl::AccessControl(RpcServer& server, AccessControlOptions options)
     : server_(server),
       options_(std::move(options)),
       store_(options_.cluster_id, options_.data_directory, options_.tls),
+      announced_refresh_([this]() -> Result<std::monostate> {
+        FIDELIS_TRY(refresh_list());
+        return std::monostate();
+      }),
       task_(1s, [this] { run_background_work(); }) {
   server.set_authorizer([this](const PeerIdentity& peer) { return authorize_peer(peer); });
   add_methods();
@@ -17,12 +21,16 @@ AccessControl::AccessControl(RpcServer& server, AccessControlOptions options)
 
 void AccessControl::add_methods() {
   server_.add_method<proto::RefreshAccessRequest>(
-      Access::kServerOnly, pool_, [this](const auto& request, ServerCall&) -> Result<proto::Empty> {
+      Access::kServerOnly, pool_,
+      [this](const auto& request, ServerCall& call) -> Result<proto::Empty> {
         const bool has_changed = store_.update_state([&](proto::AccessState& state) {
           state.mutable_revocations()->MergeFrom(request.revocations());
         });
         if (has_changed) enforce_policy();
-        FIDELIS_TRY(refresh_list());
+        // The first error may be that of a fetch which began before this call arrived.
+        if (!announced_refresh_.get_result(call.get_arrival_time())) {
+          FIDELIS_TRY(announced_refresh_.get_result(call.get_arrival_time()));
+        }
         return proto::Empty();
       });
   server_.add_async_method<proto::ListRevokedServersRequest>(

@@ -5,9 +5,11 @@
 #include <limits>
 #include <optional>
 #include <string>
+#include <variant>
 
 #include "base/mutex.h"
 #include "base/periodic_task.h"
+#include "base/shared_request.h"
 #include "rpc/access_store.h"
 #include "rpc/rpc_server.h"
 
@@ -79,6 +81,8 @@ class AccessControl {
   std::atomic<bool> is_refresh_requested_ = false;
   /// The earliest end of access among the connected users.
   std::atomic<int64_t> next_end_unix_seconds_ = std::numeric_limits<int64_t>::max();
+  /// Announcements that arrive during a fetch share the next one.
+  SharedRequest<std::monostate> announced_refresh_;
   PeriodicTask task_;
   ThreadPool pool_{4};
 };

@@ -4,11 +4,12 @@ import contextlib
 import re
 import shutil
 import stat
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, Cohort, get_program_path, run_program, wait_until
-from harness.deployment import fetch_metrics, run_etcdctl
+from harness.deployment import fetch_metrics, read_server_config, run_etcdctl
 from harness.rpc import call_method, open_connection
 from harness.users import (
     PERMISSION_DENIED,
@@ -22,6 +23,7 @@ from harness.users import (
 )
 
 COHORT = Cohort(samples_per_batch=10, site_count=100)
+ANNOUNCEMENT_METRIC = "fidelis_access_announcements_total"
 
 READER_METHODS = {
     *("ReadChunks", "ReportCorruption", "RunTasks", "PlanScan", "GetSlots", "GetStripes"),
@@ -84,6 +86,37 @@ def test_commands_follow_the_roles(cluster, tmp_path):
     assert run_as(cluster, ingester, "ingest", "--batch=second", batch).returncode == 0
     for command in (["withdraw", "--yes", "--batch=first"], ["admin", "scrub"], ["user", "list"]):
         assert "ingester" in run_as(cluster, ingester, *command).stderr
+
+
+def test_concurrent_changes_share_announcements_and_hold_on_return(cluster):
+    user_count = 12
+    address = read_server_config(cluster, "machine-00", "coordinator")["listen_address"]
+    config_path = cluster.directory / "one-coordinator.toml"
+    config, replacement_count = re.subn(
+        r"(?m)^coordinators = \[[^]]*]",
+        f'coordinators = ["{address}"]',
+        cluster.config_path.read_text(),
+    )
+    assert replacement_count == 1
+    config_path.write_text(config)
+
+    def count_announcements():
+        return sum(
+            fetch_metrics(cluster, machine, "coordinator").get(ANNOUNCEMENT_METRIC, 0)
+            for machine in cluster.get_machine_names()
+        )
+
+    def add_and_revoke_user(user_index):
+        name = f"concurrent-{user_index}"
+        user = add_user(cluster, name, "reader", "--config", config_path)
+        assert run_as(cluster, user, "view", "--batch=first").returncode == 0
+        cluster.run_command("user", "revoke", name, "--config", config_path)
+        assert 0 not in call_servers(cluster, user / "user")
+
+    former_count = count_announcements()
+    with ThreadPoolExecutor(user_count) as executor:
+        list(executor.map(add_and_revoke_user, range(user_count)))
+    assert 0 < count_announcements() - former_count < 2 * user_count
 
 
 def test_only_the_etcd_certificate_reaches_etcd(cluster):

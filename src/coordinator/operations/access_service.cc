@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/log.h"
+#include "base/metrics.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
 #include "coordinator/operations/announcement.h"
@@ -27,6 +28,14 @@ constexpr Duration kRemoteTimeout = 500ms;
 AccessService::AccessService(const CoordinatorContext& context, EtcdConfig etcd)
     : context_(context),
       etcd_(std::move(etcd)),
+      announcement_([this] {
+        run_announcement();
+        return std::monostate();
+      }),
+      replication_([this]() -> Result<std::monostate> {
+        FIDELIS_TRY(context_.event_log.replicate_events());
+        return std::monostate();
+      }),
       control_(context.server,
                {.cluster_id = context.config.cluster_id,
                 .data_directory = context.config.data_directory,
@@ -54,7 +63,19 @@ Status AccessService::confirm_access(const PeerIdentity& peer) {
   return control_.authorize_peer(peer);
 }
 
-void AccessService::announce_change() {
+void AccessService::announce_change(TimePoint change_time) {
+  static_cast<void>(announcement_.get_result(change_time));
+}
+
+Status AccessService::replicate_events(TimePoint change_time) {
+  FIDELIS_TRY(replication_.get_result(change_time));
+  return {};
+}
+
+void AccessService::run_announcement() {
+  get_counter("fidelis_access_announcements_total",
+              "Rounds in which this coordinator has announced the access list to all servers.")
+      .add_value();
   const SnapshotPointer snapshot = context_.catalog.get_snapshot();
   proto::AccessState state;
   *state.mutable_catalog_list() = build_access_list(*snapshot);

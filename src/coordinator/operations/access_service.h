@@ -3,8 +3,10 @@
 #include <atomic>
 #include <memory>
 #include <string>
+#include <variant>
 
 #include "base/mutex.h"
+#include "base/shared_request.h"
 #include "catalog/coordinator_context.h"
 #include "etcd/etcd_config.h"
 #include "rpc/access_control.h"
@@ -28,12 +30,16 @@ class AccessService {
   Status confirm_access(const PeerIdentity& peer);
 
   /// Returns once each live server has applied the present list or has timed out. A server that
-  /// misses it learns of it from its next heartbeat or from the catalog.
-  void announce_change();
+  /// misses it learns of it from its next heartbeat or from the catalog. A round makes every node
+  /// fetch the list, so callers share any that began after `change_time` or after their call.
+  void announce_change(TimePoint change_time = TimePoint::max());
   /// Calls announce_change() unless this coordinator has already announced the present list.
   void ensure_announcement();
+  /// EventLog::replicate_events(), which calls every node, shared in the same way.
+  Status replicate_events(TimePoint change_time = TimePoint::max());
 
  private:
+  void run_announcement();
   Result<proto::GetAccessListResponse> read_list(const proto::GetAccessListRequest& request);
   void refresh_list();
   void rotate_due_keys();
@@ -45,6 +51,8 @@ class AccessService {
   std::string announced_digest_ FIDELIS_GUARDED_BY(cache_mutex_);
   /// The list has the events up to this revision.
   std::atomic<int64_t> applied_head_revision_ = 0;
+  SharedRequest<std::monostate> announcement_;
+  SharedRequest<std::monostate> replication_;
   AccessControl control_;
   /// Only `task_` uses these. The first two say since when it has seen which grant keys.
   int64_t key_revision_ = 0;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <ctime>
+#include <memory>
 #include <regex>
 
 #include "coordinator/add_method.h"
+#include "coordinator/operations/change_queue.h"
 #include "coordinator/operations/revocation_targets.h"
 #include "coordinator/operations/user_records.h"
 
@@ -18,6 +20,8 @@ constexpr int64_t kMaxEndUnixSeconds = 253'402'300'800;
 /// Each renewal is an event, which is kept for good. These bound its size and its rate.
 constexpr int kMaxRecordedCertificateCount = 8;
 constexpr int64_t kMaxRenewalsPerValidity = 12;
+/// How long a committed change waits for queued ones, to share their announcement.
+constexpr Duration kMaxAnnouncementDelay = 3s;
 
 Status check_end_time(int64_t end_unix_seconds) {
   if (end_unix_seconds >= 0 && end_unix_seconds <= kMaxEndUnixSeconds) return {};
@@ -63,22 +67,29 @@ void UserService::add_write_method(Access access,
                                    Result<Response> (UserService::*change)(const CatalogSnapshot&,
                                                                            const Request&,
                                                                            const PeerIdentity&)) {
+  // With a queue per method, a revocation does not wait behind additions or renewals.
+  const auto queue = std::make_shared<ChangeQueue>(kMaxAnnouncementDelay);
   context_.server.add_method<Request>(
       access, context_.pool,
-      [this, access, change](const Request& request, ServerCall& call) -> Result<Response> {
+      [this, access, change, queue](const Request& request, ServerCall& call) -> Result<Response> {
         FIDELIS_TRY(context_.audit_request(call.get_peer(), request));
         Digest former_digest;
-        Response response =
-            FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
-              former_digest = compute_access_digest(snapshot);
-              return (this->*change)(snapshot, request, call.get_peer());
-            }));
+        Result<Response> response = Error{ErrorCode::kUnavailable, "the queued call was cancelled"};
+        const TimePoint change_time = queue->run_change([&] {
+          // Also when the caller was revoked during the wait, which closes its connection.
+          if (call.is_cancelled()) return;
+          response = retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) {
+            former_digest = compute_access_digest(snapshot);
+            return (this->*change)(snapshot, request, call.get_peer());
+          });
+        });
+        if (!response) return response;
         // An administrator may repeat a command whose announcement was interrupted.
         if (access != Access::kAnyRole ||
             former_digest != compute_access_digest(*context_.catalog.get_snapshot())) {
-          access_.announce_change();
+          access_.announce_change(change_time);
         }
-        FIDELIS_TRY(context_.event_log.replicate_events());
+        FIDELIS_TRY(access_.replicate_events(change_time));
         return response;
       });
 }
