@@ -48,6 +48,9 @@ SCAN_DEFAULTS = {
 MIN_LIBRARY_CELL_COUNTS = {"region/all": 2e8, "region/gt": 2e9, "genome/all": 1e7, "genome/gt": 1e7}
 LIBRARY_PEERS = ("pgenlib",)
 OWN_READERS = ("view", "bgzf", "pgen", "library", "python")
+# A hypervisor may take free pages back after 2 s. Without a pause, a reader would get cheap pages or
+# costly ones depending on its predecessor.
+PAUSE_SECONDS = 3
 SIMD_LEVELS = ("avx512", "avx2")
 
 
@@ -62,6 +65,8 @@ class Cost:
     output_bytes: float = 0
     # Of passes that the other members leave out, but whose node time counts.
     warm_up_cell_count: float = 0
+    # Among `cpu_seconds`.
+    node_seconds: float = 0
 
     def get_rate(self) -> float:
         """Returns cells per core-second."""
@@ -93,7 +98,9 @@ def measure_with_nodes(cluster: Cluster, measure: Measurement, simd_level: str) 
         cost = measure()
     share = cost.cell_count / (cost.cell_count + cost.warm_up_cell_count)
     node_seconds = share * (measure_node_seconds(cluster) - start_seconds)
-    return dataclasses.replace(cost, cpu_seconds=cost.cpu_seconds + node_seconds)
+    return dataclasses.replace(
+        cost, cpu_seconds=cost.cpu_seconds + node_seconds, node_seconds=node_seconds
+    )
 
 
 def scan_with_python(
@@ -274,6 +281,7 @@ class Comparison:
         costs: dict[str, list[Cost]] = {name: [] for name in readers | peers}
         for _ in range(report.arguments.repeats):
             for name, measure in (readers | peers).items():
+                time.sleep(PAUSE_SECONDS)
                 costs[name].append(measure())
         for name, runs in costs.items():
             figures: Figures = {
@@ -286,6 +294,8 @@ class Comparison:
                 if name in readers and reference != name and reference in costs:
                     pairs = zip(runs, costs[reference], strict=True)
                     figures[f"to_{label}"] = [a.get_rate() / b.get_rate() for a, b in pairs]
+            if runs[0].node_seconds:
+                figures["node_fraction"] = [cost.node_seconds / cost.cpu_seconds for cost in runs]
             if runs[0].serial_seconds:
                 figures["serial_nanoseconds_per_cell"] = [
                     1e9 * cost.serial_seconds / cost.cell_count for cost in runs
