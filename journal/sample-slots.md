@@ -47,3 +47,63 @@ predictor did not fall with its instructions: its recurrence bounds it.
   the same cold columns again.
 - I took `mi_malloc`, at 4% of the profile, for too many calls. A block makes 213, and each takes about 100 ns, since its free list
   leads to a line that is not in the cache. No caller makes more than 12, so they stayed.
+
+## Results at c553315
+
+`genome_speed` on a 32-vCPU Zen 5 machine that also ran both clusters, from tmpfs; medians of 3 alternating runs. Tests were still running when
+the first began. Rows per core-second ÷ 0.1.0's, with the nodes; AVX-512, and AVX2 in parentheses. The C++ arrays have no counterpart in 0.1.0's benchmark.
+
+| Rows, samples, threads | CLI: 4 keys | 15 keys | Python `scan`: 4 keys | 15 keys |
+|---|---|---|---|---|
+| 40 M, 8, 32 | 2.13 (1.99) | 2.28 (2.13) | 2.64 (2.49) | 3.08 (3.27) |
+| 40 M, 8, 4 | 2.24 | 2.38 | | |
+| 6 M, 64, 32 | 1.74 (1.87) | 1.95 (1.88) | 2.08 (2.13) | 2.54 (2.49) |
+| 6 M, 64, 4 | 2.09 | 2.18 | 2.52 | 3.27 |
+
+| `--non-reference`, 6 M rows of 64 samples | 4 keys: 32; 4 threads | 15 keys: 32; 4 threads |
+|---|---|---|
+| 0.1.0's client CPU ÷ now | 2.4; 3.4 | 3.3; 4.4 |
+| Bytes | 6.6 | 9.0 |
+| With the nodes | 1.3; 1.2 | 1.7; 1.7 |
+
+The same batch in one part instead of 4, and 50 minutes of commits earlier, gave 7.4 and 10.3 for the bytes. I did not find out which of the two matters.
+
+## Why the Genome target is still missed
+
+With 4 threads and 4 keys, 0.1.0 takes 235 ns a row, so the target allows 78. The client takes 93 and the nodes 13.5. Leaving out one stage at a
+time, on the 40 M rows; the client's ns per row, in two runs:
+
+| Scan | 4 keys | 15 keys |
+|---|---|---|
+| `view -Ou`, 4 threads | 90, 101 | 135, 148 |
+| Without a writer (`fidelis-query-library`, blocks) | 75, 73 | 118, 137 |
+| `--no-info` | 79, 75 | 79, 81 |
+| `--no-info --fields GT` | 64, 64 | 63, 61 |
+| `view -Ou`, 16; 32 threads | 106; 125, 130 | 177; 192, 240 |
+
+So a free writer would give 2.7 times with 4 keys, and no single stage stands between 2.2 and 3. The profile has the codec at 25%, the writer 21%, site
+columns 16%, the kernel 12%, the pipeline 9%, allocation 6%, TLS and checksums 6%, and `memset` and `memcpy` 5%; no function has over 7%. With 32 threads
+the same rows take a third more CPU time. By my count a block still touches about 2 MB, twice the second-level cache; I did not
+separate that from cores that share their units. The next step would be to decode and write site columns 512 rows at a time, in reused memory.
+
+`--non-reference` needs 10 times in the client while it returns 8 to 10% of the rows, and a returned row costs more than one of a dense scan, because it passes through a cell
+frame and a second packing. With the nodes, 4 times allows about 35 ns a stored row. The entropy codes of a unit have no access by row, so a node decodes every cell,
+which alone is about 23 ns, and it then selects from every site page and compresses the frames: 79 ns in all with 4 keys. One task for carriers and cells, and frames
+by format, were not built; by the profile they would save about a fifth.
+
+## At full size
+
+On an idle machine of the same kind, with 12 servers, 8 samples, 8 parts and 32 threads. Every byte of both BCF outputs was compared with the
+generator's, healthy and with 3 machines down; the timed runs wrote to `/dev/null`. Nothing failed, and the peak RSS did not grow with the length.
+
+| | 607 M rows, 4 keys | 101 M rows, 15 keys, `--memory-limit 1G` |
+|---|---|---|
+| Ingest and second layout, s | 174 | 39 |
+| `view -Ou`, s | 3.7 to 4.0 | 1.3 to 1.4 |
+| With 3 of 12 machines down | 12.6 to 13.2 | 2.8 to 2.9 |
+| C++ arrays, s; with 3 down | 5.0 to 5.1; 13.6 to 14.2 | 1.5 to 1.7; 3.1 to 3.2 |
+| `--non-reference`, s; with 3 down | 12.3 to 12.6; 13.0 to 13.2 | 2.3; 2.8 |
+| Peak RSS of the CLI, MiB | 747; 494 for BCF and VCF with `--memory-limit 1G` | 763 |
+
+With machines down, the nodes take 160 ns a row instead of 18. They decode position-major units, whose vectors have 64 lanes for these 8 samples. With 8 samples
+`--non-reference` returns so many rows that it takes 3 times as long as the whole genome; I did not profile that.

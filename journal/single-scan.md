@@ -130,3 +130,15 @@ for cache lines that workers had written, and woke a thread per block. It also k
 
 With 32 threads on 8 loaded cores and 40 M rows, the serial time fell from 0.237 and 0.239 s to 0.165 and 0.135, or 3% of the workers'
 samples. The peak RSS rose from 450 to 550 MiB. The installed C++ API still has one block per task, because it numbers its blocks.
+
+`genome_speed` at c553315, one scan ÷ 4 concurrent processes with 32 threads each; medians of 3, with 4 and 15 INFO keys:
+
+| Rows | CLI | C++ arrays | Python `scan` |
+|---|---|---|---|
+| 607 M; 101 M | 1.00; 0.95 | 1.17; 1.07 | Not measured |
+| 40 M | 0.76; 0.82 | 0.85; 0.86 | 0.58; 0.55 |
+| 6 M | 0.56; 0.55 | 0.50; 0.63 | 0.45; 0.53 |
+
+A scan of one variant takes the CLI 20 ms, and a genome's first block leaves after 20 to 30 ms, so a scan of 140 ms cannot reach 0.8. Python's calling thread
+takes 18 to 25 ns a row for its objects, which is 0.74 of the scan's 1.0 s at 40 M rows, and 1.0 of 1.3 s with 15 keys. Creating the names once per layout took
+it only from 25 ns. Longer array blocks would divide that cost, and were not built.
