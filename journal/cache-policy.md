@@ -38,7 +38,7 @@ Temporary switches in the position-major encoder, with the new cache. One run ea
 | 256; 8 KiB, as stored | | 442, 465 | 4,345 | 194 | 503 | 4,919 |
 | 256; 1 KiB | +0.001% | 441, 453 | 4,246 | 140 | 406 | 4,003 |
 | 64; 1 KiB | +0.42% | 348, 374 | 4,068 | 155 | 248 | 2,497 |
-| 32; 1 KiB | +0.93% | 327, 361 | | | | |
+| 32; 1 KiB | +0.93% | 327, 361 | 4,071 | 170 | 228 | 2,260 |
 
 Units of 64 sites would raise a disk-bound capacity 1.26 times, and units of 32 sites 1.32 times, within the storage limits. With the cache that is about 1.4, still under the target of 1.5.
 
