@@ -89,3 +89,21 @@ A node's CPU time in the first 4 s: decoding about a sixth, new memory pages 15%
 | glibc's thresholds for returning memory | No effect, because the node uses mimalloc |
 
 A delegate must not wait behind reads that delegate, or two decoders could wait for each other. Its requests therefore have a mode and a queue of their own.
+
+### The traced runs
+
+One run per row, of about 200 queries, so each figure is a class's maximum or nearly. Answers were not checked, no query failed, and all builds had temporary
+traces. 0.1.0 ran on neither cluster, and the two differ in their processors and in their ingests, which were continuous on the second. **So these rows
+compare neither with 0.1.0 nor across the clusters.**
+
+| p99, s | Variant, all fields | Variant, GT | Exon list, all fields | Exon list, GT | Gene, GT | Gene, all fields |
+|---|---|---|---|---|---|---|
+| First cluster, e712ad1 with the new cache: healthy | 0.38 | 0.22 | 0.52 | 0.41 | 0.80 | 1.98 |
+| Killed, two runs | 2.58, 2.54 | 0.97, 0.87 | 1.97, 2.52 | 1.24, 1.89 | 1.42, 1.44 | 2.99, 2.64 |
+| Paused | 2.62 | 0.78 | 1.98 | 1.99 | 1.46 | 2.58 |
+| Second cluster, f44c2bb with the first form of the [slow-disk changes](disk-bound-tail.md): 3 disks of 3.2 MiB/s | 0.55 | 0.33 | 1.00 | 0.54 | 0.50 | 5.80 |
+| Killed | 2.59 | 0.78 | 3.48 | 1.97 | 1.52 | 3.21 |
+| Killed, without delegation | 2.84 | 1.15 | 4.34 | 2.58 | 3.04 | 12.44 |
+
+The hot-region runs of [hot-region.md](hot-region.md) used the same two clusters and builds. No run shows the tail with 3 machines down to be lower than before.
+e0044da, which gives degraded tasks the normal priority again, has not run on 48 servers, and no partition was repeated.

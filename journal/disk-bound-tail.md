@@ -26,7 +26,8 @@ The short requests were adopted, for means that are up to a quarter lower. The q
 | It replaces no unsent read | 0.17; 0.59; 0.98 | 0.16; 0.35; 0.70 | 0.62; 1.37; 1.81 | 0.52; 1.36; 2.77 |
 | Nor hedges a slow one | 0.17; 0.50; 1.86 | 0.16; 0.40; 0.70 | 0.66; 1.47; 2.20 | 0.51; 1.31; 3.29 |
 
-So the cost model neither helps nor harms among equal disks. What remains is the format's: a degraded variant reads 1.1 MB from one disk, which
+So at half load the cost model neither helps nor harms among equal disks. These runs did not try saturation, where it does harm: on 400 servers,
+second reads cost 30% of the capacity. What remains is the format's: a degraded variant reads 1.1 MB from one disk, which
 is 0.27 s, and a healthy one 65 kB.
 
 ## Three slower disks
@@ -41,7 +42,7 @@ which waited for the slow disks throughout. Reading the code gave three causes, 
 | A hedge that went to another slow disk was final | It is hedged in turn |
 
 On 48 real servers with 3 disks of 3.2 MiB/s, an exon list then had a maximum of 1.0 s and a variant 0.55, against 5.9 and 1.5 on an earlier
-cluster with a trace twice as long ([cost-model.md](cost-model.md)). [degraded-tail.md](degraded-tail.md) has the comparison with 0.1.0.
+cluster with a trace twice as long ([cost-model.md](cost-model.md)). Genes with all fields took up to 5.8 s. 0.1.0 did not run on this cluster.
 
 **Wrong guess:** that a degraded task should add all its pages. In the first table's paused runs, the slowest exon lists then read up to 20
 tiles from the other layout where about 10 were lost, although the scan still had to wait for the degraded tasks. The correction was not measured by itself.
