@@ -73,7 +73,20 @@ double FetchContext::estimate_hedge_gain(Duration age, const ReadCost& next) con
   return resources.options.hedges_slow_reads ? estimate_gain(age, next, base_latency_) : 0;
 }
 
-bool FetchContext::admit_hedge(double gain, const ReadCost& cost) {
+bool FetchContext::exempt_node(uint32_t node_id) {
+  if (exempt_node_ids_.size() < tuning::kMaxExemptNodeCount) exempt_node_ids_.insert(node_id);
+  return exempt_node_ids_.contains(node_id);
+}
+
+bool FetchContext::admit_switch(uint32_t node_id, double extra_bytes) {
+  const bool is_admitted =
+      extra_bytes <= 0 || exempt_node(node_id) || resources.hedge_policy.take_tokens(extra_bytes);
+  stats.hedged_read_count += is_admitted;
+  return is_admitted;
+}
+
+bool FetchContext::admit_hedge(uint32_t node_id, double gain, const ReadCost& cost) {
+  if (gain > tuning::kUnbudgetedGain && !exempt_node(node_id)) gain = tuning::kUnbudgetedGain;
   const bool is_admitted = resources.hedge_policy.admit_hedge(gain, cost.size_bytes);
   stats.hedged_read_count += is_admitted;
   return is_admitted;

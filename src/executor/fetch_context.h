@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 #include <memory>
+#include <set>
 
 #include "base/byte_budget.h"
 #include "executor/grant_directory.h"
@@ -41,8 +42,11 @@ class FetchContext {
   double estimate_switch_gain(const ReadCost& current, const ReadCost& next) const;
   /// The same for a read that was sent `age` ago, which is taken to need as long again.
   double estimate_hedge_gain(Duration age, const ReadCost& next) const;
-  /// Decides on a hedge, as HedgePolicy does, and counts it.
-  bool admit_hedge(double gain, const ReadCost& cost);
+  /// Decides on moving an unsent read from `node_id` to a source that reads `extra_bytes` more,
+  /// and counts it as a hedge.
+  bool admit_switch(uint32_t node_id, double extra_bytes);
+  /// Decides on a hedge of a read from `node_id`, as HedgePolicy does, and counts it.
+  bool admit_hedge(uint32_t node_id, double gain, const ReadCost& cost);
 
   /// Records the withdrawal of `batch`, and fails the scan unless `is_tolerated`, which it returns.
   bool accept_batch_withdrawal(const ScanBatch& batch, bool is_tolerated);
@@ -64,6 +68,8 @@ class FetchContext {
   GrantDirectory grants;
 
  private:
+  /// Returns whether reads may leave `node_id` without tokens, which holds for the first nodes.
+  bool exempt_node(uint32_t node_id);
   void check_timed_reads(TimePoint now);
 
   std::list<std::weak_ptr<TimedRead>> timed_reads_;
@@ -72,6 +78,7 @@ class FetchContext {
   TimePoint read_check_time_;
   /// What any request of this client takes now, whatever its node. As of the latest check.
   Duration base_latency_;
+  std::set<uint32_t> exempt_node_ids_;
   Status status_;
 };
 

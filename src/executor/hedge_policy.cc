@@ -46,7 +46,10 @@ void HedgePolicy::charge_budget(double size_bytes) {
 
 bool HedgePolicy::admit_hedge(double gain, double size_bytes) {
   if (gain <= tuning::kMinSwitchGain) return false;
-  if (gain > tuning::kUnbudgetedGain) return true;
+  return gain > tuning::kUnbudgetedGain || take_tokens(size_bytes);
+}
+
+bool HedgePolicy::take_tokens(double size_bytes) {
   const MutexLock lock(mutex_);
   if (budget_bytes_ <= 0) return false;
   budget_bytes_ -= size_bytes;

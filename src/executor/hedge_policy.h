@@ -36,6 +36,8 @@ class HedgePolicy {
   /// Decides on a hedge that reads `size_bytes` and ends `gain` times sooner, and charges it. A
   /// moderate gain is refused while earlier hedges are not repaid.
   bool admit_hedge(double gain, double size_bytes);
+  /// Charges `size_bytes`, or returns false while earlier charges are not repaid.
+  bool take_tokens(double size_bytes);
 
  private:
   /// Returns a guess before the first response.

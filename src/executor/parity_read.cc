@@ -54,7 +54,7 @@ bool ParityRead::check_progress(TimePoint now) {
     if (spare == nullptr) {
       // The check is not worth a straggler, because the records have checksums of their own.
       if (sources_.size() == get_data_slot_count(record_->stripe)) member.read.reset();
-    } else if (context_.admit_hedge(gain, cost)) {
+    } else if (context_.admit_hedge(member.location.node_id, gain, cost)) {
       member.is_hedged = true;
       start_member(*spare);
     }

@@ -88,12 +88,11 @@ const RankedSource* SlotRead::avoid_slow_node(const RankedSource* cheapest) {
   const ReadCost cost = estimate_cost(*cheapest);
   if (context_.estimate_switch_gain(cost, {}) <= tuning::kMinSwitchGain) return cheapest;
   const RankedSource* const next = find_fastest_source();
-  if (next == nullptr ||
-      context_.estimate_switch_gain(cost, estimate_cost(*next)) <= tuning::kMinSwitchGain) {
-    return cheapest;
-  }
-  ++context_.stats.hedged_read_count;
-  return next;
+  if (next == nullptr) return cheapest;
+  const ReadCost next_cost = estimate_cost(*next);
+  if (context_.estimate_switch_gain(cost, next_cost) <= tuning::kMinSwitchGain) return cheapest;
+  const double extra_bytes = next_cost.size_bytes - cost.size_bytes;
+  return context_.admit_switch(get_node_id(cheapest->source), extra_bytes) ? next : cheapest;
 }
 
 void SlotRead::advance_read() {
@@ -161,7 +160,8 @@ void SlotRead::hedge_straggler(TimePoint now) {
   if (gain <= tuning::kMinSwitchGain) return;
   // Before the budget is taken, which would be lost while the record is on its way.
   if (!is_direct(next->source) && !state_.record) return request_record(TimePoint::min());
-  if (context_.admit_hedge(gain, cost)) start_source(next->source);
+  if (context_.admit_hedge(get_node_id(attempt.get_source()), gain, cost))
+    start_source(next->source);
 }
 
 void SlotRead::start_source(Source source) {

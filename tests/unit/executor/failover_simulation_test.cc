@@ -4,6 +4,7 @@
 
 #include "executor/decoder_choice.h"
 #include "executor/slot_read.h"
+#include "executor/tuning.h"
 #include "tests/unit/executor/simulated_nodes.h"
 
 namespace fidelis {
@@ -201,6 +202,20 @@ TEST(FailoverSimulation, NodeThatReportsASlowDiskOrManyUsersGetsNoRequest) {
 
 TEST(FailoverSimulation, EquallyBusyNodesKeepTheirReads) {
   EXPECT_EQ(run_with_reported_load(100, 1e4, true).degraded_read_count, 0);
+}
+
+TEST(FailoverSimulation, OnlyAFewBusyNodesAreAvoidedWithoutTokens) {
+  static_assert(SimulatedStripe::kTileCount > tuning::kMaxExemptNodeCount);
+  // A new client has no tokens.
+  FailoverSimulation simulation(2, 1);
+  for (uint32_t index = 0; index < SimulatedStripe::kTileCount; ++index) {
+    const uint32_t node_id = get_chunk(simulation.nodes->stripes[0], index, true).node_id();
+    auto& load = *simulation.nodes->endpoints[static_cast<int>(node_id) - 1].mutable_load();
+    load.set_active_user_count(100);
+    load.set_disk_bytes_per_second(1e6);
+  }
+  EXPECT_TRUE(simulation.run_tasks().is_ok());
+  EXPECT_EQ(simulation.stats.degraded_read_count, tuning::kMaxExemptNodeCount);
 }
 
 TEST(FailoverSimulation, CongestedLinkCausesNoSecondRead) {
