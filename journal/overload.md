@@ -150,3 +150,28 @@ Not built:
 - **A cheaper handshake.** OpenSSL 3.0 searches all of its decoders for each certificate's key. In a test program, a provider that
   exposes only the algorithms in use took a handshake from 1,250 to 820 µs on the server and from 950 to 660 on the client. It
   would bypass the providers of `openssl.cnf`.
+
+### On the idle machine
+
+`bench/runner.py overload --machines 7 --batches 25 --samples 16 --sites 200 --profile gt --disk-rate 0 --users 30
+--peak-sessions 192 384 --step-seconds 3 --overload-seconds 6` at c553315, with whole, checked scans on 32 cores. The first run
+also swept 96, 288 and 768 sessions, which gave 1,876, 3,536 and 3,658 scans/s. 0.1.0 was not run beside it.
+
+| Peak scans/s | `--sessions` | `--ramp-seconds` | Scans/s | ÷ peak | Handshakes per session | Failed | p99, s | Normal after |
+|---|---|---|---|---|---|---|---|---|
+| 4,075 | 8,640 | 16 | 2,726 | 0.67 | 1.01 | 0 | 34 | over 5 s |
+| 3,961 | 5,760 | 28 | 3,442 | 0.87 | 1.11 | 0 | 31 | 2 s |
+| 4,026 | 8,640 | 44 | 2,830 | 0.70 | 1.36 | 3 | 57 | over 5 s |
+
+The target is still missed. All three runs saturated at 384 sessions, so it asks for 11,520, whose 3 threads each exceed this
+machine's 32,768 process IDs. These are 15 and 22.5 times the saturating concurrency. Planning was 98% of the scans' time,
+and the clients took 10 of their 31 cores, so the load generator was not the limit.
+
+A p99 as long as the run suggests that some sessions still waited for their first handshake during the measurement. My guess is
+that one step per 4 iterations becomes too few once connected sessions fill the iterations. A session then reaches the 25 s limit and
+queues again elsewhere, which would explain why the handshakes per session grow with the run's length. The 3 scans failed
+with "the catalog has no quorum", so votes can still be late. Untried: a fixed share of each loop's time for handshakes, and a
+network thread for votes alone.
+
+`bench/many_batches.py` at the same commit: a sample's scan at 130 batches took 0.96 to 1.04 times as long as at one batch, and its
+plan 0.99 to 1.09 times.
