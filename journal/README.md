@@ -106,6 +106,7 @@ the code at the time of its decision, and [the manual](../README.md#documentatio
 
 - [Against the baseline](baseline.md)
 - [Runs on 24, 400 and 963 real machines](scale-runs.md)
+- [The executor on 400 servers and 991 nodes](four-hundred-servers.md)
 - [The read path against 0.1.0 on 48 virtual machines](release-comparison.md)
 - [Against the peers (T3 and T1b)](peer-comparison.md)
 - [Earlier figures](earlier-figures.md)
