@@ -99,3 +99,57 @@ After these changes no function of the control thread has over 5% of it, and `ma
 Library scans that merge 25 batches had taken 9% to 10% more CPU time than in 0.1.0. `merged_view --repeats 9` now gives
 0.803 s against 0.773 with 200 samples a batch, and 0.239 against 0.225 with GT alone. In the first, OpenSSL 3.0's cipher is 3.8% of
 the profile, and 0.1.0's was three times faster. The second is a process of 8 scans of 10 ms, and its 14 ms were not isolated.
+
+## At c553315
+
+`decode_speed --genes 1 --queries 1` with 20,000 samples, three alternating runs, on a 32-core Zen 5 virtual machine that was
+about 80% idle. Two such benchmarks ran at once, beside some compilers. Cells per core-second ÷ bcftools':
+
+| Reader | 800 M cells: AVX-512 | AVX2 | 80 M cells: AVX-512 | AVX2 |
+|---|---|---|---|---|
+| `view -Ou` | 2.07-2.72 | 1.87-2.39 | 1.30-1.50 | 1.41-1.67 |
+| 0.1.0's `view -Ou` | 1.81-3.33 | | 1.99-2.64 | |
+| C++ | 2.73-3.23 | 1.98-2.24 | 2.25-3.40 | 1.29-2.48 |
+| Python | 1.37-1.67 | 1.24-1.36 | 1.27-1.36 | 0.80-1.18 |
+| `view -Ou`, with a pause of 3 s before each reader | 2.15-2.67 | 1.76-1.89 | | |
+| 0.1.0's, with the pause | 1.39-2.46 | | | |
+| `view -Ou` with OpenSSL 3.6, with the pause | 2.62-2.94 | 2.00-2.43 | | |
+
+The target of 3.5 is missed. The first rows have a bias: this hypervisor takes free pages back, and `view` ran after bcftools while 0.1.0
+ran after Python had freed its memory. The pause removes that. On the small input, timed by hand in equal conditions, the two clients
+have the same user time, 0.5 to 0.7 s, but this one has 285 to 315 MB of RSS against 245, and more system time in most pairs.
+
+OpenSSL 3.6 gives about 20%, and a running process, which has its memory already, about as much. The two were not measured together.
+The codec alone, at 2.9 to 3.2 ns a cell, would allow 9 times bcftools' 28.
+
+`-Ob` of the small input has 5.4 to 5.9 times the speed of 0.1.0's, or 5.8 to 7.2 with AVX2, at 1.095 times its size. The target of 6 is
+missed with AVX-512. The levels are in the wrong order, so noise and the same bias exceed the gap. GT to PGEN of 991 M cells has 0.56 to 0.85 times
+pgenlib's rate, or 0.55 to 0.93 with AVX2; the library's ALT counts have 1.5 to 1.9.
+
+## The whole gene
+
+`full_gene --repeats 2` at 4606b4a, on an idle 32-core machine that also ran the 24 nodes: 20.0 billion cells in 82.8 GB, loaded in
+224 s. 14 nodes had a RAM disk and 10 shared one virtual disk. BCF and calls went to /dev/null.
+
+| Reader | Healthy: s | Client, nodes: core-s | RSS, GiB | 3 down: s | Client, nodes: core-s | RSS, GiB |
+|---|---|---|---|---|---|---|
+| `view -Ou` | 15.6, 17.9 | 335-377, 80-98 | 8.7 | 25.8, 27.4 | 432-482, 160 | 16.4 |
+| `view -Ob` | 26.0, 26.2 | 680, 77 | 9.8 | 37.2, 37.8 | 856, 149 | 17.4 |
+| PGEN | 1.8, 1.8 | 18, 1.1 | 1.3 | 2.6, 2.6 | 34, 6.2 | 3.4 |
+| `calls`, 309 M | 15.0, 15.8 | 50, 390 | 1.2 | 44.1, 50.3 | 77, 1,220-1,400 | 1.7 |
+| `calls --max-af 0.01`, 41 M | 10.7, 15.1 | 30-52, 280-360 | 1.8 | 18.3, 24.5 | 83, 420-580 | 2.8 |
+| `count` | 0.83, 0.89 | 2.9, 14 | 0.4 | 1.4, 1.4 | 3.4, 29 | 0.4 |
+| C++ | 15.1, 15.9 | 320, 79 | 8.5 | 30.8 | 469, 157 | 15.0 |
+| `view -Ou --memory-limit 1G` | 51.6, 53.2 | 935, 254 | **1.37** | 108, 114 | 1,985, 355 | **4.5** |
+
+No check failed. The run reached its time limit in the last degraded library scan, so the degraded state lacks the check of
+every cell; its allele counts, call counts and first rows were checked.
+
+- **Serial work** of `view -Ou` is 0.21 to 0.22 ns a cell, and 0.50 to 0.55 degraded, against a target of 0.1. PGEN has 0.07. The first is 4.3 s of
+  the 16. Every core was busy, and the same cells cost 17 ns of client time here against about 9 on one thread, so half of the
+  gap may be shared cores and caches. That was not isolated.
+- **The memory limit of 1 GiB does not hold** at this length; the gene of 3,000 sites had peaked at 1.2 times. The cause was not isolated.
+  Candidates are the indexes of several site groups with 1,975 tiles each, which no stage counts, and with failed machines one
+  sample-major unit of each affected tile, which a scan holds whatever its limit: by arithmetic 250 tiles of 2 MB, twice.
+- The nodes take 19 ns a cell for `calls`, against a floor of about 6 on shared cores. A fetch of 64 MiB is a few hundred sites of each tile, so each task
+  decodes the units at its ends again, and with failed machines a whole sample-major unit of 4,096 sites. Larger fetches were not tried.

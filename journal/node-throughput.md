@@ -48,3 +48,18 @@ The cipher, `send` and `pread` alone come to 0.9.
 | Kernel TLS | This kernel lacks it |
 | Larger TLS records | 16 KiB is the protocol's limit |
 | Asynchronous reads from the network thread | Not built. It would remove most of the 20% of thread switches, and is the next step |
+
+## At c553315, and with OpenSSL 3.6
+
+The same command, three runs each, on a machine that was otherwise about 85% idle. Core-seconds per GB:
+
+| | OpenSSL 3.0 | Linked with 3.6 | 0.1.0, with its own cipher |
+|---|---|---|---|
+| One node, reads of 1 MiB | 1.23; 1.24; 1.31 | 0.96; 0.79; 0.92 | |
+| The same: GB/s | 3.32; 3.26; 3.03 | 3.72; 4.01; 3.99 | |
+| Region scans | 1.96; 1.84; 2.02 | 1.52; 1.51; 1.55 | 1.61; 1.56; 1.69 |
+| Their share from the disk | 79% to 84% | 72% to 80% | 54% to 57% |
+
+So the cipher alone decides the target for large reads. In their profile it has 32%, copies 9%, and `send` 35%, of which
+the receiver's TCP work on loopback is 11 points and waking the receiver up to 10. Thread switches for the disk have 3% there,
+so asynchronous reads would help only region scans, and were not built. The cause of those scans' higher share from the disk than in 0.1.0 is unknown.

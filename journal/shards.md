@@ -55,3 +55,12 @@ largest of 16 shards was 5% above the mean.
 
 Wrong first version: the timed runs piped their output through a checksum in Python, and 4 shards took longer than one
 client. The records are now compared in two untimed runs, and the timed ones compare their cell counts.
+
+## The cause of the miss
+
+With 3 batches on 12 disks, one client reached 0.75 and 16 shards 0.76. The busiest disk had 5.6 s of the reads against a mean of
+4.5, and the scan took 5.9 s: a store of 129 chunks has too few to balance the position-major ones.
+
+`runner shards --machines 12 --disk-rate 16 --batches 25 --samples 1024 --sites 32000 --users 1`, at c553315 on a machine that
+was about 85% idle, gives 0.86, 0.84 and 0.85. The disks need 7.5 s, and the shards 8.8. Each shard is one window, so it decodes only after its
+last read. The shards also receive 1.2 times the cells' bytes, for the pages and units at their edges; the nodes read those once.
