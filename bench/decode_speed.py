@@ -48,8 +48,8 @@ SCAN_DEFAULTS = {
 MIN_LIBRARY_CELL_COUNTS = {"region/all": 2e8, "region/gt": 2e9, "genome/all": 1e7, "genome/gt": 1e7}
 LIBRARY_PEERS = ("pgenlib",)
 OWN_READERS = ("view", "bgzf", "pgen", "library", "python")
-# A hypervisor may take free pages back after 2 s. Without a pause, a reader would get cheap pages or
-# costly ones depending on its predecessor.
+# A hypervisor may take free pages back after 2 s. Without a pause, a reader would get cheap pages
+# or costly ones depending on its predecessor.
 PAUSE_SECONDS = 3
 SIMD_LEVELS = ("avx512", "avx2")
 
