@@ -254,3 +254,15 @@ The peak is reached while tiles are verified and stripes written. Reading the in
 ends of fields. In profiles under load it fell from 0.43 to 0.19 of the time of htslib's `vcf_parse_format`, and is 8% of
 an ingest. Three whole ingests each, at a load of 250, showed no difference: 10.0 to 10.4 s of user time before, and 10.4 to
 10.9 after. htslib is half of the time.
+
+## A run of over a minute
+
+`runner ingest-speed --batches 1 --samples 64 --sites 20000 --users 1 --disk-rate 0 --ingest-cores 8 --part-genes 96 --peer-genes 6 --repeats 2`
+at c553315: 7.3 G cells of 20,000 samples on 8 cores, with input and chunks on a RAM disk. The CI build ran beside it, at a load of about 25.
+
+| Seconds | M cells/s | Cores busy; bcftools' | CPU ns per cell; bcftools' | ÷ bcftools |
+|---|---|---|---|---|
+| 66.7 | 110 | 7.8; 7.3 | 71; 391 | 5.9 |
+| 73.0 | 100 | 7.2; 4.6 | 72; 398 | 8.6 |
+
+The load took more cores from bcftools, so both ratios are too high. The ratio of the CPU times is 5.5 in both runs, and the idle machine above gave 5.0.
