@@ -39,3 +39,35 @@ The same at 8068b86, with seed 71:
 
 The baseline stores 0.68 to 0.72 times the generator's BCF at the codec's level. Gains that one machine
 cannot show are in `hedging.md`, `placement.md` and `scale-runs.md`.
+
+## 743ee19 against 0.1.0 and the baseline, through the CLI
+
+The store is that of `bench/scan_summary.py --samples 512 --sites 600000`, with seed 1. The script
+itself was not run: it does not time ingest apart from generating, or `view` of a variant. Each
+comparison had its own idle 32-core AMD EPYC machine and three alternating runs. The table has the
+median, and the range. Each run, with its own commit's `tests/harness` and `bench/loaded_store.py`:
+
+1. Starts 24 local machines on a RAM disk.
+2. Times `fidelis ingest` of five BCF files, one after another, and then `fidelis wait`. The older
+   commit's generator wrote the files beforehand, and both commits read the same ones.
+3. Restarts the nodes with uncapped disks and caches of a tenth of their data.
+4. Takes the median of 15 runs of `fidelis view -Ou` for each of `-r chr17:43000000-43200000`,
+   `-s S0000005` and `-r chr1:41205416-41205416`.
+
+| | 0.1.0 (8c8f859) | 743ee19 | Baseline (451bb98) | 743ee19 again |
+|---|---|---|---|---|
+| Stored, GB | 6.435 | 6.430 | 6.229 | 6.430 |
+| Ingest and transposition, s | 13.4 (13.3-15.9) | 12.9 (12.8-13.3) | 29.6 (29.0-30.9) | 12.8 (12.7-13.3) |
+| `view` of a gene, ms | 52.4 (50.5-52.7) | 61.0 (60.9-62.8) | 113.5 (96.5-117.8) | 59.8 (59.3-59.9) |
+| `view` of a genome, ms | 48.2 (47.0-48.4) | 48.9 (45.6-49.7) | 75.6 (74.2-76.4) | 45.5 (44.5-46.0) |
+| `view` of a variant, ms | 32.3 (32.2-32.8) | 34.6 (34.5-35.9) | 49.0 (48.1-51.0) | 32.8 (32.0-35.2) |
+| CPU time of the whole run, s | 424 (419-463) | 435 (427-437) | 911 (895-943) | 425 (416-431) |
+
+The records of each query had the same checksum in all 12 runs. It omits the header and the INFO
+column, because 743ee19 recomputes AF and merges INFO values differently.
+
+Against 0.1.0, the gene is 16% slower and the variant 7% slower, both outside the ranges; the cause
+was not investigated. The genome and ingest differ by less than 0.1.0's range. Against the baseline,
+ingest is 2.3 times as fast, the gene 1.9, the genome 1.7 and the variant 1.5, and the store is 3%
+larger. 0.1.0 already had those gains. These queries are small: a variant alone takes over half of a
+gene's time, so they say little about the throughput of long scans.
