@@ -316,3 +316,10 @@ No limit, workload or seed was changed to make a run pass; the same records were
   were too narrow four times. The last was on the final code, with 7 reads of seeds 101, 104, 105 and 107, all of which
   overlapped `withdraw --batch` and warned: 5 counts with `--max-af` had finished, as the guarantee requires, and in 2
   reads a batch had lost its site list before a withdrawn sample's cells became missing. The seeds from 201 ran after that.
+
+## After the fixes from 400 servers
+
+62f3e4c adds the shared announcements and the limit on avoided nodes. Seeds 101 to 104 ran on it side by side,
+with 150 s of faults each, on 13, 7, 22 (66 nodes) and 24 machines. None had a violation, and each reported all 30
+altered records. A reader who had not written the checker reviewed its last correction: it widens the bounds only
+for a read that overlaps a batch's withdrawal.
