@@ -1,8 +1,10 @@
 #include <cstdlib>
+#include <memory>
 
 #include "base/allocation_failure.h"
 #include "base/files.h"
 #include "cli/command.h"
+#include "cli/help_formatter.h"
 #include "cli/standard_streams.h"
 #include "cli/terminate_handler.h"
 
@@ -11,6 +13,7 @@ int main(int argument_count, char** arguments) {
   fidelis::install_terminate_handler();
   fidelis::raise_descriptor_limit();
   CLI::App application("A distributed store for a genotype matrix", "fidelis");
+  application.formatter(std::make_shared<fidelis::HelpFormatter>());
   application.set_version_flag("--version", "fidelis " FIDELIS_VERSION);
   application.require_subcommand(1);
   fidelis::CommandLine command_line(application);

@@ -1,5 +1,6 @@
 """Mistakes on the command line get a clear error and destroy nothing."""
 
+import re
 import shlex
 import shutil
 import subprocess
@@ -133,6 +134,14 @@ def test_printed_export_line_survives_the_shell(tmp_path):
     result = run_program("sh", "-c", export_line + 'printf %s "$FIDELIS_CONFIG"')
     assert Path(result.stdout) == cluster.config_path
     shutil.rmtree(cluster.directory)
+
+
+@pytest.mark.parametrize("command", ["ingest", "withdraw"])
+def test_help_sorts_excluded_options(command):
+    help_text = run_program(get_program_path(), command, "--help").stdout
+    name_lists = [text.split() for text in re.findall(r"Excludes:((?: \S+)+)", help_text)]
+    assert max(map(len, name_lists)) >= 3
+    assert name_lists == list(map(sorted, name_lists))
 
 
 def test_command_reference_is_current():
