@@ -18,22 +18,21 @@ from harness.commands import run_program
 # etcd's data contains its members' addresses, so a stored cluster has fixed ports. These are below
 # the ports that `cluster up` allocates.
 FIRST_PORT = 10100
-PORT_LOCK_PATH = Path(f"/tmp/fidelis-port-{FIRST_PORT}.lock")
 
 
 @contextlib.contextmanager
-def lock_fixed_ports() -> Iterator[None]:
-    with PORT_LOCK_PATH.open("a") as lock_file:
+def lock_fixed_ports(first_port: int = FIRST_PORT) -> Iterator[None]:
+    with open(f"/tmp/fidelis-port-{first_port}.lock", "a") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield
 
 
-def assign_fixed_ports(cluster: Cluster) -> None:
+def assign_fixed_ports(cluster: Cluster, first_port: int = FIRST_PORT) -> None:
     """Leaves a directory from which `cluster up` creates an empty cluster on the fixed ports."""
     cluster.start_cluster("--no-wait")
     cluster.stop_cluster()
     path = cluster.directory / "deployment.json"
-    ports = itertools.count(FIRST_PORT)
+    ports = itertools.count(first_port)
     deployment = re.sub(r'(?<=port": )\d+', lambda _: str(next(ports)), path.read_text())
     shutil.rmtree(cluster.directory)
     cluster.directory.mkdir()
@@ -42,7 +41,7 @@ def assign_fixed_ports(cluster: Cluster) -> None:
 
 def archive_deployment(directory: Path, archive_path: Path) -> None:
     # etcd preallocates 64 MB for each log file.
-    for path in directory.glob("machines/*/etcd/**/wal/*"):
+    for path in directory.glob("**/member/wal/*"):
         run_program("cp", "--sparse=always", path, directory / "sparse")
         (directory / "sparse").replace(path)
     options = ["--sparse", "--sort=name", "--owner=0", "--group=0", "--exclude=./logs"]
