@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "base/file_operation_monitor.h"
 #include "base/random.h"
 
 namespace fidelis {
@@ -24,18 +25,26 @@ Error make_errno_error(std::string_view operation, const std::filesystem::path& 
   const int number = errno;
   ErrorCode code = ErrorCode::kIoError;
   if (number == ENOENT) code = ErrorCode::kNotFound;
-  if (number == ENOSPC || number == EDQUOT) code = ErrorCode::kResourceExhausted;
+  if (number == ENOSPC || number == EDQUOT || number == EMFILE || number == ENFILE ||
+      number == ENOMEM) {
+    code = ErrorCode::kResourceExhausted;
+  }
   return make_error(code, "cannot {} {}: {}", operation, path.string(),
                     std::generic_category().message(number));
 }
 
 Result<File> File::open_path(const std::filesystem::path& path, int flags, int mode) {
+  const FileOperationScope operation((flags & O_ACCMODE) == O_RDONLY
+                                         ? FileOperationKind::kLookup
+                                         : FileOperationKind::kDirectoryChange,
+                                     path);
   const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, mode));
   if (descriptor < 0) return make_errno_error("open", path);
   return File(descriptor, path);
 }
 
 Result<File> File::create_temporary(const std::filesystem::path& directory) {
+  const FileOperationScope operation(FileOperationKind::kDirectoryChange, directory);
   std::string path = (directory / "fidelis-XXXXXX").string();
   const int descriptor = mkostemp(path.data(), O_CLOEXEC);
   if (descriptor < 0) return make_errno_error("create a temporary file in", directory);
@@ -48,6 +57,7 @@ File::~File() {
 }
 
 Status File::read_at(uint64_t offset, MutableByteSpan destination) const {
+  const FileOperationScope operation(FileOperationKind::kRead, path_);
   while (!destination.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(
         pread(descriptor_, destination.data(), destination.size(), static_cast<off_t>(offset)));
@@ -63,6 +73,7 @@ Status File::read_at(uint64_t offset, MutableByteSpan destination) const {
 }
 
 Status File::write_at(uint64_t offset, ByteSpan bytes) const {
+  const FileOperationScope operation(FileOperationKind::kWrite, path_);
   while (!bytes.empty()) {
     const ssize_t count = TEMP_FAILURE_RETRY(
         pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
@@ -74,6 +85,7 @@ Status File::write_at(uint64_t offset, ByteSpan bytes) const {
 }
 
 Status File::sync_to_disk() const {
+  const FileOperationScope operation(FileOperationKind::kSync, path_);
   if (fsync(descriptor_) != 0) return make_errno_error("fsync", path_);
   return {};
 }
@@ -88,6 +100,7 @@ Result<std::string> read_file(const std::filesystem::path& path) {
   const File file = FIDELIS_TRY(File::open_path(path, O_RDONLY));
   std::string content;
   char block[16384];
+  const FileOperationScope operation(FileOperationKind::kLookup, path);
   while (true) {
     const ssize_t count = TEMP_FAILURE_RETRY(read(file.get_descriptor(), block, sizeof(block)));
     if (count < 0) return make_errno_error("read", path);
@@ -105,6 +118,7 @@ Status write_file_atomically(const std::filesystem::path& path, std::string_view
         FIDELIS_TRY(File::open_path(temporary_path, O_WRONLY | O_CREAT | O_EXCL, mode));
     FIDELIS_TRY(file.write_at(0, view_as_bytes(content)));
     FIDELIS_TRY(file.sync_to_disk());
+    const FileOperationScope operation(FileOperationKind::kDirectoryChange, path);
     if (rename(temporary_path.c_str(), path.c_str()) != 0) return make_errno_error("replace", path);
     return {};
   };

@@ -10,8 +10,8 @@
 
 namespace fidelis {
 
-/// Describes the current errno: ENOENT is kNotFound, ENOSPC and EDQUOT are kResourceExhausted,
-/// and the others are kIoError.
+/// Describes the current errno: ENOENT is kNotFound; ENOSPC, EDQUOT, EMFILE, ENFILE and ENOMEM
+/// are kResourceExhausted; the others are kIoError.
 Error make_errno_error(std::string_view operation, const std::filesystem::path& path);
 
 /// An open file. Reads and writes transfer all of the bytes or fail.

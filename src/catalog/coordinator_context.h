@@ -56,6 +56,8 @@ struct CoordinatorContext {
       audit_request;
   /// AccessService::confirm_access().
   std::function<Status(const PeerIdentity&)> confirm_access;
+  /// DiskWatchdog::check_disk().
+  std::function<Status()> check_disk;
 };
 
 }  // namespace fidelis

@@ -13,6 +13,8 @@
 #include "coordinator/operations/operations_service.h"
 #include "coordinator/planning/query_service.h"
 #include "maintenance/maintenance_service.h"
+#include "proto/quorum.pb.h"
+#include "rpc/disk_watchdog.h"
 
 namespace fidelis {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 constexpr unsigned kIoThreadCount = 4;
 /// Handlers mostly wait for etcd or for nodes. Threads start on demand.
 constexpr unsigned kHandlerThreadCount = 256;
+/// A request may meet 3 hung disks in turn within its 30 s.
+constexpr Duration kDiskTimeout = 5s;
 
 using Configs = std::tuple<CoordinatorConfig, OperationsConfig, MaintenanceConfig>;
 
@@ -57,6 +61,11 @@ Status run_coordinator(const std::filesystem::path& config_path,
   const auto session = FIDELIS_TRY(Session::create_session(config.session));
   const auto server = FIDELIS_TRY(
       RpcServer::create_server({config.listen_address, config.session.tls, kIoThreadCount}));
+  DiskWatchdog disk_watchdog(*server, kDiskTimeout,
+                             {&get_method_info<proto::HeartbeatRequest>(),
+                              &get_method_info<proto::RelayHeartbeatsRequest>(),
+                              &get_method_info<proto::ReadVersionRequest>(),
+                              &get_method_info<proto::RequireVersionRequest>()});
   auto pool = std::make_unique<ThreadPool>(kHandlerThreadCount);
   EtcdClient etcd(operations_config.etcd.client_address, operations_config.etcd.tls);
   Catalog catalog(etcd);
@@ -93,8 +102,10 @@ Status run_coordinator(const std::filesystem::path& config_path,
         request.GetDescriptor() != proto::RecoverCatalogRequest::descriptor();
     return needs_catalog ? confirm_access(peer) : Status();
   };
-  const CoordinatorContext context{config, *session, *server,   *pool,         catalog,
-                                   quorum, registry, event_log, audit_request, confirm_access};
+  const auto check_disk = std::bind_front(&DiskWatchdog::check_disk, &disk_watchdog);
+  const CoordinatorContext context{config,        *session,       *server,   *pool,
+                                   catalog,       quorum,         registry,  event_log,
+                                   audit_request, confirm_access, check_disk};
 
   AccessService access(context, operations_config.etcd);
   access_pointer = &access;

@@ -44,7 +44,7 @@ ParityRead::ParityRead(FetchContext& context, std::shared_ptr<const LocatedStrip
 
 bool ParityRead::check_progress(TimePoint now) {
   for (Member& member : members_) {
-    if (!member.read || member.is_hedged) continue;
+    if (!member.read) continue;
     const RankedSource ranked{.page_bytes = static_cast<double>(size_bytes_),
                               .range_count = static_cast<double>(ranges_.size())};
     const ReadCost cost = estimate_read_cost(ranked, 1, context_.fetcher.get_source_load(0));
@@ -54,7 +54,7 @@ bool ParityRead::check_progress(TimePoint now) {
     if (spare == nullptr) {
       // The check is not worth a straggler, because the records have checksums of their own.
       if (sources_.size() == get_data_slot_count(record_->stripe)) member.read.reset();
-    } else if (context_.admit_hedge(member.location.node_id, gain, cost)) {
+    } else if (!member.is_hedged && context_.admit_hedge(member.location.node_id, gain, cost)) {
       member.is_hedged = true;
       start_member(*spare);
     }
@@ -140,7 +140,10 @@ void ParityRead::finish_member(size_t member_index, Result<ChunkFragments> fragm
   if (!fragments) {
     // Every other member would refuse the grant too.
     if (fragments.has_code(ErrorCode::kConflict)) return finish_read(std::move(fragments));
-    if (!member_error_ || !member_error_->is_retryable()) member_error_ = fragments.get_error();
+    // The error for which the scan retries longest is kept.
+    if (!member_error_ || !member_error_->is_retryable() || fragments.has_code(ErrorCode::kBusy)) {
+      member_error_ = fragments.get_error();
+    }
   } else if (std::ranges::count(sources_, slot_index, &ParitySource::slot_index) == 0) {
     sources_.push_back({slot_index, fragments.take_value()});
   }

@@ -55,8 +55,9 @@ inline constexpr double kMaxTokenBytes = 16 << 20;
 inline constexpr Duration kMinInactivityTimeout = 250ms;
 inline constexpr Duration kMaxInactivityTimeout = 3s;
 inline constexpr Duration kProbeInterval = 500ms;
-/// A saturated disk may queue a request for long; a dead peer is detected by its inactivity.
-inline constexpr Duration kRequestTimeout = 120s;
+/// A saturated disk may queue a request for any time, and a retry would lose its position. A dead
+/// peer is detected by its inactivity, and a node whose disk hangs fails its calls itself.
+inline constexpr Duration kRequestTimeout = 24h;
 /// Pending reads are checked this often per p90 latency, within the two bounds.
 inline constexpr int kChecksPerLatency = 4;
 inline constexpr Duration kMinCheckInterval = 10ms;

@@ -1,6 +1,7 @@
 #include "ingest/stripe_writer.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/failpoint.h"
 #include "base/log.h"
@@ -15,6 +16,7 @@ constexpr size_t kMaxQueuedStripeCount = 8;
 constexpr unsigned kExtraStripeThreadCount = 4;
 /// How long a placement may look for other nodes before the failed ones are tried again.
 constexpr Duration kExclusionTimeout = 2s;
+constexpr Duration kMachineExclusionDuration = 60s;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ struct StripeWriter::PreparedStripe {
   /// Per slot, the node that has confirmed the chunk, or 0.
   std::vector<uint32_t> durable_node_ids;
   std::vector<uint32_t> failed_node_ids;
+  std::set<std::string> failed_machines;
 };
 
 StripeWriter::StripeWriter(IngestAttempt& attempt, PartAllocator& allocator,
@@ -92,17 +95,47 @@ Result<proto::Stripe> StripeWriter::store_stripe(const PendingStripe& chunks) {
   return request.stripe();
 }
 
+std::vector<uint32_t> StripeWriter::list_excluded_nodes(const PreparedStripe& stripe) {
+  std::vector<uint32_t> node_ids = stripe.failed_node_ids;
+  const MutexLock lock(exclusion_mutex_);
+  for (const auto& [node_id, end_time] : exclusion_end_times_) {
+    if (Clock::now() < end_time && std::ranges::count(stripe.failed_node_ids, node_id) == 0) {
+      node_ids.push_back(node_id);
+    }
+  }
+  return node_ids;
+}
+
+void StripeWriter::exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error) {
+  const NodeEndpoints& nodes = stripe.placement.nodes();
+  const std::string& machine =
+      std::ranges::find(nodes, node_id, &proto::NodeEndpoint::node_id)->machine();
+  stripe.failed_node_ids.push_back(node_id);
+  stripe.failed_machines.insert(machine);
+  // Other errors, such as a full disk, concern one node and take no time.
+  if (!error.is_retryable()) return;
+  const MutexLock lock(exclusion_mutex_);
+  for (const proto::NodeEndpoint& node : nodes) {
+    if (node.machine() != machine) continue;
+    exclusion_end_times_[node.node_id()] = Clock::now() + kMachineExclusionDuration;
+  }
+}
+
 Status StripeWriter::place_stripe(PreparedStripe& stripe) {
   proto::PlaceStripeRequest request;
   *request.mutable_stripe() = stripe.placement.stripe();
-  request.mutable_failed_node_ids()->Add(stripe.failed_node_ids.begin(),
-                                         stripe.failed_node_ids.end());
-  const bool excludes_nodes = !stripe.failed_node_ids.empty();
+  const std::vector<uint32_t> excluded_node_ids = list_excluded_nodes(stripe);
+  request.mutable_failed_node_ids()->Add(excluded_node_ids.begin(), excluded_node_ids.end());
+  const bool excludes_nodes = !excluded_node_ids.empty();
   auto placement = attempt_.get_session().call_coordinator<proto::PlaceStripeResponse>(
       request, excludes_nodes ? kExclusionTimeout : attempt_.get_retry_timeout());
   if (!placement && excludes_nodes) {
-    // A short outage of the client's network fails every node.
-    stripe.failed_node_ids.clear();
+    // A short outage of the client's network fails every node. Those that have not failed this
+    // stripe are readmitted first.
+    if (excluded_node_ids == stripe.failed_node_ids) stripe.failed_node_ids.clear();
+    MutexLock lock(exclusion_mutex_);
+    exclusion_end_times_.clear();
+    lock.unlock();
     return place_stripe(stripe);
   }
   stripe.placement = FIDELIS_TRY(placement);
@@ -111,14 +144,18 @@ Status StripeWriter::place_stripe(PreparedStripe& stripe) {
 }
 
 Status StripeWriter::write_stripe(PreparedStripe& stripe) {
-  std::optional<TimePoint> deadline;
+  TimePoint deadline;
   while (true) {
     FIDELIS_TRY(place_stripe(stripe));
+    const size_t failed_machine_count = stripe.failed_machines.size();
     const std::optional<Error> write_error = FIDELIS_TRY(write_missing_chunks(stripe));
     if (!write_error) return {};
     const uint32_t stripe_index = stripe.placement.stripe().stripe_index();
-    if (!deadline) deadline = Clock::now() + attempt_.get_retry_timeout();
-    if (Clock::now() > *deadline) {
+    // The time that it takes to detect each of the tolerated faults does not count.
+    if (failed_machine_count < std::min<size_t>(stripe.failed_machines.size(), kParitySlotCount)) {
+      deadline = Clock::now() + attempt_.get_retry_timeout();
+    }
+    if (Clock::now() > deadline) {
       return write_error->add_context(
           fmt::format("too few nodes accept stripe_index={}", stripe_index));
     }
@@ -144,7 +181,7 @@ Result<std::optional<Error>> StripeWriter::write_missing_chunks(PreparedStripe& 
     const uint32_t node_id = get_chunk(record, slot_index, false).node_id();
     stripe.durable_node_ids[slot_index] = outcomes[slot_index] ? node_id : 0;
     if (outcomes[slot_index]) continue;
-    stripe.failed_node_ids.push_back(node_id);
+    exclude_node(stripe, node_id, outcomes[slot_index].get_error());
     get_mutable_chunk(record, slot_index, false).set_node_id(0);
     write_error = outcomes[slot_index].get_error().add_context(fmt::format("node_id={}", node_id));
   }

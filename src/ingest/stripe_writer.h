@@ -2,9 +2,11 @@
 
 #include <array>
 #include <atomic>
+#include <map>
 #include <optional>
 
 #include "base/byte_budget.h"
+#include "base/mutex.h"
 #include "base/task_window.h"
 #include "ingest/ingest_attempt.h"
 #include "ingest/ingest_options.h"
@@ -26,8 +28,9 @@ struct StripeTotals {
 };
 
 /// Packs chunks into stripes, writes them to the nodes and records them in the catalog. A node
-/// that fails is replaced. Not thread-safe. The destructor waits for the running writes, which end
-/// early once the attempt has failed.
+/// that fails is replaced, and the machine of one that does not answer is avoided for a time. Not
+/// thread-safe. The destructor waits for the running writes, which end early once the attempt has
+/// failed.
 class StripeWriter {
  public:
   /// `thread_pool` computes the parity, and `store` holds it. Both must outlive the writer.
@@ -45,6 +48,8 @@ class StripeWriter {
 
   Status submit_stripe(PendingStripe chunks);
   Result<proto::Stripe> store_stripe(const PendingStripe& chunks);
+  std::vector<uint32_t> list_excluded_nodes(const PreparedStripe& stripe);
+  void exclude_node(PreparedStripe& stripe, uint32_t node_id, const Error& error);
   Status place_stripe(PreparedStripe& stripe);
   Status write_stripe(PreparedStripe& stripe);
   /// In these two, the outer error ends the ingest; the inner one is that of a node.
@@ -61,6 +66,9 @@ class StripeWriter {
   StripePacker packer_;
   StripeTotals totals_;
   std::atomic<uint64_t> written_bytes_ = 0;
+  Mutex exclusion_mutex_;
+  /// By node ID. These apply to all stripes.
+  std::map<uint32_t, TimePoint> exclusion_end_times_ FIDELIS_GUARDED_BY(exclusion_mutex_);
   ByteBudget transfer_budget_;
   /// One unit per stripe that is being written.
   ByteBudget write_window_;

@@ -40,7 +40,7 @@ void LeaderElection::run_election() {
   if (term_revision_ != 0 && context_.catalog.synchronize_snapshot())
     quorum_time_ = clock_.get_time();
   if (term_revision_ != 0 || snapshot->get_revision() == 0) return;
-  if (!has_leader_failed(leader, leader_revision)) return;
+  if (!context_.check_disk() || !has_leader_failed(leader, leader_revision)) return;
 
   leader.set_address(context_.config.advertise_address);
   leader.set_incarnation_id(incarnation_id_);

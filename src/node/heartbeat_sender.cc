@@ -13,7 +13,7 @@ constexpr Duration kStartupInterval = 250ms;
 
 HeartbeatSender::HeartbeatSender(Session& session, AccessControl& access,
                                  std::vector<std::string> standby_addresses, Duration interval,
-                                 std::function<proto::HeartbeatRequest()> make_request)
+                                 std::function<Result<proto::HeartbeatRequest>()> make_request)
     : session_(session),
       access_(access),
       standby_addresses_(std::move(standby_addresses)),
@@ -52,16 +52,17 @@ void HeartbeatSender::run_loop(const std::stop_token& stop_token) {
 }
 
 void HeartbeatSender::send_heartbeats() {
+  Result<proto::HeartbeatRequest> request = make_request_();
+  if (!request) return;
   std::vector<std::string> addresses = session_.get_coordinator_addresses();
   if (Clock::now() > last_response_time_ + kStandbyDelay + interval_) {
     addresses.insert(addresses.end(), standby_addresses_.begin(), standby_addresses_.end());
   }
   relay_address_ = select_relay(addresses);
-  proto::HeartbeatRequest request = make_request_();
-  for (const std::string& address : addresses) send_heartbeat(address, request);
+  for (const std::string& address : addresses) send_heartbeat(address, *request);
   if (relay_address_.empty()) return;
-  request.set_needs_relay(true);
-  send_heartbeat(relay_address_, request);
+  request->set_needs_relay(true);
+  send_heartbeat(relay_address_, *request);
 }
 
 std::string HeartbeatSender::select_relay(std::vector<std::string>& addresses) {

@@ -18,10 +18,10 @@ namespace fidelis {
 class HeartbeatSender {
  public:
   /// `standby_addresses` are tried as well while no voter answers. The first heartbeat is sent at
-  /// once. `session` and `access` must outlive the sender.
+  /// once, and none while `make_request` fails. `session` and `access` must outlive the sender.
   HeartbeatSender(Session& session, AccessControl& access,
                   std::vector<std::string> standby_addresses, Duration interval,
-                  std::function<proto::HeartbeatRequest()> make_request);
+                  std::function<Result<proto::HeartbeatRequest>()> make_request);
 
   /// Sends the next heartbeat without waiting for the interval.
   void trigger_heartbeat();
@@ -48,7 +48,7 @@ class HeartbeatSender {
   AccessControl& access_;
   const std::vector<std::string> standby_addresses_;
   const Duration interval_;
-  const std::function<proto::HeartbeatRequest()> make_request_;
+  const std::function<Result<proto::HeartbeatRequest>()> make_request_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
   /// These are used only by `thread_`.
   TimePoint last_response_time_ = Clock::now();

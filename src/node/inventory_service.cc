@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "node/reconstruction_service.h"
+#include "storage/disk_probe.h"
 
 namespace fidelis {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
                                                   const proto::GetInventoryRequest& request,
                                                   const ServerCall&) {
+  // The inventory is in RAM, but its chunks count only while the disk answers.
+  context.disk_probe.wait_for_response();
   context.scrubber.check_for_missing_files();
   // The version is read before the list, so a change in between is sent again by the next call.
   const uint64_t version = context.store.get_summary().inventory_version;

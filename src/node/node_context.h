@@ -12,6 +12,7 @@
 
 namespace fidelis {
 
+class DiskProbe;
 class ReconstructionService;
 
 /// The opened indexes of the chunks that tasks have used, by chunk and StoredChunk::file_id. That
@@ -25,6 +26,7 @@ struct NodeContext {
   RpcClient& rpc_client;
   ChunkStore& store;
   ChunkScrubber& scrubber;
+  DiskProbe& disk_probe;
   RecordStore& records;
   /// For methods that answer within a few disk requests.
   ThreadPool& control_pool;

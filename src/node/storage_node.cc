@@ -14,6 +14,7 @@ namespace {
 /// A node that is cut off from the coordinators serves a revoked user for at most this long.
 constexpr Duration kAccessLeaseDuration = 60s;
 constexpr Duration kAccessListTimeout = 2s;
+constexpr Duration kDiskTimeout = 10s;
 constexpr unsigned kControlThreadCount = 8;
 /// A scrub takes one for hours.
 constexpr unsigned kVerifyThreadCount = 3;
@@ -61,6 +62,9 @@ Status StorageNode::start_components() {
   session_ = FIDELIS_TRY(Session::create_session(config_.session));
   server_ = FIDELIS_TRY(RpcServer::create_server(
       {config_.listen_address, tls, static_cast<unsigned>(config_.io_thread_count)}));
+  disk_watchdog_ = std::make_unique<DiskWatchdog>(
+      *server_, kDiskTimeout, std::vector{&get_method_info<proto::GetFenceRequest>()});
+  disk_probe_ = std::make_unique<DiskProbe>(config_.data_directory / "identity.toml");
   const auto fetch_list = [this](const proto::GetAccessListRequest& request) {
     return session_->call_coordinator<proto::GetAccessListResponse>(request, kAccessListTimeout);
   };
@@ -89,21 +93,14 @@ Status StorageNode::start_components() {
                               }
                             }});
 
-  const NodeContext context{*server_,
-                            session_->get_rpc_client(),
-                            *store_,
-                            *scrubber_,
-                            records_,
-                            control_pool_,
-                            build_pool_,
-                            verify_pool_,
-                            indexes_,
-                            *reconstruction_,
-                            *load_meter_,
-                            grants_,
-                            config_.node_id,
-                            incarnation_id_,
-                            config_.build_memory_bytes};
+  const NodeContext context{*server_,         session_->get_rpc_client(),
+                            *store_,          *scrubber_,
+                            *disk_probe_,     records_,
+                            control_pool_,    build_pool_,
+                            verify_pool_,     indexes_,
+                            *reconstruction_, *load_meter_,
+                            grants_,          config_.node_id,
+                            incarnation_id_,  config_.build_memory_bytes};
   write_service_ = std::make_unique<WriteService>(context);
   add_read_methods(context, degraded_reads_);
   add_build_methods(context);
@@ -139,7 +136,8 @@ int64_t StorageNode::read_certificate_expiry() {
   return certificate_expiry_unix_seconds_;
 }
 
-proto::HeartbeatRequest StorageNode::make_heartbeat() {
+Result<proto::HeartbeatRequest> StorageNode::make_heartbeat() {
+  FIDELIS_TRY(disk_watchdog_->check_disk());
   const ChunkStoreSummary summary = store_->get_summary();
   const TrafficCounters& scans = get_traffic_counters(proto::TRAFFIC_CLASS_SCAN);
   proto::HeartbeatRequest heartbeat;

@@ -7,8 +7,10 @@
 #include "node/relay_service.h"
 #include "node/task_service.h"
 #include "node/write_service.h"
+#include "rpc/disk_watchdog.h"
 #include "rpc/metrics_endpoint.h"
 #include "storage/data_directory.h"
+#include "storage/disk_probe.h"
 
 namespace fidelis {
 
@@ -26,7 +28,7 @@ class StorageNode {
  private:
   StorageNode(NodeConfig config, DataDirectory directory);
   Status start_components();
-  proto::HeartbeatRequest make_heartbeat();
+  Result<proto::HeartbeatRequest> make_heartbeat();
   int64_t read_certificate_expiry();
 
   /// Each member may use those above it.
@@ -44,6 +46,8 @@ class StorageNode {
   std::unique_ptr<ChunkStore> store_;
   std::shared_ptr<Session> session_;
   std::unique_ptr<RpcServer> server_;
+  std::unique_ptr<DiskWatchdog> disk_watchdog_;
+  std::unique_ptr<DiskProbe> disk_probe_;
   std::unique_ptr<AccessControl> access_;
   std::unique_ptr<HttpServer> metrics_endpoint_;
   std::unique_ptr<HeartbeatSender> heartbeat_sender_;

@@ -117,13 +117,18 @@ struct RpcServer::State {
     asio::post(*context, [connection] { connection->start_connection(); });
   }
 
-  void close_connections(const std::function<bool(const ServerConnection&)>& predicate) {
+  /// Calls `visit` on each connection's event loop.
+  void visit_connections(const std::function<void(ServerConnection&)>& visit) {
     const MutexLock lock(mutex);
     for (const auto& [id, entry] : connections) {
-      asio::post(*entry.context, [connection = entry.connection, predicate] {
-        if (predicate(*connection)) connection->close_connection({ErrorCode::kCancelled, "closed"});
-      });
+      asio::post(*entry.context, [connection = entry.connection, visit] { visit(*connection); });
     }
+  }
+
+  void close_connections(const std::function<bool(const ServerConnection&)>& predicate) {
+    visit_connections([predicate](ServerConnection& connection) {
+      if (predicate(connection)) connection.close_connection({ErrorCode::kCancelled, "closed"});
+    });
   }
 };
 
@@ -193,6 +198,14 @@ void RpcServer::set_authorizer(std::function<Status(const PeerIdentity&)> author
 
 void RpcServer::set_refusal_observer(RefusalObserver observer) {
   state_->handler_table.refusal_observer = std::move(observer);
+}
+
+void RpcServer::set_admission_check(std::function<Status(const MethodInfo&)> check) {
+  state_->handler_table.admission_check = std::move(check);
+}
+
+void RpcServer::fail_inadmissible_calls() {
+  state_->visit_connections(&ServerConnection::fail_inadmissible_calls);
 }
 
 void RpcServer::close_connections(std::function<bool(const PeerIdentity&)> predicate) {

@@ -107,6 +107,12 @@ class RpcServer {
   /// `observer` runs on an I/O thread for each call that the role check or the authorizer refuses.
   /// Set it before start_serving().
   void set_refusal_observer(RefusalObserver observer);
+  /// `check` runs on an I/O thread before each authorized call; its error refuses the call. Set it
+  /// before start_serving().
+  void set_admission_check(std::function<Status(const MethodInfo&)> check);
+  /// Cancels each open call that the admission check now refuses, and answers it with that error.
+  /// Its handler may still take effect. Thread-safe.
+  void fail_inadmissible_calls();
   /// Closes each open connection for which `predicate` holds. Thread-safe.
   void close_connections(std::function<bool(const PeerIdentity&)> predicate);
 

@@ -34,6 +34,7 @@ Result<const HandlerTable::Method*> HandlerTable::authorize_method(const PeerIde
                       get_role_name(peer.role), name);
   }
   if (authorizer) FIDELIS_TRY(authorizer(peer));
+  FIDELIS_TRY(admission_check(*found->second.info));
   return &found->second;
 }
 
@@ -152,7 +153,7 @@ void ServerConnection::handle_frame(Frame frame) {
   if (!method) return channel_->send_frame(encode_error_frame(call_id, method.get_error()));
 
   const OpenCall& open_call = open_calls_[call_id] = {
-      std::make_shared<CallFlags>(), frame.body.size() + frame.attachment.size(),
+      (*method)->info, std::make_shared<CallFlags>(), frame.body.size() + frame.attachment.size(),
       Clock::now() + frame.get_request_header().get_timeout()};
   open_call_bytes_ += open_call.size_bytes;
   (*method)->handler(frame.get_message(), std::make_shared<Call>(*this, frame, open_call));
@@ -170,8 +171,23 @@ bool ServerConnection::is_accepting_frames() const {
          channel_->get_unsent_bytes() < kMaxUnsentBytes;
 }
 
+void ServerConnection::fail_inadmissible_calls() {
+  std::vector<std::pair<uint64_t, Error>> refusals;
+  for (const auto& [call_id, call] : open_calls_) {
+    const Status status = handler_table_.admission_check(*call.method);
+    if (!status) refusals.emplace_back(call_id, status.get_error());
+  }
+  for (const auto& [call_id, error] : refusals) {
+    const std::shared_ptr<CallFlags> flags = open_calls_.at(call_id).flags;
+    finish_call(call_id, encode_error_frame(call_id, error));
+    flags->stop_source.request_stop();
+  }
+}
+
 void ServerConnection::finish_call(uint64_t call_id, EncodedFrame reply) {
   const auto call = open_calls_.extract(call_id);
+  // fail_inadmissible_calls() has answered it.
+  if (call.empty()) return;
   open_call_bytes_ -= call.mapped().size_bytes;
   if (call.mapped().flags->stop_source.stop_requested()) return channel_->resume_reading();
   channel_->send_frame(std::move(reply));

@@ -20,11 +20,14 @@ struct HandlerTable {
   };
 
   /// Returns the method if `peer` may call it. Errors: kUnsupported; kPermissionDenied; those of
-  /// `authorizer`.
+  /// `authorizer` and `admission_check`.
   Result<const Method*> authorize_method(const PeerIdentity& peer, std::string_view name) const;
 
   std::map<std::string, Method, std::less<>> methods;
   std::function<Status(const PeerIdentity&)> authorizer;
+  std::function<Status(const MethodInfo&)> admission_check = [](const MethodInfo&) {
+    return Status();
+  };
   RpcServer::RefusalObserver refusal_observer;
 };
 
@@ -39,6 +42,7 @@ class ServerConnection : public Channel::Listener,
 
   void start_connection();
   void close_connection(const Error& error) { channel_->close_channel(error); }
+  void fail_inadmissible_calls();
   /// Null until the handshake is complete.
   const PeerIdentity* get_peer() const { return peer_.get(); }
 
@@ -59,6 +63,7 @@ class ServerConnection : public Channel::Listener,
     std::atomic<bool> is_queued = false;
   };
   struct OpenCall {
+    const MethodInfo* method;
     std::shared_ptr<CallFlags> flags;
     size_t size_bytes;
     TimePoint deadline;

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "base/file_operation_monitor.h"
 #include "base/files.h"
 
 namespace fidelis {
 
 Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem::path& directory) {
+  const FileOperationScope operation(FileOperationKind::kLookup, directory);
   std::vector<std::filesystem::path> paths;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error);
@@ -24,6 +26,7 @@ Result<std::vector<std::filesystem::path>> list_directory(const std::filesystem:
 }
 
 Status remove_file(const std::filesystem::path& path) {
+  const FileOperationScope operation(FileOperationKind::kDirectoryChange, path);
   if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_errno_error("unlink", path);
   return {};
 }

@@ -40,6 +40,10 @@ struct Control {
   Fault clock_offset_seconds;
   /// When not zero, the group of the machine's processes, by which packet filters know them.
   int64_t group_id;
+  /// A read, write or fsync of the machine's files blocks for as long as its value is not zero.
+  Fault hung_read;
+  Fault hung_write;
+  Fault hung_fsync;
 };
 
 struct Machine {
@@ -91,6 +95,11 @@ void delay_disk_request() {
   }
 }
 
+void block_during_fault(Fault Control::* member) {
+  if (trigger_fault(member) == 0) return;
+  while ((machine->control->*member).value != 0) usleep(20'000);
+}
+
 int fail_with(int error_number) {
   errno = error_number;
   return -1;
@@ -130,6 +139,10 @@ extern "C" {
 
 ssize_t pread(int descriptor, void* bytes, size_t size_bytes, off_t offset) {
   delay_disk_request();
+  if (machine != nullptr && machine->control->hung_read.value != 0 &&
+      is_machine_path(get_descriptor_path(descriptor))) {
+    block_during_fault(&Control::hung_read);
+  }
   return CALL_NEXT(pread, descriptor, bytes, size_bytes, offset);
 }
 
@@ -137,6 +150,7 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offse
   if (const std::string path = get_descriptor_path(descriptor); is_machine_path(path)) {
     if (trigger_fault(&Control::full_disk) != 0) return fail_with(ENOSPC);
     delay_disk_request();
+    block_during_fault(&Control::hung_write);
     append_journal("write", path, std::to_string(offset));
   }
   return CALL_NEXT(pwrite, descriptor, bytes, size_bytes, offset);
@@ -146,6 +160,7 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offse
 int fsync(int descriptor) {
   const std::string path = get_descriptor_path(descriptor);
   if (!is_machine_path(path)) return CALL_NEXT(fsync, descriptor);
+  block_during_fault(&Control::hung_fsync);
   struct stat journal{};
   fstat(machine->journal_descriptor, &journal);
   if (trigger_fault(&Control::failed_fsync) != 0) {

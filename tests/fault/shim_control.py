@@ -19,6 +19,9 @@ class Control(ctypes.Structure):
         ("disk_delay_milliseconds", Fault),
         ("clock_offset_seconds", Fault),
         ("group_id", ctypes.c_int64),
+        ("hung_read", Fault),
+        ("hung_write", Fault),
+        ("hung_fsync", Fault),
     ]
 
 

@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "base/compression.h"
+#include "base/file_operation_monitor.h"
 #include "base/files.h"
 #include "base/log.h"
 
@@ -16,6 +17,8 @@ namespace {
 constexpr uint64_t kMaxRetentionDays = 36500;
 constexpr std::time_t kSecondsPerDay = 86400;
 constexpr size_t kMaxRefusalsPerMinute = 1000;
+/// On a slow disk, the queue of appends would otherwise outlast the clients' timeouts.
+constexpr Duration kAppendQueueTimeout = 3s;
 
 Status append_line(const std::filesystem::path& path, std::string_view line) {
   const File file = FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT));
@@ -54,7 +57,8 @@ AuditLog::AuditLog(AuditConfig config)
 Status AuditLog::record_request(const PeerIdentity& peer,
                                 const google::protobuf::Message& request) {
   const std::time_t time = std::time(nullptr);
-  return record_entry(time, format_request_entry(time, peer, request));
+  return record_entry(time, format_request_entry(time, peer, request),
+                      Clock::now() + kAppendQueueTimeout);
 }
 
 void AuditLog::record_refusal(const PeerIdentity& peer, std::string_view method_name,
@@ -68,13 +72,13 @@ void AuditLog::record_refusal(const PeerIdentity& peer, std::string_view method_
   }
   refusal_pool_.submit_task(
       [this, time, entry = format_refusal_entry(time, peer, method_name, error)] {
-        static_cast<void>(record_entry(time, entry));
+        static_cast<void>(record_entry(time, entry, TimePoint::max()));
       });
 }
 
-Status AuditLog::record_entry(std::time_t time, const AuditEntry& entry) {
-  const Status status = write_entry(time, entry);
-  if (status) return {};
+Status AuditLog::record_entry(std::time_t time, const AuditEntry& entry, TimePoint queue_deadline) {
+  Status status = write_entry(time, entry, queue_deadline);
+  if (status || status.has_code(ErrorCode::kBusy)) return status;
   Error error = make_error(ErrorCode::kUnavailable, "cannot write the audit log: {}",
                            status.get_error().message);
   failure_count_.add_value();
@@ -82,7 +86,8 @@ Status AuditLog::record_entry(std::time_t time, const AuditEntry& entry) {
   return error;
 }
 
-Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry) {
+Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry, TimePoint queue_deadline) {
+  const FileOperationScope operation(FileOperationKind::kLogAppend, config_.directory);
   FIDELIS_TRY(fidelis::create_directories(config_.directory));
   const auto request_file = config_.directory / entry.request_file_name;
   std::error_code error;
@@ -93,8 +98,23 @@ Status AuditLog::write_entry(std::time_t time, const AuditEntry& entry) {
   }
   const std::string date = format_audit_date(time);
   const MutexLock lock(file_mutex_);
-  if (std::exchange(retention_date_, date) != date || adds_file) delete_old_files(time);
-  return append_line(config_.directory / (date + ".jsonl"), entry.line);
+  if (!file_condition_.wait_until(file_mutex_, queue_deadline,
+                                  [this]()
+                                      FIDELIS_REQUIRES(file_mutex_) { return !is_appending_; })) {
+    return make_error(ErrorCode::kBusy, "the audit log is slow: directory={}",
+                      config_.directory.string());
+  }
+  is_appending_ = true;
+  const bool is_new_date = std::exchange(retention_date_, date) != date;
+  Status status;
+  {
+    const MutexUnlock unlock(file_mutex_);
+    if (is_new_date || adds_file) delete_old_files(time);
+    status = append_line(config_.directory / (date + ".jsonl"), entry.line);
+  }
+  is_appending_ = false;
+  file_condition_.notify_one();
+  return status;
 }
 
 void AuditLog::delete_old_files(std::time_t time) const {

@@ -27,8 +27,8 @@ class AuditLog {
  public:
   explicit AuditLog(AuditConfig config);
 
-  /// The line is written but not synced on return. Errors: kUnavailable, so that the client turns
-  /// to a coordinator that can record the request.
+  /// The line is written but not synced on return. Errors: kUnavailable, or kBusy behind slow
+  /// writes, so that the client turns to a coordinator that can record the request.
   Status record_request(const PeerIdentity& peer, const google::protobuf::Message& request);
 
   /// Does not block. It records each key and method once a minute, so that a refused peer cannot
@@ -36,13 +36,15 @@ class AuditLog {
   void record_refusal(const PeerIdentity& peer, std::string_view method_name, const Error& error);
 
  private:
-  Status record_entry(std::time_t time, const AuditEntry& entry);
-  Status write_entry(std::time_t time, const AuditEntry& entry);
+  Status record_entry(std::time_t time, const AuditEntry& entry, TimePoint queue_deadline);
+  Status write_entry(std::time_t time, const AuditEntry& entry, TimePoint queue_deadline);
   void delete_old_files(std::time_t time) const;
 
   const AuditConfig config_;
   Metric& failure_count_;
   Mutex file_mutex_;
+  ConditionVariable file_condition_;
+  bool is_appending_ FIDELIS_GUARDED_BY(file_mutex_) = false;
   std::string retention_date_ FIDELIS_GUARDED_BY(file_mutex_);
   Mutex refusal_mutex_;
   std::time_t refusal_minute_ FIDELIS_GUARDED_BY(refusal_mutex_) = 0;

@@ -159,6 +159,20 @@ TEST(FailoverSimulation, HedgeOnAnotherSlowDiskIsHedgedAgain) {
   EXPECT_EQ(simulation.stats.parity_read_count, 1);
 }
 
+TEST(FailoverSimulation, ParityReadDoesNotWaitForAStragglerThatItHasHedged) {
+  FailoverSimulation simulation(2, 1);
+  simulation.nodes->slow_disk_time = 100s;
+  // The decoder's wrong result makes the client read the members itself.
+  const proto::Stripe& stripe = simulation.nodes->stripes[0];
+  simulation.inject_fault(0, true, NodeFault::kKilled);
+  simulation.inject_fault(0, false, NodeFault::kKilled);
+  const uint32_t decoder_node_id = rank_decoder_nodes(stripe, 0).front();
+  simulation.nodes->faults[decoder_node_id] = NodeFault::kCorrupt;
+  const bool is_first_member_decoder = get_chunk(stripe, 1, false).node_id() == decoder_node_id;
+  simulation.inject_fault(is_first_member_decoder ? 2 : 1, false, NodeFault::kSlow);
+  EXPECT_LT(convert_to_seconds(simulation.run_tasks().take_value()), 5);
+}
+
 TEST(FailoverSimulation, TileOnTwoNodesThatReportSlowDisksIsReadFromParity) {
   FailoverSimulation simulation(2, 1);
   for (const bool is_secondary : {false, true}) {

@@ -66,6 +66,10 @@ class RpcTest : public ::testing::Test {
                                       [](const auto&, auto&) -> Result<proto::Empty> {
                                         return Error{ErrorCode::kNotFound, "no chunk"};
                                       });
+    server_->set_admission_check([this](const MethodInfo& method) -> Status {
+      if (&method == refused_method_) return Error{ErrorCode::kBusy, "refused"};
+      return {};
+    });
     server_->start_serving();
   }
 
@@ -86,6 +90,7 @@ class RpcTest : public ::testing::Test {
       std::filesystem::temp_directory_path() / fmt::format("rpc-test-{:x}", generate_random_id());
   Mutex mutex_;
   std::shared_ptr<ServerCall> held_call_ FIDELIS_GUARDED_BY(mutex_);
+  std::atomic<const MethodInfo*> refused_method_ = nullptr;
   ThreadPool pool_{2};
   std::unique_ptr<RpcServer> server_;
   std::string address_;
@@ -162,6 +167,20 @@ TEST_F(RpcTest, CancellationReachesBothSides) {
   stop_source.request_stop();
   done.wait();
   EXPECT_TRUE(wait_until([&] { return call->is_cancelled(); }));
+}
+
+TEST_F(RpcTest, AdmissionCheckFailsOpenAndNewCallsOfItsMethod) {
+  const auto client = create_client();
+  auto pending = client->submit_call<proto::Empty>(address_, HoldRequest());
+  const auto call = wait_for_held_call();
+  refused_method_ = &get_method_info<HoldRequest>();
+  server_->fail_inadmissible_calls();
+  EXPECT_TRUE(pending.get().has_code(ErrorCode::kBusy));
+  EXPECT_TRUE(wait_until([&] { return call->get_stop_token().stop_requested(); }));
+  call->send_response(proto::Empty());
+  EXPECT_TRUE(
+      client->call_method<proto::Empty>(address_, HoldRequest()).has_code(ErrorCode::kBusy));
+  EXPECT_TRUE(client->call_method<EchoRequest>(address_, EchoRequest()).is_ok());
 }
 
 TEST_F(RpcTest, SlowServerTimesOutWithoutCountingAsUnresponsive) {
