@@ -20,8 +20,8 @@ AttemptEvidence::AttemptEvidence(const CoordinatorContext& context, uint64_t att
     : AttemptEvidence(
           context.session.get_rpc_client(), context.registry.list_live_nodes(),
           [&context](const NodeList& nodes) {
-            return check_replica_coverage(RecordReplicas(context.session.get_rpc_client(), nodes),
-                                          *context.catalog.get_snapshot(), context.registry);
+            return check_replica_coverage(context,
+                                          RecordReplicas(context.session.get_rpc_client(), nodes));
           },
           attempt_id) {}
 

@@ -19,7 +19,7 @@ namespace fidelis {
 class AttemptEvidence {
  public:
   using NodeList = std::vector<proto::HeartbeatRequest>;
-  /// Succeeds when the nodes are on all but 3 of the cluster's machines.
+  /// Succeeds when `nodes` has every node of all but 3 of the cluster's machines.
   using CoverageCheck = std::function<Status(const NodeList& nodes)>;
 
   AttemptEvidence(RpcClient& rpc_client, NodeList live_nodes, CoverageCheck check_coverage,

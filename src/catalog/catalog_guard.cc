@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <tuple>
+
 #include "base/log.h"
 #include "base/random.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
+#include "catalog/node_list.h"
 
 namespace fidelis {
 namespace {
@@ -30,23 +33,21 @@ std::string describe_difference(const CatalogSummary& catalog, const RecordSumma
 
 }  // namespace
 
-Status check_replica_coverage(const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
-                              const NodeRegistry& registry) {
-  // The catalog may be old or empty, and it lists machines that were lost long ago.
-  std::set<std::string> unresponsive_machines = replicas.read_machine_list();
-  if (unresponsive_machines.empty()) {
-    FIDELIS_TRY(registry.check_first_contact());
-    for (const auto& [node_id, node] : snapshot.get_nodes()) {
-      unresponsive_machines.insert(node.record.machine());
-    }
+Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas) {
+  // The catalog may be old or empty, and it lists nodes that were lost long ago.
+  MachineList expected = replicas.read_machine_list();
+  const bool has_list = !expected.empty();
+  if (has_list && !expected.begin()->second.empty()) return replicas.check_coverage(expected);
+  if (!has_list) FIDELIS_TRY(context.registry.check_first_contact());
+  std::map<uint32_t, proto::NodeRecord> nodes =
+      recover_node_list(context.session.get_rpc_client(), replicas.get_nodes());
+  for (const NodeStatus& node : context.registry.list_nodes()) {
+    nodes.emplace(node.record.node_id(), node.record);
   }
-  const std::set<std::string> machines = replicas.list_machines();
-  for (const std::string& machine : machines) unresponsive_machines.erase(machine);
-  if (has_coverage(machines.size(), unresponsive_machines.size())) return {};
-  return make_error(ErrorCode::kUnavailable,
-                    "too few machines have listed their records: machine_count={} "
-                    "unresponsive_machines=[{}]",
-                    machines.size(), fmt::join(unresponsive_machines, ", "));
+  for (const auto& [node_id, node] : nodes) {
+    if (!has_list || expected.contains(node.machine())) expected[node.machine()].insert(node_id);
+  }
+  return replicas.check_coverage(expected);
 }
 
 CatalogGuard::CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd,
@@ -73,7 +74,7 @@ void CatalogGuard::run_checks() {
   const TimePoint start = Clock::now();
   if (start < next_check_time_ || (is_admitted && (start < next_audit_time_ || !is_leader_())))
     return;
-  const Status status = is_admitted ? audit_records(*load_id) : admit_load();
+  const Status status = is_admitted ? audit_records(*load_id, false) : admit_load();
   // A check calls every node, so on a large cluster it pauses for as long as it took.
   const TimePoint end = Clock::now();
   next_check_time_ = end + std::min(end - start, kAuditInterval);
@@ -93,7 +94,7 @@ Status CatalogGuard::admit_load() {
     const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load.load_id, replicas));
     // With kRecoveryKey the catalog refuses requests anyway, and its message is the better one.
     if (snapshot->find_value(kRecoveryKey) == nullptr) {
-      FIDELIS_TRY(check_replica_coverage(replicas, *snapshot, context_.registry));
+      FIDELIS_TRY(check_replica_coverage(context_, replicas));
     }
   }
   context_.catalog.admit_load(load.load_id, cold_start_id);
@@ -101,33 +102,53 @@ Status CatalogGuard::admit_load() {
   return {};
 }
 
-Status CatalogGuard::audit_records(uint64_t load_id) {
+Status CatalogGuard::settle_records() {
+  // A catalog that is not admitted must not shorten the machine list that it is waiting for.
+  const uint64_t load_id = FIDELIS_TRY(context_.catalog.get_admitted_load_id());
+  if (context_.catalog.find_admission(load_id) != supervisor_.get_cold_start_id()) {
+    return make_error(ErrorCode::kUnavailable, "the catalog has restarted");
+  }
+  return audit_records(load_id, true);
+}
+
+Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced) {
+  const MutexLock lock(audit_mutex_);
   const std::vector<proto::HeartbeatRequest> live_nodes = context_.registry.list_live_nodes();
   const CatalogPosition position = get_position(*context_.catalog.get_snapshot());
   uint64_t fingerprint = mix_bits(load_id) ^ position.sequence;
   for (const auto& node : live_nodes) fingerprint = mix_bits(fingerprint ^ node.incarnation_id());
-  if (fingerprint == audited_fingerprint_ && Clock::now() < audit_time_ + kFullAuditInterval) {
+  if (!is_forced && fingerprint == audited_fingerprint_ &&
+      Clock::now() < audit_time_ + kFullAuditInterval) {
     update_watermark(position);
     return {};
   }
-  const RecordReplicas replicas(context_.session.get_rpc_client(), live_nodes);
+  RecordReplicas replicas(context_.session.get_rpc_client(), live_nodes);
   const SnapshotPointer snapshot = FIDELIS_TRY(compare_with_records(load_id, replicas));
-  if (snapshot->find_value(kRecoveryKey) != nullptr) return {};
+  if (const KeyValue* reason = snapshot->find_value(kRecoveryKey)) {
+    return Error{ErrorCode::kFailedPrecondition, reason->value};
+  }
   FIDELIS_TRY(EventLog::replicate_events(*snapshot, replicas));
 
   // Only now is every event among these machines, which the list promises.
   std::set<std::pair<uint32_t, uint64_t>> disks;
   for (const auto& node : replicas.get_nodes()) disks.emplace(node.node_id(), node.disk_id());
+  const MachineList machines = replicas.list_undrained_machines();
   // Writing it also raises the fence of a node that has returned with an old disk.
-  if (disks != listed_disks_ ||
+  if (disks != listed_disks_ || machines != replicas.read_machine_list(kMachineListSampleSize) ||
       replicas.get_listing().lowest_fence.epoch_number < position.epoch_number ||
       Clock::now() >= audit_time_ + kFullAuditInterval) {
     FIDELIS_TRY(replicas.write_machine_list(position.epoch_number));
     listed_disks_ = std::move(disks);
   }
-  if (replicas.get_nodes().size() == live_nodes.size()) audited_fingerprint_ = fingerprint;
   audit_time_ = Clock::now();
   replicas_.emplace(replicas);
+  if (replicas.get_nodes().size() != live_nodes.size()) {
+    audited_fingerprint_ = 0;
+    return make_error(ErrorCode::kUnavailable,
+                      "node_count={} of live_node_count={} have listed their records",
+                      replicas.get_nodes().size(), live_nodes.size());
+  }
+  audited_fingerprint_ = fingerprint;
   return {};
 }
 
@@ -166,6 +187,8 @@ Result<SnapshotPointer> CatalogGuard::compare_with_records(uint64_t load_id,
       .require_revision(kHeadKey, snapshot->get_mod_revision(kHeadKey))
       .put_value(kRecoveryKey, reason);
   FIDELIS_TRY(etcd_.commit_transaction(transaction));
+  // etcd may be lost before the recovery, which otherwise repeats this.
+  std::ignore = replicas.replicate_history(catalog.position.epoch_number, list_events(*snapshot));
   return context_.catalog.synchronize_load(load_id);
 }
 

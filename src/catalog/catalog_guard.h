@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/mutex.h"
 #include "catalog/coordinator_context.h"
 #include "catalog/epoch_lease.h"
 #include "catalog/voter_check.h"
@@ -9,10 +10,9 @@
 
 namespace fidelis {
 
-/// Fails unless all but 3 of the machines that may hold the latest record are in `replicas`.
-/// Errors: kUnavailable, naming the unresponsive machines.
-Status check_replica_coverage(const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
-                              const NodeRegistry& registry);
+/// Fails unless `replicas` has every node that may hold the latest record, on all but 3 machines.
+/// Errors: kUnavailable, naming the unresponsive machines and nodes.
+Status check_replica_coverage(const CoordinatorContext& context, const RecordReplicas& replicas);
 
 /// Keeps etcd and the records on the nodes consistent, on a thread of its own.
 ///
@@ -26,11 +26,17 @@ class CatalogGuard {
   CatalogGuard(const CoordinatorContext& context, EtcdClient& etcd, EtcdSupervisor& supervisor,
                VoterCheck& voter_check, const EpochLease& lease, std::function<bool()> is_leader);
 
+  /// Audits the records now; for the maintenance leader. On success every live node has listed its
+  /// records, each is on 7 undrained machines (or on all that accept it, and at least 4), and the
+  /// machine list is current. Thread-safe. Errors: kUnavailable; those of a node's write;
+  /// kFailedPrecondition for a catalog that needs a recovery.
+  Status settle_records();
+
  private:
   void run_checks();
   Status admit_load();
-  Status audit_records(uint64_t load_id);
-  void update_watermark(CatalogPosition position);
+  Status audit_records(uint64_t load_id, bool is_forced);
+  void update_watermark(CatalogPosition position) FIDELIS_REQUIRES(audit_mutex_);
   /// Returns a snapshot that is newer than `replicas`.
   Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordReplicas& replicas);
 
@@ -43,15 +49,17 @@ class CatalogGuard {
   std::string logged_message_;
   TimePoint next_check_time_;
   TimePoint next_audit_time_;
+
+  Mutex audit_mutex_;
   /// Of the load, the last event and the live node processes at the last complete audit.
-  uint64_t audited_fingerprint_ = 0;
-  TimePoint audit_time_;
-  std::set<std::pair<uint32_t, uint64_t>> listed_disks_;
+  uint64_t audited_fingerprint_ FIDELIS_GUARDED_BY(audit_mutex_) = 0;
+  TimePoint audit_time_ FIDELIS_GUARDED_BY(audit_mutex_);
+  std::set<std::pair<uint32_t, uint64_t>> listed_disks_ FIDELIS_GUARDED_BY(audit_mutex_);
   /// Of that audit.
-  std::optional<RecordReplicas> replicas_;
-  CatalogPosition observed_position_;
-  CatalogPosition watermark_;
-  TimePoint watermark_time_;
+  std::optional<RecordReplicas> replicas_ FIDELIS_GUARDED_BY(audit_mutex_);
+  CatalogPosition observed_position_ FIDELIS_GUARDED_BY(audit_mutex_);
+  CatalogPosition watermark_ FIDELIS_GUARDED_BY(audit_mutex_);
+  TimePoint watermark_time_ FIDELIS_GUARDED_BY(audit_mutex_);
   PeriodicTask task_;
 };
 

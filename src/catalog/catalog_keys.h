@@ -14,6 +14,8 @@ namespace fidelis {
 inline const std::string kAnnotationKey = "genes/annotation";
 inline const std::string kAnnotationPagePrefix = "genes/pages/";
 inline const std::string kBatchPrefix = "batches/";
+/// Holds the `drained_machines` of a proto::MaintenanceSettings.
+inline const std::string kDrainsKey = "maintenance/drains";
 inline const std::string kEventPrefix = "events/";
 inline const std::string kFreezePrefix = "freezes/";
 inline const std::string kHeadKey = "head";
@@ -23,6 +25,8 @@ inline const std::string kPartPrefix = "parts/";
 inline const std::string kPartPlanSuffix = "plan";
 /// While it exists, the catalog is neither read nor written except by recovery. Its value says why.
 inline const std::string kRecoveryKey = "recovery";
+/// A running recovery keeps rewriting it.
+inline const std::string kRecoveryLeaseKey = "recovery_lease";
 inline const std::string kRevocationPrefix = "revocations/";
 inline const std::string kStripePrefix = "stripes/";
 inline const std::string kUserPrefix = "users/";

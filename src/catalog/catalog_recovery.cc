@@ -7,6 +7,7 @@
 
 #include "base/failpoint.h"
 #include "base/log.h"
+#include "base/periodic_task.h"
 #include "catalog/attempt_evidence.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_guard.h"
@@ -26,6 +27,9 @@ namespace fidelis {
 namespace {
 
 constexpr Duration kDescriptorTimeout = 10min;
+constexpr Duration kRunRenewalInterval = 500ms;
+/// A run that has not renewed kRecoveryLeaseKey for this long is taken over.
+constexpr Duration kRunTimeout = 3s;
 constexpr size_t kMaxPutCount = 100;
 constexpr size_t kMaxPutBytes = 1 << 20;
 
@@ -35,13 +39,28 @@ Error describe_loss(const std::string& message) {
                     message);
 }
 
-/// One run. It collects the final value of each key in memory, and then writes them into the empty
-/// catalog of `snapshot`.
+/// The next epoch has only what the nodes hold, so this stores the events of the catalog that it
+/// replaces, also of a fenced one. Fails if `snapshot` may still have the only copy of an event.
+Status save_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas) {
+  const RecordSummary& listing = replicas.get_listing();
+  const Status status = EventLog::replicate_events(
+      snapshot, replicas,
+      std::max(get_position(snapshot).epoch_number, listing.highest_fence.epoch_number));
+  if (status) return {};
+  for (const proto::CatalogEvent& event : list_events(snapshot)) {
+    if (listing.event_record_names.contains(make_record_name(event))) continue;
+    return make_error(ErrorCode::kUnavailable, "only etcd has the event of sequence={}: {}",
+                      event.sequence(), status.get_error().message);
+  }
+  return {};
+}
+
+/// One run. It collects the final value of each key in memory, and then writes them into the
+/// unrestored catalog of `snapshot`.
 class CatalogRecovery {
  public:
-  CatalogRecovery(const CoordinatorContext& context, EtcdClient& etcd,
-                  const RecordReplicas& replicas, const CatalogSnapshot& snapshot,
-                  bool allows_incomplete)
+  CatalogRecovery(const CoordinatorContext& context, EtcdClient& etcd, RecordReplicas& replicas,
+                  const CatalogSnapshot& snapshot, bool allows_incomplete)
       : context_(context),
         etcd_(etcd),
         replicas_(replicas),
@@ -52,12 +71,10 @@ class CatalogRecovery {
     const TimePoint lease_expiry_time = Clock::now() + kLeaseExpiryDelay;
     FIDELIS_TRY(read_history(watermark));
     hit_failpoint("recovery_before_fence");
-    // A delayed copy of the request must not restore its snapshot over a later catalog.
-    fence_revision_ = snapshot_.get_mod_revision(kRecoveryKey);
-    fence_revision_ = FIDELIS_TRY(commit_fenced_transaction(
-        Transaction()
-            .require_revision(kHeadKey, 0)
-            .put_value(kRecoveryKey, "the recovery of the catalog has not finished")));
+    FIDELIS_TRY(begin_run());
+    const PeriodicTask renewal_task(kRunRenewalInterval, [this] {
+      std::ignore = commit_fenced_transaction(Transaction().put_value(kRecoveryLeaseKey, ""));
+    });
     for (const auto& [node_id, node] :
          recover_node_list(context_.session.get_rpc_client(), replicas_.get_nodes())) {
       FIDELIS_TRY(put_value(make_node_key(node_id), node.SerializeAsString()));
@@ -70,13 +87,32 @@ class CatalogRecovery {
     FIDELIS_TRY(flush_writes());
     hit_failpoint("recovery_before_end");
     std::this_thread::sleep_until(lease_expiry_time);
-    add_last_event(history_.events.back(), pending_.delete_key(kRecoveryKey));
+    add_last_event(history_.events.back(),
+                   pending_.delete_key(kRecoveryKey).delete_key(kRecoveryLeaseKey));
     FIDELIS_TRY(flush_writes());
     response_.set_was_behind(true);
     return response_;
   }
 
  private:
+  /// Fences an earlier run unless it is still running, and deletes its keys: that run may have read
+  /// records that this one lacks.
+  Status begin_run() {
+    const int64_t lease_revision = snapshot_.get_mod_revision(kRecoveryLeaseKey);
+    if (lease_revision != 0) std::this_thread::sleep_for(kRunTimeout);
+    // A delayed copy of the request must not restore its snapshot over a later catalog.
+    Transaction transaction;
+    transaction.require_revision(kHeadKey, 0)
+        .require_revision(kRecoveryLeaseKey, lease_revision)
+        .put_value(kRecoveryKey, "the recovery of the catalog has not finished")
+        .put_value(kRecoveryLeaseKey, "");
+    // Both written keys start with kRecoveryKey, and every key starts with a letter.
+    transaction.deletions = {{"\x01", kRecoveryKey}, {get_prefix_end(kRecoveryKey), "\x7f"}};
+    fence_revision_ = FIDELIS_TRY(commit_transaction(transaction));
+    log_warning("recovering the catalog from machine_count={}", replicas_.list_machines().size());
+    return {};
+  }
+
   Status tolerate_loss(const Error& error) {
     if (!allows_incomplete_) return describe_loss(error.message);
     response_.add_warnings(error.message);
@@ -230,17 +266,20 @@ class CatalogRecovery {
     return {};
   }
 
-  /// The other recovery is usually a copy of the same request, so the error is retryable.
   Result<int64_t> commit_fenced_transaction(Transaction transaction) {
-    Result<int64_t> revision =
-        etcd_.commit_transaction(transaction.require_revision(kRecoveryKey, fence_revision_));
+    return commit_transaction(transaction.require_revision(kRecoveryKey, fence_revision_));
+  }
+
+  /// The other recovery is usually a copy of the same request, so the error is retryable.
+  Result<int64_t> commit_transaction(const Transaction& transaction) {
+    Result<int64_t> revision = etcd_.commit_transaction(transaction);
     if (!revision.has_code(ErrorCode::kConflict)) return revision;
-    return make_error(ErrorCode::kUnavailable, "another recovery has taken over");
+    return make_error(ErrorCode::kUnavailable, "another recovery is running");
   }
 
   const CoordinatorContext& context_;
   EtcdClient& etcd_;
-  const RecordReplicas& replicas_;
+  RecordReplicas& replicas_;
   const CatalogSnapshot& snapshot_;
   const bool allows_incomplete_;
   int64_t fence_revision_ = 0;
@@ -262,9 +301,8 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
   const uint64_t cold_start_id = supervisor.get_cold_start_id();
   // Everything else is read after these two, so a delayed call claims a number that is taken.
   const uint64_t epoch = supervisor.get_voter_set().epoch;
-  const RecordReplicas replicas = context.event_log.list_replicas();
-  const Status coverage =
-      check_replica_coverage(replicas, *context.catalog.get_snapshot(), context.registry);
+  RecordReplicas replicas = context.event_log.list_replicas();
+  const Status coverage = check_replica_coverage(context, replicas);
   // A standby receives no heartbeats, so the client must ask another coordinator.
   if (!has_coverage(replicas.list_machines().size(), 0)) return coverage.get_error();
   const RecordSummary records = replicas.read_summary();
@@ -291,10 +329,10 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
     return describe_loss(coverage.get_error().message);
   }
   if (step.kind == Kind::kStartEpoch) {
-    // The new epoch has only what the nodes hold. A catalog that is fenced cannot add to that.
-    if (load) std::ignore = EventLog::replicate_events(*load->snapshot, replicas);
     FIDELIS_TRY(supervisor.start_epoch(step.epoch_number, [&]() -> Status {
       if (supervisor.get_voter_set().epoch != epoch) return pending;
+      Status saved = load ? save_events(*load->snapshot, replicas) : Status();
+      if (!saved && !request.allows_incomplete()) return saved;
       return replicas.claim_epoch(step.epoch_number);
     }));
     return pending;
@@ -305,7 +343,6 @@ Result<proto::RecoverCatalogResponse> recover_catalog(const CoordinatorContext& 
     return pending;
   }
   if (step.kind == Kind::kRestore) {
-    log_warning("recovering the catalog from machine_count={}", replicas.list_machines().size());
     response = FIDELIS_TRY(
         CatalogRecovery(context, etcd, replicas, *load->snapshot, request.allows_incomplete())
             .run_recovery(records.watermark));

@@ -4,6 +4,7 @@
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
 #include "model/format_version.h"
+#include "proto/maintenance.pb.h"
 
 namespace fidelis {
 namespace {
@@ -53,7 +54,7 @@ Result<uint64_t> EventLog::append_event(const CatalogSnapshot& snapshot, Transac
 }
 
 Status EventLog::replicate_events() const {
-  const RecordReplicas replicas = list_replicas();
+  RecordReplicas replicas = list_replicas();
   const SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
   if (judge_catalog(summarize_catalog(*snapshot), replicas.get_listing()) !=
       CatalogVerdict::kCurrent) {
@@ -65,8 +66,15 @@ Status EventLog::replicate_events() const {
   return replicate_events(*snapshot, replicas);
 }
 
-Status EventLog::replicate_events(const CatalogSnapshot& snapshot, const RecordReplicas& replicas) {
-  return replicas.replicate_events(get_position(snapshot).epoch_number, list_events(snapshot),
+Status EventLog::replicate_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas,
+                                  std::optional<uint32_t> epoch_number) {
+  if (!epoch_number) epoch_number = get_position(snapshot).epoch_number;
+  const auto drains = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
+  replicas.set_drained_machines(
+      {drains.drained_machines().begin(), drains.drained_machines().end()});
+  const std::vector<proto::CatalogEvent> events = list_events(snapshot);
+  FIDELIS_TRY(replicas.replicate_history(*epoch_number, events));
+  return replicas.replicate_events(*epoch_number, events,
                                    std::bind_front(make_event_record, std::cref(snapshot)));
 }
 

@@ -25,7 +25,9 @@ class EventLog {
   /// request finds its change already made. Records are written in order, so a gap among them is a
   /// loss. Errors: kUnavailable, also when a node has a later epoch or another history.
   Status replicate_events() const;
-  static Status replicate_events(const CatalogSnapshot& snapshot, const RecordReplicas& replicas);
+  /// Also sets the drained machines of `replicas`. `epoch_number` defaults to that of `snapshot`.
+  static Status replicate_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas,
+                                 std::optional<uint32_t> epoch_number = {});
 
   RecordReplicas list_replicas() const { return {rpc_client_, registry_.list_live_nodes()}; }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/digest.h"
 #include "base/random.h"
 #include "catalog/event_history.h"
 #include "catalog/node_calls.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr size_t kRecordMachineCount = 2 * kToleratedLossCount + 1;
 constexpr Duration kRecordTimeout = 10s;
+const std::string kHistoryPrefix = "history.";
 const std::string kMachineListName = "machines";
 const std::string kWatermarkName = "watermark";
 
@@ -26,6 +28,11 @@ proto::PutRecordRequest make_put_request(const std::string& name, uint32_t epoch
 
 Buffer serialize_record(const google::protobuf::MessageLite& record) {
   return Buffer::copy_from(view_as_bytes(record.SerializeAsString()));
+}
+
+bool has_node(const MachineList& machines, const std::string& machine, uint32_t node_id) {
+  const auto found = machines.find(machine);
+  return found != machines.end() && found->second.contains(node_id);
 }
 
 }  // namespace
@@ -48,28 +55,73 @@ RecordReplicas::RecordReplicas(RpcClient& rpc_client, const NodeList& live_nodes
   }
 }
 
-std::set<std::string> RecordReplicas::list_machines() const {
-  std::set<std::string> machines;
-  for (const proto::HeartbeatRequest& node : nodes_) machines.insert(node.machine());
+MachineList RecordReplicas::list_machines() const {
+  MachineList machines;
+  for (const auto& node : nodes_) machines[node.machine()].insert(node.node_id());
+  return machines;
+}
+
+Status RecordReplicas::check_coverage(const MachineList& expected) const {
+  MachineList machines = list_machines();
+  std::set<std::string> unresponsive_machines;
+  std::set<uint32_t> unresponsive_node_ids;
+  for (const auto& [machine, node_ids] : expected) {
+    if (!machines.contains(machine)) unresponsive_machines.insert(machine);
+    // A record is on only one node of a machine.
+    for (const uint32_t node_id : node_ids) {
+      if (has_node(machines, machine, node_id)) continue;
+      unresponsive_machines.insert(machine);
+      unresponsive_node_ids.insert(node_id);
+    }
+  }
+  for (const std::string& machine : unresponsive_machines) machines.erase(machine);
+  if (has_coverage(machines.size(), unresponsive_machines.size())) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "too few machines have listed their records: machine_count={} "
+                    "unresponsive_machines=[{}] unresponsive_node_ids=[{}]",
+                    machines.size(), fmt::join(unresponsive_machines, ", "),
+                    fmt::join(unresponsive_node_ids, ", "));
+}
+
+void RecordReplicas::set_drained_machines(std::set<std::string> machines) {
+  std::set<std::string> other_machines;
+  for (const proto::HeartbeatRequest& node : nodes_) {
+    if (node.is_writable() && !machines.contains(node.machine())) {
+      other_machines.insert(node.machine());
+    }
+  }
+  if (other_machines.size() <= kToleratedLossCount) machines.clear();
+  drained_machines_ = std::move(machines);
+}
+
+MachineList RecordReplicas::list_undrained_machines() const {
+  MachineList machines = list_machines();
+  for (const std::string& machine : drained_machines_) machines.erase(machine);
   return machines;
 }
 
 template <typename Record>
-std::vector<Record> RecordReplicas::read_copies(const std::string& name, size_t max_count) const {
+std::map<size_t, Record> RecordReplicas::read_copies(const std::string& name,
+                                                     size_t max_count) const {
+  const auto holders = holders_.find(name);
+  if (holders == holders_.end()) return {};
+  std::vector<size_t> indexes = holders->second;
+  // The nodes of a machine are adjacent, and fail together.
+  std::ranges::sort(indexes, {}, [](size_t index) { return mix_bits(index); });
+  indexes.resize(std::min(indexes.size(), max_count));
   NodeList nodes;
-  if (const auto holders = holders_.find(name); holders != holders_.end()) {
-    for (const size_t index : holders->second) nodes.push_back(nodes_[index]);
-  }
-  nodes.resize(std::min(nodes.size(), max_count));
+  for (const size_t index : indexes) nodes.push_back(nodes_[index]);
   proto::GetRecordRequest request;
   request.set_name(name);
-  std::vector<Record> records;
-  for (const auto& reply :
-       call_nodes<proto::Empty>(rpc_client_, nodes, request, {.timeout = kRecordTimeout})) {
+  const auto replies =
+      call_nodes<proto::Empty>(rpc_client_, nodes, request, {.timeout = kRecordTimeout});
+  std::map<size_t, Record> records;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const auto& reply = replies[index];
     Record record;
     if (reply && record.ParseFromArray(reply->attachment.data(),
                                        static_cast<int>(reply->attachment.size()))) {
-      records.push_back(std::move(record));
+      records[indexes[index]] = std::move(record);
     }
   }
   return records;
@@ -77,7 +129,7 @@ std::vector<Record> RecordReplicas::read_copies(const std::string& name, size_t 
 
 RecordSummary RecordReplicas::read_summary() const {
   RecordSummary summary = listing_;
-  for (const auto& record : read_copies<proto::WatermarkRecord>(kWatermarkName)) {
+  for (const auto& [index, record] : read_copies<proto::WatermarkRecord>(kWatermarkName)) {
     summary.watermark =
         std::max(summary.watermark, {record.epoch_number(), record.sequence(), record.revision()});
   }
@@ -106,15 +158,23 @@ Status RecordReplicas::write_watermark(CatalogPosition position) const {
   record.set_sequence(position.sequence);
   record.set_revision(position.revision);
   std::set<std::string> machines;
-  std::set<std::string> unreachable_machines;
+  WriteState state;
   return spread_record(make_put_request(kWatermarkName, position.epoch_number),
-                       serialize_record(record), 0, machines, unreachable_machines);
+                       serialize_record(record), 0, machines, state);
 }
 
-std::set<std::string> RecordReplicas::read_machine_list() const {
-  std::map<std::set<std::string>, size_t> node_counts;
-  for (const auto& record : read_copies<proto::MachineListRecord>(kMachineListName)) {
-    ++node_counts[{record.machines().begin(), record.machines().end()}];
+MachineList RecordReplicas::read_machine_list(size_t max_copy_count) const {
+  std::map<MachineList, size_t> node_counts;
+  for (const auto& [node_index, record] :
+       read_copies<proto::MachineListRecord>(kMachineListName, max_copy_count)) {
+    MachineList machines;
+    for (int index = 0; index < record.machines_size(); ++index) {
+      std::set<uint32_t>& node_ids = machines[record.machines(index)];
+      if (index >= record.machine_nodes_size()) continue;
+      const auto& listed_ids = record.machine_nodes(index).node_ids();
+      node_ids.insert(listed_ids.begin(), listed_ids.end());
+    }
+    ++node_counts[machines];
   }
   if (node_counts.empty()) return {};
   return std::ranges::max_element(node_counts, {}, [](const auto& entry) { return entry.second; })
@@ -123,7 +183,10 @@ std::set<std::string> RecordReplicas::read_machine_list() const {
 
 Status RecordReplicas::write_machine_list(uint32_t epoch_number) const {
   proto::MachineListRecord record;
-  for (const std::string& machine : list_machines()) record.add_machines(machine);
+  for (const auto& [machine, node_ids] : list_undrained_machines()) {
+    record.add_machines(machine);
+    record.add_machine_nodes()->mutable_node_ids()->Assign(node_ids.begin(), node_ids.end());
+  }
   NodeList writable_nodes = nodes_;
   std::erase_if(writable_nodes, [](const auto& node) { return !node.is_writable(); });
   for (const auto& reply : call_nodes<proto::Empty>(
@@ -134,18 +197,56 @@ Status RecordReplicas::write_machine_list(uint32_t epoch_number) const {
   return {};
 }
 
-Result<std::vector<proto::EventRecord>> RecordReplicas::read_events() const {
+Result<std::set<std::string>> RecordReplicas::read_history_names() const {
+  std::set<std::string> record_names;
+  for (const auto& [name, indexes] : holders_) {
+    if (!name.starts_with(kHistoryPrefix)) continue;
+    const auto copies = read_copies<proto::HistoryRecord>(name);
+    if (copies.empty()) {
+      return make_error(ErrorCode::kUnavailable, "no node has returned its record {}", name);
+    }
+    const auto& names = copies.begin()->second.record_names();
+    record_names.insert(names.begin(), names.end());
+  }
+  return record_names;
+}
+
+Status RecordReplicas::replicate_history(uint32_t epoch_number,
+                                         std::span<const proto::CatalogEvent> events) const {
+  while (!events.empty() && !events.back().previous_digest().empty()) {
+    events = events.first(events.size() - 1);
+  }
+  if (events.size() < 2) return {};
+  proto::HistoryRecord history;
+  for (const proto::CatalogEvent& event : events) history.add_record_names(make_record_name(event));
+  // With the digest in the name, an old copy of the catalog cannot replace a longer history.
+  const Buffer content = serialize_record(history);
+  const std::string name = kHistoryPrefix + compute_digest(content.get_span()).format_hex();
+  WriteState state;
+  return replicate_record(
+      make_put_request(name, epoch_number), 0, [&] { return Buffer(content); }, state);
+}
+
+Result<std::vector<proto::EventRecord>> RecordReplicas::read_events() {
   std::vector names(listing_.event_record_names.begin(), listing_.event_record_names.end());
   std::ranges::sort(names, std::greater(),
                     [&](const std::string& name) { return holders_.at(name).size(); });
+  const auto get_content_size = [](const auto& copy) { return copy.second.paged_content().size(); };
   std::vector<proto::EventRecord> records;
   for (const std::string& name : names) {
-    std::vector<proto::EventRecord> copies = read_copies<proto::EventRecord>(name, 1);
-    if (copies.empty()) copies = read_copies<proto::EventRecord>(name);
-    if (copies.empty() || make_record_name(copies.front().event()) != name) {
-      return make_error(ErrorCode::kUnavailable, "no node has returned its record {}", name);
+    auto copies = read_copies<proto::EventRecord>(name);
+    std::vector<size_t>& holders = holders_.at(name);
+    // Any one copy may be the only one with the content.
+    for (const size_t index : holders) {
+      if (copies.contains(index) && make_record_name(copies[index].event()) == name) continue;
+      return make_error(ErrorCode::kUnavailable, "node_id={} has not returned its record {}",
+                        nodes_[index].node_id(), name);
     }
-    records.push_back(std::move(copies.front()));
+    auto& best_copy = *std::ranges::max_element(copies, {}, get_content_size);
+    std::erase_if(holders, [&](size_t index) {
+      return get_content_size(*copies.find(index)) < get_content_size(best_copy);
+    });
+    records.push_back(std::move(best_copy.second));
   }
   return records;
 }
@@ -153,34 +254,45 @@ Result<std::vector<proto::EventRecord>> RecordReplicas::read_events() const {
 Status RecordReplicas::replicate_events(
     uint32_t epoch_number, std::span<const proto::CatalogEvent> events,
     const std::function<proto::EventRecord(const proto::CatalogEvent&)>& make_record) const {
-  std::set<std::string> unreachable_machines;
+  WriteState state;
   for (const proto::CatalogEvent& event : events) {
-    const std::string name = make_record_name(event);
-    std::set<std::string> machines;
-    if (const auto holders = holders_.find(name); holders != holders_.end()) {
-      for (const size_t index : holders->second) machines.insert(nodes_[index].machine());
-    }
-    if (machines.size() >= kRecordMachineCount) continue;
-
-    FIDELIS_TRY(spread_record(make_put_request(name, epoch_number),
-                              serialize_record(make_record(event)), event.sequence(), machines,
-                              unreachable_machines));
-    if (machines.size() <= kToleratedLossCount) {
-      return make_error(ErrorCode::kUnavailable,
-                        "the record of sequence={} is on machine_count={}, and needs {}",
-                        event.sequence(), machines.size(), kToleratedLossCount + 1);
-    }
+    FIDELIS_TRY(replicate_record(
+        make_put_request(make_record_name(event), epoch_number), event.sequence(),
+        [&] { return serialize_record(make_record(event)); }, state));
   }
   return {};
 }
 
+Status RecordReplicas::replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
+                                        const std::function<Buffer()>& make_content,
+                                        WriteState& state) const {
+  std::set<std::string> machines;
+  if (const auto holders = holders_.find(request.name()); holders != holders_.end()) {
+    for (const size_t index : holders->second) {
+      const std::string& machine = nodes_[index].machine();
+      if (!drained_machines_.contains(machine)) machines.insert(machine);
+    }
+  }
+  if (machines.size() >= kRecordMachineCount) return {};
+  FIDELIS_TRY(spread_record(request, make_content(), seed, machines, state));
+  if (machines.size() > kToleratedLossCount) return {};
+  return make_error(ErrorCode::kUnavailable, "the record {} is on machine_count={}, and needs {}",
+                    request.name(), machines.size(), kToleratedLossCount + 1);
+}
+
 Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, const Buffer& content,
                                      uint64_t seed, std::set<std::string>& machines,
-                                     std::set<std::string>& unreachable_machines) const {
-  // Rendezvous hashing: coordinators that spread one record at once choose the same nodes.
+                                     WriteState& state) const {
+  if (!state.machine_list) state.machine_list = read_machine_list(kMachineListSampleSize);
+  std::set<std::string>& unreachable_machines = state.unreachable_machines;
   NodeList candidates = nodes_;
+  std::erase_if(candidates,
+                [&](const auto& node) { return drained_machines_.contains(node.machine()); });
+  // A restarted catalog waits only for the listed nodes, so one that has just appeared comes last.
+  // Then rendezvous hashing: coordinators that spread one record at once choose the same nodes.
   std::ranges::sort(candidates, {}, [&](const proto::HeartbeatRequest& node) {
-    return mix_bits(mix_bits(seed) ^ node.node_id());
+    return std::pair(!has_node(*state.machine_list, node.machine(), node.node_id()),
+                     mix_bits(mix_bits(seed) ^ node.node_id()));
   });
   while (machines.size() < kRecordMachineCount && !candidates.empty()) {
     NodeList targets;

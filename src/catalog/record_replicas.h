@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -16,6 +17,11 @@ namespace proto {
 class PutRecordRequest;
 }  // namespace proto
 
+/// Node IDs by machine.
+using MachineList = std::map<std::string, std::set<uint32_t>>;
+/// A write reads this many copies of the machine list, and not one from each of a thousand nodes.
+inline constexpr size_t kMachineListSampleSize = 15;
+
 /// Which catalog records the live nodes held at one time, and access to them. Not thread-safe.
 class RecordReplicas {
  public:
@@ -23,7 +29,17 @@ class RecordReplicas {
   RecordReplicas(RpcClient& rpc_client, const std::vector<proto::HeartbeatRequest>& live_nodes);
 
   const std::vector<proto::HeartbeatRequest>& get_nodes() const { return nodes_; }
-  std::set<std::string> list_machines() const;
+  /// Returns the nodes that have answered, which may be only some of a machine's.
+  MachineList list_machines() const;
+  /// Fails unless every node in `expected` has answered, on at least 4 machines and on all but 3.
+  /// Errors: kUnavailable, naming the other machines and their nodes.
+  Status check_coverage(const MachineList& expected) const;
+
+  /// From now on, copies on `machines` are neither written nor counted, unless fewer than 4 other
+  /// machines are writable.
+  void set_drained_machines(std::set<std::string> machines);
+  /// Returns list_machines() without the drained ones.
+  MachineList list_undrained_machines() const;
 
   /// Lacks the watermark.
   const RecordSummary& get_listing() const { return listing_; }
@@ -39,13 +55,22 @@ class RecordReplicas {
   /// than 3 machines have become unreachable since the listing.
   Status write_watermark(CatalogPosition position) const;
 
-  /// Returns the machine list that most nodes hold; it is empty when none holds one.
-  std::set<std::string> read_machine_list() const;
-  /// Stores list_machines() on every node. Errors: the first node's that fails.
+  /// Returns the machine list that most of `max_copy_count` nodes hold; it is empty when no node
+  /// holds one. That of an earlier release has no node IDs.
+  MachineList read_machine_list(size_t max_copy_count = SIZE_MAX) const;
+  /// Stores list_undrained_machines() on every node. Errors: the first node's that fails.
   Status write_machine_list(uint32_t epoch_number) const;
 
-  /// Returns each listed event record, those with more copies first. Errors: kUnavailable.
-  Result<std::vector<proto::EventRecord>> read_events() const;
+  /// Returns the names in all history records. Errors: kUnavailable.
+  Result<std::set<std::string>> read_history_names() const;
+  /// Replicates the history record of a catalog's `events` like an event's record. Does nothing if
+  /// each of them has the digest of the previous one.
+  Status replicate_history(uint32_t epoch_number,
+                           std::span<const proto::CatalogEvent> events) const;
+
+  /// Returns the most complete copy of each listed event record, those with more copies first. A
+  /// copy that lacks the paged content counts as missing from then on. Errors: kUnavailable.
+  Result<std::vector<proto::EventRecord>> read_events();
   /// Brings each event's record, in order, to 7 machines, or to all that accept it; `make_record`
   /// is called only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold
   /// a record, or when more than 3 machines have become unreachable since the listing.
@@ -56,16 +81,27 @@ class RecordReplicas {
  private:
   using NodeList = std::vector<proto::HeartbeatRequest>;
 
+  /// What the writes of several records share.
+  struct WriteState {
+    /// Read before the first write.
+    std::optional<MachineList> machine_list;
+    /// They are not called again, since each call to one costs a timeout.
+    std::set<std::string> unreachable_machines;
+  };
+
+  /// Returns the copies that were read, by index into `nodes_`.
   template <typename Record>
-  std::vector<Record> read_copies(const std::string& name, size_t max_count = SIZE_MAX) const;
-  /// Adds nodes' machines to `machines` until it has 7. Skips `unreachable_machines` and extends
-  /// it, since each call to one costs a timeout. Errors: kUnavailable once it has more than 3.
+  std::map<size_t, Record> read_copies(const std::string& name, size_t max_count = SIZE_MAX) const;
+  Status replicate_record(const proto::PutRecordRequest& request, uint64_t seed,
+                          const std::function<Buffer()>& make_content, WriteState& state) const;
+  /// Adds nodes' machines to `machines` until it has 7.
+  /// Errors: kUnavailable once more than 3 machines are unreachable.
   Status spread_record(const proto::PutRecordRequest& request, const Buffer& content, uint64_t seed,
-                       std::set<std::string>& machines,
-                       std::set<std::string>& unreachable_machines) const;
+                       std::set<std::string>& machines, WriteState& state) const;
 
   RpcClient& rpc_client_;
   NodeList nodes_;
+  std::set<std::string> drained_machines_;
   RecordSummary listing_;
   /// Indexes into `nodes_` by record name.
   std::map<std::string, std::vector<size_t>> holders_;

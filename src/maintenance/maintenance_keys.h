@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "catalog/catalog_keys.h"
 #include "catalog/catalog_snapshot.h"
 #include "etcd/transaction.h"
 #include "proto/maintenance.pb.h"
@@ -12,10 +13,9 @@ namespace fidelis {
 /// The values are proto::MaintenanceLeader and proto::ScrubClock.
 inline const std::string kMaintenanceLeaderKey = "maintenance/leader";
 inline const std::string kScrubClockKey = "maintenance/scrub_clock";
-/// Each holds one field of proto::MaintenanceSettings. Only the drains are catalog events, since a
+/// Holds `is_paused` of proto::MaintenanceSettings. Unlike kDrainsKey it is in no event, since a
 /// pause must not depend on writable disks.
 inline const std::string kPauseKey = "maintenance/settings";
-inline const std::string kDrainsKey = "maintenance/drains";
 
 inline proto::MaintenanceSettings parse_maintenance_settings(const CatalogSnapshot& snapshot) {
   auto settings = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);

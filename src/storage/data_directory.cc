@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "model/format_version.h"
+#include "storage/record_store.h"
 
 namespace fidelis {
 namespace {
@@ -62,6 +63,10 @@ Result<uint64_t> establish_identity(const std::filesystem::path& directory,
   // Each chunk names itself in its checksums, so adopting the directory cannot serve wrong data.
   if (!has_own_identity && !stored.has_code(ErrorCode::kNotFound)) {
     log_warning("replacing a damaged or foreign identity file: path={}", path.string());
+  }
+  // A backup of release 0.1.0 may have been copied over a directory that was migrated.
+  if (has_own_identity && stored->format_version == 1) {
+    FIDELIS_TRY(RecordStore::reset_migration(directory / "records"));
   }
   // TOML integers are signed.
   const uint64_t disk_id = has_own_identity ? stored->disk_id : generate_random_id() >> 1 | 1;

@@ -1,5 +1,9 @@
 #include "storage/record_store.h"
 
+#include <algorithm>
+#include <cstdio>
+#include <tuple>
+
 #include "base/byte_io.h"
 #include "base/digest.h"
 #include "base/files.h"
@@ -10,6 +14,7 @@ namespace fidelis {
 namespace {
 
 constexpr std::string_view kExtension = ".record";
+constexpr std::string_view kDamagedExtension = ".damaged";
 constexpr size_t kMaxNameLength = 200;
 const std::string kFenceName = "epoch";
 
@@ -19,9 +24,32 @@ uint32_t compute_record_checksum(const std::string& cluster_id, const std::strin
   return compute_crc32c(content, compute_crc32c(view_as_bytes(cluster_id + name)));
 }
 
+std::filesystem::path get_marker_path(const std::filesystem::path& directory) {
+  return directory.string() + ".migrated";
+}
+
+/// Neither durable nor required to succeed: a damaged record is unlisted under either name.
+void change_extension(const std::filesystem::path& path, std::string_view extension) {
+  const auto new_path = std::filesystem::path(path).replace_extension(extension);
+  if (std::rename(path.c_str(), new_path.c_str()) != 0) {
+    log_warning("{}", make_errno_error("rename", path).message);
+  }
+}
+
 }  // namespace
 
+Status RecordStore::reset_migration(const std::filesystem::path& directory) {
+  FIDELIS_TRY(remove_file(get_marker_path(directory)));
+  return sync_directory(directory.parent_path());
+}
+
 Status RecordStore::load_records() {
+  // The fault may have ended, or the migration may be due again.
+  const std::vector<std::string> names = FIDELIS_TRY(list_files(kExtension));
+  for (const std::string& name : FIDELIS_TRY(list_files(kDamagedExtension))) {
+    if (std::ranges::count(names, name) != 0) continue;
+    change_extension(directory_ / (name + std::string(kDamagedExtension)), kExtension);
+  }
   if (const Status status = migrate_records(); !status) {
     log_warning("cannot migrate the records yet: {}", status.get_error().message);
   }
@@ -36,11 +64,11 @@ Status RecordStore::load_records() {
 }
 
 Status RecordStore::migrate_records() {
-  const std::filesystem::path marker_path = directory_.string() + ".migrated";
+  const std::filesystem::path marker_path = get_marker_path(directory_);
   if (std::error_code error; std::filesystem::exists(marker_path, error)) return {};
   accepts_former_checksums_ = true;
   const MutexLock lock(write_mutex_);
-  for (const std::string& name : FIDELIS_TRY(list_files())) {
+  for (const std::string& name : FIDELIS_TRY(list_files(kExtension))) {
     if (const Result<Buffer> content = read_record(name)) {
       FIDELIS_TRY(write_record(name, content->get_span()));
     }
@@ -52,6 +80,11 @@ Status RecordStore::migrate_records() {
 Status RecordStore::put_record(const std::string& name, ByteSpan content, uint32_t epoch_number) {
   const MutexLock lock(write_mutex_);
   FIDELIS_TRY(raise_fence(apply_record_write(get_fence(), epoch_number), epoch_number));
+  // Copies of an event's record differ only in that some lack its manifest or annotation.
+  if (name.starts_with("event.")) {
+    const Result<Buffer> stored = read_record(name);
+    if (stored && stored->size() > content.size()) return sync_directory(directory_);
+  }
   return write_record(name, content);
 }
 
@@ -72,25 +105,22 @@ Result<std::vector<std::string>> RecordStore::list_records() const {
     return verified_names_.contains(name);
   };
   std::vector<std::string> names;
-  for (std::string& name : FIDELIS_TRY(list_files())) {
-    if (!is_verified(name)) {
-      Result<Buffer> content = get_record(name);
-      if (content.has_code(ErrorCode::kCorruption)) continue;
-      FIDELIS_TRY(content);
-    }
-    names.push_back(std::move(name));
+  for (std::string& name : FIDELIS_TRY(list_files(kExtension))) {
+    if (is_verified(name) || get_record(name)) names.push_back(std::move(name));
   }
   return names;
 }
 
 Status RecordStore::remove_corrupt_records() {
-  for (const std::string& name : FIDELIS_TRY(list_files())) {
+  for (const std::string& name : FIDELIS_TRY(list_files(kExtension))) {
     const MutexLock lock(write_mutex_);
     const Result<Buffer> content = get_record(name);
-    if (!content.has_code(ErrorCode::kCorruption)) continue;
-    log_error("removing a corrupt record: {}", content.get_error().message);
+    if (!content.has_code(ErrorCode::kCorruption) && !content.has_code(ErrorCode::kIoError)) {
+      continue;
+    }
+    log_error("setting a damaged record aside: {}", content.get_error().message);
     if (name == kFenceName) stored_fence_ = {};
-    FIDELIS_TRY(remove_file(FIDELIS_TRY(get_record_path(name))));
+    change_extension(FIDELIS_TRY(get_record_path(name)), kDamagedExtension);
   }
   return {};
 }
@@ -132,12 +162,12 @@ Result<std::filesystem::path> RecordStore::get_record_path(const std::string& na
   return directory_ / (name + std::string(kExtension));
 }
 
-Result<std::vector<std::string>> RecordStore::list_files() const {
+Result<std::vector<std::string>> RecordStore::list_files(std::string_view extension) const {
   std::vector<std::string> names;
   auto paths = list_directory(directory_);
   if (paths.has_code(ErrorCode::kNotFound)) return names;
   for (const std::filesystem::path& path : FIDELIS_TRY(paths)) {
-    if (path.extension() == kExtension) names.push_back(path.stem());
+    if (path.extension() == extension) names.push_back(path.stem());
   }
   return names;
 }
@@ -162,7 +192,9 @@ Status RecordStore::write_record(const std::string& name, ByteSpan content) {
   Bytes file_content(content.begin(), content.end());
   append_fixed(file_content, compute_record_checksum(cluster_id_, name, content));
   FIDELIS_TRY(fidelis::create_directories(directory_));
-  return write_file_atomically(path, view_as_text(file_content));
+  FIDELIS_TRY(write_file_atomically(path, view_as_text(file_content)));
+  std::ignore = remove_file(std::filesystem::path(path).replace_extension(kDamagedExtension));
+  return {};
 }
 
 }  // namespace fidelis

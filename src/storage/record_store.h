@@ -21,17 +21,23 @@ class RecordStore {
   RecordStore(std::filesystem::path directory, std::string cluster_id)
       : directory_(std::move(directory)), cluster_id_(std::move(cluster_id)) {}
 
-  /// Call first. Migrates the records of release 0.1.0, removes corrupt ones, and reads the fence.
+  /// Makes the next load_records() of `directory` migrate the records of release 0.1.0 again.
+  static Status reset_migration(const std::filesystem::path& directory);
+
+  /// Call first. Migrates the records of release 0.1.0, verifies every record, including those that
+  /// were set aside, and reads the fence.
   Status load_records();
 
-  /// Replaces the record atomically; it is durable on success.
+  /// Replaces the record atomically; it is durable on success. An event's record is never replaced
+  /// by a shorter one.
   /// Errors: kConflict when the fence is past `epoch_number`.
   Status put_record(const std::string& name, ByteSpan content, uint32_t epoch_number);
-  /// Errors: kNotFound; kCorruption, also for another cluster's record.
+  /// Errors: kNotFound; kIoError; kCorruption, also for another cluster's record.
   Result<Buffer> get_record(const std::string& name) const;
   /// Omits the records that failed their latest read; each is read at least once.
   Result<std::vector<std::string>> list_records() const;
-  /// Removes each record whose checksum is wrong, so that a coordinator writes it again.
+  /// Sets aside each record that cannot be read or whose checksum is wrong, so that a coordinator
+  /// writes it again. The file stays, as NAME.damaged, until then.
   Status remove_corrupt_records();
 
   /// Does not wait for the disk.
@@ -41,7 +47,7 @@ class RecordStore {
 
  private:
   Result<std::filesystem::path> get_record_path(const std::string& name) const;
-  Result<std::vector<std::string>> list_files() const;
+  Result<std::vector<std::string>> list_files(std::string_view extension) const;
   Result<Buffer> read_record(const std::string& name) const;
   Status migrate_records();
   Status write_record(const std::string& name, ByteSpan content) FIDELIS_REQUIRES(write_mutex_);

@@ -242,6 +242,32 @@ def test_missing_record_stops_recovery_unless_allowed(cluster, add_batch):
     assert cluster.run_command("batches").stdout.startswith("kept\t")
 
 
+def test_recovery_keeps_an_event_that_only_a_fenced_catalog_has(cluster, add_batch):
+    add_batch(cluster, "only")
+    expected = cluster.view_records()
+    cluster.stop_cluster()
+    memberships = {
+        path: path.read_bytes() for path in cluster.directory.glob("machines/*/etcd_membership.pb")
+    }
+    directories = list_etcd_directories(cluster)
+    for directory in directories:
+        directory.rename(directory.with_name("backup"))
+    cluster.start_cluster()
+    cluster.run_command("admin", "recover-catalog")
+
+    cluster.stop_cluster()
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_name("backup").rename(directory)
+    for path, content in memberships.items():
+        path.write_bytes(content)
+    for path in cluster.directory.glob("machines/*/chunks/*/*/event.0000000001.*"):
+        path.unlink()
+    cluster.start_cluster()
+    assert "batch_count=1" in cluster.run_command("admin", "recover-catalog").stderr
+    assert cluster.view_records() == expected
+
+
 def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add_batch, tmp_path):
     cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
     cluster.run_command("admin", "pause-maintenance")

@@ -56,5 +56,81 @@ TEST_F(RecordReplicasTest, FailsAfterOneRoundOfCallsWhenItIsCutOff) {
   EXPECT_LE(failed_call_count_, 7);
 }
 
+/// 8 machines with 2 real nodes each. Node N is on machine N modulo 8.
+class RecordPlacementTest : public NodeFixture {
+ protected:
+  RecordPlacementTest() {
+    start_nodes(16);
+    event_.set_sequence(1);
+  }
+
+  /// Lists the nodes from `first_id` to `last_id`.
+  RecordReplicas list_replicas(uint32_t first_id = 1, uint32_t last_id = 16) {
+    std::vector<proto::HeartbeatRequest> nodes;
+    for (uint32_t node_id = first_id; node_id <= last_id; ++node_id) {
+      proto::HeartbeatRequest& node = nodes.emplace_back();
+      node.set_node_id(node_id);
+      node.set_machine(std::to_string(node_id % 8));
+      node.set_address(get_address(node_id));
+      node.set_is_writable(true);
+    }
+    return {get_client(), nodes};
+  }
+
+  Status replicate_event(const RecordReplicas& replicas, const std::string& content = "") const {
+    return replicas.replicate_events(0, {&event_, 1}, [&](const proto::CatalogEvent& event) {
+      proto::EventRecord record;
+      *record.mutable_event() = event;
+      record.set_paged_content(content);
+      return record;
+    });
+  }
+
+  /// Counts the nodes up to `last_id` whose copy has `content`.
+  size_t count_copies(uint32_t last_id, const std::string& content = "") {
+    size_t copy_count = 0;
+    for (uint32_t node_id = 1; node_id <= last_id; ++node_id) {
+      const auto records = list_replicas(node_id, node_id).read_events().take_value();
+      copy_count += std::ranges::count(records, content, &proto::EventRecord::paged_content);
+    }
+    return copy_count;
+  }
+
+  proto::CatalogEvent event_;
+};
+
+TEST_F(RecordPlacementTest, MachineHasAnsweredOnlyWithAllOfItsListedNodes) {
+  ASSERT_TRUE(list_replicas().write_machine_list(0));
+  const MachineList expected = list_replicas(1, 1).read_machine_list();
+  EXPECT_TRUE(list_replicas(1, 13).check_coverage(expected));
+  EXPECT_TRUE(list_replicas(1, 12).check_coverage(expected).has_code(ErrorCode::kUnavailable));
+}
+
+TEST_F(RecordPlacementTest, RecordAvoidsNodesThatTheMachineListLacks) {
+  ASSERT_TRUE(list_replicas(1, 7).write_machine_list(0));
+  ASSERT_TRUE(replicate_event(list_replicas()));
+  EXPECT_EQ(count_copies(7), 7);
+}
+
+TEST_F(RecordPlacementTest, CopiesOnDrainedMachinesDoNotCount) {
+  ASSERT_TRUE(replicate_event(list_replicas(1, 7)));
+  RecordReplicas replicas = list_replicas(1, 8);
+  replicas.set_drained_machines({"1"});
+  ASSERT_TRUE(replicate_event(replicas));
+  EXPECT_EQ(count_copies(8), 8);
+  EXPECT_FALSE(replicas.list_undrained_machines().contains("1"));
+  replicas.set_drained_machines({"1", "2", "3", "4", "5"});
+  EXPECT_EQ(replicas.list_undrained_machines().size(), 8);
+}
+
+TEST_F(RecordPlacementTest, TheOnlyCompleteCopyIsReadAndReplicated) {
+  ASSERT_FALSE(replicate_event(list_replicas(5, 5), "manifest"));
+  ASSERT_TRUE(replicate_event(list_replicas(1, 7)));
+  RecordReplicas replicas = list_replicas(1, 7);
+  EXPECT_EQ(replicas.read_events()->at(0).paged_content(), "manifest");
+  ASSERT_TRUE(replicate_event(replicas, "manifest"));
+  EXPECT_EQ(count_copies(7, "manifest"), 7);
+}
+
 }  // namespace
 }  // namespace fidelis

@@ -60,6 +60,36 @@ TEST_F(RecordStoreTest, ChecksumsWithoutAClusterIdAreMigratedOnce) {
   EXPECT_EQ(view_as_text(records.get_record("commit.1")->get_span()), "kept");
 }
 
+TEST_F(RecordStoreTest, DamagedRecordIsKeptUntilItIsReplaced) {
+  ASSERT_TRUE(open_store().put_record("event.1", view_as_bytes("content"), 0));
+  const std::filesystem::path damaged_path = directory_.get_path() / "records/event.1.damaged";
+  EXPECT_THAT(*open_store("mistyped").list_records(), IsEmpty());
+  EXPECT_TRUE(exists(damaged_path));
+  EXPECT_THAT(*open_store().list_records(), ElementsAre("event.1"));
+
+  flip_file_bit(directory_.get_path() / "records/event.1.record", 1);
+  ASSERT_TRUE(open_store().put_record("event.1", view_as_bytes("content"), 0));
+  EXPECT_FALSE(exists(damaged_path));
+}
+
+TEST_F(RecordStoreTest, UnreadableRecordDoesNotHideTheOthers) {
+  ASSERT_TRUE(open_store().put_record("event.1", {}, 0));
+  // read(2) of a directory fails.
+  ASSERT_TRUE(create_directory(directory_.get_path() / "records/event.2.record"));
+  RecordStore& records = open_store();
+  ASSERT_TRUE(records.list_records());
+  EXPECT_THAT(*records.list_records(), ElementsAre("event.1"));
+  EXPECT_TRUE(records.put_record("event.2", {}, 0));
+}
+
+TEST_F(RecordStoreTest, EventRecordIsNotReplacedByACopyWithoutContent) {
+  RecordStore& records = open_store();
+  for (const char* content : {"event", "event and manifest", "event"}) {
+    ASSERT_TRUE(records.put_record("event.1", view_as_bytes(content), 0));
+  }
+  EXPECT_EQ(view_as_text(records.get_record("event.1")->get_span()), "event and manifest");
+}
+
 TEST_F(RecordStoreTest, FenceGrantsAnEpochOnceAndSurvivesARestart) {
   ASSERT_TRUE(open_store().claim_epoch(2));
   RecordStore& records = open_store();

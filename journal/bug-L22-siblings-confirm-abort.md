@@ -1,0 +1,23 @@
+# L22: maintenance deleted an acknowledged batch because sibling nodes answered for its record holders
+
+**Found by** a model that tested the records on the nodes.
+
+**Symptom.** 7 machines with 4 nodes each. etcd was restored from a copy made during an ingest, and the 7 nodes with the
+commit record started late. The old catalog was admitted, expired the attempt, and deleted 51 to 53 of its 70 chunks.
+
+**Cause.** A record is on one node of a machine, but `check_replica_coverage` counted a machine once any of its nodes had
+answered. The machine list had no node IDs. Admission, recovery, the epoch claim and the evidence for an abort all use
+that check.
+
+**Fix.** The machine list names each machine's live nodes, and a machine counts only when all of them have answered. A list
+of an earlier release stands for all registered nodes of its machines. The same hole existed for a node that had joined
+or returned since the list was written, so a write now puts its copies on listed nodes first.
+
+**Options.** Requiring every *registered* node needs no new field, but 4 machines with one dead disk each would then block
+every restart. Writing a record to every node of a machine multiplies the fsyncs, and fails for a node that is down.
+
+**Tests.** The regression case L22; `RecordPlacementTest.MachineHasAnsweredOnlyWithAllOfItsListedNodes` and
+`RecordAvoidsNodesThatTheMachineListLacks`.
+
+**Cost.** A restart waits for late nodes on 4 or more machines. Each acknowledged event and each watermark reads up to 15
+copies of the machine list, in one more round of calls; that was not timed.
