@@ -59,7 +59,8 @@ class Scan {
   ///
   /// No callback runs after the return. Errors: the first of `process` or `consume`; kCancelled;
   /// kOutOfMemory; kUnavailable or kCorruption when no source is left; kFailedPrecondition when a
-  /// forced layout is absent or a named sample has been erased; kNotFound for a withdrawn batch.
+  /// forced layout is absent; kConflict when a withdrawal has changed what the scan has yet to
+  /// read.
   template <typename Output>
   Status run_scan(const std::function<Result<Output>(RowBlock&)>& process,
                   const std::function<Status(Output)>& consume) {

@@ -65,18 +65,8 @@ struct ScanStats {
   /// Reads that failed a checksum or found a chunk that its node knows to be corrupt.
   uint64_t corrupt_read_count = 0;
 
-  /// A selected sample was withdrawn while the scan ran, so its later cells may be missing. All
-  /// other cells are intact. A scan that names the sample fails instead.
+  /// The scan has failed with kConflict, because a withdrawal changed what it had yet to read.
   bool has_withdrawn_samples = false;
-  /// A selected batch was withdrawn while the scan ran. Either its later sites are absent and
-  /// `has_withdrawn_samples` is set, or the scan fails: see
-  /// ScanRequest::tolerates_batch_withdrawal().
-  bool has_withdrawn_batch = false;
 };
-
-/// For a scan that ends with ScanStats::has_withdrawn_samples.
-inline constexpr const char* kWithdrawalWarning =
-    "a sample was withdrawn during the scan, so its later cells are missing; run the query again "
-    "for a result without it";
 
 }  // namespace fidelis

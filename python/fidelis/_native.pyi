@@ -7,7 +7,6 @@ from numpy.typing import NDArray
 
 from fidelis.results import NamedArray
 
-WITHDRAWAL_WARNING: str
 UNDECLARED_BATCH_WARNING: str
 
 class Connection: ...
@@ -103,6 +102,8 @@ Extents = tuple[int, dict[str, tuple[int, int, bool]]]
 # Zero-based, half-open ranges by contig.
 Ranges = dict[str, list[tuple[int, int]]]
 
+PinnedSnapshot = tuple[list[str], str, dict[str, list[int]]]
+
 class RowIndex:
     # The fields of fidelis.dataset.RowChunk.
     chunks: list[tuple[Ranges, int, int, int, int]]
@@ -111,7 +112,8 @@ class RowIndex:
     empty_arrays: list[NamedArray]
     key_names: dict[str, str]
     computed_array_names: set[str]
-    sample_digest: str
+    batch_names: list[str]
+    snapshot: PinnedSnapshot
     sample_names: list[str]
 
 def index_rows(connection: Connection, query: Query, chunk_row_count: int, /) -> RowIndex: ...
@@ -120,7 +122,7 @@ def read_row_chunk(
     query: Query,
     regions: Ranges,
     extents: Extents,
-    sample_digest: str,
+    snapshot: PinnedSnapshot,
     array_names: set[str],
     /,
 ) -> tuple[list[NamedArray], bool]: ...
@@ -183,4 +185,4 @@ def count_alleles(
     options: CountOptions,
     memory_limit_bytes: int | None,
     /,
-) -> tuple[list[NamedArray], bool, Shard | None]: ...
+) -> tuple[list[NamedArray], Shard | None]: ...

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fidelis import _native
-from fidelis.errors import ConflictError, NotFoundError
+from fidelis.errors import ConflictError
 from fidelis.query import QueryOptions, make_query
 
 REMEDY = "open the dataset again"
@@ -71,7 +71,7 @@ class ChunkReader:
     samples: list[str] | None
     options: QueryOptions
     extents: "_native.Extents"
-    sample_digest: str
+    snapshot: "_native.PinnedSnapshot"
 
     def read_chunk(self, group: ArrayGroup, chunk: RowChunk) -> dict[str, NDArray[Any]]:
         options: QueryOptions = {**self.options, "info": group.info_keys or False}
@@ -81,11 +81,10 @@ class ChunkReader:
                 make_query(None, self.samples, group.fields, options),
                 chunk.regions,
                 self.extents,
-                self.sample_digest,
+                self.snapshot,
                 {*group.empty_arrays, "variant_contig", "variant_position"},
             )
-        except (ConflictError, NotFoundError) as error:
-            # Every name of the query existed when the dataset was opened.
+        except ConflictError as error:
             raise ConflictError(f"{error}; {REMEDY}") from None
         if has_undeclared_cells:
             warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=2)

@@ -95,13 +95,10 @@ class Client:
         """As read().to_xarray(), with Dask arrays whose chunks each worker reads from the nodes.
 
         The call scans the selected sites to find the shapes, and pins the current batches. Once a
-        selected sample is withdrawn, reading a chunk raises ConflictError.
+        withdrawal changes a chunk, reading it raises ConflictError.
         """
         from fidelis import dataset
 
-        if options.get("batches") is None:
-            batches = self.list_batches(freeze=options.get("freeze"))
-            options["batches"] = [batch.name for batch in batches]
         cluster = ClusterAddress(self._config_path, self._thread_count)
         return dataset.open_dataset(
             self._get_connection(), cluster, regions, samples, fields, chunk_row_count, options
@@ -138,11 +135,9 @@ class Client:
         AF is masked where it is undefined. With `carriers`, CARRIERS holds arrays of sample names.
         `groups` is a file, or maps each group to its samples; it gives a row per allele and GROUP.
         """
-        arrays, has_withdrawn_samples, shard = _native.count_alleles(
+        arrays, shard = _native.count_alleles(
             *self._make_count_arguments(regions, samples, carriers, non_reference, groups, options)
         )
-        if has_withdrawn_samples:
-            warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=2)
         return make_count_table(arrays, carriers, shard)
 
     def scan_counts(
@@ -311,8 +306,6 @@ class Client:
 def _finish_scan(cursor: _native.Cursor) -> dict[str, Any]:
     """Returns the statistics of a scan that has ended, and warns the client method's caller."""
     stats: dict[str, Any] = json.loads(cursor.format_stats())
-    if stats["has_withdrawn_samples"]:
-        warnings.warn(_native.WITHDRAWAL_WARNING, stacklevel=3)
     if cursor.has_undeclared_cells():
         warnings.warn(_native.UNDECLARED_BATCH_WARNING, stacklevel=3)
     return stats

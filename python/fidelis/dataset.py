@@ -33,13 +33,11 @@ def open_dataset(
     chunk_row_count: int | None,
     options: QueryOptions,
 ) -> xarray.Dataset:
-    """`options` must name the batches."""
     if options.get("shard") is not None:
         raise InvalidArgumentError("a dataset has chunks instead of shards")
     if chunk_row_count is not None and chunk_row_count < 1:
         raise InvalidArgumentError(f"chunk_row_count={chunk_row_count} is not positive")
     # An iterator could be neither read twice nor pickled.
-    options["batches"] = convert_names(options["batches"])
     options["apply_filters"] = convert_names(options.get("apply_filters"))
     query = make_query(regions, samples, fields, options)
     index = _native.index_rows(connection, query, chunk_row_count or 0)
@@ -57,10 +55,11 @@ def make_reader(
     cluster: ClusterAddress, options: QueryOptions, index: _native.RowIndex
 ) -> ChunkReader:
     pinned = cast(QueryOptions, {k: v for k, v in options.items() if k not in RESOLVED_OPTIONS})
+    pinned["batches"] = index.batch_names
     samples = index.sample_names or None
     if options.get("exclude_samples") is not None:
         pinned["exclude_samples"], samples = samples, None
-    return ChunkReader(cluster, samples, pinned, index.extents, index.sample_digest)
+    return ChunkReader(cluster, samples, pinned, index.extents, index.snapshot)
 
 
 def group_arrays(index: _native.RowIndex, options: QueryOptions) -> list[ArrayGroup]:

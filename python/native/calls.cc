@@ -69,7 +69,6 @@ void bind_calls(nanobind::module_& module) {
       .def_ro("shard", &TableStream::shard)
       .def("list_warnings", [](const TableStream& stream) {
         std::vector<std::string> warnings;
-        if (stream.stats->has_withdrawn_samples) warnings.emplace_back(kWithdrawalWarning);
         if (stream.stats->has_undeclared_cells) warnings.emplace_back(kUndeclaredBatchWarning);
         return warnings;
       });

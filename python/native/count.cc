@@ -187,8 +187,7 @@ nanobind::tuple run_count(const Connection& connection, const Selection& selecti
       PyErr_WarnEx(PyExc_UserWarning, kUndeclaredBatchWarning, /*stack_level=*/2) != 0) {
     throw nanobind::python_error();
   }
-  return nanobind::make_tuple(convert_arrays(result.arrays), result.stats.has_withdrawn_samples,
-                              result.shard);
+  return nanobind::make_tuple(convert_arrays(result.arrays), result.shard);
 }
 
 }  // namespace

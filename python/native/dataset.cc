@@ -8,6 +8,7 @@
 #include "blocking_call.h"
 #include "connection.h"
 #include "conversion.h"
+#include "executor/catalog_queries.h"
 #include "query.h"
 #include "query/arrays/array_scan.h"
 #include "query/arrays/row_index.h"
@@ -20,18 +21,35 @@ namespace nb = nanobind;
 using PlainRanges = std::map<std::string, std::vector<std::pair<int64_t, int64_t>>>;
 using PlainExtents =
     std::pair<uint32_t, std::map<std::string, std::tuple<uint8_t, uint32_t, bool>>>;
+using PlainSnapshot =
+    std::tuple<std::vector<std::string>, std::string, std::map<std::string, std::vector<uint32_t>>>;
 
 struct DatasetIndex : RowIndex {
-  /// The listed samples, after reading their file and skipping unknown ones.
+  /// The listed samples that `batch_names` have, after reading their file.
   std::vector<std::string> sample_names;
 };
+
+/// Leaves out the excluded samples of other batches, whose withdrawal would make the names unknown.
+Result<std::vector<std::string>> list_pinned_samples(Session& session, const ScanRequest& request,
+                                                     const RowIndex& index) {
+  if (!request.excludes_samples) return request.sample_names;
+  const std::vector<size_t> unknown_indexes =
+      FIDELIS_TRY(find_unknown_samples(session, request.sample_names, index.batch_names));
+  std::vector<std::string> names;
+  for (size_t name_index = 0; name_index < request.sample_names.size(); ++name_index) {
+    if (std::ranges::binary_search(unknown_indexes, name_index)) continue;
+    names.push_back(request.sample_names[name_index]);
+  }
+  return names;
+}
 
 DatasetIndex run_index(const Connection& connection, const Query& query, uint64_t chunk_row_count) {
   return call_cancellable([=](const std::stop_token& stop_token) -> Result<DatasetIndex> {
     const ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
     RowIndex index = FIDELIS_TRY(
         index_rows(*connection.scan_client, request, query.options, chunk_row_count, stop_token));
-    return DatasetIndex{std::move(index), request.sample_names};
+    auto sample_names = FIDELIS_TRY(list_pinned_samples(*connection.session, request, index));
+    return DatasetIndex{std::move(index), std::move(sample_names)};
   });
 }
 
@@ -77,19 +95,17 @@ RegionSet restore_regions(const PlainRanges& plain) {
 /// Returns the arrays among `array_names`, and whether a row left AF undefined.
 nb::tuple read_row_chunk(const Connection& connection, const Query& query,
                          const PlainRanges& regions, const PlainExtents& extents,
-                         const std::string& sample_digest,
-                         const std::set<std::string>& array_names) {
+                         const PlainSnapshot& snapshot, const std::set<std::string>& array_names) {
   auto [arrays, has_undeclared_cells] =
       call_cancellable([=](const std::stop_token& stop_token) -> Result<std::pair<ArraySet, bool>> {
         ScanRequest request = FIDELIS_TRY(query.make_request(*connection.session));
         request.regions = restore_regions(regions);
         request.loads_sample_names = false;
         const View view =
-            FIDELIS_TRY(open_view(*connection.scan_client, std::move(request), query.options));
-        FIDELIS_TRY(check_samples(*view.scan, sample_digest));
+            FIDELIS_TRY(open_pinned_view(*connection.scan_client, std::move(request), query.options,
+                                         std::make_from_tuple<PinnedSnapshot>(snapshot)));
         view.scan->set_stop_token(stop_token);
         ArraySet rows = FIDELIS_TRY(read_arrays(view, *connection.pool, restore_extents(extents)));
-        FIDELIS_TRY(check_samples(*view.scan, sample_digest));
         return std::pair(std::move(rows), view.plan.matrix->has_undeclared_cells.load());
       });
   std::erase_if(arrays, [&](const Array& array) { return !array_names.contains(array.name); });
@@ -108,7 +124,12 @@ void bind_dataset(nb::module_& module) {
                    [](const DatasetIndex& index) { return convert_arrays(index.empty_arrays); })
       .def_ro("key_names", &DatasetIndex::key_names)
       .def_ro("computed_array_names", &DatasetIndex::computed_array_names)
-      .def_ro("sample_digest", &DatasetIndex::sample_digest)
+      .def_ro("batch_names", &DatasetIndex::batch_names)
+      .def_prop_ro("snapshot",
+                   [](const DatasetIndex& index) {
+                     const auto& [contig_order, sample_digest, info_key_batches] = index.snapshot;
+                     return PlainSnapshot(contig_order, sample_digest, info_key_batches);
+                   })
       .def_ro("sample_names", &DatasetIndex::sample_names);
   module.def("index_rows", run_index);
   module.def("read_row_chunk", read_row_chunk);

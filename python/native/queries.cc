@@ -146,7 +146,6 @@ void bind_queries(nb::module_& module) {
            })
       .def("format_stats",
            [](const Cursor& cursor) { return format_stats_json(cursor.view->scan->get_stats()); });
-  module.attr("WITHDRAWAL_WARNING") = kWithdrawalWarning;
   module.attr("UNDECLARED_BATCH_WARNING") = kUndeclaredBatchWarning;
   module.def("open_cursor", open_cursor);
   module.def(

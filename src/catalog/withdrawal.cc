@@ -110,6 +110,13 @@ std::vector<std::string> list_undecided_info_keys(const proto::Manifest& manifes
   return list_stored_optional_keys(manifest, record);
 }
 
+std::vector<std::string> list_hidden_info_keys(const proto::Manifest& manifest,
+                                               const proto::BatchRecord& record) {
+  std::vector<std::string> names = list_undecided_info_keys(manifest, record);
+  names.insert(names.end(), record.erased_info_keys().begin(), record.erased_info_keys().end());
+  return names;
+}
+
 std::vector<std::string> decide_info_keys(const proto::Manifest& manifest,
                                           std::span<const std::string> kept_keys,
                                           proto::BatchRecord& record) {
@@ -132,9 +139,7 @@ std::vector<int32_t> find_erased_key_indexes(const proto::Manifest& manifest,
 
 proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::BatchRecord& record) {
   if (record.withdrawn_sample_indexes().empty()) return manifest;
-  std::vector<std::string> hidden_keys = list_undecided_info_keys(manifest, record);
-  hidden_keys.insert(hidden_keys.end(), record.erased_info_keys().begin(),
-                     record.erased_info_keys().end());
+  const std::vector<std::string> hidden_keys = list_hidden_info_keys(manifest, record);
   proto::Manifest redacted = manifest;
   redacted.clear_content_digest();
   redacted.clear_part_digests();
@@ -164,6 +169,30 @@ std::vector<uint64_t> hash_withdrawn_names(const Batch& batch) {
     hashes.push_back(hash_sample_name(batch.manifest->sample_names(static_cast<int>(index))));
   }
   return hashes;
+}
+
+google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> list_batch_withdrawals(
+    const CatalogSnapshot& snapshot) {
+  constexpr int kMaxListedSampleCount = 1024;
+  google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> withdrawals;
+  for (const auto& [attempt_id, batch] : snapshot.get_batches()) {
+    const bool is_withdrawn = batch->record.state() == proto::BATCH_STATE_WITHDRAWN;
+    const auto& sample_indexes = batch->record.withdrawn_sample_indexes();
+    if (!is_withdrawn && sample_indexes.empty()) continue;
+    proto::BatchWithdrawals& entry = *withdrawals.Add();
+    entry.set_attempt_id(attempt_id);
+    entry.set_is_batch_withdrawn(!batch->is_committed());
+    if (!batch->is_committed()) continue;
+    entry.set_withdrawn_sample_count(sample_indexes.size());
+    const auto& starts = batch->manifest->sample_group_starts();
+    for (int rank = std::max(0, sample_indexes.size() - kMaxListedSampleCount);
+         rank < sample_indexes.size(); ++rank) {
+      const auto start = std::ranges::upper_bound(starts, sample_indexes[rank]) - 1;
+      entry.add_sample_group_indexes(start - starts.begin());
+      entry.add_sample_indexes(sample_indexes[rank] - *start);
+    }
+  }
+  return withdrawals;
 }
 
 WithdrawnNames::WithdrawnNames(const CatalogSnapshot& snapshot) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "catalog/catalog_snapshot.h"
+#include "proto/access.pb.h"
 
 /// What a withdrawal of samples means for their batch and for their names; no I/O.
 ///
@@ -17,6 +18,10 @@ namespace fidelis {
 /// Returns the optional keys that are hidden and await a decision.
 std::vector<std::string> list_undecided_info_keys(const proto::Manifest& manifest,
                                                   const proto::BatchRecord& record);
+
+/// Returns the keys that clients do not receive: the undecided and the erased ones.
+std::vector<std::string> list_hidden_info_keys(const proto::Manifest& manifest,
+                                               const proto::BatchRecord& record);
 
 /// Records the decision to erase the optional keys other than `kept_keys`, and returns those that
 /// no earlier decision has erased. `record` has a withdrawn sample.
@@ -34,6 +39,10 @@ proto::Manifest redact_manifest(const proto::Manifest& manifest, const proto::Ba
 
 /// Returns a hash of each name that was withdrawn from `batch`. The hashes outlive its manifest.
 std::vector<uint64_t> hash_withdrawn_names(const Batch& batch);
+
+/// Returns GetAccessListResponse.withdrawals.
+google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> list_batch_withdrawals(
+    const CatalogSnapshot& snapshot);
 
 /// The names that were withdrawn as samples, also from batches that were withdrawn later.
 class WithdrawnNames {

@@ -34,7 +34,6 @@ ProgressCallback TableArguments::make_progress_callback(const char* command_name
 }
 
 void print_count_warnings(const CountStats& stats) {
-  if (stats.has_withdrawn_samples) print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
   if (stats.has_undeclared_cells) {
     print_diagnostic("fidelis: warning: {}\n", kUndeclaredBatchWarning);
   }

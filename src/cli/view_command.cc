@@ -83,9 +83,6 @@ Status run_view(const CommandLine& command_line, ViewArguments& arguments) {
   const Status status =
       write_view(view, arguments.output,
                  writes_to_terminal ? ProgressCallback() : make_progress_bar("view", "sites"));
-  if (view.scan->get_stats().has_withdrawn_samples) {
-    print_diagnostic("fidelis: warning: {}\n", kWithdrawalWarning);
-  }
   const ScanStats stats = view.scan->get_stats();
   const Status stats_status =
       arguments.stats_path.empty() ? Status() : stats_file.write_json(format_stats_json(stats));

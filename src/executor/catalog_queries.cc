@@ -23,6 +23,7 @@ Status fetch_deferred_slots(Session& session, const proto::PlanScanRequest& plan
     for (proto::LocatedSlot& slot : *page.mutable_slots()) *plan.add_slots() = std::move(slot);
     plan.mutable_grants()->MergeFrom(page.grants());
     plan.set_has_deferred_slots(page.has_deferred_slots());
+    plan.set_withdrawal_revision(page.withdrawal_revision());
   }
   return {};
 }

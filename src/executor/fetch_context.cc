@@ -16,8 +16,8 @@ FetchContext::FetchContext(ScanResources& client_resources, std::shared_ptr<Even
       traffic_class(request.traffic_class),
       stats(scan_stats),
       fetcher(resources, loop, traffic_class, stats),
-      directory(resources, *loop, fetcher, request, stats),
-      grants(resources, *loop, request, stats),
+      directory(resources, *loop, fetcher),
+      grants(resources, *loop),
       next_check_time_(resources.get_time() + tuning::kMinCheckInterval),
       base_latency_(std::max(tuning::kMinBaseLatency, resources.hedge_policy.get_p90_latency())) {}
 
@@ -92,15 +92,10 @@ bool FetchContext::admit_hedge(uint32_t node_id, double gain, const ReadCost& co
   return is_admitted;
 }
 
-bool FetchContext::accept_batch_withdrawal(const ScanBatch& batch, bool is_tolerated) {
-  stats.has_withdrawn_batch = true;
-  stats.has_withdrawn_samples |= is_tolerated;
-  if (!is_tolerated) fail_scan(make_batch_withdrawal_error(batch));
-  return is_tolerated;
-}
-
 void FetchContext::fail_scan(const Error& error) {
-  if (status_) status_ = error;
+  if (!status_) return;
+  status_ = error;
+  stats.has_withdrawn_samples = error.code == ErrorCode::kConflict;
 }
 
 }  // namespace fidelis

@@ -48,9 +48,6 @@ class FetchContext {
   /// Decides on a hedge of a read from `node_id`, as HedgePolicy does, and counts it.
   bool admit_hedge(uint32_t node_id, double gain, const ReadCost& cost);
 
-  /// Records the withdrawal of `batch`, and fails the scan unless `is_tolerated`, which it returns.
-  bool accept_batch_withdrawal(const ScanBatch& batch, bool is_tolerated);
-
   /// Makes the scan fail. The first error is kept.
   void fail_scan(const Error& error);
   const Status& get_status() const { return status_; }

@@ -1,6 +1,6 @@
 #include "executor/grant_directory.h"
 
-#include "executor/stripe_directory.h"
+#include "executor/snapshot_guard.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -27,8 +27,8 @@ void GrantDirectory::renew_grants(const ScanBatch& batch, Callback callback) {
   *request.mutable_field_names() = plan_request.field_names();
   loop_.offload_task(
       resources_.coordinator_pool,
-      [transport = resources_.transport, request = std::move(request)] {
-        return transport->get_grants(request);
+      [transport = resources_.transport, guard = batch.guard, request = std::move(request)] {
+        return SnapshotGuard::check_reply(guard.get(), *transport, transport->get_grants(request));
       },
       [this, &batch, &waiters](Result<proto::GetGrantsResponse> reply) {
         const Status status = store_response(batch, std::move(reply));
@@ -39,8 +39,6 @@ void GrantDirectory::renew_grants(const ScanBatch& batch, Callback callback) {
 Status GrantDirectory::store_response(const ScanBatch& batch,
                                       Result<proto::GetGrantsResponse> reply) {
   proto::GetGrantsResponse response = FIDELIS_TRY(std::move(reply));
-  if (response.has_withdrawn_samples() && names_samples_) return make_sample_withdrawal_error();
-  stats_.has_withdrawn_samples |= response.has_withdrawn_samples();
   renewals_[&batch].grants = FIDELIS_TRY(BatchGrants::parse_grants(
       std::move(*response.mutable_grants()), batch.grants->get_request()));
   return {};

@@ -14,18 +14,13 @@ class GrantDirectory {
  public:
   using Callback = std::function<void(Status)>;
 
-  GrantDirectory(ScanResources& resources, EventLoop& loop, const ScanRequest& request,
-                 ScanStats& stats)
-      : resources_(resources),
-        loop_(loop),
-        names_samples_(request.names_samples()),
-        stats_(stats) {}
+  GrantDirectory(ScanResources& resources, EventLoop& loop) : resources_(resources), loop_(loop) {}
 
   SlotGrant find_grant(const ScanBatch& batch, uint32_t stripe_index, uint32_t slot_index) const;
 
   /// Replaces the grants of `batch`, in one call for all the reads that a node has refused them to,
   /// and then runs `callback` as an event. `batch` must outlive the directory. Errors: the
-  /// coordinator's; kFailedPrecondition when a sample that the request names has been withdrawn.
+  /// coordinator's; kConflict when a withdrawal affects the scan.
   void renew_grants(const ScanBatch& batch, Callback callback);
 
  private:
@@ -40,8 +35,6 @@ class GrantDirectory {
 
   ScanResources& resources_;
   EventLoop& loop_;
-  const bool names_samples_;
-  ScanStats& stats_;
   std::map<const ScanBatch*, Renewal> renewals_;
 };
 

@@ -29,6 +29,20 @@ struct ManifestCache::PartLoad {
 
   auto get_key() const { return std::pair(query->manifest_digest, part_index); }
 
+  /// Takes a part that may be of a later digest, and so must not be cached under this one.
+  Status use_later_part(std::string_view frame) {
+    part = std::make_shared<proto::Manifest>(FIDELIS_TRY(decompress_manifest(frame)));
+    for (const uint32_t sample_index : sample_indexes) {
+      const auto name_index = static_cast<int>(sample_index % kSampleNamesPerPart);
+      if (name_index < part->sample_names_size() && part->sample_names(name_index).empty()) {
+        return make_error(ErrorCode::kConflict,
+                          "sample_index={} of attempt_id={:016x} was withdrawn after the plan",
+                          sample_index, query->attempt_id);
+      }
+    }
+    return {};
+  }
+
   Status add_content(ManifestContent& content) const {
     if (part_index == kDescriptionPartIndex) content.description = part;
     for (const uint32_t sample_index : sample_indexes) {
@@ -96,7 +110,9 @@ Result<size_t> ManifestCache::fetch_parts(Session& session, std::span<PartLoad* 
                       frame_count, loads.size());
   }
   FIDELIS_TRY(thread_pool.run_parallel(frame_count, [&](size_t index) {
-    return insert_part(*loads[index], response.frames(static_cast<int>(index)));
+    const std::string& frame = response.frames(static_cast<int>(index));
+    return response.has_outdated_digest() ? loads[index]->use_later_part(frame)
+                                          : insert_part(*loads[index], frame);
   }));
   return frame_count;
 }

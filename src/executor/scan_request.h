@@ -30,6 +30,9 @@ struct ScanRequest {
   std::string freeze_name;
   /// Set by select_shard(), with `regions`. open_matrix_scan() omits the rows of earlier shards.
   std::optional<Shard> shard;
+  /// These contigs come first, in this order. The store's order changes with the withdrawal of the
+  /// batch that set it.
+  std::vector<std::string> contig_order;
 
   /// FORMAT keys. Absent for all of them; empty for a site-only scan, which reads no tile.
   std::optional<std::vector<std::string>> field_names;
@@ -41,7 +44,7 @@ struct ScanRequest {
   /// The keys of SiteBlock::info that are read; absent for all of them. The keys of the row key are
   /// added when batches are merged. A key that a batch lacks is ignored.
   std::optional<std::vector<std::string>> info_key_names;
-  /// Leaves out the values of AC, AN and AF where only some samples of a batch are selected. Their
+  /// Leaves out the values of AC, AN and AF unless the samples are those of one whole batch. Their
   /// pairs then have the value of a flag.
   bool omits_whole_batch_counts = false;
   /// Lets a scan of one batch without context omit rows at which no selected sample has an ALT
@@ -68,12 +71,11 @@ struct ScanRequest {
     site_columns |= kSiteInfo;
     if (info_key_names) info_key_names->insert(info_key_names->end(), names.begin(), names.end());
   }
-  bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
-  /// Whether a scan of `batch_count` batches continues after one of them is withdrawn. A request
-  /// with names selects only the batches that they refer to.
-  bool tolerates_batch_withdrawal(size_t batch_count) const {
-    return batch_count > 1 && batch_names.empty() && !names_samples();
+  bool reads_info_key(std::string_view name) const {
+    return (site_columns & kSiteInfo) != 0 &&
+           (!info_key_names || std::ranges::count(*info_key_names, name) > 0);
   }
+  bool names_samples() const { return !sample_names.empty() && !excludes_samples; }
 };
 
 }  // namespace fidelis

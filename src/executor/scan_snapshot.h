@@ -11,6 +11,8 @@
 
 namespace fidelis {
 
+class SnapshotGuard;
+
 /// A batch with a selected sample.
 struct ScanBatch {
   /// Its `sample_names` is empty.
@@ -31,6 +33,12 @@ struct ScanBatch {
   SampleNames sample_names = {};
   /// What the nodes serve of `slots`. A scan renews them for the plan's regions when they expire.
   std::shared_ptr<const BatchGrants> grants = {};
+  /// The batches of a snapshot share it.
+  std::shared_ptr<SnapshotGuard> guard = {};
+  /// Of the whole batch.
+  uint32_t withdrawn_sample_count = 0;
+  /// Whether the values of AC, AN and AF are read. Otherwise their pairs have the value of a flag.
+  bool reads_stored_counts = true;
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {

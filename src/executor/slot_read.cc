@@ -283,8 +283,8 @@ void SlotRead::end_read() {
 
 void SlotRead::fail_scan(const Error& error) {
   end_read();
-  // ScanExecution decides whether the scan continues without the batch.
-  if (context_.directory.is_batch_withdrawn(*state_.batch)) return;
+  // A withdrawal does not concern this slot in particular.
+  if (error.code == ErrorCode::kConflict) return context_.fail_scan(error);
   context_.fail_scan(
       error.add_context(fmt::format("{} stripe_index={} slot_index={}", *sources_->description,
                                     state_.stripe_index, state_.slot_index)));

@@ -92,6 +92,10 @@ void SourceRead::load_grant() {
   location_.access.grant = grant_.signed_grant;
 }
 
+ChunkAccess SourceRead::make_direct_access() const {
+  return {.grant = grant_.signed_grant, .is_grant_renewed = location_.access.is_grant_renewed};
+}
+
 bool SourceRead::choose_decoder() {
   const bool allows_parity = grant_.allows_parity(record_->stripe);
   location_.node_id = 0;
@@ -109,11 +113,12 @@ void SourceRead::fail_read(const Error& error) {
   parity_read_.reset();
   ++restart_count_;
   reservation_.reset();
-  if (error.code == ErrorCode::kConflict && grant_.signed_grant && !has_renewed_grant_) {
+  if (error.code == ErrorCode::kConflict && grant_.signed_grant &&
+      !location_.access.is_grant_renewed) {
     const auto refused_grant = grant_.signed_grant;
     load_grant();
     if (grant_.signed_grant != refused_grant) return apply_renewal({});
-    has_renewed_grant_ = true;
+    location_.access.is_grant_renewed = true;
     return context_.grants.renew_grants(*state_.batch,
                                         bind_weakly(*this, &SourceRead::apply_renewal));
   }
@@ -127,7 +132,7 @@ void SourceRead::fail_read(const Error& error) {
 }
 
 void SourceRead::apply_renewal(const Status& status) {
-  if (status.has_code(ErrorCode::kFailedPrecondition)) context_.fail_scan(status.get_error());
+  if (status.has_code(ErrorCode::kConflict)) context_.fail_scan(status.get_error());
   if (!status) return callback_(status.get_error());
   load_grant();
   task_parts_.reset();
@@ -154,7 +159,9 @@ void SourceRead::finish_node_task(TaskOutcome outcome) {
   if (!outcome) return fail_read(outcome.get_error());
   std::optional<TaskResult> result = outcome.take_value();
   if (result) {
-    result = task_parts_->add_result(std::move(*result));
+    outcome = task_parts_->add_result(std::move(*result));
+    if (!outcome) return callback_(outcome.get_error());
+    result = outcome.take_value();
     return result ? finish_task(std::move(*result)) : start_first_step();
   }
   if (grant_.allows_pages) return fetch_index();
@@ -162,6 +169,7 @@ void SourceRead::finish_node_task(TaskOutcome outcome) {
     return callback_(make_error(ErrorCode::kOutOfMemory, "node_id={} keeps declining the task",
                                 location_.node_id));
   }
+  task_parts_->halve_next_part();
   if (decline_count_ == 1 && is_direct(data_.source)) context_.watch_read(weak_from_this());
   retry_time_ = context_.resources.get_time() + backoff_.take_delay();
 }
@@ -191,7 +199,7 @@ void SourceRead::fetch_ranges(std::vector<ByteRange> ranges, Step next_step, Rea
     range_read_ = context_.fetcher.start_read(location_, ranges, callback, std::move(order));
   } else if (data_.source == Source::kParity) {
     parity_read_ = ParityRead::start_read(context_, record_, state_.slot_index, std::move(ranges),
-                                          callback, {.grant = grant_.signed_grant});
+                                          callback, make_direct_access());
   } else {
     context_.loop->post_event(std::bind_front(callback, ChunkFragments(recovered_chunk_)));
   }
@@ -202,7 +210,7 @@ void SourceRead::start_recovery() {
                               make_recovery_task(context_, *record_, state_.slot_index,
                                                  {.traffic_class = context_.traffic_class,
                                                   .stop_token = stop_source_.get_token(),
-                                                  .access = {.grant = grant_.signed_grant}}),
+                                                  .access = make_direct_access()}),
                               bind_weakly(*this, &SourceRead::finish_recovery));
 }
 

@@ -110,6 +110,8 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   /// Takes the next healthy decoder node, or else the client. Returns false if it has no grant.
   bool choose_decoder();
   void load_grant();
+  /// For the stripe's other chunks, from which the client reconstructs this one.
+  ChunkAccess make_direct_access() const;
   void apply_renewal(const Status& status);
   void start_first_step();
   void fail_read(const Error& error);
@@ -139,7 +141,6 @@ class SourceRead : public TimedRead, public std::enable_shared_from_this<SourceR
   std::deque<uint32_t> decoder_node_ids_;
   size_t failed_decoder_count_ = 0;
   SlotGrant grant_;
-  bool has_renewed_grant_ = false;
   /// Counts the restarts, so that the reads from before one are ignored.
   uint32_t restart_count_ = 0;
   /// Set while a declined task waits to be sent again.

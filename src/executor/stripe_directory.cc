@@ -1,54 +1,9 @@
 #include "executor/stripe_directory.h"
 
-#include <algorithm>
-
+#include "executor/snapshot_guard.h"
 #include "executor/tuning.h"
-#include "model/sample_runs.h"
 
 namespace fidelis {
-namespace {
-
-/// Returns nothing when the batch has been withdrawn.
-Result<std::optional<proto::BatchSummary>> fetch_batch_summary(Transport& transport,
-                                                               const proto::Manifest& manifest) {
-  proto::ListBatchesRequest request;
-  request.add_batch_names(manifest.batch_name());
-  auto reply = transport.list_batches(request);
-  if (reply.has_code(ErrorCode::kNotFound)) return std::nullopt;
-  const proto::ListBatchesResponse response = FIDELIS_TRY(reply);
-  for (const proto::BatchSummary& batch : response.batches()) {
-    if (batch.attempt_id() == manifest.attempt_id()) return std::optional(batch);
-  }
-  return std::nullopt;
-}
-
-/// An erased sample decodes as missing, and a stripe does not say which samples it has lost.
-Result<bool> is_any_sample_withdrawn(Transport& transport, const proto::Manifest& manifest,
-                                     std::span<const uint32_t> sample_indexes) {
-  const auto batch = FIDELIS_TRY(fetch_batch_summary(transport, manifest));
-  if (!batch) return true;
-  const auto current_indexes = FIDELIS_TRY(decode_sample_runs(batch->sample_runs()));
-  return !std::ranges::includes(current_indexes, sample_indexes);
-}
-
-uint32_t find_max_erasure_count(const proto::GetStripesResponse& response) {
-  uint32_t count = 0;
-  for (const proto::Stripe& stripe : response.stripes()) {
-    count = std::max(count, stripe.erased_sample_count());
-  }
-  return count;
-}
-
-}  // namespace
-
-Error make_batch_withdrawal_error(const ScanBatch& batch) {
-  return make_error(ErrorCode::kNotFound, "batch \"{}\" has been withdrawn",
-                    batch.manifest->batch_name());
-}
-
-Error make_sample_withdrawal_error() {
-  return {ErrorCode::kFailedPrecondition, "a selected sample was withdrawn during the scan"};
-}
 
 void StripeDirectory::fetch_stripe(const ScanBatch& batch, uint32_t stripe_index,
                                    TimePoint min_time, Callback callback) {
@@ -78,24 +33,16 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   request.set_attempt_id(batch.manifest->attempt_id());
   for (const auto& [stripe_index, callbacks] : waiters) request.add_stripe_indexes(stripe_index);
 
-  auto call = [transport = resources_.transport, request, manifest = batch.manifest,
-               sample_indexes = batch.sample_indexes,
-               checked_count = checked_erasure_counts_[&batch]]() -> Result<StripeLookup> {
-    auto reply = transport->get_stripes(request);
-    if (reply.has_code(ErrorCode::kNotFound) &&
-        !FIDELIS_TRY(fetch_batch_summary(*transport, *manifest))) {
-      return StripeLookup{.is_batch_withdrawn = true};
-    }
-    auto response = FIDELIS_TRY(std::move(reply));
+  auto call = [transport = resources_.transport, request,
+               guard = batch.guard]() -> Result<proto::GetStripesResponse> {
+    auto response = FIDELIS_TRY(
+        SnapshotGuard::check_reply(guard.get(), *transport, transport->get_stripes(request)));
     for (const proto::Stripe& stripe : response.stripes()) FIDELIS_TRY(validate_stripe(stripe));
-    const bool has_withdrawn_samples =
-        find_max_erasure_count(response) > checked_count &&
-        FIDELIS_TRY(is_any_sample_withdrawn(*transport, *manifest, sample_indexes));
-    return StripeLookup{std::move(response), has_withdrawn_samples};
+    return response;
   };
   auto deliver = [this, &batch, waiters = std::move(waiters),
-                  request_time = resources_.get_time()](Result<StripeLookup> lookup) {
-    const Status status = lookup ? store_lookup(batch, request_time, *lookup) : lookup.get_error();
+                  request_time = resources_.get_time()](Result<proto::GetStripesResponse> reply) {
+    const Status status = store_response(batch, request_time, std::move(reply));
     for (const auto& [stripe_index, callbacks] : waiters) {
       const auto found = entries_.find({&batch, stripe_index});
       for (const Callback& callback : callbacks) {
@@ -112,17 +59,9 @@ void StripeDirectory::send_request(const ScanBatch& batch, Waiters waiters) {
   loop_.offload_task(resources_.coordinator_pool, std::move(call), std::move(deliver));
 }
 
-Status StripeDirectory::store_lookup(const ScanBatch& batch, TimePoint request_time,
-                                     StripeLookup& lookup) {
-  if (lookup.is_batch_withdrawn) {
-    withdrawn_batches_.insert(&batch);
-    return make_batch_withdrawal_error(batch);
-  }
-  if (lookup.has_withdrawn_samples && names_samples_) return make_sample_withdrawal_error();
-  stats_.has_withdrawn_samples |= lookup.has_withdrawn_samples;
-  proto::GetStripesResponse& response = lookup.response;
-  uint32_t& checked_count = checked_erasure_counts_[&batch];
-  checked_count = std::max(checked_count, find_max_erasure_count(response));
+Status StripeDirectory::store_response(const ScanBatch& batch, TimePoint request_time,
+                                       Result<proto::GetStripesResponse> reply) {
+  proto::GetStripesResponse response = FIDELIS_TRY(std::move(reply));
   fetcher_.update_nodes(response.nodes());
   const auto nodes = std::make_shared<const NodeEndpoints>(std::move(*response.mutable_nodes()));
   for (proto::Stripe& stripe : *response.mutable_stripes()) {

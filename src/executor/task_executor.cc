@@ -20,7 +20,7 @@ struct PendingTask {
   std::shared_ptr<const proto::TileTask> task;
   TileReadShape shape;
   uint64_t estimated_result_bytes;
-  std::promise<Result<std::optional<Buffer>>> promise;
+  std::promise<Result<Buffer>> promise;
 };
 
 /// Tallies take about 2 bytes a site, and other results grow with the cells.
@@ -134,20 +134,12 @@ class TaskExecutor::State {
     return {};
   }
 
-  /// `data` is null after a failure or the withdrawal of the batch.
+  /// `data` is null after a failure.
   void finish_task(FetchContext& fetch, TaskIterator pending, const SlotData* data) {
     if (!fetch.get_status()) return;
-    if (data != nullptr && data->task_result) {
-      stats_.fallback_task_count += data->index.tile != nullptr || !is_direct(data->source);
-      stats_.reads.useful_bytes += data->task_result->useful_bytes;
-      pending->promise.set_value(data->task_result->bytes);
-    } else if (fetch.accept_batch_withdrawal(
-                   snapshot.batches[std::get<0>(pending->tile_key)],
-                   request_.tolerates_batch_withdrawal(snapshot.batches.size()))) {
-      pending->promise.set_value(std::nullopt);
-    } else {
-      return;
-    }
+    stats_.fallback_task_count += data->index.tile != nullptr || !is_direct(data->source);
+    stats_.reads.useful_bytes += data->task_result->useful_bytes;
+    pending->promise.set_value(data->task_result->bytes);
     started_tasks_.erase(pending);
   }
 

@@ -19,9 +19,8 @@ struct TaskStats {
   uint64_t fallback_task_count = 0;
 };
 
-/// The operator's result. It has no value when the batch has been withdrawn and the request
-/// tolerates that. Errors: those of Scan::run_scan(). After one, all later tasks fail too.
-using TaskFuture = std::future<Result<std::optional<Buffer>>>;
+/// The operator's result. Errors: those of Scan::run_scan(). After one, all later tasks fail too.
+using TaskFuture = std::future<Result<Buffer>>;
 
 /// Runs tile tasks outside a scan, with a scan's choice of source, failover and hedging. A task
 /// runs on the node of either of its tile's chunks, or else on one that decodes its parity.

@@ -15,7 +15,8 @@ TaskOutcome extract_task_result(const proto::TaskOutcome& outcome, const Buffer&
                       "checksum mismatch in a task's result: expected={:#010x} actual={:#010x}",
                       outcome.checksum(), actual);
   }
-  return TaskResult{bytes, outcome.useful_bytes()};
+  return TaskResult{bytes, outcome.useful_bytes(), outcome.remaining_bytes(),
+                    outcome.whole_checksum()};
 }
 
 }  // namespace

@@ -36,10 +36,8 @@ class SessionTransport final : public Transport {
     return session_->call_coordinator<proto::GetGrantsResponse>(request,
                                                                 tuning::kCoordinatorTimeout);
   }
-  Result<proto::ListBatchesResponse> list_batches(
-      const proto::ListBatchesRequest& request) override {
-    return session_->call_coordinator<proto::ListBatchesResponse>(request,
-                                                                  tuning::kCoordinatorTimeout);
+  Result<proto::Empty> check_snapshot(const proto::CheckSnapshotRequest& request) override {
+    return session_->call_coordinator<proto::Empty>(request, tuning::kCoordinatorTimeout);
   }
   Result<RecoveredChunk> recover_primary(const NodeEndpoints& nodes, const proto::Stripe& stripe,
                                          uint32_t slot_index,

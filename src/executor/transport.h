@@ -8,6 +8,7 @@
 #include "executor/session.h"
 #include "proto/coordinator.pb.h"
 #include "proto/grant.pb.h"
+#include "proto/snapshot_check.pb.h"
 
 namespace fidelis {
 
@@ -45,8 +46,7 @@ class Transport {
   virtual Result<proto::GetStripesResponse> get_stripes(
       const proto::GetStripesRequest& request) = 0;
   virtual Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request) = 0;
-  virtual Result<proto::ListBatchesResponse> list_batches(
-      const proto::ListBatchesRequest& request) = 0;
+  virtual Result<proto::Empty> check_snapshot(const proto::CheckSnapshotRequest& request) = 0;
   virtual Result<RecoveredChunk> recover_primary(const NodeEndpoints& nodes,
                                                  const proto::Stripe& stripe, uint32_t slot_index,
                                                  const TransferOptions& options) = 0;

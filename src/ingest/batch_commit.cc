@@ -116,6 +116,7 @@ class PartCommit {
     TransferOptions options{.traffic_class = proto::TRAFFIC_CLASS_INGEST};
     if (!response.grants().empty()) {
       options.access.grant = std::make_shared<const std::string>(response.grants(0));
+      options.access.is_grant_renewed = true;
     }
     return read_site_chunk(session_.get_rpc_client(), nodes, stripe, slot_index, options);
   }

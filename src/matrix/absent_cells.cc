@@ -63,7 +63,7 @@ void AbsenceResolver::add_allele(const NormalizedAllele& allele) {
 
 Absence AbsenceResolver::resolve_batch(uint32_t batch_index) {
   if (!plan_.has_context) return report_undeclared();
-  if (is_block_ || block_.batches[batch_index].is_withdrawn) return Absence::kOtherRow;
+  if (is_block_) return Absence::kOtherRow;
   find_overlaps(batch_index);
   derivation_.evidence.clear();
   derivation_.length = 0;

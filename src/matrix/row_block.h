@@ -43,8 +43,6 @@ struct BatchRows {
   /// them alive.
   std::vector<PackedRow> packed_rows;
   std::vector<std::shared_ptr<const void>> packed_storage;
-  /// The batch was withdrawn during the scan, so `sites` may be incomplete.
-  bool is_withdrawn = false;
 };
 
 /// Consecutive stored rows of the matrix, on one contig. The rows of one position are never split

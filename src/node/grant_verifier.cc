@@ -32,16 +32,56 @@ Result<std::vector<uint32_t>> apply_grant(const proto::Grant& grant, const Chunk
   return std::vector<uint32_t>();
 }
 
+/// Returns the Grant.sample_group_numbers of the slots whose cells the chunk holds: its own, or for
+/// parity those of its stripe. `grant` covers `key`, and has such numbers.
+std::span<const uint32_t> find_sample_group_numbers(const proto::Grant& grant,
+                                                    const ChunkKey& key) {
+  std::span numbers(grant.sample_group_numbers().data(), grant.sample_group_numbers_size());
+  int index = 0;
+  for (; grant.stripe_indexes(index) != key.stripe_index; ++index) {
+    numbers = numbers.subspan(std::popcount(grant.slot_masks(index)));
+  }
+  const uint32_t mask = grant.slot_masks(index);
+  const auto own_number = numbers.subspan(std::popcount(mask & ((1U << key.slot_index) - 1)), 1);
+  return own_number[0] == kParityGroupNumber ? numbers.first(std::popcount(mask)) : own_number;
+}
+
+/// Whether a read of `sample_indexes`, or of all samples if that is empty, may cover cells that
+/// were withdrawn after `grant` was issued. `grant` covers `key`.
+bool may_read_withdrawn_cells(const proto::BatchWithdrawals& withdrawals, const proto::Grant& grant,
+                              const ChunkKey& key, std::span<const uint32_t> sample_indexes) {
+  if (withdrawals.is_batch_withdrawn()) return true;
+  const int64_t added_count =
+      int64_t{withdrawals.withdrawn_sample_count()} - grant.withdrawn_sample_count();
+  if (added_count == 0) return false;
+  const int listed_count = withdrawals.sample_indexes_size();
+  if (added_count < 0 || added_count > listed_count || grant.sample_group_numbers().empty()) {
+    return true;
+  }
+  const std::span<const uint32_t> group_numbers = find_sample_group_numbers(grant, key);
+  for (auto rank = static_cast<int>(listed_count - added_count); rank < listed_count; ++rank) {
+    const uint32_t group_number = kFirstTileGroupNumber + withdrawals.sample_group_indexes(rank);
+    if (std::ranges::count(group_numbers, group_number) > 0 &&
+        (sample_indexes.empty() ||
+         std::ranges::count(sample_indexes, withdrawals.sample_indexes(rank)) > 0)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void GrantVerifier::update_keys(const proto::GetAccessListResponse& response) {
-  auto keys = std::make_shared<Keys>(Keys{response.grant_keys(), response.withdrawal_revision()});
+  auto keys = std::make_shared<Keys>(
+      Keys{response.grant_keys(), response.withdrawal_revision(), response.withdrawals()});
   const MutexLock lock(mutex_);
   keys_ = std::move(keys);
 }
 
 Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
-    const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access) const {
+    const PeerIdentity& peer, const ChunkKey& key, const proto::ChunkAccess& access,
+    std::span<const uint32_t> sample_indexes) const {
   if (peer.role == Role::kServer) return std::vector<uint32_t>();
   const proto::Grant grant = FIDELIS_TRY(parse_signed_grant(access.grant()));
   MutexLock lock(mutex_);
@@ -57,17 +97,24 @@ Result<std::vector<uint32_t>> GrantVerifier::authorize_task(
     return make_error(ErrorCode::kPermissionDenied, "the grant was not issued to user={}",
                       peer.name);
   }
-  if (grant.revision() < state->withdrawal_revision) {
-    return make_error(ErrorCode::kConflict,
-                      "the grant of revision={} precedes the withdrawal of revision={}",
-                      grant.revision(), state->withdrawal_revision);
+  auto hidden_samples = apply_grant(grant, key);
+  if (grant.revision() >= state->withdrawal_revision) return hidden_samples;
+  if (access.is_grant_renewed() && hidden_samples) {
+    const auto batch = std::ranges::find(state->withdrawals, grant.attempt_id(),
+                                         &proto::BatchWithdrawals::attempt_id);
+    if (batch == state->withdrawals.end() ||
+        !may_read_withdrawn_cells(*batch, grant, key, sample_indexes)) {
+      return hidden_samples;
+    }
   }
-  return apply_grant(grant, key);
+  return make_error(ErrorCode::kConflict,
+                    "the grant of revision={} precedes the withdrawal of revision={}",
+                    grant.revision(), state->withdrawal_revision);
 }
 
 Status GrantVerifier::authorize_pages(const PeerIdentity& peer, const ChunkKey& key,
                                       const proto::ChunkAccess& access) const {
-  if (FIDELIS_TRY(authorize_task(peer, key, access)).empty()) return {};
+  if (FIDELIS_TRY(authorize_task(peer, key, access, {})).empty()) return {};
   return make_error(ErrorCode::kPermissionDenied, "the pages of {} hold a withdrawn sample",
                     format_chunk_key(key));
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/mutex.h"
@@ -23,10 +24,12 @@ class GrantVerifier {
   void update_keys(const proto::GetAccessListResponse& response);
 
   /// Returns the samples of the tile whose cells `peer` must not get. A server needs no grant.
+  /// `sample_indexes` are those of the task, and empty for all samples.
   /// Errors: kConflict for a grant that has expired or precedes a withdrawal; kNotFound for a chunk
   /// that an erasure has replaced; kPermissionDenied.
   Result<std::vector<uint32_t>> authorize_task(const PeerIdentity& peer, const ChunkKey& key,
-                                               const proto::ChunkAccess& access) const;
+                                               const proto::ChunkAccess& access,
+                                               std::span<const uint32_t> sample_indexes) const;
 
   /// As authorize_task(), and refuses a tile with such samples.
   Status authorize_pages(const PeerIdentity& peer, const ChunkKey& key,
@@ -36,6 +39,7 @@ class GrantVerifier {
   struct Keys {
     proto::GrantKeys grant_keys;
     int64_t withdrawal_revision = 0;
+    google::protobuf::RepeatedPtrField<proto::BatchWithdrawals> withdrawals;
   };
 
   const std::function<void()> request_refresh_;

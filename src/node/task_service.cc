@@ -66,6 +66,7 @@ class TaskService::TaskBatch {
     Attachment attachment;
     size_t size_bytes = 0;
     for (const auto& result : outcomes) {
+      const proto::TileTask& task = request.tasks(response.outcomes_size()).task();
       proto::TaskOutcome& outcome = *response.add_outcomes();
       if (!result) {
         outcome.set_error_code(static_cast<uint32_t>(result.get_error().code));
@@ -73,16 +74,25 @@ class TaskService::TaskBatch {
         continue;
       }
       const std::optional<TaskResult>& task_result = *result;
-      if (!task_result || size_bytes + task_result->bytes.size() > kMaxAttachmentBytes) {
+      const size_t free_bytes = kMaxAttachmentBytes - size_bytes;
+      if (!task_result ||
+          (task_result->bytes.size() > free_bytes && !task.accepts_partial_result())) {
         outcome.set_is_declined(true);
         declined_counter.add_value();
         continue;
       }
-      outcome.set_size_bytes(task_result->bytes.size());
-      outcome.set_checksum(compute_crc32c(task_result->bytes.get_span()));
+      const Buffer& whole = task_result->bytes;
+      const size_t offset = std::min(task.result_offset(), whole.size());
+      const Buffer bytes = whole.get_slice(offset, std::min(whole.size() - offset, free_bytes));
+      outcome.set_size_bytes(bytes.size());
+      outcome.set_checksum(compute_crc32c(bytes.get_span()));
       outcome.set_useful_bytes(task_result->useful_bytes);
-      size_bytes += task_result->bytes.size();
-      attachment.push_back(task_result->bytes);
+      if (bytes.size() < whole.size()) {
+        outcome.set_remaining_bytes(whole.size() - offset - bytes.size());
+        outcome.set_whole_checksum(compute_crc32c(whole.get_span()));
+      }
+      size_bytes += bytes.size();
+      attachment.push_back(bytes);
       completed_counter.add_value();
     }
     record_read_response(request.traffic_class(), size_bytes, start_time_);
@@ -105,8 +115,10 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
         outcome_(batch_->outcomes[task_index]) {}
 
   void start_task() {
+    const auto& samples = request_.task().sample_indexes();
     const auto hidden_samples =
-        context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access());
+        context_.grants.authorize_task(batch_->call->get_peer(), key_, request_.access(),
+                                       std::span(samples.data(), samples.size()));
     if (!hidden_samples) {
       outcome_ = hidden_samples.get_error();
       return;
@@ -163,7 +175,10 @@ class TaskService::TaskRun : public std::enable_shared_from_this<TaskRun> {
     for (const PageRange& run : runs_)
       input_bytes_ += static_cast<int64_t>(run.page_count * kPageBytes);
     if (choose_dispatch(cpu_time) == Dispatch::kDecline) return {};
-    auto reservation = service_.quota_->reserve_bytes(flow.connection_id, input_bytes_);
+    // A masked task that exceeds the quota takes all of it, because the user has no other source.
+    const uint64_t reserved_bytes =
+        std::min<uint64_t>(input_bytes_, masked_task_ ? kMaxInputBytesPerConnection : UINT64_MAX);
+    auto reservation = service_.quota_->reserve_bytes(flow.connection_id, reserved_bytes);
     if (!reservation) return {};
     reservation_ = reservation.take_value();
     if (flow.amplification > 1 && file_id_ != 0)

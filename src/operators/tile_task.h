@@ -26,6 +26,9 @@ struct TaskResult {
   Buffer bytes;
   /// As ScanStats::useful_bytes.
   uint64_t useful_bytes = 0;
+  /// These two are as in proto::TaskOutcome, if `bytes` is a partial result.
+  uint64_t remaining_bytes = 0;
+  uint32_t whole_checksum = 0;
 };
 
 /// Errors: kInvalidArgument for a selection that does not fit the chunk.

@@ -12,6 +12,11 @@ struct evp_mac_ctx_st;
 /// Signs grants with HMAC-SHA256 under a key that only servers hold (docs/format/wire.md).
 namespace fidelis {
 
+/// The values of Grant.sample_group_numbers.
+inline constexpr uint32_t kSiteGroupNumber = 0;
+inline constexpr uint32_t kParityGroupNumber = 1;
+inline constexpr uint32_t kFirstTileGroupNumber = 2;
+
 std::string generate_grant_key();
 uint32_t compute_grant_key_id(std::string_view key);
 

@@ -31,6 +31,7 @@ FIDELIS_METHOD(PlanScanRequest, kRead, kScan);
 FIDELIS_METHOD(GetSlotsRequest, kRead, kScan);
 FIDELIS_METHOD(GetStripesRequest, kRead, kScan);
 FIDELIS_METHOD(GetGrantsRequest, kRead, kScan);
+FIDELIS_METHOD(CheckSnapshotRequest, kRead, kScan);
 FIDELIS_METHOD(GetSiteGrantRequest, kRead, kNormal);
 FIDELIS_METHOD(ListBatchesRequest, kRead, kScan);
 FIDELIS_METHOD(ListFreezesRequest, kRead, kScan);

@@ -30,6 +30,7 @@ READER_METHODS = {
     *("ListNodes", "ListBatches", "ListFreezes", "FindGenes", "GetStatus", "GetMembership"),
     *("RenewUser", "ListContigs", "FindSamples", "FindUnknownSamples", "GetManifestParts"),
     *("GetRevision", "ListRevokedServers", "GetSiteDensity", "GetGrants", "RelayCall"),
+    "CheckSnapshot",
 }
 INGESTER_METHODS = READER_METHODS | {
     *("WriteChunk", "VerifyStripe", "BeginIngest", "RenewIngest", "PlaceStripe", "RecordStripe"),

@@ -317,17 +317,14 @@ def test_withdrawal_during_a_scan_affects_only_that_sample(start_cluster, refere
     records = result.stdout.splitlines()
     assert_same_records(records, expected[: len(records)])
 
-    # A scan that does not name the sample finishes, without the rest of its cells.
+    # A scan that selects the sample without naming it fails too.
     expected = cluster.view_records("-H", "--no-info")
     first_sample = COHORT.get_sample_names()[0]
     result = run_interrupted_view(cluster, arguments[:2], lambda: withdraw_sample(first_sample))
-    assert result.returncode == 0, result.stderr
-    for line, expected_line in zip(result.stdout.splitlines(), expected, strict=True):
-        row, expected_row = line.split("\t", 10), expected_line.split("\t", 10)
-        cell, expected_cell = row.pop(9), expected_row.pop(9)
-        assert row == expected_row
-        assert cell == expected_cell or set(cell) <= set(".:,/")
-    assert cell != expected_cell
+    assert result.returncode == 1
+    assert "withdrawn during the scan" in result.stderr
+    records = result.stdout.splitlines()
+    assert_same_records(records, expected[: len(records)])
 
 
 def index_cells(records):

@@ -5,13 +5,7 @@ import dataclasses
 import pytest
 from history.checker import find_violations
 from history.count_model import RECORDED_COLUMNS
-from history.model import (
-    Matrix,
-    compute_rows_digest,
-    erase_cells,
-    find_call_positions,
-    find_erased_rows,
-)
+from history.model import Matrix, compute_rows_digest
 from history.operations import History, Operation
 from remove_guards import GUARDS, REPOSITORY_DIRECTORY
 
@@ -23,14 +17,15 @@ def make_change(kind, names, start_time, succeeded=True):
     return Operation(kind, start_time, start_time + 1, succeeded, sample_names=names)
 
 
-def make_scan(names, start_time, erased_index=None, **changes):
+def make_scan(names, start_time, changed_column=None, value=".", **changes):
+    """Two rows get `value` in `changed_column`, which is "INFO" or a sample."""
     rows = MATRIX.get_expected_rows(names, None)
-    if erased_index is not None:
-        erase_cells(rows, erased_index, [2, 3])
-        changes.setdefault("has_withdrawal_warning", True)
+    for index in (2, 3) if changed_column else ():
+        columns = rows[index].split("\t")
+        columns[4 + ["INFO", *names].index(changed_column)] = value
+        rows[index] = "\t".join(columns)
     scan = Operation("scan", start_time, start_time + 1, True, returned_samples=names)
     scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
-    scan.erased_rows = find_erased_rows(names, rows)
     return dataclasses.replace(scan, **changes)
 
 
@@ -42,10 +37,19 @@ def find_broken_promises(*operations):
 ACKNOWLEDGED = make_change("ingest", SECOND, 2)
 UNACKNOWLEDGED = make_change("ingest", SECOND, 2, succeeded=False)
 WITHDRAWAL = make_change("withdraw", FIRST[:1], 2)
-INTERRUPTED_SCAN = Operation(
-    "scan", 2.5, 3.5, error="withdrawn during the scan", sample_names=FIRST[:1]
-)
+CONFLICT = {
+    "succeeded": False,
+    "error": "exit_code=1 a sample was withdrawn during the scan; run the query again",
+}
+INTERRUPTED_SCAN = Operation("scan", 2.5, 3.5, sample_names=FIRST[:1], **CONFLICT)
 FAILED_SCAN = Operation("scan", 2, 3, error="exit_code=1")
+LAYOUT_ERROR = "exit_code=1 the position-major chunk does not exist yet"
+
+
+def make_failed_scan(layout, error, may_lack_second_layout=True):
+    return Operation(
+        "scan", 2, 3, error=error, layout=layout, may_lack_second_layout=may_lack_second_layout
+    )
 
 
 @pytest.mark.parametrize(
@@ -55,7 +59,8 @@ FAILED_SCAN = Operation("scan", 2, 3, error="exit_code=1")
         [UNACKNOWLEDGED, make_scan(FIRST, 4), make_scan(FIRST + SECOND, 6)],
         [WITHDRAWAL, make_scan(FIRST, 2.5), make_scan(FIRST[1:], 4)],
         [WITHDRAWAL, INTERRUPTED_SCAN, make_scan(FIRST[1:], 4)],
-        [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=0)],
+        [WITHDRAWAL, make_scan(FIRST, 2.5, **CONFLICT), make_scan(FIRST[1:], 4)],
+        [make_failed_scan("position", LAYOUT_ERROR), make_scan(FIRST, 5)],
         [Operation("outage", 2.5, 4), FAILED_SCAN, make_scan(FIRST, 5)],
     ],
 )
@@ -81,9 +86,14 @@ def test_allowed_history_passes(operations):
                 make_scan(FIRST, 4),
             ],
         ),
-        ("P4", [make_scan(FIRST, 2.5, erased_index=0)]),
-        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=1)]),
-        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, erased_index=0, has_withdrawal_warning=False)]),
+        ("P4", [make_scan(FIRST, 2.5, FIRST[0])]),
+        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, FIRST[0])]),
+        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, FIRST[1])]),
+        ("P4", [WITHDRAWAL, make_scan(FIRST[1:], 2.5, "INFO", "AC=1")]),
+        ("P4", [WITHDRAWAL, make_scan(FIRST, 2.5, FIRST[0], **CONFLICT), make_scan(FIRST[1:], 4)]),
+        ("P5", [make_failed_scan("position", "exit_code=1 no quorum"), make_scan(FIRST, 5)]),
+        ("P5", [make_failed_scan("position", LAYOUT_ERROR, False), make_scan(FIRST, 5)]),
+        ("P5", [make_failed_scan("sample", "exit_code=1 no readable source"), make_scan(FIRST, 5)]),
         ("P5", [FAILED_SCAN, make_scan(FIRST, 5)]),
         ("P5", [Operation("ingest", 2, 3, error="exit_code=1"), make_scan(FIRST, 5)]),
         ("P5", [INTERRUPTED_SCAN, make_scan(FIRST, 5)]),
@@ -100,7 +110,7 @@ def test_allowed_history_passes(operations):
             "P5",
             [
                 WITHDRAWAL,
-                dataclasses.replace(INTERRUPTED_SCAN, sample_names=[]),
+                dataclasses.replace(INTERRUPTED_SCAN, sample_names=FIRST[1:]),
                 make_scan(FIRST[1:], 5),
             ],
         ),
@@ -115,7 +125,7 @@ def make_count(names, start_time, erased_names=(), **changes):
     """Counts the rows of a scan, and so shares no code with the checker's tallies."""
     count = Operation("count", start_time, start_time + 1, True)
     for row in MATRIX.get_expected_rows(names, None):
-        _, position, _, _, *cells = row.split("\t")
+        _, position, _, _, _, *cells = row.split("\t")
         dosages = [
             cell[:3].count("1")
             for name, cell in zip(names, cells, strict=True)
@@ -144,14 +154,14 @@ def list_call_rows(names):
     return [
         "\t".join([*columns[:4], name, *cell.split(":")])
         for columns in (row.split("\t") for row in MATRIX.get_expected_rows(names, None))
-        for name, cell in zip(names, columns[4:], strict=True)
+        for name, cell in zip(names, columns[5:], strict=True)
         if "1" in cell[:3]
     ]
 
 
 def make_calls(rows, start_time, **changes):
     calls = Operation("calls", start_time, start_time + 1, True, row_count=len(rows))
-    calls.rows_digest, calls.call_positions = compute_rows_digest(rows), find_call_positions(rows)
+    calls.rows_digest = compute_rows_digest(rows)
     return dataclasses.replace(calls, **changes)
 
 
@@ -178,7 +188,6 @@ REVOCATION = make_operation("revoke_user", 2, credential="ada/0")
 FIRST_ROWS = make_count(FIRST, 2).count_rows[:3]
 CALL_ROWS, TWO_BATCH_CALL_ROWS = list_call_rows(FIRST), list_call_rows(FIRST + SECOND)
 MASKED_CALL_ROWS = [row for row in CALL_ROWS if int(row.split()[6]) >= 30]
-WARNING = {"has_withdrawal_warning": True}
 
 
 @pytest.mark.parametrize(
@@ -187,7 +196,9 @@ WARNING = {"has_withdrawal_warning": True}
         (None, [ACKNOWLEDGED, make_count(FIRST, 2.5), make_count(FIRST + SECOND, 2.5)]),
         (None, [ACKNOWLEDGED, make_count(SECOND[1:], 4, sample_names=SECOND[1:])]),
         (None, [WITHDRAWAL, make_count(FIRST, 2.5), make_count(FIRST[1:], 2.5)]),
-        (None, [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[:1], **WARNING)]),
+        (None, [WITHDRAWAL, make_count(FIRST, 2.5, count_rows=FIRST_ROWS, **CONFLICT)]),
+        ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[:1], **CONFLICT)]),
+        ("P5", [make_count(FIRST, 2.5, count_rows=FIRST_ROWS, **CONFLICT)]),
         (None, [make_count(FIRST, 2, count_rows=FIRST_ROWS, succeeded=False)]),
         (None, [FREEZE, ACKNOWLEDGED, make_count(FIRST, 4, freeze_name="v1")]),
         ("count", [ACKNOWLEDGED, make_count(FIRST, 4)]),
@@ -199,13 +210,14 @@ WARNING = {"has_withdrawal_warning": True}
         ("count", [make_count(FIRST, 2, count_rows=FIRST_ROWS[1:], succeeded=False)]),
         ("count", [WITHDRAWAL, make_count(FIRST, 4)]),
         ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[:1])]),
-        ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[1:2], **WARNING)]),
+        ("count", [WITHDRAWAL, make_count(FIRST, 2.5, FIRST[1:2])]),
         ("count", [FREEZE, ACKNOWLEDGED, make_count(FIRST + SECOND, 4, freeze_name="v1")]),
         *(("count", [change_count_column(name, "7")]) for name in RECORDED_COLUMNS),
         (None, [ACKNOWLEDGED, make_calls(CALL_ROWS, 2.5), make_calls(TWO_BATCH_CALL_ROWS, 2.5)]),
         (None, [make_calls(MASKED_CALL_ROWS, 2, min_depth=30)]),
         (None, [make_calls(CALL_ROWS[:3], 2, succeeded=False)]),
-        (None, [WITHDRAWAL, make_calls(erase_later_calls(FIRST[0]), 2.5, **WARNING)]),
+        (None, [WITHDRAWAL, make_calls(CALL_ROWS[:3], 2.5, **CONFLICT)]),
+        ("calls", [WITHDRAWAL, make_calls(erase_later_calls(FIRST[0]), 2.5, **CONFLICT)]),
         ("calls", [ACKNOWLEDGED, make_calls(CALL_ROWS, 4)]),
         ("calls", [UNACKNOWLEDGED, make_calls(list_call_rows(FIRST + SECOND[:2]), 4)]),
         ("calls", [make_calls(CALL_ROWS, 2, min_depth=30)]),
@@ -217,7 +229,7 @@ WARNING = {"has_withdrawal_warning": True}
         ("calls", [make_calls(CALL_ROWS[1:3], 2, succeeded=False)]),
         ("calls", [WITHDRAWAL, make_calls(CALL_ROWS, 4)]),
         ("calls", [WITHDRAWAL, make_calls(erase_later_calls(FIRST[0]), 2.5)]),
-        ("calls", [WITHDRAWAL, make_calls(erase_later_calls(FIRST[1]), 2.5, **WARNING)]),
+        ("calls", [WITHDRAWAL, make_calls(erase_later_calls(FIRST[1]), 2.5)]),
         ("calls", [FREEZE, ACKNOWLEDGED, make_calls(TWO_BATCH_CALL_ROWS, 4, freeze_name="v1")]),
         ("P5", [make_calls([], 2, succeeded=False, error="exit_code=1")]),
         (None, [FREEZE, ACKNOWLEDGED, make_scan(FIRST, 4, freeze_name="v1"), make_listing(4, 0)]),

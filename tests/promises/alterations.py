@@ -47,6 +47,11 @@ class AlterationSource:
         self.writes = [operation for operation in operations if operation.change]
         self.reads = [o for o in operations if o.query and o.exit_code == 0 and not o.user]
         self.listings = [read for read in self.reads if read.query == Query("samples")]
+        self.failed_views = [
+            o
+            for o in operations
+            if o.query and o.query.command == "view" and o.exit_code != 0 and o.output_names
+        ]
         self.refused_reads = [o for o in operations if o.user and o.exit_code != 0]
 
     def replace_text(
@@ -99,26 +104,19 @@ class AlterationSource:
 
     def list_alterations(self) -> Iterator[Alteration]:
         for name, promise, command, output, pattern, replacement in OUTPUT_ALTERATIONS:
-            # A withdrawal would excuse some of these alterations.
             reads = [
                 read
                 for read in self.reads
                 if read.query
                 and (read.query.command, read.query.output) == (command, output)
                 and bool(read.query.shard_count) == (promise == "shards")
-                and "withdrawn" not in read.stderr
             ]
             yield Alteration(name, promise, self.replace_text(reads, pattern, replacement))
-        reads = [
-            read
-            for read in self.reads
-            if "withdrawn" in read.stderr
-            and read.query
-            and read.query.command == "view"
-            and not read.query.shard_count
-        ]
-        overtaken = self.replace_text(reads, REFERENCE_CALL, r"\g<1>7\2")
-        yield Alteration("wrong call beside a withdrawal", "P4", overtaken)
+        for name, pattern, replacement in (
+            ("wrong call before a failure", REFERENCE_CALL, r"\g<1>7\2"),
+            ("lost row before a failure", r"(?m)^chr.*\n(?=(chr.*\n){20})", ""),
+        ):
+            yield Alteration(name, "P4", self.replace_text(self.failed_views, pattern, replacement))
         commits = ("ingest", "commit")
         yield Alteration("stale read", "P1/P3", self.move_listing(commits, is_stale=True))
         yield Alteration("uncommitted batch", "P2", self.move_listing(commits, is_stale=False))

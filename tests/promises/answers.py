@@ -79,13 +79,18 @@ def list_sample_names(selection: Selection) -> list[str]:
     return [name for selected in selection for name in selected.list_sample_names()]
 
 
-def iterate_rows(query: Query, selection: Selection) -> Iterator[RowCells]:
+def iterate_rows(query: Query, selection: Selection, is_failed: bool) -> Iterator[RowCells]:
     names = list_sample_names(selection)
     for row in list_rows(query, selection):
         cells = [c for i, batch in enumerate(selection) for c in list_cells(row, i, batch, query)]
         row_cells = RowCells(row, dict(zip(names, cells, strict=True)))
-        if row_cells.is_selected(query):
-            yield row_cells
+        try:
+            if row_cells.is_selected(query):
+                yield row_cells
+        except UndefinedFrequencyError:
+            if is_failed:
+                return
+            raise
 
 
 def list_view_columns(query: Query, selection: Selection) -> list[str]:
@@ -93,10 +98,10 @@ def list_view_columns(query: Query, selection: Selection) -> list[str]:
     return [*SITE_COLUMNS * has_site_columns(query), *samples]
 
 
-def compute_view(query: Query, selection: Selection) -> Table:
+def compute_view(query: Query, selection: Selection, rows: Iterator[RowCells]) -> Table:
     table = Table(list_view_columns(query, selection))
     samples, field_names = query.samples or list_sample_names(selection), query.list_fields()
-    for row in iterate_rows(query, selection):
+    for row in rows:
         cells = [row.cells[name][1] for name in samples]
         if query.output == "pgen":
             values = [format_pgen_call(fields["GT"]) for fields in cells]
@@ -117,14 +122,15 @@ def compute_batch_listing(selection: Selection) -> Table:
     return table
 
 
-def compute_answer(query: Query, selection: Selection) -> Table:
+def compute_answer(query: Query, selection: Selection, is_failed: bool = False) -> Table:
+    """Raises UndefinedFrequencyError, or with `is_failed` returns the rows before that one."""
     if query.command == "samples":
         return Table([], [(name, []) for name in list_sample_names(selection)])
     if query.command == "batches":
         return compute_batch_listing(selection)
+    rows = iterate_rows(query, selection, is_failed)
     if query.command == "view":
-        return compute_view(query, selection)
-    rows = iterate_rows(query, selection)
+        return compute_view(query, selection, rows)
     if query.command == "count":
         return Table(list(COUNT_COLUMNS), [(r.identity, r.format_count_columns()) for r in rows])
     table = Table(query.list_fields())

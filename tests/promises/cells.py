@@ -138,9 +138,6 @@ def list_unlisted_cells(
 
 def list_absent_cells(row: MatrixRow, selected: SelectedBatch, query: Query) -> list[Cell]:
     indexes = selected.sample_indexes
-    if selected.has_lost_sites:
-        # A running read must finish, so this does not make --max-af fail.
-        return [UNLISTED] * len(indexes)
     if row.is_block:
         return [UNDEFINED] * len(indexes)
     records = selected.batch.find_records(row.span)
@@ -175,9 +172,6 @@ def list_cells(
         ]
     else:
         cells = list_absent_cells(row, selected, query)
-    if selected.erased_samples:
-        pairs = zip(selected.list_sample_names(), cells, strict=True)
-        cells = [MISSING if name in selected.erased_samples else cell for name, cell in pairs]
     if row.span.contig == "chrY":
         cells = [(origin, {"GT": "."} if fields is NO_CALL else fields) for origin, fields in cells]
     return cells

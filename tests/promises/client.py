@@ -32,6 +32,15 @@ def read_as_text(path: Path) -> str:
     return path.with_suffix(".vcf").read_text()
 
 
+def read_incomplete_output(path: Path, stdout: str) -> str:
+    """Returns the whole lines that a failed read has written, or "" without its column names."""
+    text = stdout
+    if path.exists() and path.suffix in (".gz", ".bcf"):
+        text = run_program("bcftools", "view", path, check=False).stdout
+    text = text[: text.rfind("\n") + 1]
+    return text if "#CHROM" in text else ""
+
+
 class RecordingClient:
     def __init__(self, cluster: Cluster, record: RecordDirectory, seed: str) -> None:
         self.cluster, self.record = cluster, record
@@ -100,6 +109,8 @@ class RecordingClient:
                 operation.end, operation.exit_code = shard.end, shard.exit_code
                 operation.stderr += shard.stderr
                 if shard.exit_code != 0:
+                    if text := read_incomplete_output(path, self.stdout):
+                        operation.output_names.append(self.record.write_output(text))
                     break
                 try:
                     text = self.stdout if query.output == "text" else read_as_text(path)

@@ -1,10 +1,23 @@
 """Compares an answer with the expected one."""
 
 import itertools
-from collections import Counter
-from collections.abc import Sequence
+import math
+from typing import NamedTuple
 
-from promises.tables import COUNT_COLUMNS, Table
+from promises.inputs import CONTIG_LENGTHS
+from promises.tables import Table
+
+CONTIG_OFFSETS = {contig: index << 32 for index, contig in enumerate(CONTIG_LENGTHS)}
+
+
+class Boundary(NamedTuple):
+    """The first coordinate of a shard, which is above `low` and at most `high`."""
+
+    low: float
+    high: float
+
+
+FIRST_BOUNDARY = Boundary(-1, 0)
 
 
 def sort_within_positions(table: Table) -> None:
@@ -30,45 +43,27 @@ def find_difference(actual: Table, expected: Table) -> str | None:
     return None
 
 
-def is_value_between(column: str, value: str, bounds: Sequence[str]) -> bool:
-    if value in bounds or column == "AF":
-        return True
-    if column == "CARRIERS":
-        sets = [set(bound.split(",")) - {"."} for bound in bounds]
-        return set.intersection(*sets) <= set(value.split(",")) - {"."} <= set.union(*sets)
-    if column not in COUNT_COLUMNS:
-        return False
-    totals = [sum(map(int, text.replace(".", "0").split(","))) for text in (value, *bounds)]
-    return min(totals[1:]) <= totals[0] <= max(totals[1:])
+def get_coordinate(row: tuple[str, list[str]]) -> int:
+    contig, position, *_ = row[0].split()
+    return CONTIG_OFFSETS[contig] + int(position)
 
 
-def index_rows(table: Table) -> dict[tuple[str, int], list[str]]:
-    """Blocks with different ENDs have one identity, so the key also numbers its occurrences."""
-    occurrence_counts: Counter[str] = Counter()
-    rows = {}
-    for identity, values in table.rows:
-        occurrence_counts[identity] += 1
-        rows[identity, occurrence_counts[identity]] = values
-    return rows
-
-
-def find_value_outside(actual: Table, bounds: Sequence[Table]) -> str | None:
-    """For a read that a withdrawal overtook; `bounds` are its answers before and after that."""
-    if actual.columns != bounds[0].columns:
-        return find_difference(actual, bounds[0])
-    rows, bound_rows = index_rows(actual), [index_rows(table) for table in bounds]
-    for key in bound_rows[0]:
-        if key not in rows and all(key in other for other in bound_rows):
-            return f"row={key[0]!r} is absent"
-    alternatives: dict[str, list[list[str]]] = {}
-    for identity, values in itertools.chain.from_iterable(table.rows for table in bounds):
-        alternatives.setdefault(identity, []).append(values)
-    for identity, values in actual.rows:
-        if identity not in alternatives:
-            return f"row={identity!r} is unexpected"
-        for name, value, *limits in zip(
-            actual.columns, values, *alternatives[identity], strict=True
-        ):
-            if not is_value_between(name, value, limits):
-                return f"row={identity!r} column={name} value={value!r} expected_one_of={limits}"
-    return None
+def match_consecutive_rows(
+    actual: Table, expected: Table, start: Boundary, is_truncated: bool
+) -> Boundary | str:
+    """Returns where `actual` ends if it has the rows of `expected` from `start` on, or else the
+    difference. With `is_truncated` it may lack some rows of its last position.
+    """
+    coordinates = [-1, *map(get_coordinate, expected.rows), math.inf]
+    if not actual.rows:
+        end = Boundary(start.low, min(value for value in coordinates if value >= start.high))
+        return find_difference(actual, Table(expected.columns)) or end
+    first, last = get_coordinate(actual.rows[0]), get_coordinate(actual.rows[-1])
+    preceding = max(value for value in coordinates if value < first)
+    if max(start.low, preceding) >= min(start.high, first):
+        return f"rows are absent or repeated before row={actual.rows[0][0]!r}"
+    rows = [row for row in expected.rows if first <= get_coordinate(row) <= last]
+    if is_truncated:
+        rows = [row for row in rows if get_coordinate(row) < last or row in actual.rows]
+    end = Boundary(last, min(value for value in coordinates if value > last))
+    return find_difference(actual, Table(expected.columns, rows)) or end

@@ -64,8 +64,8 @@ def format_arrays(arrays: Any, field_names: list[str]) -> Iterator[str]:
         yield "\t".join([*site, *map(":".join, zip(*columns, strict=True))])
 
 
-def run_query(client: fidelis.Client, query: Query) -> Any:
-    """Returns a list of blocks of arrays, or an Arrow table."""
+def run_query(client: fidelis.Client, query: Query) -> Iterator[Any]:
+    """Yields blocks of arrays, or Arrow tables and record batches."""
     options: dict[str, Any] = {
         "regions": query.regions,
         "samples": query.samples,
@@ -84,20 +84,27 @@ def run_query(client: fidelis.Client, query: Query) -> Any:
     options = {name: value for name, value in options.items() if value}
     if query.info_keys is not None:
         options["info"] = query.info_keys or False
-    if query.command == "count":
-        return client.scan_counts(carriers=True, **options).read_all()
-    if query.command == "calls":
-        return client.calls(**options).read_all()
+    if query.command != "view":
+        is_count = query.command == "count"
+        reader = (
+            client.scan_counts(carriers=True, **options) if is_count else client.calls(**options)
+        )
+        yield reader.schema.empty_table()
+        yield from reader
+        return
+    blocks = client.scan(**options) if query.output == "scan" else iter([])
     # A scan without rows has no block, and so names no samples.
-    return (query.output == "scan" and list(client.scan(**options))) or [client.read(**options)]
+    yield next(blocks, None) or client.read(**options)
+    yield from blocks
 
 
-def format_result(query: Query, result: Any) -> str:
+def format_result(query: Query, blocks: list[Any]) -> str:
     if query.command == "view":
-        lines = [line for arrays in result for line in format_arrays(arrays, query.list_fields())]
+        lines = [line for arrays in blocks for line in format_arrays(arrays, query.list_fields())]
         return "\n".join(lines)
-    rows = ("\t".join(map(format_value, row.values())) for row in result.to_pylist())
-    return "\n".join(itertools.chain(["#" + "\t".join(result.column_names)], rows))
+    records = (record for block in blocks for record in block.to_pylist())
+    rows = ("\t".join(map(format_value, record.values())) for record in records)
+    return "\n".join(itertools.chain(["#" + "\t".join(blocks[0].column_names)], rows))
 
 
 class PythonClient:
@@ -108,14 +115,16 @@ class PythonClient:
     def run_read(self, query: Query) -> None:
         arguments = ["python", query.output, *query.format_arguments()]
         operation = Operation(time.monotonic(), 0, arguments, 0, "", query=query)
+        blocks: list[Any] = []
         with warnings.catch_warnings(record=True) as caught_warnings:
             warnings.simplefilter("always")
             try:
-                result = run_query(self.client, query)
+                for block in run_query(self.client, query):
+                    blocks.append(block)  # noqa: PERF402
             except fidelis.FidelisError as error:
                 operation.exit_code, operation.stderr = 1, f"{error!r}\n"
             operation.end = time.monotonic()
         operation.stderr += "".join(f"warning: {item.message}\n" for item in caught_warnings)
-        if operation.exit_code == 0:
-            operation.output_names = [self.record.write_output(format_result(query, result))]
+        if blocks:
+            operation.output_names = [self.record.write_output(format_result(query, blocks))]
         self.record.append_operation(operation)

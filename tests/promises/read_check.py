@@ -1,56 +1,52 @@
 """Checks one read against every state of the store that it may have seen."""
 
 import itertools
+import math
 import re
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 
 from promises.answers import UndefinedFrequencyError, compute_answer, list_view_columns
-from promises.comparison import find_difference, find_value_outside, sort_within_positions
-from promises.operations import Change, Operation, RecordDirectory
+from promises.comparison import (
+    FIRST_BOUNDARY,
+    Boundary,
+    find_difference,
+    match_consecutive_rows,
+    sort_within_positions,
+)
+from promises.operations import Operation, RecordDirectory
 from promises.queries import Query
-from promises.selection import Refusal, SelectedBatch, Selection, resolve_selection
+from promises.selection import Refusal, Selection, resolve_selection
 from promises.site_columns import is_key_visible
 from promises.tables import Table, parse_answer
-from promises.timeline import Effect, Timeline, find_prefix_lengths, get_input_id
+from promises.timeline import Timeline, find_prefix_lengths, get_input_id
 
-WITHDRAWAL_WARNING = re.compile("warning.*withdrawn", re.IGNORECASE)
+WITHDRAWAL_ERROR = re.compile("withdrawn during the scan.*run the query again")
+OPTIONAL_INFO_KEYS = ("DP", "CSQ", "NOTE", "DB")
 
 
 @dataclass
 class ReadResult:
-    outcome: str  # exact, overtaken, refused or mismatched-shards; or the broken promise.
+    # exact, refused, conflict or mismatched-shards; or the broken promise.
+    outcome: str
     violation: str = ""
     # The numbers of commits and of withdrawals in each state that explains the answer.
     states: list[tuple[int, int]] = field(default_factory=list)
     value_count: int = 0
 
 
-def apply_withdrawal(selected: SelectedBatch, change: Change, loses_sites: bool) -> SelectedBatch:
-    if selected.state.input_id != change.input_id:
-        return selected
-    if loses_sites and change.kind == "withdraw-batch":
-        return replace(selected, erased_samples=frozenset(), has_lost_sites=True)
-    names = selected.erased_samples.union(change.samples or selected.batch.sample_names)
-    # With --keep-info, the erasure also removes the other INFO keys.
-    state = replace(selected.state, withdrawn_samples=names, kept_info_key=change.keep_info)
-    return replace(
-        selected, erased_samples=names, state=state if change.keep_info else selected.state
-    )
+def list_dependencies(query: Query, selection: Selection) -> set[tuple[str, str]]:
+    """Returns the samples and the optional INFO keys that `query` returns, with their input IDs."""
+    keys = OPTIONAL_INFO_KEYS if query.info_keys is None else query.info_keys
+    return {
+        (selected.state.input_id, name)
+        for selected in selection
+        for name in selected.list_sample_names()
+        + [key for key in keys if query.command == "view" and is_key_visible(key, selected)]
+    }
 
 
-def apply_running_withdrawals(selection: Selection, effects: list[Effect]) -> list[Selection]:
-    """Returns `selection`, and the same after each of `effects` with and without site lists.
-
-    A batch may lose its site list before an earlier withdrawal of samples has had any effect.
-    """
-    selections = [selection]
-    batch_effects = [effect for effect in effects if effect.change.kind == "withdraw-batch"]
-    for sequence, loses_sites in ((effects, False), (effects, True), (batch_effects, True)):
-        current = selection
-        for effect in sequence:
-            current = tuple(apply_withdrawal(s, effect.change, loses_sites) for s in current)
-            selections.append(current)
-    return list(dict.fromkeys(selections))
+def find_shard_digests(output: str) -> list[str]:
+    return re.findall("##fidelis_snapshot_digest=(.+)", output)
 
 
 class ReadCheck:
@@ -69,37 +65,80 @@ class ReadCheck:
             selection = resolve_selection(self.query, state, record.input_directory)
             self.candidates.setdefault(selection, []).append(counts)
 
-    def list_running_withdrawals(self, withdrawal_count: int) -> list[Effect]:
-        return self.timeline.withdrawals[withdrawal_count : self.withdrawal_counts[-1]]
-
     def check_read(self) -> ReadResult:
-        if self.operation.exit_code != 0:
-            return self.check_failure()
         outputs = [self.record.read_output(name) for name in self.operation.output_names]
-        if self.query.shard_count:
-            digests = [re.findall("##fidelis_snapshot_digest=(.+)", text) for text in outputs]
-            if not all(digests) or (digests.count(digests[0]) < len(digests)):
-                if all(digests) and len(self.candidates) > 1:
-                    return ReadResult("mismatched-shards")
-                return ReadResult("shards", f"digests={digests} without a withdrawal")
+        if self.query.shard_count and not all(map(find_shard_digests, outputs)):
+            return ReadResult("shards", "a shard has no snapshot digest")
         try:
-            actual = parse_answer(self.query, outputs)
+            groups = itertools.groupby(outputs, find_shard_digests)
+            tables = [parse_answer(self.query, list(texts)) for _, texts in groups]
         except (ValueError, LookupError) as error:
             return ReadResult("P4", f"malformed output: {error!r}")
+        if self.operation.exit_code != 0:
+            return self.check_partial_answers(tables) or self.check_failure()
+        if len(tables) > 1:
+            if len(self.candidates) == 1:
+                return ReadResult("shards", "the snapshot digests differ without a withdrawal")
+            return self.check_partial_answers(tables) or ReadResult("mismatched-shards")
         if self.query.command == "freeze list":
-            return self.check_freeze_listing({name for name, _ in actual.rows})
-        return self.check_answer(actual)
+            return self.check_freeze_listing({name for name, _ in tables[0].rows})
+        return self.check_answer(tables[0])
+
+    def compute_expected_answer(self, actual: Table, selection: Selection) -> Table:
+        """Also sorts `actual` where the order is open. Raises UndefinedFrequencyError."""
+        expected = compute_answer(self.query, selection, self.operation.exit_code != 0)
+        if self.query.form == "merge" or self.query.apply_filters:
+            for table in (actual, expected):
+                sort_within_positions(table)
+        return expected
+
+    def check_partial_answers(self, tables: list[Table]) -> ReadResult | None:
+        """Each table must have the rows of one state, from where the one before it has ended."""
+        # Where the tables so far may have ended, and after how many withdrawals.
+        ends = {(FIRST_BOUNDARY, -1)}
+        for actual in tables:
+            is_truncated = self.operation.exit_code != 0 and actual is tables[-1]
+            starts, ends, differences = ends, set[tuple[Boundary, int]](), []
+            for candidate, states in self.candidates.items():
+                if isinstance(candidate, Refusal):
+                    continue
+                try:
+                    expected = self.compute_expected_answer(actual, candidate)
+                except UndefinedFrequencyError:
+                    continue
+                for start, earlier_count in starts:
+                    end = match_consecutive_rows(actual, expected, start, is_truncated)
+                    if isinstance(end, str):
+                        differences.append(f"state={states[0]}: {end}")
+                    else:
+                        ends |= {(end, count) for _, count in states if count > earlier_count}
+            if not ends:
+                return ReadResult("P4", f"partial output of no state: {differences[:3]}")
+        if self.operation.exit_code == 0 and all(end.high < math.inf for end, _ in ends):
+            return ReadResult("P4", "the last shard lacks rows")
+        return None
+
+    def is_affected_by_withdrawal(self) -> bool:
+        """Whether a withdrawal during the read has removed something that it returns."""
+        dependencies = {
+            state: set() if isinstance(c, Refusal) else list_dependencies(self.query, c)
+            for c, states in self.candidates.items()
+            for state in states
+        }
+        return any(
+            names - dependencies.get((commit_count, withdrawal_count + 1), names)
+            for (commit_count, withdrawal_count), names in dependencies.items()
+        )
 
     def check_failure(self) -> ReadResult:
-        """Only a name that is unknown in a possible state excuses a failure."""
+        """Only a documented cause that holds in a possible state excuses a failure."""
         stderr = self.operation.stderr
         if self.operation.exit_code == 1:
             for candidate in self.candidates:
                 if isinstance(candidate, Refusal) and any(n in stderr for n in candidate.names):
                     return ReadResult("refused")
-            is_overtaken = len(self.withdrawal_counts) > 1 and "withdrawn" in stderr
-            if is_overtaken and any(isinstance(c, Refusal) or not c for c in self.candidates):
-                return ReadResult("refused")
+            if WITHDRAWAL_ERROR.search(stderr) and self.is_affected_by_withdrawal():
+                return ReadResult("conflict")
             if self.query.shard_count and len(self.candidates) > 1 and "run all shards" in stderr:
                 return ReadResult("mismatched-shards")
             if self.is_key_refusal() or self.is_frequency_refusal():
@@ -136,8 +175,7 @@ class ReadCheck:
         return ReadResult("freeze", f"absent={required - names} unexpected={names - allowed}")
 
     def check_answer(self, actual: Table) -> ReadResult:
-        is_overtaken = bool(WITHDRAWAL_WARNING.search(self.operation.stderr))
-        result = ReadResult("overtaken" if is_overtaken else "exact")
+        result = ReadResult("exact")
         result.value_count = len(actual.rows) * max(1, len(actual.columns))
         differences = []
         for candidate, states in self.candidates.items():
@@ -147,20 +185,12 @@ class ReadCheck:
                 list_view_columns(self.query, candidate) != actual.columns
             ):
                 continue
-            effects = self.list_running_withdrawals(states[0][1]) if is_overtaken else []
-            selections = apply_running_withdrawals(candidate, effects)
             try:
-                answers = [compute_answer(self.query, selection) for selection in selections]
+                expected = self.compute_expected_answer(actual, candidate)
             except UndefinedFrequencyError as error:
                 differences.append(f"state={states[0]}: no refusal of the undefined AF at {error}")
                 continue
-            if self.query.form == "merge" or self.query.apply_filters:
-                for table in (actual, *answers):
-                    sort_within_positions(table)
-            difference = find_difference(actual, answers[0])
-            if difference and len(answers) > 1 and not self.query.samples:
-                difference = find_value_outside(actual, answers)
-            if difference:
+            if difference := find_difference(actual, expected):
                 differences.append(f"state={states[0]}: {difference}")
             else:
                 result.states += states

@@ -57,7 +57,7 @@ def list_rows(query: Query, selection: Selection) -> Iterator[MatrixRow]:
         for batch_index, selected in enumerate(selection):
             found = (r for region in regions for r in selected.batch.find_records(region))
             for record in dict.fromkeys(found):
-                if passes_filters(record, query) and not selected.has_lost_sites:
+                if passes_filters(record, query):
                     add_record(rows, query.form, contig, batch_index, record)
         for row in sorted(rows.values(), key=lambda row: row.span.start):
             if any(r.start <= row.span.end and row.span.start <= r.end for r in regions):

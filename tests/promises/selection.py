@@ -13,9 +13,6 @@ class SelectedBatch:
     state: BatchState
     batch: Batch
     sample_indexes: tuple[int, ...]
-    # These describe withdrawals that have overtaken a running read.
-    erased_samples: frozenset[str] = frozenset()
-    has_lost_sites: bool = False
 
     def list_sample_names(self) -> list[str]:
         return [self.batch.sample_names[index] for index in self.sample_indexes]

@@ -3,7 +3,6 @@
 import _thread
 import os
 import signal
-import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -146,35 +145,25 @@ def test_ingest_freeze_genes_and_withdraw(cluster, tmp_path):
     assert client.list_samples() == ["b", "a,b"]
 
 
-def test_withdrawal_during_a_scan_warns(cluster, tmp_path):
+def test_withdrawal_ends_the_running_queries_that_it_affects(cluster, tmp_path):
     path = Cohort(samples_per_batch=64, site_count=40000).write_batch(tmp_path)
     cluster.ingest_batch("batch", path, wait=True)
     client = fidelis.connect(cluster.config_path, thread_count=1)
-    blocks = client.scan(memory_limit_bytes=1 << 20)
-    next(blocks)
-    with cluster.start_command(
-        "view", "--memory-limit=1MiB", stdout=subprocess.PIPE, stderr=subprocess.PIPE
-    ) as view:
-        view.stdout.readline()
-        client.withdraw("S0000003", confirm=True)
-        cluster.wait_for_chunks()
-        assert b"warning: a sample was withdrawn" in view.communicate()[1]
-    assert view.returncode == 0
-    with pytest.warns(UserWarning, match="withdrawn"):
-        *_, last_block = blocks
-    assert np.all(last_block["call_genotype"][:, 3] < 0)
+    expected = client.read(fields="GT")["call_genotype"]
+    limit = {"memory_limit_bytes": 1 << 20}
+    blocks = client.scan(**limit)
+    genotypes = [next(blocks)["call_genotype"]]
+    unaffected_blocks = client.scan(samples="S0000002", info=False, **limit)
+    readers = [client.calls(**limit), client.scan_counts(carriers=True, **limit)]
+    client.withdraw("S0000003", confirm=True)
+    cluster.wait_for_chunks()
 
-
-def test_count_warns_of_an_erased_sample(store, monkeypatch, recwarn):
-    client = fidelis.connect(store.config_path)
-    expected = client.count()["AC"]
-    assert not recwarn
-    # A count cannot be paused from Python. tests/cluster covers the detection of the erasure.
-    count_alleles = fidelis._native.count_alleles
-    monkeypatch.setattr(
-        fidelis._native,
-        "count_alleles",
-        lambda *arguments: (count_alleles(*arguments)[0], True, None),
-    )
-    with pytest.warns(UserWarning, match="withdrawn"):
-        assert np.array_equal(client.count()["AC"], expected)
+    with pytest.raises(fidelis.ConflictError, match=r"withdrawn.*run the query again"):
+        genotypes.extend(block["call_genotype"] for block in blocks)
+    returned = np.concatenate(genotypes)
+    assert np.array_equal(returned, expected[: len(returned)])
+    for reader in readers:
+        with pytest.raises(fidelis.ConflictError, match="withdrawn"):
+            reader.read_all()
+    returned = np.concatenate([block["call_genotype"] for block in unaffected_blocks])
+    assert np.array_equal(returned, expected[:, 2:3])

@@ -4,6 +4,7 @@ import gzip
 import importlib
 import multiprocessing
 import pickle
+import re
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ import fidelis
 from fidelis import _native
 from harness import Cohort
 from harness.irregular_vcf import write_irregular_batch
-from harness.literal_batches import write_literal_batch
+from harness.literal_batches import COMMON_KEYS, write_literal_batch
 from harness.split_cohort import SplitCohort
 
 COHORT = Cohort(samples_per_batch=30, site_count=300)
@@ -165,6 +166,38 @@ def test_withdrawal_of_a_selected_sample_or_batch_ends_the_dataset(client, tmp_p
     assert_refused(whole)
     ingest_batch(["father", "sister"])
     assert_refused(whole)
+
+
+def test_dataset_keeps_its_values_until_a_withdrawal_changes_them(cluster, tmp_path):
+    client = fidelis.connect(cluster.config_path, thread_count=2)
+    records = ["chr1:5 A C . DP=7 GT 0/1 1/1", "chr2:3 A C . DP=8 GT 0/0 0/1"]
+    for name in ("pilot", "first", "second"):
+        samples, keys = [f"{name}0", f"{name}1"], [*COMMON_KEYS, "INFO DP 1 Integer"]
+        path = write_literal_batch(tmp_path / "batch.vcf", samples, records, keys)
+        if name == "pilot":
+            path.write_text(re.sub("chr(.)", lambda m: f"chr{3 - int(m[1])}", path.read_text()))
+        client.ingest(name, path)
+    queries = [
+        {"samples": ["first0", "second0"]},
+        {"exclude_samples": ["pilot0", "pilot1", "second1"]},
+    ]
+    datasets = [
+        (client.open_dataset(chunk_row_count=row_count, **query), client.read(**query))
+        for query in queries
+        for row_count in (1, 2)
+    ]
+
+    # This changes the store's contig order.
+    client.withdraw(batch="pilot", confirm=True)
+    for dataset, expected in datasets:
+        assert_equal_arrays(dataset, expected)
+
+    # This hides INFO/DP in one of the two selected batches.
+    client.withdraw("second1", confirm=True)
+    for dataset, expected in datasets:
+        assert np.array_equal(dataset["call_genotype"].values, expected["call_genotype"])
+        with pytest.raises(fidelis.ConflictError, match="INFO/DP; open the dataset again"):
+            dataset["variant_DP"].compute()
 
 
 @pytest.mark.parametrize("options", [{"chunk_row_count": 0}, {"shard": (1, 2)}], ids=str)

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/operations/announcement.h"
 #include "coordinator/operations/grant_keys.h"
@@ -112,6 +113,7 @@ Result<proto::GetAccessListResponse> AccessService::read_list(
     *response.mutable_list() = build_access_list(*snapshot);
     *response.mutable_grant_keys() = snapshot->parse_value<proto::GrantKeys>(kGrantKeysKey);
     response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
+    *response.mutable_withdrawals() = list_batch_withdrawals(*snapshot);
     cached_response_ = std::move(response);
   }
   return cached_response_;

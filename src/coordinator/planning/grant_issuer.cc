@@ -38,6 +38,12 @@ bool add_hidden_samples(const Batch& batch, uint32_t stripe_index, uint32_t slot
   return grant.hidden_samples_size() > former_count;
 }
 
+uint32_t get_sample_group_number(const StoredStripe& stripe, size_t slot_index) {
+  if (slot_index >= stripe.data_slots.size()) return kParityGroupNumber;
+  const auto& slot = stripe.data_slots[slot_index];
+  return slot.is_site ? kSiteGroupNumber : kFirstTileGroupNumber + slot.sample_group_index;
+}
+
 void add_stripe(const Batch& batch, uint32_t stripe_index, uint32_t slot_mask,
                 proto::Grant& grant) {
   const StoredStripe& stripe = *batch.stripes[stripe_index];
@@ -54,6 +60,7 @@ void add_stripe(const Batch& batch, uint32_t stripe_index, uint32_t slot_mask,
     const size_t slot_index = std::countr_zero(slot_mask);
     grant.add_min_versions(slot_index < data_slot_count ? stripe.data_slots[slot_index].version
                                                         : stripe.version);
+    grant.add_sample_group_numbers(get_sample_group_number(stripe, slot_index));
   }
 }
 
@@ -80,6 +87,7 @@ void GrantIssuer::add_grants(const Batch& batch, std::span<const SlotPosition> s
     grant.Clear();
     grant.set_attempt_id(batch.record.attempt_id());
     grant.set_revision(revision_);
+    grant.set_withdrawn_sample_count(batch.record.withdrawn_sample_indexes_size());
     while (next != sorted.end() && grant.stripe_indexes_size() < kMaxStripeCount) {
       const uint32_t stripe_index = next->stripe_index;
       uint32_t slot_mask = 0;

@@ -40,7 +40,9 @@ Result<proto::GetManifestPartsResponse> ManifestPartEncoder::encode_parts(
   size_t size_bytes = 0;
   for (const proto::ManifestPartId& id : request.part_ids()) {
     const IndexedBatch* batch = index.find_batch(id.attempt_id());
-    if (batch == nullptr || batch->manifest_digest != id.manifest_digest()) {
+    const bool is_outdated = batch != nullptr && batch->manifest_digest != id.manifest_digest();
+    if (is_outdated) response.set_has_outdated_digest(true);
+    if (batch == nullptr || (is_outdated && id.part_index() == kDescriptionPartIndex)) {
       return make_error(ErrorCode::kConflict,
                         "a withdrawal has replaced the manifest of attempt_id={:016x}",
                         id.attempt_id());

@@ -19,7 +19,7 @@ class ManifestPartEncoder {
   using Frame = std::shared_ptr<const std::string>;
 
   /// Returns the first requested parts, up to the one that reaches `target_size_bytes`.
-  /// Errors: kConflict for a digest that is not current; kInvalidArgument for a part index.
+  /// Errors: kConflict as in GetManifestPartsRequest; kInvalidArgument for a part index.
   Result<proto::GetManifestPartsResponse> encode_parts(
       const MatrixIndex& index, const proto::GetManifestPartsRequest& request,
       size_t target_size_bytes);

@@ -5,6 +5,8 @@
 #include "coordinator/planning/freeze_density.h"
 #include "coordinator/planning/sample_selection.h"
 #include "coordinator/planning/scan_planner.h"
+#include "coordinator/planning/snapshot_check.h"
+#include "maintenance/status_report.h"
 #include "model/sample_runs.h"
 
 namespace fidelis {
@@ -26,7 +28,7 @@ proto::BatchSummary summarize_batch(const IndexedBatch& batch) {
     summary.set_site_count(summary.site_count() + group.site_count());
   }
   for (const proto::KeyDefinition& key : manifest.format_keys()) {
-    summary.add_format_keys(key.name());
+    if (!key.name().empty()) summary.add_format_keys(key.name());
   }
   summary.set_manifest_digest(batch.manifest_digest);
   *summary.mutable_sample_runs() = encode_sample_runs(batch.sample_indexes);
@@ -43,6 +45,7 @@ QueryService::QueryService(const CoordinatorContext& context, MatrixIndexCache& 
   add_method(context, Access::kIngesterOrAbove, Audit::kRecorded, *this,
              &QueryService::get_site_grant);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::get_stripes);
+  add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::check_snapshot);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_nodes);
   add_method(context, Access::kAnyRole, Audit::kRecorded, *this, &QueryService::list_batches);
   add_method(context, Access::kAnyRole, Audit::kOmitted, *this, &QueryService::list_contigs);
@@ -84,7 +87,10 @@ Result<proto::BatchPlan> QueryService::get_slots(const proto::GetSlotsRequest& r
       FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
-  return list_slots(*snapshot, *index, request, kMaxResponseSlotCount, issuer);
+  proto::BatchPlan plan =
+      FIDELIS_TRY(list_slots(*snapshot, *index, request, kMaxResponseSlotCount, issuer));
+  plan.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
+  return plan;
 }
 
 Result<proto::GetGrantsResponse> QueryService::get_grants(const proto::GetGrantsRequest& request,
@@ -93,7 +99,16 @@ Result<proto::GetGrantsResponse> QueryService::get_grants(const proto::GetGrants
       FIDELIS_TRY(context_.quorum.read_snapshot(call.get_arrival_time()));
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   const GrantIssuer issuer = FIDELIS_TRY(GrantIssuer::create_issuer(*snapshot, call.get_peer()));
-  return renew_grants(*snapshot, *index, request, issuer);
+  proto::GetGrantsResponse response = FIDELIS_TRY(renew_grants(*snapshot, *index, request, issuer));
+  response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
+  return response;
+}
+
+Result<proto::Empty> QueryService::check_snapshot(const proto::CheckSnapshotRequest& request,
+                                                  const ServerCall& call) {
+  const auto index = FIDELIS_TRY(read_index(call));
+  FIDELIS_TRY(fidelis::check_snapshot(*index, request));
+  return proto::Empty();
 }
 
 Result<proto::GetGrantsResponse> QueryService::get_site_grant(
@@ -144,6 +159,7 @@ Result<proto::GetStripesResponse> QueryService::get_stripes(const proto::GetStri
     }
     *response.add_stripes() = stripe->parse_stripe();
   }
+  response.set_withdrawal_revision(find_withdrawal_revision(*snapshot));
   context_.registry.add_endpoints(*response.mutable_nodes());
   return response;
 }

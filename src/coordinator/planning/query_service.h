@@ -6,6 +6,7 @@
 #include "coordinator/planning/matrix_index.h"
 #include "proto/grant.pb.h"
 #include "proto/site_density.pb.h"
+#include "proto/snapshot_check.pb.h"
 
 namespace fidelis {
 
@@ -21,6 +22,8 @@ class QueryService {
   Result<proto::BatchPlan> get_slots(const proto::GetSlotsRequest& request, const ServerCall& call);
   Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest& request,
                                               const ServerCall& call);
+  Result<proto::Empty> check_snapshot(const proto::CheckSnapshotRequest& request,
+                                      const ServerCall& call);
   Result<proto::GetGrantsResponse> get_site_grant(const proto::GetSiteGrantRequest& request,
                                                   const ServerCall& call);
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request,

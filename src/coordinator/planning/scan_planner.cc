@@ -128,6 +128,7 @@ proto::BatchPlan describe_batch(const SelectedBatch& selected,
   proto::BatchPlan plan;
   plan.set_attempt_id(selected.batch->record.attempt_id());
   plan.set_manifest_digest(selected.batch->manifest_digest);
+  plan.set_withdrawn_sample_count(selected.batch->record.withdrawn_sample_indexes_size());
   *plan.mutable_sample_runs() = encode_sample_runs(selected.get_sample_indexes());
   if (request.sample_names().empty() || request.excludes_samples()) return plan;
   for (const uint32_t index : selected.get_sample_indexes()) {
@@ -231,8 +232,6 @@ Result<proto::GetGrantsResponse> renew_grants(const CatalogSnapshot& snapshot,
   const GroupSelection groups = select_groups(*indexed->index, parse_regions(request.regions()),
                                               sample_indexes, request.omits_tiles());
   proto::GetGrantsResponse response;
-  response.set_has_withdrawn_samples(
-      !std::ranges::includes(indexed->sample_indexes, sample_indexes));
   issuer.add_grants(*snapshot.find_batch(request.attempt_id()),
                     list_positions(*indexed->index, groups), *response.mutable_grants());
   return response;

@@ -215,6 +215,19 @@ std::string compute_sample_digest(const ScanSnapshot& snapshot) {
   return compute_digest(bytes).format_hex();
 }
 
+PinnedSnapshot pin_snapshot(const View& view) {
+  const ScanSnapshot& snapshot = view.scan->get_snapshot();
+  PinnedSnapshot pinned{view.plan.header.contig_names, compute_sample_digest(snapshot)};
+  for (uint32_t index = 0; index < snapshot.batches.size(); ++index) {
+    for (const proto::KeyDefinition& key : snapshot.batches[index].manifest->info_keys()) {
+      if (view.plan.options.includes_info_key(key.name())) {
+        pinned.info_key_batches[key.name()].push_back(index);
+      }
+    }
+  }
+  return pinned;
+}
+
 /// Runs the scan of `sites`, and sets the chunks and the extents of its keys.
 Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowIndex& index) {
   const ArraySchema schema(sites.plan);
@@ -261,8 +274,10 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   header_options.reads_records = false;
   const View view = FIDELIS_TRY(open_view(client, request, header_options));
   const ArraySchema schema(view.plan);
-  RowIndex index{.header_arrays = make_header_arrays(schema),
-                 .sample_digest = compute_sample_digest(view.scan->get_snapshot())};
+  RowIndex index{.header_arrays = make_header_arrays(schema), .snapshot = pin_snapshot(view)};
+  for (const ScanBatch& batch : view.scan->get_snapshot().batches) {
+    index.batch_names.push_back(batch.manifest->batch_name());
+  }
   list_keys(schema, index);
   if (chunk_row_count == 0) {
     const uint64_t sample_count = std::max<size_t>(view.plan.header.sample_names.size(), 1);
@@ -270,12 +285,13 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
         std::clamp<uint64_t>(kDefaultChunkCellCount / sample_count, 1, kMaxDefaultChunkRowCount);
   }
 
-  const View sites = FIDELIS_TRY(open_view(client, request, make_site_options(options, schema)));
-  FIDELIS_TRY(check_samples(*sites.scan, index.sample_digest));
+  ScanRequest site_request = request;
+  site_request.batch_names = index.batch_names;
+  const View sites = FIDELIS_TRY(open_pinned_view(
+      client, std::move(site_request), make_site_options(options, schema), index.snapshot));
   sites.scan->set_stop_token(stop_token);
   const StoredShapes shapes = FIDELIS_TRY(measure_sites(
       sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index));
-  FIDELIS_TRY(check_samples(*sites.scan, index.sample_digest));
 
   infer_format_extents(view, schema, shapes, index.extents);
   equalize_dimensions(schema, index.extents);
@@ -283,12 +299,28 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
   return index;
 }
 
-Status check_samples(const Scan& scan, const std::string& sample_digest) {
-  if (compute_sample_digest(scan.get_snapshot()) == sample_digest &&
-      !scan.get_stats().has_withdrawn_samples) {
-    return {};
+Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
+                              const PinnedSnapshot& snapshot) {
+  request.contig_order = snapshot.contig_order;
+  Result<View> view = open_view(client, std::move(request), options);
+  // Every name and key of the request was valid for the snapshot.
+  if (view.has_code(ErrorCode::kNotFound) || view.has_code(ErrorCode::kInvalidArgument)) {
+    return make_error(ErrorCode::kConflict, "selected data has been withdrawn: {}",
+                      view.get_error().message);
   }
-  return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};
+  if (!view) return view;
+  PinnedSnapshot current = pin_snapshot(*view);
+  if (current.sample_digest != snapshot.sample_digest) {
+    return Error{ErrorCode::kConflict, "a selected sample or batch has been withdrawn"};
+  }
+  for (const auto& [name, batch_indexes] : snapshot.info_key_batches) {
+    if (options.includes_info_key(name) && current.info_key_batches[name] != batch_indexes) {
+      return make_error(ErrorCode::kConflict,
+                        "a sample of a selected batch has been withdrawn, which changes INFO/{}",
+                        name);
+    }
+  }
+  return view;
 }
 
 }  // namespace fidelis

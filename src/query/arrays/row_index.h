@@ -38,6 +38,16 @@ struct NamedExtents {
   ArrayExtents select_keys(const ArraySchema& schema) const;
 };
 
+/// What the views of a RowIndex's chunks must share with the view that was indexed.
+struct PinnedSnapshot {
+  /// For ScanRequest::contig_order.
+  std::vector<std::string> contig_order;
+  /// Identifies the selected batches and samples.
+  std::string sample_digest;
+  /// By INFO key, the indexes of the selected batches that return it.
+  std::map<std::string, std::vector<uint32_t>> info_key_batches;
+};
+
 struct RowIndex {
   std::vector<RowChunk> chunks;
   /// Large enough for every row.
@@ -49,20 +59,22 @@ struct RowIndex {
   std::map<std::string, std::string> key_names;
   /// The INFO arrays that only a view with GT has.
   std::set<std::string> computed_array_names;
-  /// Identifies the selected batches and samples.
-  std::string sample_digest;
+  /// Those with a selected sample.
+  std::vector<std::string> batch_names;
+  PinnedSnapshot snapshot;
 };
 
 /// Scans the sites of a view, and divides its rows into chunks of `chunk_row_count`, or of a
 /// default size for 0. It reads cells only if the rows depend on them, and for FORMAT keys with
-/// vectors of strings. `request` must name its batches. Errors: those of open_view() and
-/// Scan::run_scan(); kConflict after a withdrawal during the call; kCancelled.
+/// vectors of strings. Errors: those of open_view() and Scan::run_scan();
+/// kConflict after a withdrawal during the call; kCancelled.
 Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
                             const ViewOptions& options, uint64_t chunk_row_count,
                             const std::stop_token& stop_token);
 
-/// Errors: kConflict unless `scan` has the batches and samples of RowIndex::sample_digest, and has
-/// met no withdrawal. Call it before and after the scan runs.
-Status check_samples(const Scan& scan, const std::string& sample_digest);
+/// As open_view(), for a request that selects no more than the one of `snapshot` did.
+/// Errors: also kConflict when a withdrawal has changed what the view returns.
+Result<View> open_pinned_view(ScanClient& client, ScanRequest request, const ViewOptions& options,
+                              const PinnedSnapshot& snapshot);
 
 }  // namespace fidelis

@@ -99,7 +99,7 @@ struct CallFetcher::SiteGroupCalls {
   uint64_t cell_bytes = 0;
   /// These two have one element per tile.
   std::vector<TaskFuture> futures;
-  std::vector<std::optional<Buffer>> results;
+  std::vector<Buffer> results;
 };
 
 CallFetcher::CallFetcher(ScanResources& resources, const CountScan& scan, const CallSchema& schema)
@@ -196,15 +196,12 @@ Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) co
   const size_t field_count = fetched.dependences.size();
   std::vector<TileCalls> tile_calls(tiles.size());
   FIDELIS_TRY(thread_pool_.run_parallel(tiles.size(), [&](size_t index) -> Status {
-    if (const std::optional<Buffer> result = std::exchange(group.results[index], {})) {
-      tile_calls[index] = FIDELIS_TRY(TileCalls::open_result(result->get_span(), field_count,
-                                                             tiles[index].first_output_sample,
-                                                             tiles[index].sample_indexes.size()));
-    }
+    const Buffer result = std::exchange(group.results[index], {});
+    tile_calls[index] = FIDELIS_TRY(TileCalls::open_result(result.get_span(), field_count,
+                                                           tiles[index].first_output_sample,
+                                                           tiles[index].sample_indexes.size()));
     return {};
   }));
-  // A tile of a withdrawn batch has no result.
-  std::erase_if(tile_calls, [](const TileCalls& calls) { return calls.streams.empty(); });
   CallsReader reader(std::move(tile_calls), field_count);
   storage.joined_cells = reader.get_storage();
   const size_t column_count = schema_.columns.size();

@@ -159,7 +159,6 @@ Result<CallScanStats> CallScan::run_scan(const ProcessFunction& process,
       counts_.run_scan(std::bind_front(&CallPipeline::add_alleles, &pipeline), progress));
   stats.call_count = FIDELIS_TRY(catch_allocation_failure([&] { return pipeline.finish_calls(); }));
   stats.tasks = fetcher.finish_tasks();
-  stats.counts.has_withdrawn_samples |= stats.tasks.reads.has_withdrawn_samples;
   stats.counts.has_corrupt_reads |= stats.tasks.reads.corrupt_read_count > 0;
   return stats;
 }

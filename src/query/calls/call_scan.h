@@ -24,7 +24,7 @@ struct CallRun {
 };
 
 struct CallScanStats {
-  /// Of the count that selects the alleles. Its `has_withdrawn_samples` covers the calls too.
+  /// Of the count that selects the alleles.
   CountStats counts;
   TaskStats tasks;
   uint64_t call_count = 0;

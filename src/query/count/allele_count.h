@@ -70,8 +70,6 @@ struct CountStats {
   uint64_t allele_count = 0;
   /// As MatrixPlan::has_undeclared_cells.
   bool has_undeclared_cells = false;
-  /// As ScanStats::has_withdrawn_samples. Later rows may count the sample as missing.
-  bool has_withdrawn_samples = false;
   /// Whether ScanStats::corrupt_read_count of any part of the query is above 0.
   bool has_corrupt_reads = false;
 };

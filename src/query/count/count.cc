@@ -200,7 +200,6 @@ Result<CountStats> CountScan::run_scan(const AlleleConsumer& consume,
   CountStats stats = counter.finish_counting();
   stats.site_bytes = scan->get_stats().bytes_read.get_total();
   stats.allele_count = allele_count;
-  stats.has_withdrawn_samples |= scan->get_stats().has_withdrawn_samples;
   stats.has_corrupt_reads |= scan->get_stats().corrupt_read_count > 0;
   stats.has_undeclared_cells = get_plan().has_undeclared_cells;
   return stats;

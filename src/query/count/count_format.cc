@@ -68,7 +68,8 @@ std::string format_count_stats_json(const CountStats& stats) {
       {"boundary_bytes", stats.boundary_bytes},
       {"tile_request_count", stats.tile_request_count},
       {"fallback_tile_count", stats.fallback_tile_count},
-      {"has_withdrawn_samples", stats.has_withdrawn_samples}};
+      // A count that a withdrawal affects fails instead of returning CountStats.
+      {"has_withdrawn_samples", false}};
   return object.dump(2) + "\n";
 }
 

@@ -47,12 +47,10 @@ struct NodeCounter::TileCall {
   TaskFuture future;
   /// The index and the rectangle of each group of the task.
   std::vector<std::pair<uint32_t, CountedRectangle>> groups;
-  std::optional<Buffer> result;
+  Buffer result;
 
   Status add_result(BatchCounts& counts) const {
-    // The samples of a withdrawn batch count as missing.
-    if (!result) return {};
-    const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result->get_span()));
+    const proto::TileCounts encoded = FIDELIS_TRY(parse_counts_result(result.get_span()));
     FIDELIS_TRY(add_task_counts(*task, encoded, rectangle, counts));
     if (encoded.groups_size() != std::ssize(groups)) {
       return make_error(ErrorCode::kCorruption, "a tile's counts have groups_size={}, expected {}",
@@ -122,7 +120,6 @@ CountStats NodeCounter::finish_counting() {
           .fallback_tile_count = fallback_task_count,
           .fallback_bytes = reads.bytes_read.get_total() - reads.task_result_bytes,
           .boundary_bytes = boundary_bytes,
-          .has_withdrawn_samples = reads.has_withdrawn_samples,
           .has_corrupt_reads = reads.corrupt_read_count > 0};
 }
 
@@ -187,11 +184,10 @@ Status NodeCounter::count_spanning_task(size_t batch_index, const CountTask& tas
   for (const TileSamples& samples : parts) {
     DerivationCounter counter(task.derivations, tiles.fields);
     for (const auto& [site_group_index, site_indexes, first_output_index] : task.site_groups) {
-      const std::optional<Buffer> bytes = FIDELIS_TRY((next_result++)->get());
-      if (!bytes) continue;
-      boundary_bytes_ += bytes->size();
+      const Buffer bytes = FIDELIS_TRY((next_result++)->get());
+      boundary_bytes_ += bytes.size();
       const auto result =
-          FIDELIS_TRY(CellsResult::open_result(site_indexes, kMaxFrameSiteCount, *bytes));
+          FIDELIS_TRY(CellsResult::open_result(site_indexes, kMaxFrameSiteCount, bytes));
       const CellBlock cells =
           FIDELIS_TRY(result.decode_block({site_indexes, samples.sample_indexes, tiles.field_ids}));
       for (uint32_t site = 0; site < cells.site_count; ++site) {

@@ -49,8 +49,8 @@ class Scan {
   ///
   /// No callback runs after the return. Errors: the first of `process` or `consume`; kCancelled;
   /// kUnavailable or kCorruption, which name the batch and region, when no source is left;
-  /// kFailedPrecondition when a forced layout is absent or a sample that the request names
-  /// has been erased; kNotFound for a withdrawn batch, unless the request tolerates that.
+  /// kFailedPrecondition when a forced layout is absent; kConflict when a withdrawal has changed
+  /// what the scan has yet to read.
   template <typename Output>
   Status run_scan(const std::function<Result<Output>(RowBlock&)>& process,
                   const std::function<Status(Output)>& consume,

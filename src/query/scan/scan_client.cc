@@ -1,9 +1,12 @@
 #include "query/scan/scan_client.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/text.h"
 #include "executor/catalog_queries.h"
+#include "executor/snapshot_guard.h"
+#include "model/info_keys.h"
 #include "model/record_span.h"
 #include "model/sample_runs.h"
 #include "query/scan/block_span_check.h"
@@ -38,6 +41,7 @@ Result<std::vector<FieldId>> select_fields(const ScanRequest& request,
   std::vector<FieldId> field_ids;
   for (int field_id = 0; field_id < manifest.format_keys_size(); ++field_id) {
     const proto::KeyDefinition& key = manifest.format_keys(field_id);
+    if (key.name().empty()) continue;
     if (request.field_names && std::ranges::count(*request.field_names, key.name()) == 0) continue;
     field_ids.push_back(static_cast<FieldId>(field_id));
   }
@@ -66,6 +70,7 @@ Result<std::vector<ScanBatch>> load_batches(
     batch.slots.assign(std::make_move_iterator(plan.mutable_slots()->begin()),
                        std::make_move_iterator(plan.mutable_slots()->end()));
     batch.has_unerased_samples = plan.has_unerased_samples();
+    batch.withdrawn_sample_count = plan.withdrawn_sample_count();
     queries.push_back({.attempt_id = plan.attempt_id(),
                        .manifest_digest = plan.manifest_digest(),
                        .loads_description = true,
@@ -81,16 +86,62 @@ Result<std::vector<ScanBatch>> load_batches(
     batch.manifest = std::move(contents[index].description);
     if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
     batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
+    batch.reads_stored_counts =
+        !batch.has_unerased_samples &&
+        (!request.omits_whole_batch_counts || (batches.size() == 1 && batch.selects_all_samples()));
   }
   return batches;
 }
 
-Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request) {
+proto::BatchDependencies list_dependencies(const ScanRequest& request, const ScanBatch& batch,
+                                           const proto::BatchPlan& plan) {
+  proto::BatchDependencies dependencies;
+  dependencies.set_attempt_id(plan.attempt_id());
+  dependencies.set_batch_name(batch.manifest->batch_name());
+  *dependencies.mutable_sample_runs() = plan.sample_runs();
+  dependencies.set_withdrawn_sample_count(plan.withdrawn_sample_count());
+  dependencies.set_reads_cells(!batch.grants->get_request()->omits_tiles());
+  for (const proto::KeyDefinition& key : batch.manifest->info_keys()) {
+    if (request.reads_info_key(key.name()) &&
+        (batch.reads_stored_counts || !is_recomputed_info_key(key.name()))) {
+      dependencies.add_info_keys(key.name());
+    }
+  }
+  return dependencies;
+}
+
+/// Errors: kConflict when a withdrawal that affects the scan came before its deferred slots.
+Status guard_snapshot(Transport& transport, const ScanRequest& request,
+                      const proto::PlanScanResponse& response, ScanSnapshot& snapshot) {
+  proto::CheckSnapshotRequest dependencies;
+  int64_t withdrawal_revision = 0;
+  for (size_t index = 0; const proto::BatchPlan& plan : response.batches()) {
+    *dependencies.add_batches() = list_dependencies(request, snapshot.batches[index++], plan);
+    withdrawal_revision = std::max(withdrawal_revision, plan.withdrawal_revision());
+  }
+  const auto guard = std::make_shared<SnapshotGuard>(std::move(dependencies));
+  for (ScanBatch& batch : snapshot.batches) batch.guard = guard;
+  return guard->check_withdrawals(transport, withdrawal_revision);
+}
+
+void order_contigs(std::span<const std::string> first_names, std::vector<proto::Contig>& contigs) {
+  if (first_names.empty()) return;
+  std::unordered_map<std::string, size_t> ranks;
+  for (const std::string& name : first_names) ranks.emplace(name, ranks.size());
+  for (const proto::Contig& contig : contigs) ranks.emplace(contig.name(), ranks.size());
+  std::ranges::sort(contigs, {}, [&](const proto::Contig& contig) { return ranks[contig.name()]; });
+}
+
+/// With `is_repeated` the plan includes the descriptions, which a series of withdrawals would
+/// replace before every separate call.
+Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest& request,
+                                    bool is_repeated) {
   proto::PlanScanRequest message = FIDELIS_TRY(make_plan_request(*resources.session, request));
   std::shared_ptr<const ContigList> contig_list = resources.manifests.get_contigs();
   message.set_cached_contigs_digest(contig_list->digest);
-  message.set_max_description_bytes(
-      resources.manifests.choose_max_description_bytes(!message.sample_names().empty()));
+  message.set_max_description_bytes(is_repeated ? UINT32_MAX
+                                                : resources.manifests.choose_max_description_bytes(
+                                                      !message.sample_names().empty()));
   proto::PlanScanResponse response = FIDELIS_TRY(
       request_scan_plan(*resources.session, message, resources.options.thread_pool.get()));
   size_t slot_count = 0;
@@ -116,6 +167,8 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
     batch.grants = FIDELIS_TRY(BatchGrants::parse_grants(
         std::move(*response.mutable_batches(index++)->mutable_grants()), plan_request));
   }
+  FIDELIS_TRY(guard_snapshot(*resources.transport, request, response, snapshot));
+  order_contigs(request.contig_order, snapshot.contigs);
   return snapshot;
 }
 
@@ -189,8 +242,9 @@ Session& ScanClient::get_session() const { return *resources_->session; }
 
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
-  ScanSnapshot snapshot =
-      FIDELIS_TRY(repeat_on_conflict([&] { return fetch_snapshot(*resources_, request); }));
+  bool is_repeated = false;
+  ScanSnapshot snapshot = FIDELIS_TRY(repeat_on_conflict(
+      [&] { return fetch_snapshot(*resources_, request, std::exchange(is_repeated, true)); }));
   FIDELIS_TRY(check_block_spans(*this, request, snapshot));
   return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
 }

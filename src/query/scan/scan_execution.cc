@@ -166,7 +166,7 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
   while (blocks_.get_status()) {
     uint64_t site_count = 0;
     for (size_t i = 0; i < streams.size(); ++i) {
-      advance_batch(fetch, snapshot_.batches[i], streams[i]);
+      streams[i].advance_stream();
       site_count += streams[i].get_estimated_site_count();
     }
     estimated_site_count_ = site_count;
@@ -186,13 +186,6 @@ void ScanExecution::run_control_thread(const Scan::ProcessFunction& process) {
       fetch.run_events(/*waits_for_event=*/!has_block && !has_new_demand);
     }
   }
-}
-
-void ScanExecution::advance_batch(FetchContext& fetch, const ScanBatch& batch,
-                                  BatchPrefetcher& stream) {
-  if (!fetch.directory.is_batch_withdrawn(batch)) return stream.advance_stream();
-  const bool is_tolerated = request_.tolerates_batch_withdrawal(snapshot_.batches.size());
-  if (fetch.accept_batch_withdrawal(batch, is_tolerated)) stream.truncate_stream();
 }
 
 void ScanExecution::submit_block(BlockSlices slices, const Scan::ProcessFunction& process) {

@@ -15,9 +15,6 @@
 
 namespace fidelis {
 
-class BatchPrefetcher;
-class FetchContext;
-
 /// A block that has been processed and awaits the consumer.
 struct BlockResult {
   /// One per part of split_block().
@@ -60,7 +57,6 @@ class ScanExecution {
   template <typename Function>
   double run_stage(const Function& function);
   void run_control_thread(const Scan::ProcessFunction& process);
-  void advance_batch(FetchContext& fetch, const ScanBatch& batch, BatchPrefetcher& stream);
   void submit_block(BlockSlices slices, const Scan::ProcessFunction& process);
   Result<BlockResult> run_block(uint64_t sequence_number, BlockSlices slices,
                                 const Scan::ProcessFunction& process) const;

@@ -2,26 +2,21 @@
 
 from collections.abc import Iterator
 
-from history.count_checks import list_erasable_samples, list_sample_sets
+from history.count_checks import list_sample_sets
 from history.model import CONTIG, compute_rows_digest, generate_cells
 from history.operations import Operation
 from history.timeline import Timeline, Violation
 
 
 def list_expected_calls(timeline: Timeline, calls: Operation, names: set[str]) -> list[str]:
-    """Omits those calls of erasable samples that `calls` did not return."""
     matrix = timeline.matrix
-    erasable_names = list_erasable_samples(timeline, calls, names)
     rows_by_position: dict[int, list[str]] = {
         position: [] for position in matrix.list_positions(calls.region)
     }
     for name in sorted(names, key=matrix.parse_sample_name):
         batch_index, sample_index = matrix.parse_sample_name(name)
         cells = generate_cells(matrix, batch_index)
-        positions = rows_by_position.keys() & cells.keys()
-        if name in erasable_names:
-            positions.intersection_update(calls.call_positions.get(name, ()))
-        for position in positions:
+        for position in rows_by_position.keys() & cells.keys():
             genotype, depth, value = cells[position][sample_index].split(":")
             if "1" in genotype and int(depth) >= calls.min_depth:
                 rows_by_position[position].append(

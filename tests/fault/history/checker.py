@@ -1,15 +1,17 @@
 """Checks a history against the promises of docs/guarantees.md."""
 
 import math
+import re
 from collections.abc import Iterator
 
 from history.calls_checks import check_calls
-from history.count_checks import check_count
+from history.count_checks import check_count, list_sample_sets
 from history.freeze_checks import check_freeze_listing, check_freezes
 from history.operations import History, Operation
 from history.scan_checks import check_scan
 from history.timeline import Timeline, Violation
 
+WITHDRAWAL_ERROR = re.compile("(?s)exit_code=1 .*withdrawn during the scan.*run the query again")
 RESULT_CHECKS = {
     "scan": check_scan,
     "count": check_count,
@@ -18,16 +20,23 @@ RESULT_CHECKS = {
 }
 
 
+def is_ended_by_withdrawal(timeline: Timeline, query: Operation) -> bool:
+    """Whether a sample that `query` selects was withdrawn while it ran, and its error says so."""
+    if query.kind not in ("scan", "count", "calls") or not WITHDRAWAL_ERROR.match(query.error):
+        return False
+    names = query.returned_samples or set().union(*list_sample_sets(timeline, query))
+    return any(timeline.withdrawals.overlaps_change(query, name) for name in names)
+
+
 def is_failure_permitted(timeline: Timeline, operation: Operation) -> bool:
     if not operation.must_succeed or any(map(operation.overlaps, timeline.outages)):
         return True
     is_revoked = timeline.revocations.submitted[operation.credential] <= operation.end_time
     if operation.kind == "scan" and is_revoked:
         return True
-    # A scan that names a sample fails once that sample's cells are erased, and says so.
-    return "withdrawn during the scan" in operation.error and any(
-        timeline.withdrawals.overlaps_change(operation, name) for name in operation.sample_names
-    )
+    if operation.layout == "position" and "position-major chunk" in operation.error:
+        return operation.may_lack_second_layout
+    return is_ended_by_withdrawal(timeline, operation)
 
 
 def has_served_revoked_user(timeline: Timeline, operation: Operation) -> bool:

@@ -11,14 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from history.count_model import select_recorded_columns
-from history.model import (
-    CONTIG,
-    Region,
-    compute_rows_digest,
-    find_call_positions,
-    find_erased_rows,
-    normalize_record,
-)
+from history.model import CONTIG, Region, compute_rows_digest, normalize_record
 from history.operations import History, Operation
 
 SCAN_TIMEOUT_SECONDS = 120
@@ -67,7 +60,6 @@ class RecordingClient:
         operation.end_time = time.monotonic()
         operation.succeeded = exit_code == 0
         operation.must_succeed &= exit_code != -signal.SIGKILL
-        operation.has_withdrawal_warning = "warning: a sample was withdrawn" in errors
         operation.error = "" if operation.succeeded else f"exit_code={exit_code} {errors[:2000]}"
         return output
 
@@ -134,7 +126,6 @@ class RecordingClient:
         scan.returned_samples = lines[0].split("\t")[9:] if lines else []
         rows = [normalize_record(line) for line in lines[1:]]
         scan.row_count, scan.rows_digest = len(rows), compute_rows_digest(rows)
-        scan.erased_rows = find_erased_rows(scan.returned_samples, rows)
         self.history.operations.append(scan)
         return scan
 
@@ -151,7 +142,6 @@ class RecordingClient:
         mask_options = [f"--min-dp={calls.min_depth}"] if calls.min_depth else []
         rows = self.run_query(calls, "calls", "--fields=GT,DP,XR", *mask_options)[1:]
         calls.row_count, calls.rows_digest = len(rows), compute_rows_digest(rows)
-        calls.call_positions = find_call_positions(rows)
         self.history.operations.append(calls)
         return calls
 

@@ -1,6 +1,5 @@
 """Checks `fidelis count`. It names no samples, so its rows must match some permitted snapshot."""
 
-from collections import Counter
 from collections.abc import Iterator
 
 from history.count_model import CountRow, parse_count_row, tally_genotypes
@@ -23,31 +22,15 @@ def list_sample_sets(timeline: Timeline, count: Operation) -> Iterator[set[str]]
             yield names.difference(pending[:pending_count])
 
 
-def list_erasable_samples(timeline: Timeline, query: Operation, names: set[str]) -> list[str]:
-    """Returns those of `names` whose cells `query` may lack."""
-    if query.sample_names or (query.succeeded and not query.has_withdrawal_warning):
-        return []
-    return [name for name in names if timeline.withdrawals.overlaps_change(query, name)]
-
-
 def matches_samples(
     timeline: Timeline, count: Operation, rows: list[CountRow], names: set[str]
 ) -> bool:
     if any(row.tally.total() != len(names) for row in rows):
         return False
-    expected = tally_genotypes(timeline.matrix, names, count.region)
+    expected = list(tally_genotypes(timeline.matrix, names, count.region).items())
     # A count that fails may stop early.
-    if [row.position for row in rows] != list(expected)[: None if count.succeeded else len(rows)]:
-        return False
-    erasable_names = list_erasable_samples(timeline, count, names)
-    erasable = tally_genotypes(timeline.matrix, erasable_names, count.region)
-    # An erased call moves from its column to N_MISSING.
-    return all(
-        (row.tally - expected[row.position]).keys() <= {"N_MISSING"}
-        and row.tally["N_UNLISTED"] == expected[row.position]["N_UNLISTED"]
-        and expected[row.position] - row.tally <= erasable.get(row.position, Counter())
-        for row in rows
-    )
+    row_limit = None if count.succeeded else len(rows)
+    return [(row.position, row.tally) for row in rows] == expected[:row_limit]
 
 
 def check_count(timeline: Timeline, count: Operation) -> Iterator[Violation]:

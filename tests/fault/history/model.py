@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import math
 import random
 import re
 from collections.abc import Iterable, Sequence
@@ -9,16 +10,19 @@ from dataclasses import dataclass
 
 CONTIG = "chr17"
 POSITION_STEP = 100
-# Of a normalized row.
-SITE_COLUMN_COUNT = 4
 VCF_HEADER = f"""##fileformat=VCFv4.2
 ##contig=<ID={CONTIG},length=83257441>
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Read depth">
 ##FORMAT=<ID=XR,Number=1,Type=Integer,Description="Incompressible value">
 #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t"""
+COUNT_DEFINITIONS = """##INFO=<ID=AC,Number=A,Type=Integer,Description="Allele count">
+##INFO=<ID=AN,Number=1,Type=Integer,Description="Allele number">
+"""
 GENOTYPES = ("0/0", "0/0", "0/0", "0/1", "0|1", "1|0", "1/1", "./.")
 MISSING_CELL = re.compile(r"\t[./|:]+(?=\t|$)")
+# Replaces an AF that agrees with the row's AC and AN, so that rounding does not matter.
+CONSISTENT_AF = "AC/AN"
 
 Region = tuple[int, int]
 
@@ -30,6 +34,8 @@ class Matrix:
     seed: int
     samples_per_batch: int = 24
     site_count: int = 400
+    # Whether the input has INFO/AC and INFO/AN.
+    stores_counts: bool = False
 
     def get_batch_name(self, batch_index: int) -> str:
         return f"history{self.seed}-{batch_index}"
@@ -53,12 +59,28 @@ class Matrix:
         return [item for item in positions if region is None or region[0] <= item <= region[1]]
 
     def format_batch(self, batch_index: int) -> str:
-        lines = [VCF_HEADER + "\t".join(self.get_sample_names(batch_index))]
+        header = VCF_HEADER.replace("#CHROM", COUNT_DEFINITIONS * self.stores_counts + "#CHROM")
+        lines = [header + "\t".join(self.get_sample_names(batch_index))]
         for position, cells in generate_cells(self, batch_index).items():
-            lines.append(
-                f"{CONTIG}\t{position}\t.\tA\tG\t.\tPASS\t.\tGT:DP:XR\t" + "\t".join(cells)
-            )
+            text = "\t".join(cells)
+            info = self.format_info(text, is_merged=False)
+            lines.append(f"{CONTIG}\t{position}\t.\tA\tG\t.\tPASS\t{info}\tGT:DP:XR\t{text}")
         return "\n".join(lines) + "\n"
+
+    def format_info(self, cells: str, is_merged: bool) -> str:
+        """Returns the normalized INFO of a row with these tab-separated `cells`."""
+        if not is_merged and not self.stores_counts:
+            return "."
+        text = f"\t{cells}"
+        reference_count, allele_count = (
+            sum(text.count(separator + allele) for separator in "\t/|") for allele in "01"
+        )
+        allele_number = reference_count + allele_count
+        if not is_merged:
+            return f"AC={allele_count};AN={allele_number}"
+        unlisted_count = text.count("\t.") - text.count("\t./")
+        frequency = f"AF={CONSISTENT_AF};" if allele_number and not unlisted_count else ""
+        return f"AC={allele_count};{frequency}AN={allele_number};N_UNLISTED={unlisted_count}"
 
     def get_expected_rows(self, sample_names: Sequence[str], region: Region | None) -> list[str]:
         """Returns the rows of a scan of these samples, in the form of normalize_record."""
@@ -70,7 +92,8 @@ class Matrix:
             if region is None or region[0] <= position <= region[1]:
                 row = {index: cells.get(position, missing_row) for index, cells in batches.items()}
                 cells = "\t".join([row[batch][sample] for batch, sample in columns])
-                rows.append(f"{CONTIG}\t{position}\tA\tG\t{cells}")
+                info = self.format_info(cells, is_merged=len(batches) > 1)
+                rows.append(f"{CONTIG}\t{position}\tA\tG\t{info}\t{cells}")
         return rows
 
 
@@ -96,43 +119,21 @@ def generate_cells(matrix: Matrix, batch_index: int) -> dict[int, list[str]]:
     }
 
 
+def normalize_info(info: str) -> str:
+    """Sorts the keys, and writes an AF that equals AC / AN as CONSISTENT_AF."""
+    info = ";".join(sorted(info.split(";")))
+    match = re.match(r"AC=(\d+);AF=(\d[\d.e-]*);AN=([1-9]\d*)", info)
+    if match and math.isclose(float(match[2]), int(match[1]) / int(match[3]), rel_tol=1e-5):
+        return info.replace(f"AF={match[2]}", f"AF={CONSISTENT_AF}")
+    return info
+
+
 def normalize_record(line: str) -> str:
-    """Keeps CHROM, POS, REF, ALT and the cells, and writes a wholly missing cell as "."."""
+    """Keeps CHROM, POS, REF, ALT, INFO and the cells, and writes a wholly missing cell as "."."""
     columns = line.split("\t", 9)
-    return MISSING_CELL.sub("\t.", "\t".join(columns[:2] + columns[3:5] + columns[9:]))
+    site_columns = [*columns[:2], *columns[3:5], *map(normalize_info, columns[7:8])]
+    return MISSING_CELL.sub("\t.", "\t".join(site_columns + columns[9:]))
 
 
 def compute_rows_digest(rows: Iterable[str]) -> str:
     return hashlib.sha256("\n".join(rows).encode()).hexdigest()
-
-
-def find_erased_rows(sample_names: Sequence[str], rows: Sequence[str]) -> dict[str, list[int]]:
-    """Returns, for each batch's first sample, the rows in which only it lacks its cell.
-
-    The workload withdraws no other samples.
-    """
-    indexes = [index for index, name in enumerate(sample_names[:-1]) if name.endswith("-0")]
-    erased_rows: dict[str, list[int]] = {}
-    for row_index, row in enumerate(rows):
-        cells = row.split("\t")[SITE_COLUMN_COUNT:]
-        for index in indexes:
-            if cells[index : index + 1] == ["."] != cells[index + 1 : index + 2]:
-                erased_rows.setdefault(sample_names[index], []).append(row_index)
-    return erased_rows
-
-
-def find_call_positions(rows: Iterable[str]) -> dict[str, list[int]]:
-    """Returns, for each batch's first sample, its positions in the `rows` of `fidelis calls`."""
-    positions: dict[str, list[int]] = {}
-    for row in rows:
-        _, position, _, _, name, _ = row.split("\t", 5)
-        if name.endswith("-0"):
-            positions.setdefault(name, []).append(int(position))
-    return positions
-
-
-def erase_cells(rows: list[str], sample_index: int, row_indexes: Iterable[int]) -> None:
-    for row_index in set(row_indexes).intersection(range(len(rows))):
-        columns = rows[row_index].split("\t")
-        columns[SITE_COLUMN_COUNT + sample_index] = "."
-        rows[row_index] = "\t".join(columns)

@@ -45,16 +45,14 @@ class Operation:
     min_depth: int = 0
     # "USER/KEY_INDEX": the certificate that is issued, revoked or used. Empty for the admin's.
     credential: str = ""
-    # Whether a failure breaks P5. A forced layout may be absent until repair has ended, and a
-    # test may kill a client.
+    # Whether a failure breaks P5. A test may kill a client.
     must_succeed: bool = True
+    # Whether a position-major chunk may be unbuilt or lost, as it may until repair has ended.
+    may_lack_second_layout: bool = False
     # What a scan or `calls` wrote, even if it then failed.
     returned_samples: list[str] = field(default_factory=list)
     row_count: int = 0
     rows_digest: str = ""
-    has_withdrawal_warning: bool = False
-    erased_rows: dict[str, list[int]] = field(default_factory=dict)
-    call_positions: dict[str, list[int]] = field(default_factory=dict)
     # The RECORDED_COLUMNS that a count wrote.
     count_rows: list[str] = field(default_factory=list)
     # The batch names of each freeze.

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from history.model import compute_rows_digest, erase_cells
+from history.model import compute_rows_digest
 from history.operations import Operation
 from history.timeline import Timeline, Violation
 
@@ -10,10 +10,6 @@ from history.timeline import Timeline, Violation
 def check_cells(timeline: Timeline, scan: Operation) -> Iterator[Violation]:
     """A scan that fails may stop early, but what it wrote must be right."""
     expected_rows = timeline.matrix.get_expected_rows(scan.returned_samples, scan.region)
-    may_lack_cells = (scan.has_withdrawal_warning or not scan.succeeded) and not scan.sample_names
-    for name, row_indexes in scan.erased_rows.items():
-        if may_lack_cells and timeline.withdrawals.overlaps_change(scan, name):
-            erase_cells(expected_rows, scan.returned_samples.index(name), row_indexes)
     if scan.succeeded and scan.row_count != len(expected_rows):
         yield Violation("P2", f"row_count={scan.row_count} expected={len(expected_rows)}")
     elif scan.rows_digest != compute_rows_digest(expected_rows[: scan.row_count]):

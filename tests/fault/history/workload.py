@@ -133,7 +133,7 @@ class Workload:
                 batch_index = generator.choice([newest, generator.randint(0, newest)])
                 names = [generator.choice(self.matrix.get_sample_names(batch_index)[1:])]
                 region = None
-            scan = self.client.scan_cells(names, region, layout, must_succeed=layout == "auto")
+            scan = self.client.scan_cells(names, region, layout, may_lack_second_layout=True)
             return scan.succeeded
 
         self.repeat_until_stopped(self.options.scan_interval_seconds, scan_once)

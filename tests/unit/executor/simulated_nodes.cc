@@ -197,7 +197,7 @@ Result<proto::GetGrantsResponse> SimulatedNodes::get_grants(const proto::GetGran
   return Error{ErrorCode::kUnsupported, "grants are not simulated"};
 }
 
-Result<proto::ListBatchesResponse> SimulatedNodes::list_batches(const proto::ListBatchesRequest&) {
+Result<proto::Empty> SimulatedNodes::check_snapshot(const proto::CheckSnapshotRequest&) {
   return Error{ErrorCode::kUnsupported, "withdrawals are not simulated"};
 }
 

@@ -40,7 +40,7 @@ class SimulatedNodes final : public Transport {
   void report_corruption(const std::string&, const ChunkKey&) override {}
   Result<proto::GetStripesResponse> get_stripes(const proto::GetStripesRequest& request) override;
   Result<proto::GetGrantsResponse> get_grants(const proto::GetGrantsRequest&) override;
-  Result<proto::ListBatchesResponse> list_batches(const proto::ListBatchesRequest&) override;
+  Result<proto::Empty> check_snapshot(const proto::CheckSnapshotRequest&) override;
   Result<RecoveredChunk> recover_primary(const NodeEndpoints&, const proto::Stripe&, uint32_t,
                                          const TransferOptions&) override;
 

@@ -89,7 +89,7 @@ TEST_F(GrantTest, LargeCellsTaskWithoutPagesIsSentInPartsWithTheSameResult) {
     size_t part_count = 0;
     for (; !result; ++part_count) {
       const Bytes bytes = run_node_task(locate_chunk(0, true), *parts.get_next_part()).take_value();
-      result = parts.add_result({Buffer::copy_from(bytes), 1});
+      result = parts.add_result({Buffer::copy_from(bytes), 1}).take_value();
     }
     // The task's sites lie in 4 frames.
     EXPECT_EQ(part_count, requires_node ? 4 : 1);
@@ -117,6 +117,52 @@ TEST_F(GrantTest, GrantEndsWithItsKeyWithAWithdrawalAndWithItsChunksVersion) {
   grant.add_min_versions(1);
   expect_reads(0, sign_grant(grant), std::nullopt);
   expect_reads(2, sign_grant(grant), ErrorCode::kNotFound);
+}
+
+TEST_F(GrantTest, RenewedGrantOutlivesWithdrawalsOfCellsThatAreNotRead) {
+  proto::Grant grant = make_grant(stripe_.record, 0b011);
+  grant.set_revision(7);
+  grant.set_withdrawn_sample_count(1);
+  grant.add_sample_group_numbers(kFirstTileGroupNumber);
+  grant.add_sample_group_numbers(kFirstTileGroupNumber + 1);
+  proto::BatchWithdrawals withdrawals;
+  const auto is_accepted = [&](uint32_t slot_index, std::optional<uint32_t> sample_index) {
+    change_access_list([&](proto::GetAccessListResponse& list) {
+      list.set_withdrawal_revision(list.withdrawal_revision() + 8);
+      list.clear_withdrawals();
+      *list.add_withdrawals() = withdrawals;
+    });
+    ChunkLocation location = locate_chunk(slot_index, false);
+    location.access = {.grant = sign_grant(grant), .is_grant_renewed = true};
+    proto::TileTask task = make_tasks()[0];
+    task.clear_sample_indexes();
+    task.add_sample_indexes(sample_index.value_or(0));
+    const Result<Bytes> result = sample_index ? run_node_task(location, task, Role::kReader)
+                                              : read_range(location, {0, 1}, Role::kReader);
+    EXPECT_TRUE(result || result.has_code(ErrorCode::kConflict));
+    return result.is_ok();
+  };
+  constexpr std::nullopt_t kPages = std::nullopt;
+
+  withdrawals.set_attempt_id(grant.attempt_id() + 1);
+  withdrawals.set_is_batch_withdrawn(true);
+  EXPECT_TRUE(is_accepted(1, kPages));
+  withdrawals.set_attempt_id(grant.attempt_id());
+  EXPECT_FALSE(is_accepted(1, kPages));
+
+  withdrawals.set_is_batch_withdrawn(false);
+  withdrawals.set_withdrawn_sample_count(2);
+  withdrawals.add_sample_group_indexes(1);
+  withdrawals.add_sample_indexes(5);
+  EXPECT_TRUE(is_accepted(0, kPages));
+  EXPECT_TRUE(is_accepted(0, 5));
+  EXPECT_TRUE(is_accepted(1, 4));
+  EXPECT_FALSE(is_accepted(1, 5));
+  EXPECT_FALSE(is_accepted(1, kPages));
+
+  // The list lacks one of the samples that were withdrawn after the grant.
+  withdrawals.set_withdrawn_sample_count(3);
+  EXPECT_FALSE(is_accepted(0, kPages));
 }
 
 }  // namespace

@@ -17,11 +17,10 @@ InfoKeyFilter make_info_key_filter(const ScanRequest& request, const ScanBatch& 
     filter.key_indexes = {manifest.hidden_info_key_indexes().begin(),
                           manifest.hidden_info_key_indexes().end()};
   }
-  const bool omits_counts = request.omits_whole_batch_counts && !batch.selects_all_samples();
   for (const proto::KeyDefinition& key : manifest.info_keys()) {
     const bool is_listed =
         request.info_key_names && std::ranges::count(*request.info_key_names, key.name()) > 0;
-    const bool is_valueless = omits_counts && is_recomputed_info_key(key.name());
+    const bool is_valueless = !batch.reads_stored_counts && is_recomputed_info_key(key.name());
     if (!is_listed && !is_valueless) continue;
     const std::optional<int32_t> index = find_dictionary_index(manifest, "INFO", key.name());
     if (index && is_listed) filter.key_indexes.push_back(*index);

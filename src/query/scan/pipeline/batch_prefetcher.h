@@ -19,9 +19,6 @@ class BatchPrefetcher {
   /// Takes every step whose input has arrived.
   void advance_stream();
 
-  /// Ends the stream after the rows that are already queued. Do not advance it afterwards.
-  void truncate_stream() { rows_.truncate_rows(); }
-
   RowQueue& get_rows() { return rows_; }
   uint64_t get_estimated_site_count() const { return stream_.get_estimated_site_count(); }
 

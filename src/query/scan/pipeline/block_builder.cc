@@ -126,8 +126,6 @@ Result<RowBlock> build_row_block(std::span<const BatchPlan> plans,
     block.end_position = slices.own_positions->end;
   }
   block.batches.resize(slices.batches.size());
-  for (const size_t index : slices.truncated_batch_indexes)
-    block.batches[index].is_withdrawn = true;
   for (size_t i = 0; i < block.batches.size(); ++i) add_sites(block.batches[i], slices.batches[i]);
   merge_rows(block, schemas);
   // Last, so that the cells are still in the cache when the block is processed.

@@ -35,7 +35,6 @@ std::optional<BlockSlices> take_block_with_context(std::span<RowQueue* const> qu
   BlockSlices block{start.contig_index};
   RowPosition next{start.contig_index, std::numeric_limits<int64_t>::max()};
   for (RowQueue* queue : queues) {
-    if (queue->is_truncated()) block.truncated_batch_indexes.push_back(block.batches.size());
     block.batches.push_back(queue->take_rows_with_context(end, context_end));
     next = std::min(next, queue->get_next_position());
   }

@@ -34,13 +34,6 @@ class RowQueue {
   /// Promises that rows pushed from now on are not before `position`.
   void raise_frontier(RowPosition position) { frontier_ = std::max(frontier_, position); }
 
-  /// Ends the queue before the batch's last row.
-  void truncate_rows() {
-    frontier_ = kEndPosition;
-    is_truncated_ = true;
-  }
-  bool is_truncated() const { return is_truncated_; }
-
   uint64_t get_size_bytes() const { return size_bytes_; }
   /// kEndPosition when the queue is empty.
   RowPosition get_first_position() const;
@@ -81,7 +74,6 @@ class RowQueue {
   std::deque<RowSlice> slices_;
   uint64_t size_bytes_ = 0;
   RowPosition frontier_;
-  bool is_truncated_ = false;
   /// Single sites that have been taken, and may reach into the next block.
   std::vector<RowSlice> open_rows_;
   RowPosition demanded_end_;
@@ -95,7 +87,6 @@ struct BlockSlices {
   std::vector<std::vector<RowSlice>> batches;
   /// Set for a block with context.
   std::optional<PositionRange> own_positions;
-  std::vector<size_t> truncated_batch_indexes;
 };
 
 /// Takes the next block from `queues`: whole positions of one contig. Returns nothing when the

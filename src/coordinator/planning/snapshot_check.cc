@@ -1,0 +1,62 @@
+#include "coordinator/planning/snapshot_check.h"
+
+#include <algorithm>
+
+#include "catalog/withdrawal.h"
+#include "model/info_keys.h"
+#include "model/sample_runs.h"
+
+namespace fidelis {
+namespace {
+
+Error make_withdrawal_error(std::string_view cause) {
+  return make_error(ErrorCode::kConflict, "{}; run the query again", cause);
+}
+
+Status check_selected_samples(const IndexedBatch& batch,
+                              const proto::BatchDependencies& dependencies) {
+  const std::vector<uint32_t> sample_indexes = FIDELIS_TRY(
+      decode_sample_runs(dependencies.sample_runs(), batch.manifest->sample_names_size()));
+  const auto is_remaining = [&](uint32_t sample_index) {
+    return std::ranges::binary_search(batch.sample_indexes, sample_index);
+  };
+  if (dependencies.reads_cells() ? std::ranges::includes(batch.sample_indexes, sample_indexes)
+                                 : std::ranges::any_of(sample_indexes, is_remaining)) {
+    return {};
+  }
+  return make_withdrawal_error(
+      fmt::format("a selected sample was withdrawn during the scan, from batch \"{}\"",
+                  dependencies.batch_name()));
+}
+
+Status check_info_keys(const IndexedBatch& batch, const proto::BatchDependencies& dependencies) {
+  const bool has_other_counts = std::cmp_not_equal(batch.record.withdrawn_sample_indexes_size(),
+                                                   dependencies.withdrawn_sample_count());
+  const std::vector<std::string> hidden_keys = list_hidden_info_keys(*batch.manifest, batch.record);
+  for (const std::string& key : dependencies.info_keys()) {
+    if (is_recomputed_info_key(key) ? has_other_counts : std::ranges::count(hidden_keys, key) > 0) {
+      return make_withdrawal_error(fmt::format(
+          "a sample of batch \"{}\" was withdrawn during the scan, which {} INFO/{}",
+          dependencies.batch_name(), is_recomputed_info_key(key) ? "changes" : "hides", key));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status check_snapshot(const MatrixIndex& index, const proto::CheckSnapshotRequest& request) {
+  for (const proto::BatchDependencies& dependencies : request.batches()) {
+    const IndexedBatch* const batch = index.find_batch(dependencies.attempt_id());
+    if (batch == nullptr) {
+      return make_withdrawal_error(fmt::format("batch \"{}\" has been withdrawn during the scan",
+                                               dependencies.batch_name()));
+    }
+    if (batch->record.withdrawn_sample_indexes().empty()) continue;
+    FIDELIS_TRY(check_selected_samples(*batch, dependencies));
+    FIDELIS_TRY(check_info_keys(*batch, dependencies));
+  }
+  return {};
+}
+
+}  // namespace fidelis
