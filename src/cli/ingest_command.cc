@@ -13,6 +13,7 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
+#include "formats/tables/text_lines.h"
 #include "ingest/batch_commit.h"
 #include "ingest/ingester.h"
 
@@ -134,8 +135,26 @@ Result<IngestStats> run_commit(const CommandLine& command_line, const IngestOpti
   return commit_parts(FIDELIS_TRY(command_line.open_session()), options);
 }
 
+/// `--batch $UNSET chr*.bcf` would name the batch after its first file, and store the others.
+Status check_batch_name(const IngestOptions& options) {
+  const std::string& name = options.batch_name;
+  const std::string suffix = get_format_suffix(name);
+  std::error_code error;
+  if ((suffix != ".vcf" && suffix != ".bcf") || options.paths.empty() ||
+      !std::filesystem::exists(name, error) ||
+      std::ranges::any_of(options.paths, [&](const std::string& path) {
+        return std::filesystem::equivalent(path, name, error);
+      })) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "--batch \"{}\" is a file that would not be ingested; is the batch name missing?", name);
+}
+
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
   if (arguments.aborts_parts) return run_abort(command_line, arguments.options.batch_name);
+  FIDELIS_TRY(check_batch_name(arguments.options));
   if (arguments.part) arguments.options.part = FIDELIS_TRY(parse_part(*arguments.part));
   const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
   if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();

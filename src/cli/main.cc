@@ -3,6 +3,7 @@
 
 #include "base/allocation_failure.h"
 #include "base/files.h"
+#include "cli/argument_parser.h"
 #include "cli/command.h"
 #include "cli/help_formatter.h"
 #include "cli/standard_streams.h"
@@ -18,7 +19,11 @@ int main(int argument_count, char** arguments) {
   application.require_subcommand(1);
   fidelis::CommandLine command_line(application);
   fidelis::add_registered_commands(command_line);
-  CLI11_PARSE(application, argument_count, arguments);
+  try {
+    fidelis::parse_arguments(application, std::span(arguments, argument_count));
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error);
+  }
 
   const fidelis::Status status =
       fidelis::catch_allocation_failure([&] { return command_line.run_selected_command(); });
