@@ -10,10 +10,6 @@ namespace {
 
 using KeyDefinitions = google::protobuf::RepeatedPtrField<proto::KeyDefinition>;
 
-bool is_position_field(const std::string& name, const IngestOptions& options) {
-  return !options.position_fields || std::ranges::count(*options.position_fields, name) > 0;
-}
-
 proto::KeyDefinition& add_key(const HeaderKey& key, KeyDefinitions& definitions) {
   proto::KeyDefinition& definition = *definitions.Add();
   definition.set_name(key.name);
@@ -31,6 +27,10 @@ std::vector<HeaderKey> convert_keys(const KeyDefinitions& definitions) {
 }
 
 }  // namespace
+
+bool is_position_field(const std::string& name, const IngestOptions& options) {
+  return !options.position_fields || std::ranges::count(*options.position_fields, name) > 0;
+}
 
 proto::Manifest describe_batch(const BatchReader& reader, const IngestOptions& options,
                                uint64_t attempt_id) {

@@ -19,6 +19,8 @@ void describe_header(const BatchHeader& header, const IngestOptions& options,
 /// Makes undeclared keys take the store's definitions.
 void adopt_store_keys(const proto::BeginIngestResponse& response, BatchHeader& header);
 
+bool is_position_field(const std::string& name, const IngestOptions& options);
+
 std::vector<FieldSpec> list_fields(const std::vector<HeaderKey>& format_keys,
                                    const IngestOptions& options);
 

@@ -4,6 +4,7 @@
 
 #include "formats/tables/region_table.h"
 #include "matrix/local_alleles.h"
+#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
@@ -16,7 +17,7 @@ constexpr size_t kMaxStructuralStartCount = 4096;
 Status read_callable_ranges(const std::string& path, proto::Manifest& declaration) {
   RegionSet::RangesByContig ranges_by_contig;
   const std::vector<proto::Interval> intervals =
-      FIDELIS_TRY(read_regions_file(path, /*is_bed=*/true));
+      FIDELIS_TRY(read_regions_file(path, /*expects_bed=*/true));
   for (const proto::Interval& interval : intervals) {
     ranges_by_contig[interval.contig()].push_back(
         {static_cast<int64_t>(interval.start()), static_cast<int64_t>(interval.end())});
@@ -58,6 +59,7 @@ void merge_structural_starts(std::span<const proto::PartDescription> parts,
 
 Result<BatchProfile> BatchProfile::create_profile(const IngestOptions& options) {
   BatchProfile profile;
+  profile.is_part_ = options.part.has_value();
   if (options.unlisted) {
     profile.declaration_.set_unlisted_policy(options.unlisted == Unlisted::kReference
                                                  ? proto::UNLISTED_POLICY_REFERENCE
@@ -71,12 +73,20 @@ Result<BatchProfile> BatchProfile::create_profile(const IngestOptions& options) 
   return profile;
 }
 
-Status BatchProfile::check_callable_contigs(const std::vector<HeaderContig>& contigs) const {
-  const auto& ranges = declaration_.callable_ranges();
+Status check_callable_contigs(const proto::Manifest& declaration,
+                              const std::vector<HeaderContig>& contigs, bool is_part) {
+  const auto& ranges = declaration.callable_ranges();
   const auto is_known = [&](const proto::ContigRanges& callable) {
     return std::ranges::count(contigs, callable.contig(), &HeaderContig::name) > 0;
   };
   if (ranges.empty() || contigs.empty() || std::ranges::any_of(ranges, is_known)) return {};
+  std::set<std::string> normal_forms;
+  for (const HeaderContig& contig : contigs)
+    normal_forms.insert(normalize_contig_name(contig.name));
+  const auto is_respelled = [&](const proto::ContigRanges& callable) {
+    return normal_forms.contains(normalize_contig_name(callable.contig()));
+  };
+  if (is_part && std::ranges::none_of(ranges, is_respelled)) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the callable regions name no contig of the input: they have \"{}\", and the "
                     "input has \"{}\"",
@@ -89,7 +99,8 @@ Status BatchProfile::add_records(const InputRecords& records) {
   for (const HeaderKey& key : records.format_keys) header.add_format_keys()->set_name(key.name);
   schema_ = make_record_schema(header);
   for (const auto& block : records.blocks) FIDELIS_TRY(add_block(*block));
-  return records.blocks.empty() ? check_callable_contigs(contigs_) : Status();
+  return records.blocks.empty() ? check_callable_contigs(declaration_, contigs_, is_part_)
+                                : Status();
 }
 
 Status BatchProfile::add_block(const RecordBlock& block) {
@@ -106,8 +117,11 @@ Status BatchProfile::add_block(const RecordBlock& block) {
     }
     if (tracker == nullptr || record.get_position() >= tracker->get_zone().end) {
       const PositionRange zone = zones.find_zone(record.get_position());
-      tracker = &trackers_.try_emplace({contig_index, zone.start}, zones, zone, sample_count)
-                     .first->second;
+      // Runs need ascending positions, and the files may come in any order.
+      const uint32_t file_index = zones.has_unknown_borders() ? block.file_index : 0;
+      tracker =
+          &trackers_.try_emplace({contig_index, zone.start, file_index}, zones, zone, sample_count)
+               .first->second;
     }
     arena_.release_bytes();
     const FieldCells genotypes = read_genotypes(block.cells, site_index, schema_.fields, arena_);
@@ -163,7 +177,7 @@ void BatchProfile::describe_part(proto::PartDescription& part) const {
   for (const auto& [key, tracker] : trackers_) {
     proto::PloidyCounts& counts = *part.add_ploidy_counts();
     counts = tracker.export_counts();
-    counts.set_contig_index(key.first);
+    counts.set_contig_index(std::get<0>(key));
   }
 }
 
@@ -173,7 +187,11 @@ void merge_part_profiles(std::span<const proto::PartDescription> parts, proto::M
   for (const proto::PartDescription& part : parts) {
     if (part.has_reference_blocks()) manifest.set_has_reference_blocks(true);
     for (const proto::PloidyCounts& counts : part.ploidy_counts()) {
-      counts_by_zone[{counts.contig_index(), counts.zone_start()}].push_back(&counts);
+      // A part that lacks the length of chrX has cut each of its zones into several.
+      const proto::Contig& contig = manifest.contigs().at(static_cast<int>(counts.contig_index()));
+      const PositionRange zone =
+          PloidyZones(contig.name(), contig.length()).find_zone(counts.zone_start());
+      counts_by_zone[{counts.contig_index(), zone.start}].push_back(&counts);
     }
   }
   for (auto& [key, zone_counts] : counts_by_zone) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "ingest/ingest_options.h"
@@ -20,9 +21,6 @@ class BatchProfile {
   /// Reads the callable regions. Errors: kInvalidArgument for a bad declaration or file.
   static Result<BatchProfile> create_profile(const IngestOptions& options);
 
-  /// Errors: kInvalidArgument when the callable regions name none of `contigs`.
-  Status check_callable_contigs(const std::vector<HeaderContig>& contigs) const;
-
   /// Errors: kInvalidArgument for an indel that is not left-aligned, where unlisted is reference.
   Status add_records(const InputRecords& records);
 
@@ -37,15 +35,21 @@ class BatchProfile {
   void add_structural_start(const Record& record);
 
   proto::Manifest declaration_;
+  bool is_part_ = false;
   bool has_reference_blocks_ = false;
   std::map<std::string, std::set<int64_t>> structural_starts_;
   std::vector<HeaderContig> contigs_;
   RecordSchema schema_;
-  /// By contig index and the start of the zone.
-  std::map<std::pair<uint32_t, int64_t>, PloidyTracker> trackers_;
+  /// By contig index, the start of the zone, and file index.
+  std::map<std::tuple<uint32_t, int64_t, uint32_t>, PloidyTracker> trackers_;
   ScratchArena arena_;
   std::vector<NormalizedAllele> alleles_;
 };
+
+/// Errors: kInvalidArgument when the callable regions name none of `contigs`. They need not name
+/// those of one part, which is refused only if they spell one of them differently.
+Status check_callable_contigs(const proto::Manifest& declaration,
+                              const std::vector<HeaderContig>& contigs, bool is_part);
 
 /// Returns the content digest of a batch whose input has `input_digest`. A declaration changes the
 /// answers, so it is part of the content.

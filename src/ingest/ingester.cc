@@ -11,7 +11,9 @@
 #include "ingest/batch_manifest.h"
 #include "ingest/batch_profile.h"
 #include "ingest/batch_writer.h"
+#include "ingest/part_dictionary.h"
 #include "ingest/part_merge.h"
+#include "ingest/repeated_ingest.h"
 
 namespace fidelis {
 namespace {
@@ -37,13 +39,16 @@ class Ingester::Execution {
       : options_(std::move(options)),
         attempt_(attempt),
         allocator_(attempt, plan_write_window(options_).stripe_count),
+        dictionary_(attempt),
         thread_pool_(std::make_shared<ThreadPool>(plan_memory(options_).thread_count)),
         scan_client_(session, {.thread_pool = thread_pool_, .site_cache_bytes = 0}) {}
 
   Result<IngestStats> run_ingest() {
     profile_ = FIDELIS_TRY(BatchProfile::create_profile(options_));
     reader_ = FIDELIS_TRY(BatchReader::open_files(options_.paths, *thread_pool_));
-    FIDELIS_TRY(profile_.check_callable_contigs(reader_->get_header().get_contigs()));
+    FIDELIS_TRY(check_callable_contigs(profile_.get_declaration(),
+                                       reader_->get_header().get_contigs(),
+                                       options_.part.has_value()));
     if (options_.part) reader_->start_raw_digest();
     const proto::BeginIngestResponse cluster =
         FIDELIS_TRY(attempt_.begin_attempt(make_begin_request()));
@@ -104,7 +109,7 @@ class Ingester::Execution {
     part_.set_header_text(reader_->get_header().format_text());
     const auto& names = response.reservation().sample_names();
     return reader_->join_batch({names.begin(), names.end()},
-                               std::bind_front(&PartAllocator::extend_dictionary, &allocator_));
+                               std::bind_front(&PartDictionary::extend_header, &dictionary_));
   }
 
   Status read_input() {
@@ -165,8 +170,8 @@ class Ingester::Execution {
 
   /// Adds what a commit in another process cannot take from the reader and the options.
   Status finish_part() {
-    part_.set_dictionary_text(reader_->get_header().format_dictionary());
-    part_.set_dictionary_version(allocator_.get_dictionary_version());
+    dictionary_.describe_part(part_);
+    part_.set_declaration_text(reader_->get_header().format_dictionary());
     for (const Digest& digest : reader_->list_file_digests()) {
       part_.add_file_digests(digest.serialize_bytes());
     }
@@ -190,16 +195,37 @@ class Ingester::Execution {
     return {};
   }
 
+  Status check_committed_declarations(uint64_t attempt_id) const {
+    proto::GetPartsRequest request;
+    request.set_batch_name(options_.batch_name);
+    request.set_includes_committed_declarations(true);
+    const auto response =
+        FIDELIS_TRY(attempt_.get_session().call_coordinator<proto::GetPartsResponse>(request));
+    if (response.attempt_id() != attempt_id) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "batch \"{}\" was withdrawn while its content was compared",
+                        options_.batch_name);
+    }
+    const Status status =
+        compare_declarations(*reader_, options_, response.committed_declarations());
+    if (status) return {};
+    return status.get_error().add_context(
+        fmt::format("batch \"{}\" already exists with different content", options_.batch_name));
+  }
+
   Status confirm_stored_content(const proto::BeginIngestResponse& cluster) {
-    part_.set_content_digest(compute_content_digest());
-    // The earlier ingest may have ended before its records were written to the nodes.
-    if (part_.content_digest() == cluster.committed_content_digest()) {
+    const bool is_committed = cluster.finished_part_digest().empty();
+    part_.set_content_digest(is_committed ? cluster.committed_content_digest()
+                                          : cluster.finished_part_digest());
+    if (part_.content_digest() == compute_content_digest() ||
+        (options_.part &&
+         part_.content_digest() == add_declaration(reader_->compute_legacy_raw_digest()))) {
+      // The earlier ingest may have ended before its records were written to the nodes.
+      if (!is_committed) return send_finish(cluster.attempt_id(), cluster.finished_writer_id());
+      FIDELIS_TRY(check_committed_declarations(cluster.committed_attempt_id()));
       return confirm_commit(attempt_.get_session(), cluster.committed_attempt_id());
     }
-    if (part_.content_digest() == cluster.finished_part_digest()) {
-      return send_finish(cluster.attempt_id(), cluster.finished_writer_id());
-    }
-    if (cluster.finished_part_digest().empty()) {
+    if (is_committed) {
       return make_error(
           ErrorCode::kAlreadyExists,
           "batch \"{}\" already exists with different content, --unlisted or --callable",
@@ -215,6 +241,7 @@ class Ingester::Execution {
   const IngestOptions options_;
   IngestAttempt& attempt_;
   PartAllocator allocator_;
+  PartDictionary dictionary_;
   IngestStats stats_;
   /// Runs every computation: reading, encoding, verification, parity and the REF comparison.
   const std::shared_ptr<ThreadPool> thread_pool_;

@@ -23,10 +23,10 @@ Status consume_input_records(BatchReader& reader, size_t read_size_bytes,
     if (!std::exchange(can_read, false) || reader_stop.stop_requested()) return InputRecords();
     RecordBlocks blocks = FIDELIS_TRY(reader.read_blocks(read_size_bytes));
     can_read = !blocks.empty();
-    const std::vector<HeaderContig>& contigs = reader.get_header().get_contigs();
+    const std::vector<HeaderContig>& contigs = reader.get_dictionary().get_contigs();
     const auto first_new_contig = contigs.begin() + std::exchange(contig_count, contigs.size());
     return InputRecords{std::move(blocks),
-                        reader.get_header().get_format_keys(),
+                        reader.get_dictionary().get_format_keys(),
                         {first_new_contig, contigs.end()},
                         reader.get_consumed_bytes()};
   };

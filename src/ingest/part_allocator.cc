@@ -1,28 +1,8 @@
 #include "ingest/part_allocator.h"
 
-#include <string>
-
 #include "rpc/retry_policy.h"
 
 namespace fidelis {
-
-Status PartAllocator::extend_dictionary(BatchHeader& header,
-                                        const std::function<Status()>& add_names) {
-  // Each repetition means that another part has extended the dictionary.
-  while (true) {
-    const std::string base_text = dictionary_version_ == 0 ? "" : header.format_dictionary();
-    FIDELIS_TRY(add_names());
-    proto::ExtendDictionaryRequest request;
-    request.set_base_version(dictionary_version_);
-    request.set_text(header.format_dictionary());
-    if (request.text() == base_text) return {};
-    const auto response =
-        FIDELIS_TRY(attempt_.call_as_writer<proto::ExtendDictionaryResponse>(request));
-    dictionary_version_ = response.version();
-    if (response.text() == request.text()) return {};
-    FIDELIS_TRY(header.replace_lines(response.text()));
-  }
-}
 
 Result<uint32_t> PartAllocator::propose_sample_group_count(uint32_t count) {
   if (!attempt_.is_part()) return count;

@@ -1,11 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <vector>
 
 #include "base/mutex.h"
-#include "formats/vcf/input/batch_header.h"
 #include "ingest/ingest_attempt.h"
 #include "proto/ingest_part.pb.h"
 
@@ -18,10 +16,6 @@ class PartAllocator {
  public:
   PartAllocator(IngestAttempt& attempt, unsigned write_window)
       : attempt_(attempt), write_window_(write_window) {}
-
-  /// A BatchReader::HeaderExtender for a part.
-  Status extend_dictionary(BatchHeader& header, const std::function<Status()>& add_names);
-  uint32_t get_dictionary_version() const { return dictionary_version_; }
 
   /// Returns the count that the batch's first part has proposed.
   Result<uint32_t> propose_sample_group_count(uint32_t count);
@@ -42,7 +36,6 @@ class PartAllocator {
  private:
   IngestAttempt& attempt_;
   const unsigned write_window_;
-  uint32_t dictionary_version_ = 0;
   std::vector<uint32_t> site_group_indexes_;
   mutable Mutex stripe_mutex_;
   std::vector<uint32_t> stripe_indexes_ FIDELIS_GUARDED_BY(stripe_mutex_);

@@ -52,6 +52,33 @@ Status declare_record_contigs(Parts parts, const BatchHeader& dictionary, BatchH
   return {};
 }
 
+/// Describes `header` with the indexes of `dictionary`. A contig or a FORMAT key that only a failed
+/// writer declared keeps its index, but has no name.
+Status describe_declarations(const BatchHeader& header, BatchHeader dictionary,
+                             const IngestOptions& options, proto::Manifest& manifest) {
+  dictionary.adopt_declarations(header);
+  describe_header(dictionary, options, manifest);
+  manifest.set_header_text(header.format_text(dictionary));
+  const DictionaryMap map = FIDELIS_TRY(dictionary.map_lines(header.format_dictionary()));
+  for (const int32_t index : map.indexes[static_cast<size_t>(NameKind::kContig)]) {
+    manifest.add_contig_order(index);
+  }
+  for (int index = 0; index < manifest.contigs_size(); ++index) {
+    if (header.is_declared(NameKind::kContig, manifest.contigs(index).name())) continue;
+    manifest.mutable_contigs(index)->Clear();
+    manifest.add_contig_order(index);
+  }
+  for (proto::KeyDefinition& key : *manifest.mutable_format_keys()) {
+    if (!header.is_declared(NameKind::kFormat, key.name())) key.clear_name();
+  }
+  auto& info_keys = *manifest.mutable_info_keys();
+  const auto is_unused = [&](const proto::KeyDefinition& key) {
+    return !header.is_declared(NameKind::kInfo, key.name());
+  };
+  info_keys.erase(std::remove_if(info_keys.begin(), info_keys.end(), is_unused), info_keys.end());
+  return {};
+}
+
 Status check_disjoint_regions(Parts parts, const proto::Manifest& manifest) {
   struct PartSpan {
     const proto::SiteSpan* span;
@@ -133,7 +160,6 @@ Status merge_part_headers(Parts parts, proto::Manifest& manifest) {
     options.position_fields.emplace(latest.position_fields().begin(),
                                     latest.position_fields().end());
   }
-  describe_header(dictionary, options, manifest);
 
   BatchHeader header;
   std::vector<Digest> file_digests;
@@ -147,12 +173,13 @@ Status merge_part_headers(Parts parts, proto::Manifest& manifest) {
     }
   }
   FIDELIS_TRY(declare_record_contigs(parts, dictionary, header));
-  FIDELIS_TRY(header.merge_lines(latest.dictionary_text()));
-  manifest.set_header_text(header.format_text(dictionary));
-  const DictionaryMap map = FIDELIS_TRY(dictionary.map_lines(header.format_dictionary()));
-  for (int32_t index = 0; index < manifest.contigs_size(); ++index) {
-    manifest.add_contig_order(map.map_index(NameKind::kContig, index));
+  for (const proto::PartDescription& part : parts) {
+    // A part of an earlier version has all declarations of the dictionary.
+    FIDELIS_TRY(header.add_missing_lines(
+        part.declaration_text().empty() ? part.dictionary_text() : part.declaration_text()));
   }
+  FIDELIS_TRY(check_callable_contigs(manifest, header.get_contigs(), /*is_part=*/false));
+  FIDELIS_TRY(describe_declarations(header, std::move(dictionary), options, manifest));
   manifest.set_content_digest(
       add_declaration_to_digest(
           compute_batch_digest({manifest.sample_names().begin(), manifest.sample_names().end()},

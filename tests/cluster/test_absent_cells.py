@@ -131,10 +131,10 @@ def test_carrier_of_an_allele_far_inside_a_long_one_is_not_assumed(batches):
 
 
 def test_callable_regions_limit_the_assumption(batches, tmp_path):
-    (tmp_path / "targets.txt").write_text("chr1\t10\t20\n")
+    (tmp_path / "targets.bed").write_text("chr1\t10\t20\n")
     sites = ["10 A G", "11 C G", "19 ACG A", "20 C G", "21 G A"]
     batches.add_batch([f"{site} . . GT 0/1" for site in sites])
-    batches.add_batch(["15 A G . . GT 0/1"], DECLARATION, "--callable", tmp_path / "targets.txt")
+    batches.add_batch(["15 A G . . GT 0/1"], DECLARATION, "--callable", tmp_path / "targets.bed")
     for options in ([], [DECLARATION]):
         cells = [row.split()[-1] for row in batches.view_cells(*options)]
         assert cells == ["./.", "0/0", "0/1", "./.", "0/0", "./."]

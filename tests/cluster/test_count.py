@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from harness import SHARED_INPUT_DIRECTORY, Cohort, run_program, split_records
+from harness.public_inputs import ingest_public_file
 from harness.split_cohort import trim_allele
 
 COHORT = Cohort(samples_per_batch=150, site_count=3000, gene_count=3)
@@ -167,7 +168,7 @@ def test_refused_selection_leaves_the_output_file(store, tmp_path):
 
 @pytest.mark.parametrize("path", REAL_FILES, ids=lambda path: path.name)
 def test_real_files_equal_bcftools(real_store, path):
-    real_store.ingest_batch("real", path)
+    ingest_public_file(real_store, "real", path)
     try:
         rows = read_counts(real_store)
     finally:

@@ -9,6 +9,7 @@ from harness.ingest_checks import (
     view_through_bcftools,
     withdraw_batches_at_exit,
 )
+from harness.public_inputs import ingest_public_file
 
 CASE_DIRECTORY = SHARED_INPUT_DIRECTORY / "cases"
 PUBLIC_DIRECTORY = SHARED_INPUT_DIRECTORY / "public"
@@ -33,7 +34,7 @@ def test_public_file_round_trips(store, path, tmp_path):
     if path.name == "complexfile_passed_000.vcf":
         assert_refused(store, path, path.name, "line ", "the record at ", "contigs interleave")
         return
-    store.ingest_batch("public", path)
+    ingest_public_file(store, "public", path)
     expected = read_bcftools_records(path)
     assert_both_layouts_return(store, expected)
     store.run_command("view", "-o", tmp_path / "output.bcf")

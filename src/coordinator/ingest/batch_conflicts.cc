@@ -4,6 +4,7 @@
 #include <cctype>
 
 #include "catalog/withdrawal.h"
+#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
@@ -47,13 +48,6 @@ Status check_key_types(std::string_view column,
     }
   }
   return {};
-}
-
-/// Gives the UCSC and the Ensembl name of a contig one form: chr17 and 17, chrM and MT.
-std::string normalize_contig_name(std::string name) {
-  for (char& character : name) character = static_cast<char>(std::tolower(uint8_t(character)));
-  if (name.starts_with("chr")) name.erase(0, 3);
-  return name == "mt" ? "m" : name;
 }
 
 Status check_contigs(const proto::Manifest& manifest, const BatchSet& stored) {

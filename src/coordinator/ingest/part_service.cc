@@ -1,6 +1,7 @@
 #include "coordinator/ingest/part_service.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/compression.h"
@@ -48,6 +49,33 @@ Result<bool> add_indexes(const proto::AllocateIndexesRequest& request, PartSet& 
   return true;
 }
 
+using LineRanges = std::set<std::pair<uint32_t, uint32_t>>;
+
+/// Returns the dictionary lines of the finished parts, and of the writers other than `writer_id`.
+LineRanges list_other_lines(const PartSet& parts, uint64_t writer_id) {
+  LineRanges ranges;
+  const auto add_lines = [&](const proto::PartWriter& writer) {
+    for (const proto::LineRange& range : writer.dictionary_lines()) {
+      ranges.emplace(range.start(), range.end());
+    }
+  };
+  for (const proto::PartWriter& writer : parts.allocation.writers()) {
+    if (writer.writer_id() != writer_id) add_lines(writer);
+  }
+  for (const auto& [part_index, part] : parts.finished_parts) {
+    if (part.writer().dictionary_lines().empty()) ranges.emplace(0, UINT32_MAX);
+    add_lines(part.writer());
+  }
+  return ranges;
+}
+
+void copy_declarations(const proto::Manifest& manifest, proto::Manifest& declarations) {
+  *declarations.mutable_contigs() = manifest.contigs();
+  *declarations.mutable_format_keys() = manifest.format_keys();
+  *declarations.mutable_info_keys() = manifest.info_keys();
+  declarations.set_has_phase_prefixes(manifest.has_phase_prefixes());
+}
+
 /// The batch may have been committed since the first copy of the request.
 bool is_part_finished(const CatalogSnapshot& snapshot, const proto::FinishPartRequest& request) {
   if (const std::optional<PartSet> parts = PartSet::load_parts(snapshot, request.attempt_id())) {
@@ -73,28 +101,50 @@ PartService::PartService(const CoordinatorContext& context) : context_(context) 
 
 Result<proto::ExtendDictionaryResponse> PartService::extend_dictionary(
     const proto::ExtendDictionaryRequest& request) {
+  if (request.text().empty() != request.lines().empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the dictionary has size_bytes={} and line_range_count={}; upgrade the client",
+        request.text().size(), request.lines_size());
+  }
   proto::ExtendDictionaryResponse response;
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
     PartSet parts =
         FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
     proto::PartAllocation& allocation = parts.allocation;
-    if (allocation.dictionary_version() != request.base_version()) {
+    const LineRanges other_lines = list_other_lines(parts, request.writer_id());
+    if (request.text().empty() || allocation.dictionary_version() != request.base_version()) {
+      for (const auto& [start, end] : other_lines) {
+        proto::LineRange& range = *response.add_other_lines();
+        range.set_start(start);
+        range.set_end(end);
+      }
+      if (!allocation.has_dictionary()) return {};
       response.set_version(allocation.dictionary_version());
       response.set_text(FIDELIS_TRY(snapshot.read_paged_value(allocation.dictionary())));
       return {};
     }
     Transaction transaction = require_lease(request.attempt_id(), request.writer_id());
-    const proto::PagedValue dictionary = FIDELIS_TRY(context_.catalog.write_paged_value(
-        PartKeys(request.attempt_id()).page_prefix, request.text(), transaction));
-    if (allocation.has_dictionary() && allocation.dictionary().digest() != dictionary.digest()) {
-      transaction.delete_prefix(allocation.dictionary().key_prefix());
+    // Lines that already apply cannot conflict with a concurrent request, which need not be
+    // repeated.
+    const auto is_listed = [&](const proto::LineRange& range) {
+      return other_lines.contains({range.start(), range.end()});
+    };
+    if (!std::ranges::all_of(request.lines(), is_listed)) {
+      const proto::PagedValue dictionary = FIDELIS_TRY(context_.catalog.write_paged_value(
+          PartKeys(request.attempt_id()).page_prefix, request.text(), transaction));
+      if (allocation.has_dictionary() && allocation.dictionary().digest() != dictionary.digest()) {
+        transaction.delete_prefix(allocation.dictionary().key_prefix());
+      }
+      *allocation.mutable_dictionary() = dictionary;
+      allocation.set_dictionary_version(request.base_version() + 1);
     }
-    *allocation.mutable_dictionary() = dictionary;
-    allocation.set_dictionary_version(request.base_version() + 1);
+    *parts.find_writer(request.writer_id())->mutable_dictionary_lines() = request.lines();
     parts.add_allocation_change(transaction);
     FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
     response.set_version(allocation.dictionary_version());
     response.set_text(request.text());
+    response.set_is_applied(true);
     return {};
   }));
   return response;
@@ -194,6 +244,9 @@ Result<proto::GetPartsResponse> PartService::get_parts(const proto::GetPartsRequ
   proto::GetPartsResponse response;
   response.set_attempt_id(batch->record.attempt_id());
   response.set_is_committed(batch->is_committed());
+  if (batch->is_committed() && request.includes_committed_declarations()) {
+    copy_declarations(*batch->manifest, *response.mutable_committed_declarations());
+  }
   const std::optional<PartSet> parts = PartSet::load_parts(*snapshot, response.attempt_id());
   if (!parts) return response;
   response.set_part_count(parts->plan.part_count());

@@ -18,6 +18,7 @@ const std::string& get_sample_name(const IndexedBatch& batch, uint32_t sample_in
 void merge_keys(const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& batch_keys,
                 std::vector<proto::KeyDefinition>& keys) {
   for (const proto::KeyDefinition& key : batch_keys) {
+    if (key.name().empty()) continue;
     const auto known = std::ranges::find(keys, key.name(), &proto::KeyDefinition::name);
     if (known == keys.end()) {
       keys.push_back(key);
@@ -39,6 +40,7 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
     for (int rank = 0; rank < manifest.contigs_size(); ++rank) {
       const proto::Contig& contig = manifest.contigs(
           manifest.contig_order().empty() ? rank : static_cast<int>(manifest.contig_order(rank)));
+      if (contig.name().empty()) continue;
       const auto [entry, is_new] = contig_indexes.try_emplace(contig.name(), set.contigs.size());
       if (is_new) {
         set.contigs.push_back(contig);

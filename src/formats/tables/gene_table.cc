@@ -47,15 +47,18 @@ void add_feature_names(proto::Gene& gene, std::string_view attributes) {
 
 class GeneParser final : public IntervalParser {
  public:
-  explicit GeneParser(const std::string& suffix)
-      : IntervalParser(suffix == ".bed"),
-        has_table_suffix_(suffix == ".csv" || suffix == ".tsv" || suffix == ".txt") {}
+  explicit GeneParser(const std::string& suffix) : IntervalParser(suffix, /*expects_bed=*/true) {}
 
   bool is_data(const TableCells& cells) const override {
     return is_feature(cells) || IntervalParser::is_data(cells);
   }
   bool is_comment(std::string_view line) const override {
     return is_in_sequences_ || IntervalParser::is_comment(line);
+  }
+
+  // The gene's name may contain a space.
+  bool allows_extra_cells(const TableRow& row, char separator) const override {
+    return separator != ' ' && IntervalParser::allows_extra_cells(row, separator);
   }
 
   void parse_skipped_line(std::string_view line) override {
@@ -73,7 +76,19 @@ class GeneParser final : public IntervalParser {
                                                              : add_row(row);
   }
 
-  GeneTable take_table() { return std::move(table_); }
+  /// A chromosome's own feature follows its genes in some sorted files.
+  GeneTable take_table() {
+    for (proto::Gene& gene : *table_.request.mutable_genes()) {
+      const auto chromosome = chromosome_names_.find(gene.interval().contig());
+      if (chromosome != chromosome_names_.end())
+        gene.mutable_interval()->set_contig(chromosome->second);
+    }
+    for (const auto& [accession, name] : chromosome_names_) {
+      if (auto entry = table_.contig_lengths.extract(accession))
+        table_.contig_lengths[name] = entry.mapped();
+    }
+    return std::move(table_);
+  }
 
  private:
   static bool is_feature(const TableCells& cells) {
@@ -83,15 +98,8 @@ class GeneParser final : public IntervalParser {
 
   Status add_row(const TableRow& row) {
     const TableHeader& header = row.header;
-    if (!has_table_suffix_ && (!header.is_present() || header.is_comment()))
-      select_bed_coordinates();
     proto::Gene& gene = *table_.request.add_genes();
     *gene.mutable_interval() = FIDELIS_TRY(parse_interval(row));
-    if (!header.is_present() && !is_bed(header)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the coordinates are ambiguous; name the file *.bed if they are 0-based, "
-                        "or add the header row \"chrom start end gene\" if they are 1-based");
-    }
     if (!header.is_present()) add_name(gene, row.get_cell(3));
     for (const ColumnNames& column : kNameColumns) {
       if (header.has_column(column)) add_name(gene, FIDELIS_TRY(row.find_cell(column, 0)));
@@ -102,18 +110,28 @@ class GeneParser final : public IntervalParser {
                       "END and NAME, or the 9 tab-separated columns of GFF3 or GTF");
   }
 
+  /// The feature gives the length even if the comments were removed from the file.
+  Status add_chromosome(const TableCells& columns) {
+    if (columns[2] == "region") {
+      const std::string_view genome = find_attribute(columns[8], "genome");
+      const std::string_view name = find_attribute(columns[8], "Name");
+      if ((genome != "chromosome" && genome != "mitochondrion") || name.empty()) return {};
+      chromosome_names_.emplace(columns[0], name);
+    }
+    if (columns[3] == "1")
+      table_.contig_lengths.emplace(columns[0], FIDELIS_TRY(parse_position(columns[4])));
+    return {};
+  }
+
   Status add_feature(const TableCells& columns) {
     const std::string_view type = columns[2];
     const std::string_view attributes = columns[8];
-    if (type == "region" && find_attribute(attributes, "genome") == "chromosome") {
-      chromosome_names_.emplace(columns[0], find_attribute(attributes, "Name"));
-    }
+    if (type == "region" || type == "chromosome") FIDELIS_TRY(add_chromosome(columns));
     const bool is_gtf = attributes.find("gene_id \"") != std::string_view::npos;
     if (!is_gtf && type != "gene" && type != "pseudogene" && !type.ends_with("_gene")) return {};
-    const auto chromosome = chromosome_names_.find(columns[0]);
-    const proto::Interval interval = FIDELIS_TRY(make_inclusive_interval(
-        chromosome == chromosome_names_.end() ? columns[0] : chromosome->second,
-        FIDELIS_TRY(parse_position(columns[3])), FIDELIS_TRY(parse_position(columns[4]))));
+    const proto::Interval interval =
+        FIDELIS_TRY(make_inclusive_interval(columns[0], FIDELIS_TRY(parse_position(columns[3])),
+                                            FIDELIS_TRY(parse_position(columns[4]))));
     proto::Gene* gene = nullptr;
     proto::Gene*& known_gene =
         is_gtf ? gtf_genes_[{interval.contig(), std::string(find_attribute(attributes, "gene_id"))}]
@@ -129,7 +147,6 @@ class GeneParser final : public IntervalParser {
     return {};
   }
 
-  const bool has_table_suffix_;
   GeneTable table_;
   /// By contig and gene_id: a GTF file need not have a line for the gene itself.
   std::map<std::pair<std::string, std::string>, proto::Gene*> gtf_genes_;

@@ -11,7 +11,8 @@ namespace fidelis {
 
 struct GeneTable {
   proto::ImportGenesRequest request;
-  /// From the ##sequence-region lines of GFF3.
+  /// From the ##sequence-region lines and the chromosome features of GFF3, by the genes' contig
+  /// names.
   std::map<std::string, uint64_t> contig_lengths;
 };
 

@@ -1,5 +1,7 @@
 #include "formats/tables/region_table.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/text.h"
@@ -34,9 +36,78 @@ bool is_end_cell(std::string_view cell) {
          std::ranges::count(kMissingValues, convert_to_lower_case(cell)) != 0;
 }
 
+/// Whether the cells after CONTIG and a position are meant as END, also as in "100 - 200".
+bool has_end_cells(const TableRow& row) {
+  const std::string_view cell = row.get_cell(2);
+  for (const std::string_view dash : {"-", "–", "..", "to"}) {
+    if (!cell.starts_with(dash)) continue;
+    return is_end_cell(cell == dash ? row.get_cell(3) : cell.substr(dash.size()));
+  }
+  return is_end_cell(cell);
+}
+
+/// Returns how many columns the interval has if no other column precedes them, and otherwise 0. No
+/// additional or missing cell of another column can then shift them.
+size_t count_leading_columns(const TableHeader& header) {
+  size_t column_count = 0;
+  size_t end_index = 0;
+  for (const ColumnNames* column : {&kContigColumn, &kStartColumn, &kPositionColumn, &kEndColumn}) {
+    if (!header.has_column(*column)) continue;
+    const Result<size_t> index = header.find_column(*column);
+    if (!index) return 0;
+    ++column_count;
+    end_index = std::max(end_index, *index + 1);
+  }
+  return column_count == end_index ? column_count : 0;
+}
+
+/// Reads the cells from `start_index` to before `end_index` as the digit groups of one position.
+std::optional<uint64_t> join_digit_groups(const TableRow& row, size_t start_index,
+                                          size_t end_index) {
+  std::string text = row.cells[start_index];
+  for (size_t index = start_index + 1; index < end_index; ++index) text += ',' + row.cells[index];
+  const Result<uint64_t> position = parse_position(text);
+  return position ? std::optional(*position) : std::nullopt;
+}
+
+/// Whether a row such as "17,43,100,000,43,200,000" is also a range with thousands separators.
+bool may_have_digit_groups(const TableRow& row) {
+  constexpr size_t kMaxCellCount = 9;
+  if ((row.separator != ',' && row.separator != ' ') || row.get_cell(2).size() > 3) return false;
+  for (size_t cell_count = 4; cell_count <= std::min(row.cells.size(), kMaxCellCount);
+       ++cell_count) {
+    if (join_digit_groups(row, 1, cell_count)) return true;
+    for (size_t end_index = 2; end_index < cell_count; ++end_index) {
+      const std::optional<uint64_t> start = join_digit_groups(row, 1, end_index);
+      if (start && start <= join_digit_groups(row, end_index, cell_count)) return true;
+    }
+  }
+  return false;
+}
+
+/// A title such as "Regions,," reads as a header, under which CONTIG START END would be all of
+/// CONTIG.
+Result<proto::Interval> parse_region_column(const TableRow& row) {
+  const TableHeader& header = row.header;
+  const size_t index = FIDELIS_TRY(
+      header.find_column(header.has_column(kRegionColumn) ? kRegionColumn : kContigColumn));
+  const std::string_view region = row.get_cell(index);
+  if (index + 1 < std::min(row.cells.size(), header.get_names().size()) &&
+      (region.find(':') == kNotFound || header.get_names()[index + 1].empty()) &&
+      parse_position(row.cells[index + 1])) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "\"{:.60}\" is a whole region by the header, but \"{:.60}\" may be its "
+        "position; use a header such as \"chrom start end\", and begin a title with #",
+        region, row.cells[index + 1]);
+  }
+  return parse_region(region);
+}
+
 class RegionParser final : public IntervalParser {
  public:
-  RegionParser(bool is_bed, bool is_vcf) : IntervalParser(is_bed), is_vcf_(is_vcf) {}
+  RegionParser(std::string_view suffix, bool expects_bed)
+      : IntervalParser(suffix, expects_bed), is_vcf_(suffix == ".vcf") {}
 
   // A sample of a VCF file may have the name of a column.
   bool is_header(const TableHeader& header) const override {
@@ -94,7 +165,15 @@ bool IntervalParser::is_comment(std::string_view line) const {
 
 // A comma may be a thousands separator, and a leading number may be the index of the row.
 bool IntervalParser::allows_extra_cells(const TableRow& row, char separator) const {
-  return separator != ',' && (row.header.is_comment() || !parse_position(row.cells[0]));
+  if (separator == ',' || (!row.header.is_comment() && parse_position(row.cells[0]))) return false;
+  const size_t column_count = count_leading_columns(row.header);
+  return column_count == 2 ? !has_end_cells(row) : column_count == 3 && !may_have_digit_groups(row);
+}
+
+// Spaces show no empty cell.
+bool IntervalParser::allows_missing_cells(const TableRow& row) const {
+  if (row.separator == ' ' && !row.header.is_comment()) return false;
+  return row.cells.size() == 1 || count_leading_columns(row.header) > 0;
 }
 
 void IntervalParser::parse_skipped_line(std::string_view line) {
@@ -102,16 +181,46 @@ void IntervalParser::parse_skipped_line(std::string_view line) {
 }
 
 bool IntervalParser::is_bed(const TableHeader& header) const {
-  return is_bed_ || header.has_column(kBedStartColumn);
+  return is_bed_ || header.has_column(kBedStartColumn) ||
+         (expects_bed_ && !has_suffix_ && !header.is_present());
+}
+
+// A BED file has a header only as a comment, and has lost its name if it comes from a pipe.
+Status IntervalParser::check_coordinates(const TableHeader& header) const {
+  const bool is_table = header.is_present() && (has_suffix_ || !header.is_comment());
+  if (!expects_bed_ || is_bed(header) || is_table) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the coordinates are ambiguous; name the file *.bed if they are 0-based, or "
+                    "give it the header row \"chrom start end\" if they are 1-based");
+}
+
+Status IntervalParser::check_possible_header(const TableRow& row, const proto::Interval& interval) {
+  if (row.possible_header == nullptr) return {};
+  const size_t column_count = row.possible_header->get_names().size();
+  // A header may follow a label, as in "# Columns: chrom pos depth".
+  if (column_count > row.cells.size() + 1) return {};
+  const Result<proto::Interval> other = parse_columns({*row.possible_header, row.cells});
+  if (other ? other->SerializeAsString() == interval.SerializeAsString()
+            : column_count != row.cells.size()) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the row has another meaning if the comment \"{:.60}\" is its header; remove "
+                    "the space after the # of a header, or remove the comment",
+                    fmt::to_string(fmt::join(row.possible_header->get_names(), " ")));
 }
 
 Result<proto::Interval> IntervalParser::parse_interval(const TableRow& row) {
   Result<proto::Interval> interval = parse_columns(row);
+  if (interval && (row.header.is_present() || row.cells.size() > 2)) {
+    FIDELIS_TRY(check_coordinates(row.header));
+  }
+  if (interval) FIDELIS_TRY(check_possible_header(row, *interval));
   if (interval || row.header.is_present()) return interval;
   return make_error(ErrorCode::kInvalidArgument,
                     "{}; without a header row such as \"chrom start end\", each line is CONTIG "
                     "START END{}, and a title needs a leading #",
-                    interval.get_error().message, is_bed_ ? "" : " or CONTIG POS");
+                    interval.get_error().message, is_bed(row.header) ? "" : " or CONTIG POS");
 }
 
 Result<proto::Interval> IntervalParser::parse_columns(const TableRow& row) {
@@ -123,22 +232,23 @@ Result<proto::Interval> IntervalParser::parse_columns(const TableRow& row) {
         ErrorCode::kInvalidArgument,
         "the header is ambiguous: it names both a start and a position column; rename one");
   }
-  if (header.is_present() && !has_start && !has_position) {
-    return parse_region(FIDELIS_TRY(
-        row.find_cell(header.has_column(kRegionColumn) ? kRegionColumn : kContigColumn, 0)));
-  }
+  if (header.is_present() && !has_start && !has_position) return parse_region_column(row);
   const std::string_view contig = FIDELIS_TRY(row.find_cell(kContigColumn, 0));
   if (contig.empty()) return make_error(ErrorCode::kInvalidArgument, "the contig name is empty");
-  if (!header.is_present() && !is_bed_) {
+  if (!header.is_present() && !is_bed(header)) {
     const bool has_one_value =
         std::all_of(row.cells.begin() + 1, row.cells.end(), std::mem_fn(&std::string::empty));
     if (row.cells.size() == 1 || (has_one_value && contig.find(':') != kNotFound))
       return parse_region(contig);
+    if (may_have_digit_groups(row)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{:?} may separate either columns or thousands", row.separator);
+    }
   }
   const uint64_t start = FIDELIS_TRY(
       parse_position(FIDELIS_TRY(row.find_cell(has_start ? kStartColumn : kPositionColumn, 1))));
   const bool has_end =
-      is_bed_ || has_start ||
+      is_bed(header) || has_start ||
       (header.is_present() ? header.has_column(kEndColumn) : FIDELIS_TRY(has_unnamed_end(row)));
   const uint64_t end =
       has_end ? FIDELIS_TRY(parse_position(FIDELIS_TRY(row.find_cell(kEndColumn, 2)))) : start;
@@ -149,7 +259,7 @@ Result<proto::Interval> IntervalParser::parse_columns(const TableRow& row) {
 
 Result<bool> IntervalParser::has_unnamed_end(const TableRow& row) {
   if (row.cells.size() < 3) return false;
-  const bool has_end = is_end_cell(row.cells[2]);
+  const bool has_end = has_end_cells(row);
   if (has_end_column_.value_or(has_end) != has_end) {
     return make_error(ErrorCode::kInvalidArgument,
                       "column 3 is \"{:.60}\" here, but {} on earlier lines", row.cells[2],
@@ -160,9 +270,8 @@ Result<bool> IntervalParser::has_unnamed_end(const TableRow& row) {
 }
 
 Result<std::vector<proto::Interval>> read_regions_file(const std::filesystem::path& path,
-                                                       bool is_bed) {
-  const std::string suffix = get_format_suffix(path);
-  RegionParser parser(is_bed || suffix == ".bed", suffix == ".vcf");
+                                                       bool expects_bed) {
+  RegionParser parser(get_format_suffix(path), expects_bed);
   FIDELIS_TRY(read_table(path, parser));
   std::vector<proto::Interval> intervals = parser.take_intervals();
   if (!intervals.empty()) return intervals;

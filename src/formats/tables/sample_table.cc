@@ -1,5 +1,7 @@
 #include "formats/tables/sample_table.h"
 
+#include <algorithm>
+
 #include "formats/tables/table_reader.h"
 #include "formats/tables/text_lines.h"
 
@@ -37,6 +39,15 @@ class SampleParser final : public TableParser {
     return has_groups_ || has_space_separator_ ? ' ' : '\t';
   }
 
+  // The missing cell may be any that precedes the sample's, and spaces show no empty cell.
+  bool allows_missing_cells(const TableRow& row) const override {
+    const Result<size_t> sample_index = find_sample_column(row.header);
+    if (row.separator == ' ' || !sample_index || *sample_index != 0) return false;
+    if (!has_groups_) return true;
+    const Result<size_t> group_index = find_group_column(row.header, 0);
+    return group_index && *group_index == 1;
+  }
+
   void parse_skipped_line(std::string_view line) override {
     const Result<TableCells> cells = split_cells(line, choose_separator(line));
     if (!cells) return;
@@ -46,19 +57,14 @@ class SampleParser final : public TableParser {
 
   Status parse_row(const TableRow& row) override {
     const TableHeader& header = row.header;
-    const size_t index =
-        !header.is_present()
-            ? 0
-            : FIDELIS_TRY(header.find_column(header.has_column(kSampleColumn) ? kSampleColumn
-                                                                              : kIdentifierColumn));
+    const size_t index = FIDELIS_TRY(find_sample_column(header));
     table_.names.push_back(FIDELIS_TRY(get_required_cell(row, index, "sample")));
-    if (has_groups_) {
-      table_.groups.push_back(FIDELIS_TRY(
-          get_required_cell(row, FIDELIS_TRY(find_group_column(header, index)), "group")));
-    } else if (!header.is_present()) {
-      for (const std::string& cell : row.cells) {
-        if (cell != table_.names.back()) ignore_name(cell);
-      }
+    // If the header lacks its last name and not its first, the sample is one cell to the left.
+    if (row.row_name) ignore_other_name(index == 0 ? *row.row_name : row.cells[index - 1]);
+    if (has_groups_) return add_group(row, index);
+    for (size_t other = 1; other < row.cells.size(); ++other) {
+      if (!header.is_present() || header.get_names()[other].empty())
+        ignore_other_name(row.cells[other]);
     }
     return {};
   }
@@ -72,6 +78,11 @@ class SampleParser final : public TableParser {
     return make_error(ErrorCode::kInvalidArgument, "column {}, the {}, is empty", index + 1, name);
   }
 
+  static Result<size_t> find_sample_column(const TableHeader& header) {
+    if (!header.is_present()) return 0;
+    return header.find_column(header.has_column(kSampleColumn) ? kSampleColumn : kIdentifierColumn);
+  }
+
   /// Beside the samples, a single other column holds the groups whatever its name.
   static Result<size_t> find_group_column(const TableHeader& header, size_t sample_index) {
     if (!header.is_present()) return 1;
@@ -80,8 +91,32 @@ class SampleParser final : public TableParser {
     return header.find_column(kGroupColumn);
   }
 
+  Status add_group(const TableRow& row, size_t sample_index) {
+    const size_t index = FIDELIS_TRY(find_group_column(row.header, sample_index));
+    const std::string& group =
+        table_.groups.emplace_back(FIDELIS_TRY(get_required_cell(row, index, "group")));
+    if (starts_with_spreadsheet_error(group)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "column {}, the group, is the spreadsheet error \"{:.60}\"", index + 1,
+                        group);
+    }
+    if (row.header.is_present() ||
+        std::all_of(row.cells.begin() + 2, row.cells.end(), std::mem_fn(&std::string::empty))) {
+      return {};
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the row has {} columns, expected SAMPLE and GROUP; quote a group that "
+                      "contains the separator, or add a header row with \"sample\" and \"group\"",
+                      row.cells.size());
+  }
+
+  void ignore_other_name(const std::string& name) {
+    if (name != table_.names.back()) ignore_name(name);
+  }
+
   void ignore_name(const std::string& name) {
-    if (!name.empty() && table_.ignored_names.size() < kMaxIgnoredNameCount)
+    if (!name.empty() && table_.ignored_names.size() < kMaxIgnoredNameCount &&
+        std::ranges::count(table_.ignored_names, name) == 0)
       table_.ignored_names.push_back(name);
   }
 

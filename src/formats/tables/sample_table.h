@@ -15,7 +15,7 @@ struct SampleList {
   std::vector<std::string> names;
   /// Parallel to `names` with SampleColumns::kNameAndGroup, and otherwise empty.
   std::vector<std::string> groups;
-  /// Text that was not taken for a sample but might be one: titles, the header
+  /// Text that was not taken for a sample but might be one: titles, the header, row names
   /// and unnamed columns. The file is ambiguous if the store has a sample of such a name.
   std::vector<std::string> ignored_names;
 };

@@ -14,6 +14,9 @@ constexpr size_t kMaxTitleLineCount = 10;
 constexpr size_t kNotFound = std::string_view::npos;
 
 std::string normalize_column_name(std::string_view text) {
+  // `bcftools query -H` numbers its columns, as in "# [1]CHROM".
+  const size_t number_end = text.find_first_not_of("# [0123456789");
+  if (number_end != kNotFound && text[number_end] == ']') text.remove_prefix(number_end);
   std::string name = convert_to_lower_case(text);
   std::erase_if(name, [](unsigned char character) {
     return character < 0x80 && std::isalnum(character) == 0;
@@ -27,11 +30,41 @@ bool has_name(const ColumnNames& column, std::string_view name) {
 
 bool is_empty_row(std::string_view line) { return line.find_first_not_of(" \t,;\"") == kNotFound; }
 
-/// Excel reads and writes this line to name the separator.
-bool is_separator_line(std::string_view line) {
+/// Excel reads and writes a line such as "sep=;" to name the separator.
+std::optional<char> parse_separator_line(std::string_view line) {
+  constexpr std::string_view kPrefix = "sep=";
   if (line.starts_with('"')) line.remove_prefix(1);
-  return line.starts_with("sep=") && is_empty_row(line.substr(4));
+  if (!line.starts_with(kPrefix)) return std::nullopt;
+  line.remove_prefix(kPrefix.size());
+  if (!line.empty() && !is_empty_row(line.substr(1))) return std::nullopt;
+  return line.empty() || line[0] == '"' ? '\t' : line[0];
 }
+
+/// R's write.table() quotes the name of each row and all text. It does not quote a date and its
+/// time, although a space separates them, so a row with an unquoted time or word has no known cell
+/// count.
+bool may_start_with_row_name(std::string_view line, char separator) {
+  if (!line.starts_with('"') || separator == ',') return false;
+  if (separator != ' ') return true;
+  static constexpr std::string_view kConstants[] = {"NA", "NaN", "Inf", "-Inf", "TRUE", "FALSE"};
+  const auto is_single_value = [](std::string_view word) {
+    return word.find_first_not_of("0123456789+-.,e") == kNotFound ||
+           std::ranges::count(kConstants, word) != 0;
+  };
+  const std::vector<std::string_view> pieces = split_text(line, '"');
+  for (size_t index = 0; index < pieces.size(); index += 2) {
+    if (!std::ranges::all_of(split_text(pieces[index], ' '), is_single_value)) return false;
+  }
+  return true;
+}
+
+struct HeaderRow {
+  TableHeader header;
+  std::string line;
+  char separator = '\t';
+  /// A comment may be a sentence unless it has tabs or its first word follows the #.
+  bool may_be_sentence = false;
+};
 
 /// Holds back the first lines until the header is found or ruled out.
 class TableReader {
@@ -40,24 +73,27 @@ class TableReader {
       : path_(path), parser_(parser) {}
 
   Status read_line(std::string_view line, size_t line_number) {
-    if (is_empty_row(line) || is_separator_line(line)) return {};
-    if (parser_.is_comment(trim_whitespace(line))) {
-      if (is_before_data_ && leading_lines_.empty()) match_header(line, /*is_comment=*/true);
-      parser_.parse_skipped_line(line);
+    if (is_empty_row(line)) return {};
+    if (const std::optional<char> separator = parse_separator_line(line)) {
+      declared_separator_ = *separator;
       return {};
     }
-    if (!is_before_data_) return add_line_context(parse_row(line), path_, line_number);
-    if (match_header(line, /*is_comment=*/false)) {
-      for (const auto& [title, number] : std::exchange(leading_lines_, {}))
-        parser_.parse_skipped_line(title);
-      parser_.parse_skipped_line(line);
+    if (parser_.is_comment(trim_whitespace(line))) {
+      read_comment(line);
+      return {};
+    }
+    if (!is_before_data_) {
+      if (replace_title(line)) return {};
+      return add_line_context(parse_row(line), path_, line_number);
+    }
+    if (std::optional<HeaderRow> header = match_header(line, /*is_comment=*/false)) {
+      adopt_header(std::move(*header));
       is_before_data_ = false;
       return {};
     }
     leading_lines_.emplace_back(line, line_number);
-    const Result<TableCells> cells = split_cells(line, choose_separator(line));
-    const bool is_data = cells && parser_.is_data(*cells);
-    return is_data || leading_lines_.size() > kMaxTitleLineCount ? parse_leading_lines() : Status();
+    return is_data(line) || leading_lines_.size() > kMaxTitleLineCount ? parse_leading_lines()
+                                                                       : Status();
   }
 
   Status parse_leading_lines() {
@@ -69,68 +105,133 @@ class TableReader {
   }
 
  private:
-  bool match_header(std::string_view line, bool is_comment) {
+  bool is_data(std::string_view line) const {
+    const Result<TableCells> cells = split_cells(line, choose_separator(line));
+    return cells && parser_.is_data(*cells);
+  }
+
+  /// The title "Regions" reads as a header until the true one follows. Returns whether `line` is
+  /// that.
+  bool replace_title(std::string_view line) {
+    if (has_rows_ || header_.header.count_named_columns() != 1) return false;
+    std::optional<HeaderRow> row = match_header(line, /*is_comment=*/false);
+    if (!row || row->header.count_named_columns() == 1) return false;
+    const TableHeader first_column({row->header.get_names()[0]}, /*is_comment=*/false);
+    if (is_data(line) && !parser_.is_header(first_column)) return false;
+    adopt_header(std::move(*row));
+    return true;
+  }
+
+  /// Each of several concatenated files may have its own columns.
+  void read_comment(std::string_view line) {
+    std::optional<HeaderRow> header = match_header(line, /*is_comment=*/true);
+    if (header && !header->may_be_sentence) return adopt_header(std::move(*header));
+    if (header) possible_header_ = std::move(header);
+    parser_.parse_skipped_line(line);
+  }
+
+  std::optional<HeaderRow> match_header(std::string_view line, bool is_comment) const {
+    if (is_comment && line.find('#') == kNotFound) return std::nullopt;
     const std::string_view names = is_comment ? line.substr(line.find('#') + 1) : line;
-    for (const char separator : {'\t', ';', ',', parser_.choose_separator(names)}) {
+    for (const char separator :
+         {declared_separator_, '\t', ';', ',', parser_.choose_separator(names)}) {
       const Result<TableCells> cells = split_cells(names, separator);
-      if (!cells || (cells->size() == 1 && cells->front().find_first_of("\t;,") != kNotFound))
-        continue;
-      // A comment is a sentence unless it has a table's separators or its first word follows the #.
-      if (is_comment && (cells->size() == 1 || (separator != '\t' && names.starts_with(' '))))
+      if (!cells) continue;
+      if (cells->size() == 1 && (is_comment || cells->front().find_first_of("\t;,") != kNotFound))
         continue;
       TableHeader header(*cells, is_comment);
       if (!parser_.is_header(header)) continue;
-      header_ = std::move(header);
-      header_line_ = line;
-      header_separator_ = cells->size() > 1 ? separator : '\t';
-      return true;
+      return HeaderRow{std::move(header), std::string(line), cells->size() > 1 ? separator : '\t',
+                       is_comment && separator != '\t' && names.starts_with(' ')};
     }
-    return false;
+    return std::nullopt;
+  }
+
+  void adopt_header(HeaderRow header) {
+    for (const auto& [title, number] : std::exchange(leading_lines_, {}))
+      parser_.parse_skipped_line(title);
+    parser_.parse_skipped_line(header.line);
+    header_ = std::move(header);
+    possible_header_.reset();
+    has_rows_ = false;
   }
 
   char choose_separator(std::string_view line) const {
-    const bool follows_header = header_separator_ != ' ' && header_.is_present() &&
-                                line.find(header_separator_) != kNotFound;
-    return follows_header ? header_separator_ : parser_.choose_separator(line);
+    if (header_.separator != ' ' && header_.header.is_present() &&
+        line.find(header_.separator) != kNotFound) {
+      return header_.separator;
+    }
+    const bool has_declared_separator =
+        trim_whitespace(line).find(declared_separator_) != kNotFound;
+    return has_declared_separator ? declared_separator_ : parser_.choose_separator(line);
   }
 
   Status parse_row(std::string_view line) {
     // Concatenated files repeat the header.
-    if (line == header_line_) return {};
+    if (line == header_.line) return {};
     const char separator = choose_separator(line);
-    TableRow row{header_, FIDELIS_TRY(split_cells(line, separator))};
-    if (!header_.is_present()) return parser_.parse_row(row);
-    const size_t column_count = header_.get_names().size();
-    while (row.cells.size() > column_count && row.cells.back().empty()) row.cells.pop_back();
-    // R's write.table() starts each row with its quoted name, for which the header has no cell.
-    if (!has_row_names_) {
-      has_row_names_ = row.cells.size() == column_count + 1 && separator != ',' &&
-                       line.starts_with('"') && header_line_.starts_with('"');
+    TableCells cells = FIDELIS_TRY(split_cells(line, separator));
+    // A sentence does not have the commas or semicolons of a row. NumPy writes such headers.
+    if (possible_header_ && separator != ' ' && possible_header_->separator == separator &&
+        possible_header_->header.get_names().size() == cells.size()) {
+      adopt_header(*possible_header_);
     }
-    if (*has_row_names_) row.cells.erase(row.cells.begin());
-    if (row.cells.size() > column_count && !parser_.allows_extra_cells(row, separator)) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the row has {} columns, but the header names {}; name every column, and "
-                        "quote a value that contains the separator",
-                        row.cells.size(), column_count);
-    }
+    TableRow row{.header = header_.header,
+                 .cells = std::move(cells),
+                 .separator = separator,
+                 .possible_header = possible_header_ ? &possible_header_->header : nullptr};
+    if (row.header.is_present()) FIDELIS_TRY(align_cells(line, row));
+    has_rows_ = true;
     return parser_.parse_row(row);
+  }
+
+  /// Removes the row's name, and refuses a row whose cells may not be those of the header's
+  /// columns.
+  Status align_cells(std::string_view line, TableRow& row) {
+    const size_t column_count = row.header.get_names().size();
+    const bool has_row_name =
+        row.cells.size() == column_count + 1 &&
+        (!row.cells.back().empty() || line.ends_with('"') || has_row_names_) &&
+        header_.line.starts_with('"') && may_start_with_row_name(line, row.separator);
+    if (!has_rows_) has_row_names_ = has_row_name;
+    if (has_row_names_ && has_row_name) {
+      row.row_name = std::move(row.cells.front());
+      row.cells.erase(row.cells.begin());
+      return {};
+    }
+    while (row.cells.size() > column_count && row.cells.back().empty()) row.cells.pop_back();
+    const bool is_aligned =
+        row.cells.size() == column_count ||
+        (row.cells.size() > column_count ? parser_.allows_extra_cells(row, row.separator)
+                                         : parser_.allows_missing_cells(row));
+    if (is_aligned && !has_row_names_) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the row has {} columns, but {} {}; give every column a name and every row a "
+                      "cell in it, and quote a value that contains the separator",
+                      row.cells.size(), has_row_names_ ? "the first row has" : "the header names",
+                      column_count + (has_row_names_ ? 1 : 0));
   }
 
   const std::filesystem::path& path_;
   TableParser& parser_;
   bool is_before_data_ = true;
   std::vector<std::pair<std::string, size_t>> leading_lines_;
-  TableHeader header_;
-  std::string header_line_;
-  char header_separator_ = '\t';
-  std::optional<bool> has_row_names_;
+  char declared_separator_ = '\t';
+  HeaderRow header_;
+  std::optional<HeaderRow> possible_header_;
+  /// Whether a row has followed `header_`.
+  bool has_rows_ = false;
+  bool has_row_names_ = false;
 };
 
 }  // namespace
 
 TableHeader::TableHeader(const TableCells& cells, bool is_comment) : is_comment_(is_comment) {
   for (const std::string& cell : cells) names_.push_back(normalize_column_name(cell));
+}
+
+size_t TableHeader::count_named_columns() const {
+  return names_.size() - std::ranges::count(names_, "");
 }
 
 bool TableHeader::has_column(const ColumnNames& column) const {
@@ -158,13 +259,16 @@ Result<std::string_view> TableRow::find_cell(const ColumnNames& column,
   return get_cell(header.is_present() ? FIDELIS_TRY(header.find_column(column)) : default_index);
 }
 
+bool starts_with_spreadsheet_error(std::string_view text) {
+  static constexpr std::string_view kErrors[] = {"#DIV/0!", "#N/A",  "#NAME?", "#NULL!",
+                                                 "#NUM!",   "#REF!", "#VALUE!"};
+  return std::ranges::any_of(kErrors,
+                             [&](std::string_view error) { return text.starts_with(error); });
+}
+
 bool TableParser::is_comment(std::string_view line) const {
-  static constexpr std::string_view kSpreadsheetErrors[] = {"#DIV/0!", "#N/A",  "#NAME?", "#NULL!",
-                                                            "#NUM!",   "#REF!", "#VALUE!"};
   if (line.starts_with('"')) line.remove_prefix(1);
-  return line.starts_with('#') &&
-         std::ranges::none_of(kSpreadsheetErrors,
-                              [&](std::string_view error) { return line.starts_with(error); });
+  return line.starts_with('#') && !starts_with_spreadsheet_error(line);
 }
 
 Status read_table(const std::filesystem::path& path, TableParser& parser) {

@@ -21,6 +21,7 @@ class TableHeader {
   const std::vector<std::string>& get_names() const { return names_; }
   bool is_present() const { return !names_.empty(); }
   bool is_comment() const { return is_comment_; }
+  size_t count_named_columns() const;
   bool has_column(const ColumnNames& column) const;
   /// Errors: kInvalidArgument unless exactly one column has one of these names.
   Result<size_t> find_column(const ColumnNames& column) const;
@@ -33,6 +34,11 @@ class TableHeader {
 struct TableRow {
   const TableHeader& header;
   TableCells cells;
+  char separator = '\t';
+  /// The first cell of a row of R, for which the header has no column. It is not in `cells`.
+  std::optional<std::string> row_name;
+  /// An earlier comment that reads both as a sentence and as a header, or null.
+  const TableHeader* possible_header = nullptr;
 
   /// Returns "" after the last cell.
   std::string_view get_cell(size_t index) const {
@@ -42,6 +48,9 @@ struct TableRow {
   /// Errors: those of TableHeader::find_column().
   Result<std::string_view> find_cell(const ColumnNames& column, size_t default_index) const;
 };
+
+/// Such as "#N/A".
+bool starts_with_spreadsheet_error(std::string_view text);
 
 /// Describes one kind of table, and receives its rows.
 class TableParser {
@@ -61,6 +70,8 @@ class TableParser {
   virtual bool allows_extra_cells(const TableRow& /*row*/, char /*separator*/) const {
     return false;
   }
+  /// Whether a row with fewer cells than the header is unambiguous.
+  virtual bool allows_missing_cells(const TableRow& /*row*/) const { return true; }
 
   virtual Status parse_row(const TableRow& row) = 0;
   /// Receives the comments, the titles and the header.

@@ -1,36 +1,16 @@
 #include "formats/tables/text_lines.h"
 
-#include <unistd.h>
-#include <zlib.h>
-
 #include <algorithm>
-#include <memory>
+#include <locale>
 
-#include "base/files.h"
 #include "base/text.h"
+#include "formats/vcf/input/input_stream.h"
 
 namespace fidelis {
 namespace {
 
-using GzipFile = std::unique_ptr<gzFile_s, decltype(&gzclose)>;
-
 constexpr size_t kReadBytes = 256 << 10;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-
-/// Appends the next bytes of `file` to `text`, and returns false at the end of the file.
-Result<bool> read_more_text(const GzipFile& file, std::string& text) {
-  const size_t old_size = text.size();
-  text.resize(old_size + kReadBytes);
-  const int size_bytes = gzread(file.get(), text.data() + old_size, kReadBytes);
-  int error_number = Z_OK;
-  const char* const message = gzerror(file.get(), &error_number);
-  if (error_number != Z_OK) {
-    return make_error(error_number == Z_ERRNO ? ErrorCode::kIoError : ErrorCode::kInvalidArgument,
-                      "cannot read {}", message);
-  }
-  text.resize(old_size + size_bytes);
-  return size_bytes > 0;
-}
 
 Status check_line(std::string_view line) {
   if (line.find('\0') != std::string_view::npos) {
@@ -51,16 +31,18 @@ Status add_line_context(const Status& status, const std::filesystem::path& path,
 }
 
 Status visit_text_lines(const std::filesystem::path& path, const LineVisitor& visit_line) {
-  const GzipFile file(path == "-" ? gzdopen(dup(STDIN_FILENO), "rb") : gzopen(path.c_str(), "rbe"),
-                      gzclose);
-  if (!file) return make_errno_error("open", path);
+  ThreadPool thread_pool(1);
+  const auto stream = InputStream::open_input(path, thread_pool);
+  if (!stream) return stream.get_error();
   std::string text;
   size_t line_number = 1;
   char previous_terminator = '\n';
   for (bool has_more = true; has_more;) {
     const size_t searched_size = text.size();
-    has_more = FIDELIS_TRY(read_more_text(file, text));
-    if (!has_more) text += '\n';
+    const Result<Buffer> bytes = (*stream)->read_after({}, kReadBytes);
+    if (!bytes) return bytes.get_error().add_context(path.string());
+    has_more = !bytes->empty();
+    text += has_more ? view_as_text(*bytes) : "\n";
     size_t start = 0;
     for (size_t end = searched_size; end < text.size(); ++end) {
       if (text[end] != '\n' && text[end] != '\r' && end - start <= kMaxTextLineBytes) continue;
@@ -86,8 +68,9 @@ std::string get_format_suffix(const std::filesystem::path& path) {
 
 std::string convert_to_lower_case(std::string_view text) {
   std::string result(text);
-  std::ranges::transform(result, result.begin(),
-                         [](unsigned char character) { return std::tolower(character); });
+  std::ranges::transform(result, result.begin(), [](char character) {
+    return std::tolower(character, std::locale::classic());
+  });
   return result;
 }
 

@@ -14,8 +14,8 @@ using LineVisitor = std::function<Status(std::string_view line, size_t line_numb
 
 /// Calls `visit_line` for each line of a plain or gzip text file that is not blank, without the
 /// byte order mark. LF, CRLF and CR end a line. "-" is stdin.
-/// Errors: those of `visit_line`; kNotFound, kIoError; kInvalidArgument for truncated gzip, binary
-/// or UTF-16 data, and a line above kMaxTextLineBytes.
+/// Errors: those of `visit_line`; kNotFound, kIoError; kInvalidArgument for incomplete gzip or
+/// BGZF, a file that changes, binary or UTF-16 data, and a line above kMaxTextLineBytes.
 Status visit_text_lines(const std::filesystem::path& path, const LineVisitor& visit_line);
 
 /// Prefixes an error with "PATH:LINE".

@@ -17,6 +17,7 @@ std::vector<std::string> list_field_names(const ScanSnapshot& snapshot) {
   std::vector<std::string> names = {std::string(kGenotypeFieldName)};
   for (const ScanBatch& batch : snapshot.batches) {
     for (const proto::KeyDefinition& key : batch.manifest->format_keys()) {
+      if (key.name().empty()) continue;
       if (std::ranges::count(names, key.name()) == 0) names.push_back(key.name());
     }
   }

@@ -2,25 +2,29 @@
 
 #include "executor/catalog_queries.h"
 #include "formats/tables/gene_table.h"
+#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
 
 Status check_assembly(Session& session, const GeneTable& table) {
   if (table.contig_lengths.empty()) return {};
+  std::map<std::string, std::string> names_by_normal_form;
+  for (const auto& [name, length] : table.contig_lengths) {
+    names_by_normal_form.emplace(normalize_contig_name(name), name);
+  }
   for (const proto::Contig& contig : FIDELIS_TRY(list_contigs(session))) {
-    const std::string& name = contig.name();
-    auto found = table.contig_lengths.find(name);
-    if (found == table.contig_lengths.end()) {
-      found = table.contig_lengths.find(name.starts_with("chr") ? name.substr(3) : "chr" + name);
-    }
+    const auto found = names_by_normal_form.find(normalize_contig_name(contig.name()));
+    if (found == names_by_normal_form.end() || contig.length() == 0) continue;
+    const std::string& name =
+        table.contig_lengths.contains(contig.name()) ? contig.name() : found->second;
+    const uint64_t length = table.contig_lengths.at(name);
     // hg19 and GRCh37 differ in their mitochondrial sequence alone.
-    if (found == table.contig_lengths.end() || contig.length() == 0 || name == "chrM") continue;
-    if (found->second == contig.length()) continue;
+    if (length == contig.length() || contig.name() == "chrM" || name == "chrM") continue;
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the annotation is of another assembly: its ##sequence-region line gives {} "
-                      "length={}, but the store has length={}",
-                      found->first, found->second, contig.length());
+                      "the annotation is of another assembly: it gives {} length={}, but the store "
+                      "has length={}",
+                      name, length, contig.length());
   }
   return {};
 }

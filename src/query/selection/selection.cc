@@ -118,7 +118,8 @@ Result<SampleList> load_sample_table(Session& session, const std::filesystem::pa
   return make_error(
       ErrorCode::kInvalidArgument,
       "{} is ambiguous: \"{}\" is a sample, but reads as a header, a title or another column; "
-      "start the file with a header row that calls the samples' column \"sample_id\"",
+      "start the file with a header row that names every column, and calls that of the samples "
+      "\"sample_id\"",
       path.string(), table.ignored_names[index]);
 }
 

@@ -32,7 +32,8 @@ std::string compress_text(std::string_view text) {
   OutputBuffer input;
   input.append_text(text);
   const OutputBuffer output = compress_bgzf(input, 1);
-  return std::string(view_as_text(output.list_spans()[0]));
+  return std::string(view_as_text(output.list_spans()[0]))
+      .append(view_as_text(get_bgzf_eof_block()));
 }
 
 class SelectionFile : public testing::Test {
@@ -131,9 +132,22 @@ TEST_F(SelectionFile, InvalidContentIsRefusedWithItsLine) {
   EXPECT_THAT(read_regions("a.tsv", "1\t\t300\n"), HasSubstr("position \"\""));
   EXPECT_THAT(read_regions("a.bed", "# nothing\n"), HasSubstr("no non-empty region"));
   EXPECT_THAT(read_regions("a.bed", std::string("\xff\xfe\x31\0\n\0", 6)), HasSubstr("UTF-16"));
-  const std::string compressed = compress_text("1\t1\t2\n");
-  EXPECT_THAT(read_regions("a.bed.gz", compressed.substr(0, compressed.size() - 6)),
-              HasSubstr("unexpected end of file"));
+}
+
+TEST_F(SelectionFile, IncompleteCompressedTableIsRefused) {
+  const std::string compressed = compress_text("A\nB\n");
+  EXPECT_EQ(read_samples("a.gz", compressed + compress_text("C")), "A|B|C//");
+  EXPECT_THAT(read_samples("a.gz", compressed + "C\n"), StartsWith("error: "));
+  const std::string empty_gzip("\x1f\x8b\x08\0\0\0\0\0\0\x03\x03\0\0\0\0\0\0\0\0\0", 20);
+  EXPECT_EQ(read_samples("a.gz", empty_gzip + compressed), "A|B//");
+  EXPECT_THAT(read_samples("a.gz", empty_gzip + "C\n"), HasSubstr("damaged"));
+  for (size_t size = 2; size < compressed.size(); ++size) {
+    for (const std::string& start : {std::string(), empty_gzip}) {
+      EXPECT_THAT(read_samples("a.gz", start + compressed.substr(0, size)),
+                  HasSubstr("a.gz: input is truncated"))
+          << size;
+    }
+  }
 }
 
 TEST_F(SelectionFile, Gff3GenesHaveTheirSymbolsAndIdentifiers) {
@@ -182,7 +196,7 @@ TEST_F(SelectionFile, EverySpellingOfARegionTableHasTheSameRegions) {
   }
   EXPECT_EQ(read_regions("a.tsv", "chrom\tpos\tcount\n1\t10\t50\n"), "1[9,10)");
   EXPECT_EQ(read_regions("a", "##fileformat=VCFv4.2\n#CHROM\tPOS\tEND\n1\t10\t50\n"), "1[9,10)");
-  EXPECT_EQ(format_result(read_regions_file(write_text("a", "1 5 9\n"), /*is_bed=*/true)),
+  EXPECT_EQ(format_result(read_regions_file(write_text("a", "1 5 9\n"), /*expects_bed=*/true)),
             "1[5,9)");
 }
 
@@ -246,6 +260,100 @@ TEST_F(SelectionFile, GeneTablesHaveTheCoordinatesOfRegionTables) {
   EXPECT_THAT(read_genes("1\t5\t9\tA\n", "a.tsv"), HasSubstr(":1: the coordinates are ambiguous"));
   EXPECT_EQ(read_genes("1\ts\tgene\t5\t9\t.\t+\t.\t\"gene_id \"\"G\"\"; gene_name \"\"A\"\";\"\n"),
             "A G 1[4,9)");
+}
+
+TEST_F(SelectionFile, SampleRowsThatMayBeShiftedAreRefused) {
+  for (const char* text :
+       {"\"sample\" \"twin\" \"time\"\n\"A\" \"B\" 2026-03-02 09:15:00\n",
+        "\"site\" \"sample\" \"twin\" \"time\"\n\"1\" \"A\" \"B\" 2026-03-02 09:15:00\n",
+        "\"sample\" \"twin\"\n\"1\" \"A\" \"B\"\n\"C\" \"D\"\n", "FID IID PAT\nF A B\nC D\n",
+        "site,sample,twin\nx,A,B\nC,D\n"}) {
+    EXPECT_THAT(read_samples("a.txt", text), HasSubstr("the row has")) << text;
+  }
+  EXPECT_THAT(read_samples("a.csv", "sample,note\nA,x\nB\n"), StartsWith("A|B//"));
+  EXPECT_THAT(read_samples("a.txt", "\"sample\" \"day\" \"x\"\n\"1\" \"A\" 2026-03-02 NA\n"),
+              StartsWith("A//"));
+}
+
+TEST_F(SelectionFile, SamplesOfAnotherReadingAreReported) {
+  EXPECT_EQ(read_samples("a.txt", "\"sample\"\t\"twin\"\n\"A\"\t\"B\"\t5\n"), "B//sample|twin|A");
+  EXPECT_EQ(read_samples("a.txt", "\"x\" \"id\"\n\"1\" \"A\" \"B\"\n"), "B//x|id|A");
+  EXPECT_EQ(read_samples("a.txt", "\"sample\"\n\"A\" \"A\"\n"), "A//sample");
+  EXPECT_EQ(read_samples("a.csv", "Samples,\n1,A\n"), "1//Samples|A");
+}
+
+TEST_F(SelectionFile, NoPartOfAGroupIsDropped) {
+  const auto read_groups = [&](const char* text) {
+    return read_samples("a", text, SampleColumns::kNameAndGroup);
+  };
+  for (const char* text : {"A Type 1\n", "A\tEUR\tcase\n", "A A 1\n", "A,x\nB,x,,y\n",
+                           "sample group age\nA x 5\nB 6\n"}) {
+    EXPECT_THAT(read_groups(text), HasSubstr("the row has")) << text;
+  }
+  EXPECT_THAT(read_groups("sample,group\nA,#N/A\n"), HasSubstr("spreadsheet error"));
+  for (const char* text : {"A \"Type 1\"\n", "A,Type 1,,\n", "A\tType 1\t\n"}) {
+    EXPECT_EQ(read_groups(text), "A/Type 1/") << text;
+  }
+}
+
+TEST_F(SelectionFile, RegionRowsWithTwoReadingsAreRefused) {
+  const std::pair<const char*, const char*> kCases[] = {
+      {"Regions,,\nchr1,100,200\n", "may be its position"},
+      {"Locus, hg38\nchr1,100\n", "may be its position"},
+      {"Regions\nchr1\t100\t200\n", "the row has 3 columns"},
+      {"Chromosome\nchr1 100 200\n", "the row has 3 columns"},
+      {"name chrom start end\nexon 2 1 100 200\n", "the row has 5 columns"},
+      {"#name chrom start end\nexon 2 1 100 200\n", "the row has 5 columns"},
+      {"name chrom start end depth\n1 2 100 200\n", "the row has 4 columns"},
+      {"chrom pos\nchr1 100 200\n", "the row has 3 columns"},
+      {"chrom start end\nchr1 43 100 000 43 200 000\n", "the row has 7 columns"},
+      {"region\n1:100 - 200\n", "the row has 3 columns"},
+      {"region\n1:100-120; 1:140-200\n", "the row has 2 columns"},
+      {"1 100 - 200\n", "position \"-\""},
+      {"1 100 to 200\n", "position \"to\""},
+      {"17,43,100,000,43,200,000\n", "thousands"},
+      {"1,1,500,2,500\n", "thousands"},
+      {"# chrom pos depth\n1 100 1000\n", "is its header"},
+      {"# chrom start length\n1 100 1000\n", "is its header"},
+      {"# Columns: chrom pos depth\n1\t100\t1000\n", "is its header"}};
+  for (const auto& [text, message] : kCases)
+    EXPECT_THAT(read_regions("a.txt", text), HasSubstr(message)) << text;
+}
+
+TEST_F(SelectionFile, EachHeaderOfARegionTableApplies) {
+  for (const char* text :
+       {"# chrom,pos,depth\n1,100,1000\n", "# [1]CHROM\t[2]POS\t[3]AN\n1\t100\t5008\n",
+        "#[1]CHROM [2]POS [3]AN\n1 100 5008\n", "Regions,,\nchrom,pos,depth\n1,100,1000\n",
+        "# chrom pos\n1 100\n", "# chrom pos of my hits\n1 100\n", "#chrom\tpos\n1\t100\t-\tA\n",
+        "chrom\tpos\tnote\n1\t100\n", "sep=|\nchrom|pos|depth\n1|100|1000\n", "sep=|\n1|100\n"}) {
+    EXPECT_EQ(read_regions("a.txt", text), "1[99,100)") << text;
+  }
+  EXPECT_EQ(
+      read_regions("a.tsv", "#chrom\tpos\n1\t5\n#chrom\tstart\tend\n1\t7\t9\n#pos\tchrom\n1\t2\n"),
+      "1[4,5)1[6,9)2[0,1)");
+}
+
+TEST_F(SelectionFile, ArgumentThatExpectsBedNeverMisreadsATable) {
+  const auto read_callable = [&](const char* name, const char* text) {
+    return format_result(read_regions_file(write_text(name, text), /*expects_bed=*/true));
+  };
+  EXPECT_EQ(read_callable("a.tab", "#chrom\tstart\tend\n1\t5\t9\n"), "1[4,9)");
+  EXPECT_EQ(read_callable("a", "chrom,start,end\n1,5,9\n"), "1[4,9)");
+  EXPECT_EQ(read_callable("a.list", "1:5-9\n"), "1[4,9)");
+  EXPECT_THAT(read_callable("a.tab", "1\t5\t9\n"), HasSubstr("ambiguous"));
+  EXPECT_THAT(read_callable("a", "#chrom\tstart\tend\n1\t5\t9\n"), HasSubstr("ambiguous"));
+  EXPECT_EQ(read_genes("#chrom\tstart\tend\tgene\n1\t5\t9\tA\n", "a.tab"), "A 1[4,9)");
+}
+
+TEST_F(SelectionFile, RefSeqLengthsHaveTheNamesOfTheirChromosomes) {
+  const std::string features =
+      "NC_02.1\tr\tgene\t5\t6\t.\t+\t.\tgene=B\n"
+      "NC_02.1\tr\tregion\t1\t99\t.\t+\t.\tName=2;genome=chromosome\n";
+  for (const char* comment : {"", "##sequence-region NC_02.1 1 99\n"}) {
+    EXPECT_EQ(read_genes(comment + features), "B 2[4,6)");
+    EXPECT_THAT(read_gene_file(write_text("a.gff", comment + features))->contig_lengths,
+                testing::ElementsAre(testing::Pair("2", 99)));
+  }
 }
 
 }  // namespace

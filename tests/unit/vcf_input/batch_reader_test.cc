@@ -42,7 +42,7 @@ TEST_F(InputTest, EveryEncodingOfAFileHasTheSameContent) {
   for (const std::string& content :
        {text, compress_text(text, "w"), compress_text(text, "wg"), convert_to_bcf(text),
         convert_to_bcf(text, "wbu"), "\xef\xbb\xbf" + replace_all(text, "\n", "\r\n"),
-        replace_all(text, "\n", " \t\n\n"), text.substr(0, text.size() - 1),
+        replace_all(text, "\n", " \t\n\n"),
         compress_text(first_half, "w") + compress_text(second_half, "w"),
         compress_text(first_half, "wg") + compress_text(second_half, "wg")}) {
     EXPECT_EQ(get_outcome({content}), expected);
@@ -233,6 +233,52 @@ TEST_F(InputTest, RefusesFilesThatDisagree) {
            {replace_all(make_header(), "ID=chr", "ID="), "\"1\" conflicts with \"chr1\""}}) {
     EXPECT_THAT(get_outcome({first, second}), HasSubstr(message));
   }
+}
+
+TEST_F(InputTest, RefusesEverySecondSpellingOfAContig) {
+  const std::string first = replace_all(make_header(), "chr2", "chrM");
+  for (const char* name : {"MT", "chrMT", "Chr1", "CHRm"}) {
+    EXPECT_THAT(get_outcome({first + make_line(name, 1)}), HasSubstr("conflicts with")) << name;
+  }
+  EXPECT_THAT(get_outcome({first, replace_all(first, "chrM", "MT")}),
+              HasSubstr("\"MT\" conflicts with \"chrM\""));
+}
+
+TEST_F(InputTest, ContigTakesItsLengthFromAnyFile) {
+  const std::string first = replace_all(make_header(), ",length=1000000", "");
+  const ReadBatch batch = read_batch({first, make_header(), first}).take_value();
+  EXPECT_EQ(batch.reader->get_header().get_contigs()[1].length, 1000000);
+  EXPECT_EQ(batch.reader->get_header().format_text(),
+            read_batch({make_header()})->reader->get_header().format_text());
+  EXPECT_THAT(get_outcome({first, make_header(), replace_all(make_header(), "1000000", "7")}),
+              HasSubstr("chr1 has length=7"));
+}
+
+TEST_F(InputTest, RefusesAFileThatChangesAfterItsHeaderWasRead) {
+  // The blank lines make the file longer than the read of its header.
+  const std::string texts[] = {make_header() + std::string(1 << 20, '\n') + make_line("chr1", 1),
+                               make_header() + make_line("chr2", 1)};
+  const auto read_changed = [&](size_t file_index, const std::string& text, Duration delay) {
+    const std::vector<std::string> paths = {write_file(texts[0]), write_file(texts[1])};
+    ThreadPool thread_pool(1);
+    const auto reader = BatchReader::open_files(paths, thread_pool).take_value();
+    const auto write_time = std::filesystem::last_write_time(paths[file_index]);
+    std::ofstream(paths[file_index]) << text;
+    std::filesystem::last_write_time(paths[file_index], write_time + delay);
+    while (true) {
+      const Result<RecordBlocks> blocks = reader->read_blocks(1000);
+      if (!blocks || blocks->empty()) return blocks ? std::string() : blocks.get_error().message;
+    }
+  };
+  // The first file stays open, and the second is opened again.
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(read_changed(index, texts[index], 0s), "");
+    EXPECT_THAT(read_changed(index, make_header(), 0s), HasSubstr("the file changed"));
+    EXPECT_THAT(read_changed(index, replace_all(texts[index], "0/1", "1/1"), 2s),
+                HasSubstr("the file changed"));
+  }
+  EXPECT_THAT(read_changed(1, replace_all(texts[1], "Number=A", "Number=1"), 0s),
+              HasSubstr("the file changed"));
 }
 
 TEST_F(InputTest, ContigOrderFollowsTheRecords) {

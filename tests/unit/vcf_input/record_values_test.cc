@@ -37,6 +37,11 @@ TEST_F(InputTest, RefusesValuesThatWouldChange) {
       {"G,T . . \"AC=1,2\" GT 0 0", "invalid INFO name"},
       {"G . . . GT 0/1 0/2", "sample 2 calls allele 2, but ALT lists only 1"},
       {"G . . . GT 300 0/1", "sample 1 calls allele 300"},
+      {"G . . . GT 0/4294967297 0/1", "GT \"0/4294967297\" has an index beyond ALT"},
+      {"G . . . DP:GT 1:0 1:18446744073709551616|1", "has an index beyond ALT"},
+      {"G . . . . . 0/1", "FORMAT names no key, but a sample has the value \"0/1\""},
+      {"G . . . GT:F 0:1 0:0x10", "FORMAT/F \"0x10\""},
+      {"G . . . GT:S 0:a\7b 0:c", "the byte 0x07"},
       {"G . . . GT 0/1 |0/1", "needs ##fileformat=VCFv4.4"}};
   for (const auto& [columns, message] : kCases) {
     EXPECT_THAT(get_outcome({make_vcf(columns)}), AllOf(HasSubstr("line 12: "), HasSubstr(message)))
@@ -66,16 +71,36 @@ TEST_F(InputTest, RefusesBcfThatVcfCannotRepresent) {
   }
 }
 
-TEST_F(InputTest, LastLineWithoutNewlineMustEndWithACompleteValue) {
-  const auto read_unterminated = [&](const std::string& columns) {
+TEST_F(InputTest, TextThatEndsAnywhereInsideALineIsRefused) {
+  for (const char* columns : {"G . . . GT 0/1 0/1/1", "G . . . GT:F 0/1:7 0/1:.,.5,35"}) {
     const std::string text = make_vcf(columns);
-    return get_outcome({text.substr(0, text.size() - 1)});
-  };
-  for (const char* columns :
-       {"G . . . GT 0/1 0", "G . . . GT 0/1/1 0/1", "G . . . GT:DP 0/1:7 0/1:3"}) {
-    EXPECT_THAT(read_unterminated(columns), HasSubstr("has no newline")) << columns;
+    for (size_t size = text.find("FORMAT\tA") + 8; size < text.size(); ++size) {
+      const std::string start = text.substr(0, size);
+      if (start.ends_with('\n')) continue;
+      for (const std::string& content :
+           {start, compress_text(start, "w"), compress_text(start, "wg")}) {
+        ASSERT_THAT(get_outcome({content}), HasSubstr("has no newline")) << start;
+      }
+    }
   }
-  EXPECT_EQ(read_unterminated("G . . . GT 0/1 0/1"), get_outcome({make_vcf("G . . . GT 0/1 0/1")}));
+}
+
+TEST_F(InputTest, EmptyNumbersAreMissing) {
+  const std::pair<const char*, const char*> kCases[] = {
+      {"G . . . GT:F:DP 0::1 1:2:", "G . . . GT:F:DP 0:.:1 1:2:."},
+      {"G . . . GT:F 0:1,,2 1:1", "G . . . GT:F 0:1,.,2 1:1"},
+      {"G . . . GT:F 0:,1 1:1", "G . . . GT:F 0:.,1 1:1"},
+      {"G . . . GT:F 0:1, 1:1", "G . . . GT:F 0:1,. 1:1"},
+      {"G . . . GT:F 0:1 1:", "G . . . GT:F 0:1 1:."},
+      {"G . . . GT:S:F |0/1:a,,b: 1", "G . . . GT:S:F |0/1:a,,b:. 1"},
+      {"G . . . F  1", "G . . . F . 1"},
+      {"G . . F=1,,2;AC=,1 GT:DP 0:1,, 1", "G . . F=1,.,2;AC=.,1 GT:DP 0:1,.,. 1"}};
+  for (const auto& [columns, expected] : kCases) {
+    EXPECT_EQ(
+        get_outcome({make_vcf(columns, "4.5")}),
+        read_batch({make_vcf(expected, "4.5")})->reader->compute_content_digest().format_hex())
+        << columns;
+  }
 }
 
 TEST_F(InputTest, SpanFollowsEndSvlenAndLen) {

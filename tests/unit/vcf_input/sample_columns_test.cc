@@ -12,11 +12,12 @@ constexpr size_t kMaxPaddingSize = 130;
 
 TEST(SampleColumnsTest, UnusualValuesAreFoundAtEveryOffset) {
   for (size_t size = 0; size <= kMaxPaddingSize; ++size) {
-    const std::string padding = size == 0 ? "" : std::string(size - 1, 'x') + '\t';
-    for (const char* cell : {"1234567890", "|0/1", "1:,2", "/1", "-", "+.5", "1e5", "1.E5"}) {
+    const std::string padding = size == 0 ? "" : std::string(size, 'x') + '\t';
+    for (const char* cell : {"1234567890", "|0/1", "1:,2", "/1", "-", "+.5", "1e5", "1.E5", "0x10",
+                             "", "1:", "1::2", "0|1:1,,2", "1,"}) {
       EXPECT_TRUE(summarize_sample_columns(padding + cell).has_unusual_values) << size << cell;
     }
-    for (const char* cell : {"123456789,123456789", "0|1:1,,2", "-1", "+1", "e", "he", "1.5", ""}) {
+    for (const char* cell : {"123456789,123456789", "0|1:1,.,2", "-1", "+1", "e", "he", "1.5"}) {
       EXPECT_FALSE(summarize_sample_columns(padding + cell).has_unusual_values) << size << cell;
     }
   }

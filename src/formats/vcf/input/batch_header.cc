@@ -12,6 +12,7 @@
 #include "codec/cell_block.h"
 #include "formats/vcf/input/parsed_header.h"
 #include "formats/vcf/input/reserved_keys.h"
+#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
@@ -30,6 +31,18 @@ int find_index(const bcf_hdr_t* header, int line_type, const std::string& name) 
 std::string get_attribute(bcf_hrec_t& record, const char* key, const char* default_value = "") {
   const int index = bcf_hrec_find_key(&record, key);
   return index < 0 ? default_value : record.vals[index];
+}
+
+/// `record` is part of a header, so its last attribute is IDX, and stays so.
+void set_attribute(bcf_hrec_t& record, const std::string& key, const std::string& value) {
+  int index = bcf_hrec_find_key(&record, key.c_str());
+  if (index < 0) {
+    FIDELIS_CHECK(bcf_hrec_add_key(&record, key.c_str(), key.size()) == 0);
+    index = record.nkeys - 2;
+    std::swap(record.keys[index], record.keys[index + 1]);
+    std::swap(record.vals[index], record.vals[index + 1]);
+  }
+  FIDELIS_CHECK(bcf_hrec_set_val(&record, index, value.c_str(), value.size(), 0) == 0);
 }
 
 /// htslib reads an absent or unknown Type as String.
@@ -73,6 +86,7 @@ Status check_unique_attributes(const bcf_hrec_t& record) {
 
 /// htslib sizes its dictionaries by the largest IDX attribute.
 Status check_dictionary_indexes(std::string meta_lines) {
+  const CLocaleScope locale_scope;
   for (char& letter : meta_lines) letter = static_cast<char>(std::toupper(uint8_t(letter)));
   const uint64_t max_index = meta_lines.size() + (1 << 20);
   for (size_t offset = 0; (offset = meta_lines.find("IDX", offset)) != std::string::npos;) {
@@ -90,17 +104,41 @@ Status check_dictionary_indexes(std::string meta_lines) {
   return {};
 }
 
+Result<ParsedHeader> parse_header(const std::string& meta_lines) {
+  FIDELIS_TRY(check_dictionary_indexes(meta_lines));
+  return ParsedHeader::parse_lines(meta_lines);
+}
+
 }  // namespace
 
 BatchHeader::BatchHeader() : header_(std::make_unique<ParsedHeader>()) {
   header_->pointer.reset(bcf_hdr_init("w"));
 }
 
+BatchHeader::BatchHeader(BatchHeader&& other) noexcept = default;
+BatchHeader& BatchHeader::operator=(BatchHeader&& other) noexcept = default;
 BatchHeader::~BatchHeader() = default;
 
+Result<BatchHeader> BatchHeader::copy_header() const {
+  BatchHeader copy;
+  FIDELIS_TRY(copy.add_missing_lines(format_text()));
+  copy.default_keys_ = default_keys_;
+  copy.added_names_ = added_names_;
+  return copy;
+}
+
 Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
-  FIDELIS_TRY(check_dictionary_indexes(meta_lines));
-  const ParsedHeader source = FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines));
+  const ParsedHeader source = FIDELIS_TRY(parse_header(meta_lines));
+  FIDELIS_TRY(merge_header(source, /*keeps_numbers=*/false));
+  return make_map(source);
+}
+
+Status BatchHeader::add_missing_lines(const std::string& meta_lines) {
+  return merge_header(FIDELIS_TRY(parse_header(meta_lines)), /*keeps_numbers=*/true);
+}
+
+Status BatchHeader::merge_header(const ParsedHeader& source, bool keeps_numbers) {
+  const CLocaleScope locale_scope;
   const std::string version = bcf_hdr_get_version(source.pointer.get());
   if (!has_merged_file_ || version > bcf_hdr_get_version(header_->pointer.get())) {
     bcf_hdr_set_version(header_->pointer.get(), version.c_str());
@@ -111,45 +149,46 @@ Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
       continue;
     }
     if (record->type <= BCF_HL_CTG) FIDELIS_TRY(check_unique_attributes(*record));
-    FIDELIS_TRY(merge_record(source, *record));
+    FIDELIS_TRY(merge_record(source, *record, keeps_numbers));
   }
   has_merged_file_ = true;
-  FIDELIS_TRY(synchronize_lists());
-  return make_map(source);
+  return synchronize_lists();
 }
 
 Result<DictionaryMap> BatchHeader::map_lines(const std::string& meta_lines) const {
-  FIDELIS_TRY(check_dictionary_indexes(meta_lines));
-  return make_map(FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines)));
+  return make_map(FIDELIS_TRY(parse_header(meta_lines)));
 }
 
-Status BatchHeader::replace_lines(const std::string& dictionary_text) {
-  header_->pointer.reset(bcf_hdr_init("w"));
-  has_merged_file_ = false;
-  listed_record_count_ = 0;
-  contigs_.clear();
-  format_keys_.clear();
-  info_keys_.clear();
-  FIDELIS_TRY(merge_lines(dictionary_text));
-  return {};
+const HeaderKey* BatchHeader::find_key(NameKind kind, const std::string& name) const {
+  const std::vector<HeaderKey>& keys = kind == NameKind::kFormat ? format_keys_ : info_keys_;
+  const auto found = std::ranges::find(keys, name, &HeaderKey::name);
+  return found == keys.end() ? nullptr : &*found;
 }
 
-Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record) {
+void BatchHeader::adopt_declarations(const BatchHeader& header) {
+  for (HeaderContig& contig : contigs_) {
+    const int index = find_index(header.header_->pointer.get(), BCF_HL_CTG, contig.name);
+    contig.length = index < 0 ? 0 : header.contigs_[index].length;
+  }
+  for (const NameKind kind : {NameKind::kFormat, NameKind::kInfo}) {
+    for (HeaderKey& key : kind == NameKind::kFormat ? format_keys_ : info_keys_) {
+      if (const HeaderKey* declared = header.find_key(kind, key.name)) key = *declared;
+    }
+  }
+}
+
+Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record,
+                                 bool keeps_number) {
   bcf_hdr_t* header = header_->pointer.get();
   const std::string name = get_attribute(record, "ID");
   if (!has_merged_file_ || record.type > BCF_HL_CTG || find_index(header, record.type, name) < 0) {
-    if (record.type == BCF_HL_CTG) FIDELIS_TRY(check_contig_alias(name, &source));
+    if (record.type == BCF_HL_CTG) FIDELIS_TRY(add_contig_spelling(name, &source));
     if (bcf_hdr_add_hrec(header, bcf_hrec_dup(&record)) >= 0) return {};
     return make_error(ErrorCode::kInvalidArgument, "invalid ##{} line: ID={}", record.key, name);
   }
   if (record.type == BCF_HL_FLT) return {};
   if (record.type == BCF_HL_CTG) {
-    const uint64_t length = get_contig_length(source.pointer.get(), name);
-    const uint64_t earlier_length = contigs_[find_index(header, BCF_HL_CTG, name)].length;
-    if (length == 0 || earlier_length == 0 || length == earlier_length) return {};
-    return make_error(ErrorCode::kInvalidArgument,
-                      "contig {} has length={}, but length={} in an earlier file", name, length,
-                      earlier_length);
+    return merge_contig_length(name, get_contig_length(source.pointer.get(), name));
   }
   const HeaderKey key = describe_key(record);
   HeaderKey& earlier_key = *std::ranges::find(record.type == BCF_HL_FMT ? format_keys_ : info_keys_,
@@ -159,18 +198,34 @@ Status BatchHeader::merge_record(const ParsedHeader& source, bcf_hrec_t& record)
                       "{}/{} has Type={}, but Type={} in an earlier file", record.key, name,
                       key.type, earlier_key.type);
   }
-  if (key.number != earlier_key.number && earlier_key.number != ".") {
+  if (!keeps_number && key.number != earlier_key.number && earlier_key.number != ".") {
     earlier_key.number = ".";
-    bcf_hrec_t* earlier = bcf_hdr_get_hrec(header, record.type, "ID", name.c_str(), nullptr);
-    FIDELIS_CHECK(bcf_hrec_set_val(earlier, bcf_hrec_find_key(earlier, "Number"), ".", 1, 0) == 0);
+    set_attribute(*bcf_hdr_get_hrec(header, record.type, "ID", name.c_str(), nullptr), "Number",
+                  ".");
   }
   return {};
 }
 
+Status BatchHeader::merge_contig_length(const std::string& name, uint64_t length) {
+  const bcf_hdr_t* header = header_->pointer.get();
+  uint64_t& earlier_length = contigs_[find_index(header, BCF_HL_CTG, name)].length;
+  if (length == 0 || length == earlier_length) return {};
+  if (earlier_length != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "contig {} has length={}, but length={} in an earlier file", name, length,
+                      earlier_length);
+  }
+  earlier_length = length;
+  set_attribute(*bcf_hdr_get_hrec(header, BCF_HL_CTG, "ID", name.c_str(), nullptr), "length",
+                std::to_string(length));
+  return {};
+}
+
 // `source`, if given, is a header that may declare both spellings as distinct contigs.
-Status BatchHeader::check_contig_alias(const std::string& name, const ParsedHeader* source) const {
-  const std::string alias = name.starts_with("chr") ? name.substr(3) : "chr" + name;
-  if (!is_declared(NameKind::kContig, alias)) return {};
+Status BatchHeader::add_contig_spelling(const std::string& name, const ParsedHeader* source) {
+  const std::string& alias =
+      contig_names_by_normal_form_.try_emplace(normalize_contig_name(name), name).first->second;
+  if (alias == name) return {};
   if (source != nullptr && find_index(source->pointer.get(), BCF_HL_CTG, alias) >= 0) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "contig \"{}\" conflicts with \"{}\" of the same batch; rename one with "
@@ -203,7 +258,8 @@ bool BatchHeader::is_declared(NameKind kind, const std::string& name) const {
   return find_index(header_->pointer.get(), static_cast<int>(kind), name) >= 0;
 }
 
-Status BatchHeader::declare_name(NameKind kind, const std::string& name, bool needs_string) {
+Status BatchHeader::declare_name(NameKind kind, const std::string& name, bool needs_string,
+                                 const BatchHeader* other_parts) {
   const std::string_view kind_name = kKindNames[static_cast<size_t>(kind)];
   std::string line = fmt::format("##{}=<ID={}", kind_name, name);
   if (kind == NameKind::kInfo || kind == NameKind::kFormat) {
@@ -211,9 +267,12 @@ Status BatchHeader::declare_name(NameKind kind, const std::string& name, bool ne
     HeaderKey key{name, "String", "."};
     if (!needs_string) key = find_reserved_key(kind, name).value_or(key);
     if (found != default_keys_.end()) key = found->second;
+    const HeaderKey* shared_key =
+        other_parts == nullptr ? nullptr : other_parts->find_key(kind, name);
+    if (shared_key != nullptr) key = *shared_key;
     line += fmt::format(",Number={},Type={}", key.number, key.type);
   }
-  if (kind == NameKind::kContig) FIDELIS_TRY(check_contig_alias(name, nullptr));
+  if (kind == NameKind::kContig) FIDELIS_TRY(add_contig_spelling(name, nullptr));
   line += kind == NameKind::kContig ? ">" : ",Description=\"Not declared in the input\">";
   // A comma would start another attribute, such as IDX. Quotes come from a spreadsheet.
   const bool is_appended = !name.empty() && name.find_first_of(",\"") == std::string::npos &&
@@ -236,8 +295,9 @@ DictionaryMap BatchHeader::make_map(const ParsedHeader& source) const {
     const int dictionary = line_type == BCF_HL_CTG ? BCF_DT_CTG : BCF_DT_ID;
     for (const bcf_idpair_t& entry :
          std::span(file_header->id[dictionary], file_header->n[dictionary])) {
-      map.indexes[line_type].push_back(
-          entry.key == nullptr ? -1 : find_index(header, line_type, entry.key));
+      const bool is_declared =
+          entry.key != nullptr && find_index(file_header, line_type, entry.key) >= 0;
+      map.indexes[line_type].push_back(is_declared ? find_index(header, line_type, entry.key) : -1);
     }
   }
   map.format_keys = format_keys_;

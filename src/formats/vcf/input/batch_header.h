@@ -6,6 +6,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "base/result.h"
@@ -56,7 +57,11 @@ struct ParsedHeader;
 class BatchHeader {
  public:
   BatchHeader();
+  BatchHeader(BatchHeader&& other) noexcept;
+  BatchHeader& operator=(BatchHeader&& other) noexcept;
   ~BatchHeader();
+
+  Result<BatchHeader> copy_header() const;
 
   /// Adds a file's "##" lines; from later files only the structured ones. Returns the map for the
   /// file's BCF records. Errors: kInvalidArgument when a Type or a contig conflicts with an
@@ -64,15 +69,20 @@ class BatchHeader {
   Result<DictionaryMap> merge_lines(const std::string& meta_lines);
   /// Returns the map for the BCF records of a file whose lines have been merged.
   Result<DictionaryMap> map_lines(const std::string& meta_lines) const;
-  /// Starts again from another header's format_dictionary(), and so takes its indexes.
-  Status replace_lines(const std::string& dictionary_text);
+  /// As merge_lines(), but a key that is already declared keeps its Number.
+  Status add_missing_lines(const std::string& meta_lines);
+  /// Gives get_contigs(), the key lists and the maps the lengths, Types and Numbers of `header`.
+  /// The text does not change.
+  void adopt_declarations(const BatchHeader& header);
 
   /// Sets the definitions that declare_name() prefers to those of the specification.
   void set_default_keys(NameKind kind, std::span<const HeaderKey> keys);
   bool is_declared(NameKind kind, const std::string& name) const;
-  /// A key that is neither a default nor reserved is a String, as is a reserved one with
-  /// `needs_string`. Errors: kInvalidArgument for a name that a header line cannot hold.
-  Status declare_name(NameKind kind, const std::string& name, bool needs_string);
+  /// A key takes its definition from `other_parts`, else the default, else the reserved one unless
+  /// `needs_string`, and is otherwise a String.
+  /// Errors: kInvalidArgument for a name that a header line cannot hold.
+  Status declare_name(NameKind kind, const std::string& name, bool needs_string,
+                      const BatchHeader* other_parts = nullptr);
   /// The names that declare_name() added, such as "INFO/RUN".
   const std::vector<std::string>& get_added_names() const { return added_names_; }
 
@@ -93,8 +103,11 @@ class BatchHeader {
   const std::vector<HeaderKey>& get_info_keys() const { return info_keys_; }
 
  private:
-  Status merge_record(const ParsedHeader& source, bcf_hrec_t& record);
-  Status check_contig_alias(const std::string& name, const ParsedHeader* source) const;
+  Status merge_header(const ParsedHeader& source, bool keeps_numbers);
+  Status merge_record(const ParsedHeader& source, bcf_hrec_t& record, bool keeps_number);
+  Status merge_contig_length(const std::string& name, uint64_t length);
+  Status add_contig_spelling(const std::string& name, const ParsedHeader* source);
+  const HeaderKey* find_key(NameKind kind, const std::string& name) const;
   Status synchronize_lists();
   DictionaryMap make_map(const ParsedHeader& source) const;
 
@@ -104,6 +117,7 @@ class BatchHeader {
   std::vector<std::string> added_names_;
   int listed_record_count_ = 0;
   std::vector<HeaderContig> contigs_;
+  std::unordered_map<std::string, std::string> contig_names_by_normal_form_;
   std::vector<HeaderKey> format_keys_;
   std::vector<HeaderKey> info_keys_;
 };

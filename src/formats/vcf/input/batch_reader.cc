@@ -51,6 +51,44 @@ void add_text(DigestBuilder& builder, const std::string& text) {
   builder.add_bytes(view_as_bytes({text.c_str(), text.size() + 1}));
 }
 
+bool has_absolute_phases(const InputFile& file) {
+  return file.is_bcf() && has_vcf_version(file.get_meta_lines(), kPhasePrefixVersion);
+}
+
+Digest compute_encoding_digest(const InputFile& file, const DictionaryMap& dictionary) {
+  if (!file.is_bcf()) return {};
+  Bytes bytes = {static_cast<uint8_t>(has_absolute_phases(file))};
+  for (const std::vector<int32_t>& indexes : dictionary.indexes) {
+    append_fixed(bytes, uint64_t{indexes.size()});
+    for (const int32_t index : indexes) append_fixed(bytes, index);
+  }
+  return compute_digest(bytes);
+}
+
+Digest compute_attribute_digest(const BatchHeader& header) {
+  DigestBuilder builder;
+  for (const HeaderContig& contig : header.get_contigs())
+    add_text(builder, std::to_string(contig.length));
+  for (const HeaderKey& key : header.get_format_keys()) add_text(builder, key.number);
+  for (const HeaderKey& key : header.get_info_keys()) add_text(builder, key.number);
+  return builder.get_digest();
+}
+
+Status add_names(const std::vector<UndeclaredName>& names, BatchHeader& header,
+                 const BatchHeader& other_parts) {
+  std::set<std::pair<NameKind, std::string_view>> string_keys;
+  for (const UndeclaredName& name : names) {
+    if (name.needs_string) string_keys.emplace(name.kind, name.name);
+  }
+  for (const UndeclaredName& name : names) {
+    if (header.is_declared(name.kind, name.name)) continue;
+    const Status status = header.declare_name(
+        name.kind, name.name, string_keys.contains({name.kind, name.name}), &other_parts);
+    if (!status) return add_line_number(status.get_error(), name.line_number);
+  }
+  return {};
+}
+
 }  // namespace
 
 BatchReader::BatchReader(ThreadPool& thread_pool)
@@ -77,10 +115,14 @@ Status BatchReader::add_input(const std::string& path) {
   if (inputs_.empty()) sample_names_ = file.get_sample_names();
   FIDELIS_TRY(match_samples(file));
   Input input{.path = path,
+              .version = file.get_stream().get_file_version(),
+              .header_digest = compute_digest(view_as_bytes(file.get_meta_lines())),
               .bcf_dictionary = FIDELIS_TRY(header_.merge_lines(file.get_meta_lines()))};
-  const std::optional<uint64_t> file_size = file.get_stream().get_file_size();
-  input_size_ = input_size_ && file_size ? std::optional(*input_size_ + *file_size) : std::nullopt;
-  if (inputs_.empty() || !file_size || path == "-") input.file = std::move(file);
+  input.encoding_digest = compute_encoding_digest(file, input.bcf_dictionary);
+  input_size_ = input_size_ && input.version
+                    ? std::optional(*input_size_ + input.version->size_bytes)
+                    : std::nullopt;
+  if (inputs_.empty() || !input.version || path == "-") input.file = std::move(file);
   inputs_.push_back(std::move(input));
   return {};
 }
@@ -89,14 +131,13 @@ Status BatchReader::join_batch(std::vector<std::string> sample_names,
                                HeaderExtender extend_header) {
   sample_names_ = std::move(sample_names);
   extend_header_ = std::move(extend_header);
-  return extend_header_(header_, [this, own_lines = header_.format_dictionary()]() -> Status {
-    const Result<DictionaryMap> merged = header_.merge_lines(own_lines);
-    if (merged) return {};
-    return merged.get_error().add_context("the header conflicts with that of another part");
-  });
+  return declare_names({});
 }
 
-void BatchReader::start_raw_digest() { raw_header_digest_ = compute_batch_digest({}, header_, {}); }
+void BatchReader::start_raw_digest() {
+  raw_header_digest_ = compute_batch_digest({}, header_, {});
+  raw_attribute_digest_ = compute_attribute_digest(header_);
+}
 
 Result<std::vector<uint32_t>> BatchReader::match_samples(const InputFile& file) const {
   const std::vector<std::string>& names = file.get_sample_names();
@@ -122,17 +163,20 @@ Result<std::vector<uint32_t>> BatchReader::match_samples(const InputFile& file) 
 
 Status BatchReader::start_input(Input& input) {
   if (!input.file) input.file = FIDELIS_TRY(InputFile::open_file(input.path, thread_pool_));
+  // A copy may keep the size and the modification time.
+  if (input.file->get_stream().get_file_version() != input.version ||
+      compute_digest(view_as_bytes(input.file->get_meta_lines())) != input.header_digest) {
+    return make_changed_file_error();
+  }
   if (extend_header_) {
-    input.bcf_dictionary = FIDELIS_TRY(header_.map_lines(input.file->get_meta_lines()));
+    input.bcf_dictionary = FIDELIS_TRY(shared_dictionary_.map_lines(input.file->get_meta_lines()));
   }
   for (const std::string& name : input.file->get_sample_names()) add_text(input.raw_digest, name);
-  source_ = RecordSource{
-      .dictionary = std::move(input.bcf_dictionary),
-      .sample_count = static_cast<uint32_t>(sample_names_.size()),
-      .sample_columns = FIDELIS_TRY(match_samples(*input.file)),
-      .number_unit = input.file->is_bcf() ? "record" : "line",
-      .has_absolute_phases = input.file->is_bcf() &&
-                             has_vcf_version(input.file->get_meta_lines(), kPhasePrefixVersion)};
+  source_ = RecordSource{.dictionary = std::move(input.bcf_dictionary),
+                         .sample_count = static_cast<uint32_t>(sample_names_.size()),
+                         .sample_columns = FIDELIS_TRY(match_samples(*input.file)),
+                         .number_unit = input.file->is_bcf() ? "record" : "line",
+                         .has_absolute_phases = has_absolute_phases(*input.file)};
   text_parser_.reset();
   raw_ = {};
   is_input_read_ = false;
@@ -179,7 +223,7 @@ Status BatchReader::fill_pending_records(Input& input, size_t size_bytes) {
   record_input_size_bytes_ =
       static_cast<double>(read_bytes) / std::max<size_t>(raw_.records.size(), 1);
   input.has_records |= !raw_.records.empty();
-  if (!input.has_records && (input.path == "-" || !input.file->get_stream().get_file_size())) {
+  if (!input.has_records && (input.path == "-" || !input.version)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the stream has a header but no records, so its producer may have failed; "
                       "ingest a file if that is intended");
@@ -195,7 +239,7 @@ Result<RecordBlocks> BatchReader::read_input(Input& input, size_t size_bytes) {
     if (status && !is_input_read_) FIDELIS_TRY(submit_pending_records(size_bytes));
     // An error in earlier records precedes `status`. Reading a pipe ahead would delay such an
     // error until its writer continues.
-    if (!status || is_input_read_ || !input.file->get_stream().get_file_size()) {
+    if (!status || is_input_read_ || !input.version) {
       FIDELIS_TRY(decode_tasks_.consume_all());
     }
     FIDELIS_TRY(status);
@@ -280,27 +324,21 @@ Status BatchReader::inspect_pending_lines() {
   }
   if (!undeclared_names.empty()) {
     FIDELIS_TRY(decode_tasks_.consume_all());
-    const auto add_names = [&] { return declare_names(undeclared_names); };
-    FIDELIS_TRY(extend_header_ ? extend_header_(header_, add_names) : add_names());
+    FIDELIS_TRY(declare_names(undeclared_names));
   }
   if (text_parser_ == nullptr || !undeclared_names.empty()) {
-    text_parser_ = std::make_unique<TextParser>(header_.format_text(), sample_names_.size());
-    source_->dictionary = header_.make_identity_map();
+    const std::string header_text = header_.format_text();
+    text_parser_ = std::make_unique<TextParser>(header_text, sample_names_.size());
+    source_->dictionary = extend_header_ ? FIDELIS_TRY(shared_dictionary_.map_lines(header_text))
+                                         : header_.make_identity_map();
   }
   return {};
 }
 
 Status BatchReader::declare_names(const std::vector<UndeclaredName>& names) {
-  std::set<std::pair<NameKind, std::string_view>> string_keys;
-  for (const UndeclaredName& name : names) {
-    if (name.needs_string) string_keys.emplace(name.kind, name.name);
-  }
-  for (const UndeclaredName& name : names) {
-    if (header_.is_declared(name.kind, name.name)) continue;
-    const Status status =
-        header_.declare_name(name.kind, name.name, string_keys.contains({name.kind, name.name}));
-    if (!status) return add_line_number(status.get_error(), name.line_number);
-  }
+  if (!extend_header_) return add_names(names, header_, BatchHeader());
+  shared_dictionary_ =
+      FIDELIS_TRY(extend_header_(header_, std::bind_front(add_names, std::cref(names))));
   return {};
 }
 
@@ -320,6 +358,17 @@ std::vector<Digest> BatchReader::list_file_digests() const {
 }
 
 Digest BatchReader::compute_raw_digest() const {
+  std::vector<Digest> digests = {raw_header_digest_.value(), raw_attribute_digest_};
+  for (const Input& input : inputs_) {
+    DigestBuilder builder;
+    builder.add_bytes(input.encoding_digest.bytes);
+    builder.add_bytes(input.raw_digest.get_digest().bytes);
+    digests.push_back(builder.get_digest());
+  }
+  return compute_batch_digest({}, BatchHeader(), std::move(digests));
+}
+
+Digest BatchReader::compute_legacy_raw_digest() const {
   std::vector<Digest> digests = {raw_header_digest_.value()};
   for (const Input& input : inputs_) digests.push_back(input.raw_digest.get_digest());
   return compute_batch_digest({}, BatchHeader(), std::move(digests));

@@ -35,10 +35,11 @@ class BatchReader {
   static Result<std::unique_ptr<BatchReader>> open_files(const std::vector<std::string>& paths,
                                                          ThreadPool& thread_pool);
 
-  /// Calls `add_names` until its additions to the header are those of a dictionary that other
-  /// readers share. It may first replace the header's lines by a later state of that dictionary.
+  using NameAdder = std::function<Status(BatchHeader& header, const BatchHeader& other_parts)>;
+  /// Applies `add_names` to `header` so that it agrees with the batch's other readers. Returns the
+  /// dictionary that they share, which has adopted the declarations of `header`.
   using HeaderExtender =
-      std::function<Status(BatchHeader& header, const std::function<Status()>& add_names)>;
+      std::function<Result<BatchHeader>(BatchHeader& header, const NameAdder& add_names)>;
 
   /// Makes the records use the sample order and the dictionary of a batch that has other readers.
   /// `sample_names` is a permutation of the files'. Call it before read_blocks().
@@ -58,6 +59,10 @@ class BatchReader {
 
   BatchHeader& get_header() { return header_; }
   const BatchHeader& get_header() const { return header_; }
+  /// The header whose indexes the records use. It differs from get_header() after join_batch().
+  const BatchHeader& get_dictionary() const {
+    return extend_header_ ? shared_dictionary_ : header_;
+  }
   /// In the order of the first file.
   const std::vector<std::string>& get_sample_names() const { return sample_names_; }
   /// The total size of the files, unless one is a pipe.
@@ -73,9 +78,12 @@ class BatchReader {
   /// other header lines, the compression, or the order of files with equal headers.
   Digest compute_content_digest() const;
   std::vector<Digest> list_file_digests() const;
-  /// Covers the same, but the records as the files spell them, so that join_batch() has no effect
-  /// on it.
+  /// Also covers Numbers and contig lengths, and takes the records as the files spell them, with
+  /// each file's dictionary, so that join_batch() has no effect on it.
   Digest compute_raw_digest() const;
+  /// The raw digest of parts that an earlier version stored, without Numbers, lengths or
+  /// dictionaries.
+  Digest compute_legacy_raw_digest() const;
   /// Returns the name of a file whose phases cannot be stored beside phase prefixes, or "".
   std::string find_phase_conflict() const;
 
@@ -84,7 +92,12 @@ class BatchReader {
     std::string path;
     /// Unset while a regular file is closed, so that a batch may have thousands.
     std::optional<InputFile> file;
+    /// Of the file whose header was merged.
+    std::optional<FileVersion> version;
+    Digest header_digest;
     DictionaryMap bcf_dictionary;
+    /// Of what gives the bytes of a BCF record their meaning.
+    Digest encoding_digest;
     DigestBuilder record_digest;
     DigestBuilder raw_digest;
     bool has_records = false;
@@ -118,8 +131,10 @@ class BatchReader {
   ThreadPool& thread_pool_;
   BatchHeader header_;
   HeaderExtender extend_header_;
+  BatchHeader shared_dictionary_;
   /// Of the files' own declarations; set by start_raw_digest().
   std::optional<Digest> raw_header_digest_;
+  Digest raw_attribute_digest_;
   std::vector<std::string> sample_names_;
   std::vector<Input> inputs_;
   std::optional<uint64_t> input_size_ = 0;

@@ -60,7 +60,7 @@ class BgzfStream final : public InputStream {
   Result<Buffer> read_after(ByteSpan prefix, size_t size_bytes) override {
     // A prefix is part of a record, so twice the largest one leaves room for most later ones.
     if (prefix.size() > headroom_bytes_) headroom_bytes_ = 2 * prefix.size();
-    const bool reads_ahead = size_bytes >= kMinReadAheadBytes && input_.get_file_size();
+    const bool reads_ahead = size_bytes >= kMinReadAheadBytes && input_.get_file_version();
     if (reads_ahead) FIDELIS_TRY(input_.start_read_ahead(size_bytes, thread_pool_));
     while (reads_.empty() || (reads_ahead && reads_.size() <= kReadAheadCount && reads_.back())) {
       reads_.push_back(start_read(size_bytes));
@@ -88,7 +88,7 @@ class BgzfStream final : public InputStream {
   }
 
   uint64_t get_consumed_bytes() const override { return returned_bytes_; }
-  std::optional<uint64_t> get_file_size() const override { return input_.get_file_size(); }
+  std::optional<FileVersion> get_file_version() const override { return input_.get_file_version(); }
 
  private:
   struct Read {

@@ -40,18 +40,13 @@ Error make_format_error(std::string_view start) {
                     kVcfMagic, is_utf16 ? "; it is UTF-16 text, so convert it to UTF-8" : "");
 }
 
-bool ends_with_complete_value(std::span<const std::string_view> columns, bool has_end_marker) {
-  constexpr size_t kAlternatesIndex = 4;
-  const std::vector<std::string_view> keys = split_text(columns[kColumnNames.size() - 1], ':');
-  const std::vector<std::string_view> values = split_text(columns.back(), ':');
-  if (values.size() != keys.size()) return false;
-  const std::string_view value = values.back();
-  if (keys.back() != "GT")
-    return value == "." || (has_end_marker && !value.empty() && !value.ends_with(','));
-  const auto is_longer = [&](std::string_view cell) { return cell.size() > columns.back().size(); };
-  return value.size() >= 3 && value.size() % 2 == 1 &&
-         std::ranges::count(columns[kAlternatesIndex], ',') < 9 &&
-         std::ranges::none_of(columns.subspan(kColumnNames.size()), is_longer);
+/// Any value may be the start of a longer one, as "0/1" is of "0/1/1" and "." is of ".,17". The end
+/// marker of a compressed stream proves nothing, because its input may have been cut.
+Error make_unterminated_line_error(uint64_t line_number) {
+  return make_truncation_error(
+      fmt::format("line {}, which has no newline; if the line is complete, add one with `echo >> "
+                  "FILE`, or `echo | bgzip >> FILE` for a compressed file",
+                  line_number));
 }
 
 }  // namespace
@@ -120,7 +115,8 @@ Status InputFile::read_text_header() {
     ++last_number_;
     const Status status = parse_header_line(line);
     if (!status) return status.get_error().add_context(fmt::format("line {}", last_number_));
-    consume_pending(std::min(line.size() + 1, pending_.size()));
+    if (line.size() == pending_.size()) return make_unterminated_line_error(last_number_);
+    consume_pending(line.size() + 1);
   }
   return {};
 }
@@ -207,24 +203,10 @@ Status InputFile::split_lines(std::vector<RawRecord>& records) {
     remaining.remove_prefix(line.size() + (is_terminated ? 1 : 0));
     const std::string_view content = trim_line_end(line);
     if (content.empty()) continue;
-    if (!is_terminated) FIDELIS_TRY(check_unterminated_line(content));
+    if (!is_terminated) return make_unterminated_line_error(last_number_);
     records.push_back({view_as_bytes(content), last_number_});
   }
   consume_pending(pending_.size() - remaining.size());
-  return {};
-}
-
-// Text has no end marker, and editors often omit the last newline. Such a line is accepted only if
-// its last value cannot be the start of a longer one, as "0" is of "0/1" and "3" of "35". In a
-// complete compressed stream, only GT and the number of values are checked.
-Status InputFile::check_unterminated_line(std::string_view line) const {
-  const std::vector<std::string_view> columns = split_text(line, '\t');
-  if (columns.size() < kColumnNames.size() + sample_names_.size() ||
-      !ends_with_complete_value(columns, stream_->has_end_marker())) {
-    return make_truncation_error(fmt::format(
-        "line {}, which has no newline; add one if the line is complete", last_number_));
-  }
-  log_warning("line {} has no newline; check that the input is not truncated", last_number_);
   return {};
 }
 

@@ -68,7 +68,6 @@ class InputFile {
   Status parse_column_line(std::string_view line);
   Status split_bcf_records(std::vector<RawRecord>& records);
   Status split_lines(std::vector<RawRecord>& records);
-  Status check_unterminated_line(std::string_view line) const;
 
   std::unique_ptr<InputStream> stream_;
   /// Read from the stream and not returned yet.

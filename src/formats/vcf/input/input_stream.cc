@@ -23,8 +23,7 @@ class PlainStream : public InputStream {
     return output.get_slice(0, prefix.size() + read_bytes);
   }
   uint64_t get_consumed_bytes() const override { return input_.get_consumed_bytes(); }
-  std::optional<uint64_t> get_file_size() const override { return input_.get_file_size(); }
-  bool has_end_marker() const override { return false; }
+  std::optional<FileVersion> get_file_version() const override { return input_.get_file_version(); }
 
  protected:
   virtual Result<size_t> read_into(MutableByteSpan destination) {
@@ -43,7 +42,6 @@ class GzipStream final : public PlainStream {
   GzipStream(const GzipStream&) = delete;
   GzipStream& operator=(const GzipStream&) = delete;
   ~GzipStream() override { inflateEnd(&inflater_); }
-  bool has_end_marker() const override { return true; }
 
  private:
   Result<size_t> read_into(MutableByteSpan destination) override {
@@ -51,14 +49,15 @@ class GzipStream final : public PlainStream {
     inflater_.avail_out = static_cast<uInt>(destination.size());
     while (inflater_.avail_out > 0) {
       if (input_.get_pending().empty()) input_.compact_pending();
-      FIDELIS_TRY(input_.fill_pending(1));
+      FIDELIS_TRY(input_.fill_pending(is_inside_member_ ? 1 : kBgzfHeaderSizeBytes));
       const ByteSpan pending = input_.get_pending();
-      if (pending.empty() && is_inside_member_) {
+      if (pending.empty() && (is_inside_member_ || needs_eof_block_)) {
         return make_error(ErrorCode::kInvalidArgument,
                           "input is truncated: the gzip stream ends early, at byte {}",
                           input_.get_consumed_bytes());
       }
       if (pending.empty()) break;
+      if (!is_inside_member_) needs_eof_block_ = has_bgzf_header(pending);
       FIDELIS_TRY(inflate_bytes(pending));
     }
     return destination.size() - inflater_.avail_out;
@@ -75,12 +74,16 @@ class GzipStream final : public PlainStream {
                         inflater_.msg == nullptr ? "unknown error" : inflater_.msg);
     }
     is_inside_member_ = status == Z_OK;
-    if (!is_inside_member_) inflateReset(&inflater_);
+    if (is_inside_member_) return {};
+    if (inflater_.total_out == 0) needs_eof_block_ = false;
+    inflateReset(&inflater_);
     return {};
   }
 
   z_stream inflater_{};
   bool is_inside_member_ = false;
+  /// A BGZF file may have been appended to a gzip file.
+  bool needs_eof_block_ = false;
 };
 
 }  // namespace

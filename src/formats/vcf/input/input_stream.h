@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "base/thread_pool.h"
+#include "formats/vcf/input/raw_input.h"
 
 namespace fidelis {
 
@@ -27,10 +28,8 @@ class InputStream {
 
   /// Bytes of the file, before decompression, that read_after() has returned.
   virtual uint64_t get_consumed_bytes() const = 0;
-  /// Whether the input has an end marker, by which read_after() detects truncation.
-  virtual bool has_end_marker() const { return true; }
   /// Set for a regular file.
-  virtual std::optional<uint64_t> get_file_size() const = 0;
+  virtual std::optional<FileVersion> get_file_version() const = 0;
 };
 
 }  // namespace fidelis

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <map>
 
+#include "formats/vcf/input/c_locale_scope.h"
 #include "formats/vcf/input/record_decoder.h"
 #include "formats/vcf/input/reserved_keys.h"
 
@@ -96,6 +97,7 @@ Result<VcfColumns> VcfColumns::split_line(std::string_view line) {
 
 Result<std::vector<UndeclaredName>> inspect_lines(std::span<RawRecord> lines,
                                                   const BatchHeader& header) {
+  const CLocaleScope locale_scope;
   std::vector<UndeclaredName> undeclared_names;
   // Indexes into `undeclared_names`; absent for a declared name.
   std::map<std::pair<NameKind, std::string_view>, std::optional<size_t>> name_indexes;

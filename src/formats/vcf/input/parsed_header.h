@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/result.h"
+#include "formats/vcf/input/c_locale_scope.h"
 
 namespace fidelis {
 
@@ -16,6 +17,7 @@ struct ParsedHeader {
   /// Parses "##" lines into a header without samples. htslib reports and skips a line that it
   /// cannot parse.
   static Result<ParsedHeader> parse_lines(std::string meta_lines) {
+    const CLocaleScope locale_scope;
     ParsedHeader header;
     header.pointer.reset(bcf_hdr_init("r"));
     meta_lines += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n";

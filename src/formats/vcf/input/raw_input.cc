@@ -17,7 +17,20 @@ constexpr size_t kMinStorageBytes = size_t{128} << 10;
 /// Room for the pending bytes, which are less than a BGZF block.
 constexpr size_t kHeadroomBytes = size_t{64} << 10;
 
+std::optional<FileVersion> read_file_version(int descriptor) {
+  struct stat status{};
+  if (fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  return FileVersion{static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec,
+                     status.st_mtim.tv_nsec};
+}
+
 }  // namespace
+
+Error make_changed_file_error() {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the file changed while it was being read; run the command again once the "
+                    "file is complete");
+}
 
 /// Reads a range of a file in pieces, one task each.
 class RawInput::ReadAhead {
@@ -64,14 +77,11 @@ class RawInput::ReadAhead {
 };
 
 RawInput::RawInput(std::string path, std::optional<File> file)
-    : path_(std::move(path)), file_(file ? std::make_shared<File>(std::move(*file)) : nullptr) {
-  struct stat status{};
-  if (fstat(get_descriptor(), &status) == 0 && S_ISREG(status.st_mode)) {
-    file_size_ = status.st_size;
-  } else {
-    // A larger pipe saves context switches; the default size works too.
-    fcntl(get_descriptor(), F_SETPIPE_SZ, kReadSizeBytes);
-  }
+    : path_(std::move(path)),
+      file_(file ? std::make_shared<File>(std::move(*file)) : nullptr),
+      file_version_(read_file_version(get_descriptor())) {
+  // A larger pipe saves context switches; the default size works too.
+  if (!file_version_) fcntl(get_descriptor(), F_SETPIPE_SZ, kReadSizeBytes);
 }
 
 RawInput::RawInput(RawInput&& other) noexcept = default;
@@ -96,12 +106,13 @@ Status RawInput::fill_pending(size_t size_bytes) {
 
 Status RawInput::start_read_ahead(size_t size_bytes, ThreadPool& thread_pool) {
   const uint64_t offset = consumed_bytes_ + (end_ - start_);
-  if (read_ahead_ != nullptr || file_ == nullptr || file_size_.value_or(0) <= offset) return {};
-  // What a growing file has beyond its first size is read by fill_pending() itself.
-  if (lseek(get_descriptor(), static_cast<off_t>(*file_size_), SEEK_SET) < 0) {
+  const uint64_t file_size = file_version_.value_or(FileVersion()).size_bytes;
+  if (read_ahead_ != nullptr || file_ == nullptr || file_size <= offset) return {};
+  // fill_pending() itself reads the end of the file, where a change is detected.
+  if (lseek(get_descriptor(), static_cast<off_t>(file_size), SEEK_SET) < 0) {
     return make_errno_error("lseek", path_);
   }
-  read_ahead_ = std::make_unique<ReadAhead>(file_, offset, *file_size_, size_bytes, thread_pool);
+  read_ahead_ = std::make_unique<ReadAhead>(file_, offset, file_size, size_bytes, thread_pool);
   return {};
 }
 
@@ -152,6 +163,9 @@ Result<size_t> RawInput::read_once(MutableByteSpan destination) {
     size_bytes = read(get_descriptor(), destination.data(), destination.size());
   } while (size_bytes < 0 && errno == EINTR);
   if (size_bytes < 0) return make_errno_error("read", path_);
+  if (size_bytes == 0 && read_file_version(get_descriptor()) != file_version_) {
+    return make_changed_file_error();
+  }
   is_at_end_ = size_bytes == 0;
   return static_cast<size_t>(size_bytes);
 }

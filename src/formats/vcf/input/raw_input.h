@@ -9,8 +9,19 @@
 
 namespace fidelis {
 
-/// Reads a file or pipe sequentially, and keeps the bytes that are not consumed yet. Not
-/// thread-safe.
+/// Changes with the content of a regular file.
+struct FileVersion {
+  uint64_t size_bytes = 0;
+  int64_t modification_seconds = 0;
+  int64_t modification_nanoseconds = 0;
+
+  bool operator==(const FileVersion&) const = default;
+};
+
+Error make_changed_file_error();
+
+/// Reads a file or pipe sequentially, and keeps the bytes that are not consumed yet. Reading the
+/// end of a regular file fails if the file has changed since it was opened. Not thread-safe.
 class RawInput {
  public:
   /// Without `file` it reads stdin.
@@ -39,7 +50,7 @@ class RawInput {
 
   uint64_t get_consumed_bytes() const { return consumed_bytes_; }
   /// Set for a regular file.
-  std::optional<uint64_t> get_file_size() const { return file_size_; }
+  std::optional<FileVersion> get_file_version() const { return file_version_; }
 
  private:
   class ReadAhead;
@@ -52,7 +63,7 @@ class RawInput {
 
   std::string path_;
   std::shared_ptr<const File> file_;
-  std::optional<uint64_t> file_size_;
+  std::optional<FileVersion> file_version_;
   Buffer storage_;
   size_t start_ = 0;
   size_t end_ = 0;

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "base/byte_io.h"
 #include "base/log.h"
 #include "formats/vcf/genotype_phase.h"
+#include "formats/vcf/input/c_locale_scope.h"
 #include "formats/vcf/input/line_inspection.h"
 #include "formats/vcf/input/parsed_header.h"
 #include "formats/vcf/input/record_decoder.h"
@@ -27,21 +29,65 @@ struct PhasePrefix {
   bool is_phased = false;
 };
 
-/// Copies `line` to `text` without its phase prefixes, which htslib before 1.23 cannot parse.
-std::vector<PhasePrefix> remove_phase_prefixes(std::string_view line, const VcfColumns& columns,
-                                               std::string& text) {
+/// Appends `cell` with "." for each empty Float, which htslib would read as 0.
+void append_cell(std::string_view cell, std::span<const uint32_t> types, std::string& text) {
+  size_t field_index = 0;
+  for (size_t start = 0, end = 0; end <= cell.size(); ++end) {
+    if (end < cell.size() && cell[end] != ',' && cell[end] != ':') continue;
+    if (start == end && field_index < types.size() && types[field_index] == BCF_HT_REAL)
+      text += '.';
+    text.append(cell.substr(start, end + 1 - start));
+    if (end < cell.size() && cell[end] == ':') ++field_index;
+    start = end + 1;
+  }
+}
+
+/// Copies `line` to `text` in the form that htslib reads correctly. Returns the phase prefixes,
+/// which htslib before 1.23 cannot parse. `types` are those of the FORMAT keys.
+std::vector<PhasePrefix> rewrite_line(std::string_view line, const VcfColumns& columns,
+                                      std::span<const uint32_t> types, std::string& text) {
+  const bool starts_with_genotype = split_text(columns.texts[kFormat], ':')[0] == "GT";
   std::vector<PhasePrefix> prefixes;
   text.assign(line.begin(), columns.texts[kFormat].end());
   size_t sample_index = 0;
   for (std::string_view cell : split_text(columns.texts[kSamples], '\t')) {
-    if (cell.starts_with('|') || cell.starts_with('/')) {
+    if (starts_with_genotype && (cell.starts_with('|') || cell.starts_with('/'))) {
       prefixes.push_back({sample_index, cell[0] == '|'});
       cell.remove_prefix(1);
     }
-    text.append("\t").append(cell);
+    append_cell(cell, types, text.append("\t"));
     ++sample_index;
   }
   return prefixes;
+}
+
+/// htslib lets an index wrap around. check_genotypes() compares the smaller ones with ALT.
+Status check_allele_indexes(std::string_view call) {
+  for (const char* next = call.begin(); next < call.end();) {
+    uint16_t index = 0;
+    const auto [end, error] = std::from_chars(next, call.end(), index);
+    if (error == std::errc::result_out_of_range) {
+      return make_error(ErrorCode::kInvalidArgument, "GT \"{:.60}\" has an index beyond ALT", call);
+    }
+    next = std::max(end, next + 1);
+  }
+  return {};
+}
+
+/// Refuses the sample columns of which htslib would drop a part.
+Status check_sample_text(const VcfColumns& columns) {
+  const std::string_view text = columns.texts[kSamples];
+  if (text.find(bcf_str_missing) != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a sample column contains the byte 0x07, which BCF reads as a missing value");
+  }
+  if (columns.texts[kFormat] != ".") return {};
+  for (const std::string_view cell : split_text(text, '\t')) {
+    if (cell.empty() || cell == ".") continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "FORMAT names no key, but a sample has the value \"{:.60}\"", cell);
+  }
+  return {};
 }
 
 /// GT is the first field of `record`.
@@ -94,6 +140,7 @@ struct TextParser::Context {
 
   Status check_values(std::string_view column, std::string_view name, uint32_t type,
                       std::string_view values) {
+    if (column == "FORMAT" && name == "GT") return check_allele_indexes(values);
     if (type != BCF_HT_INT && type != BCF_HT_REAL) return {};
     const NumberStatus status = check_numbers(values, type == BCF_HT_REAL);
     if (status == NumberStatus::kUnderflow)
@@ -113,11 +160,17 @@ struct TextParser::Context {
     return status;
   }
 
+  std::vector<uint32_t> list_field_types(const VcfColumns& columns) const {
+    std::vector<uint32_t> types;
+    for (const std::string_view name : split_text(columns.texts[kFormat], ':')) {
+      types.push_back(get_key_type(BCF_HL_FMT, name));
+    }
+    return types;
+  }
+
   Status check_sample_values(const VcfColumns& columns) {
     const std::vector<std::string_view> names = split_text(columns.texts[kFormat], ':');
-    std::vector<uint32_t> types;
-    types.reserve(names.size());
-    for (const std::string_view name : names) types.push_back(get_key_type(BCF_HL_FMT, name));
+    const std::vector<uint32_t> types = list_field_types(columns);
     for (std::string_view cell : split_text(columns.texts[kSamples], '\t')) {
       for (size_t index = 0; index < names.size() && !cell.empty(); ++index) {
         const std::string_view values = cell.substr(0, cell.find(':'));
@@ -139,14 +192,13 @@ struct TextParser::Context {
     }
     const VcfColumns columns = FIDELIS_TRY(VcfColumns::split_line(line));
     FIDELIS_TRY(check_info_values(columns));
+    FIDELIS_TRY(check_sample_text(columns));
     std::vector<PhasePrefix> prefixes;
     std::string edited_line;
     if (raw.sample_columns.has_unusual_values) {
       FIDELIS_TRY(check_sample_values(columns));
-      if (split_text(columns.texts[kFormat], ':')[0] == "GT") {
-        prefixes = remove_phase_prefixes(line, columns, edited_line);
-        line = edited_line;
-      }
+      prefixes = rewrite_line(line, columns, list_field_types(columns), edited_line);
+      line = edited_line;
     }
     if (!prefixes.empty() && !allows_phase_prefixes) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -192,6 +244,7 @@ Result<std::unique_ptr<TextParser::Context>> TextParser::acquire_context() {
 }
 
 Result<RawRecords> TextParser::parse_lines(std::span<const RawRecord> lines) {
+  const CLocaleScope locale_scope;
   std::unique_ptr<Context> context = FIDELIS_TRY(acquire_context());
   context->output.clear();
   std::vector<size_t> offsets = {0};

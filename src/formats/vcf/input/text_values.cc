@@ -27,7 +27,8 @@ struct CharacterMasks {
   uint64_t digits = 0;
   uint64_t points = 0;
   uint64_t signs = 0;
-  uint64_t exponents = 0;
+  /// The letters that continue a number: those of "1e3" and "0x10".
+  uint64_t number_letters = 0;
   uint64_t tabs = 0;
 };
 
@@ -42,12 +43,13 @@ CharacterMasks classify_characters(std::string_view text) {
   const auto make_mask = [](const auto& matches) {
     return __builtin_bit_cast(uint64_t, __builtin_convertvector(matches, BitVector));
   };
+  const CharacterVector lower_case = window | 0x20;
   return {.field_ends = make_mask((window == ':') | (window == '\t')),
           .value_separators = make_mask((window == ',') | (window == '/') | (window == '|')),
           .digits = make_mask((window >= '0') & (window <= '9')),
           .points = make_mask(window == '.'),
           .signs = make_mask((window == '-') | (window == '+')),
-          .exponents = make_mask((window == 'e') | (window == 'E')),
+          .number_letters = make_mask((lower_case == 'e') | (lower_case == 'x')),
           .tabs = make_mask(window == '\t')};
 }
 
@@ -58,11 +60,12 @@ bool has_unusual_values(const CharacterMasks& previous, const CharacterMasks& wi
   // Leaves the starts of runs of 10 digits, which may not fit in 32 bits.
   __uint128_t digit_runs = __uint128_t{window.digits} << kWindowSize | previous.digits;
   for (const int length : {1, 2, 4, 2}) digit_runs &= digit_runs >> length;
-  return digit_runs != 0 ||
-         (window.value_separators & find_successors(&CharacterMasks::field_ends)) != 0 ||
+  const uint64_t value_starts = find_successors(&CharacterMasks::field_ends) |
+                                find_successors(&CharacterMasks::value_separators);
+  return digit_runs != 0 || ((window.value_separators | window.field_ends) & value_starts) != 0 ||
          (~window.digits & find_successors(&CharacterMasks::signs)) != 0 ||
-         (window.exponents & (find_successors(&CharacterMasks::digits) |
-                              find_successors(&CharacterMasks::points))) != 0;
+         (window.number_letters & (find_successors(&CharacterMasks::digits) |
+                                   find_successors(&CharacterMasks::points))) != 0;
 }
 
 NumberStatus check_integer(std::string_view text) {

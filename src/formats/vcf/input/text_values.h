@@ -23,7 +23,8 @@ struct SampleColumnSummary {
   size_t sample_count = 0;
   /// Bounds the size in BCF, which pads every sample's value to the longest one of its field.
   size_t max_decoded_size_bytes = 0;
-  /// False if no call has a phase prefix, and htslib converts or refuses each number correctly.
+  /// False if no value is empty or has a phase prefix, and htslib converts or refuses each number
+  /// correctly.
   bool has_unusual_values = false;
 };
 

@@ -1,0 +1,12 @@
+# W33: `--callable` and `genes import` read 1-based tables as BED
+
+**Found by** a model that tested part `ingest`. The first base of each range was lost.
+
+**Cause.** `--callable` forced BED, and the gene reader did so for a `#` header unless the name had one of three
+suffixes.
+
+**Fix.** Both use one rule in `IntervalParser`. A file with a header and a suffix has the coordinates of `-R`. A
+pipe without a header stays BED. The files in between, which the documents read both ways, are refused.
+
+**Tests.** `tests/regression/ingest/one_based_table_read_as_bed.py`; `ArgumentThatExpectsBedNeverMisreadsATable`.
+`test_callable_regions_limit_the_assumption` used such a file, `targets.txt`, and now names it `targets.bed`.
