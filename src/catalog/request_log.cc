@@ -19,11 +19,15 @@ constexpr size_t kDeletionDivisor = 16;
 struct Execution {
   static inline thread_local const Execution* current = nullptr;
 
-  explicit Execution(const RequestId& id) : request_id(id) { current = this; }
+  explicit Execution(const RequestId& id, bool is_replay = false)
+      : request_id(id), is_replay(is_replay) {
+    current = this;
+  }
   Execution(const Execution&) = delete;
   ~Execution() { current = nullptr; }
 
   const RequestId request_id;
+  const bool is_replay;
   const uint64_t execution_id = generate_random_id();
 };
 
@@ -45,18 +49,18 @@ Status check_horizon(const CatalogSnapshot& snapshot, const RequestId& id) {
                     id.value, id.base_revision, horizon, snapshot.get_revision());
 }
 
-void add_outcome(const Execution& execution, Result<std::string> response,
+void add_outcome(const Execution& execution, const Result<std::string>& response,
                  Transaction& transaction) {
-  if (response && response->size() > kMaxContentBytes) {
-    response = make_error(ErrorCode::kFailedPrecondition,
-                          "the request has succeeded, but its response of size_bytes={} was lost",
-                          response->size());
-  }
   proto::RequestOutcome outcome;
   outcome.set_execution_id(execution.execution_id);
-  if (!response) outcome.set_error_code(static_cast<uint32_t>(response.get_error().code));
-  outcome.set_content(response ? *response
-                               : response.get_error().message.substr(0, kMaxContentBytes));
+  if (!response) {
+    outcome.set_error_code(static_cast<uint32_t>(response.get_error().code));
+    outcome.set_content(response.get_error().message.substr(0, kMaxContentBytes));
+  } else if (response->size() > kMaxContentBytes) {
+    outcome.set_omits_response(true);
+  } else {
+    outcome.set_content(*response);
+  }
   transaction.put_value(make_outcome_key(execution.request_id), outcome.SerializeAsString());
 }
 
@@ -101,7 +105,7 @@ Status RequestLog::execute_write(const RequestId& id, google::protobuf::MessageL
                                  const std::function<Status()>& handler) {
   if (id.value == 0) return make_error(ErrorCode::kInvalidArgument, "a write has request_id=0");
   SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
-  if (has_outcome(*snapshot, id)) return replay_outcome(*snapshot, id, response);
+  if (has_outcome(*snapshot, id)) return replay_outcome(*snapshot, id, response, handler);
   FIDELIS_TRY(check_horizon(*snapshot, id));
   delete_oldest_outcomes(*snapshot);
 
@@ -111,7 +115,7 @@ Status RequestLog::execute_write(const RequestId& id, google::protobuf::MessageL
   const bool is_stored_success =
       snapshot->parse_value<proto::RequestOutcome>(make_outcome_key(id)).error_code() == 0;
   if (!has_outcome(*snapshot, id) || (status && is_stored_success)) return status;
-  return replay_outcome(*snapshot, id, response);
+  return replay_outcome(*snapshot, id, response, handler);
 }
 
 void RequestLog::delete_oldest_outcomes(const CatalogSnapshot& snapshot) {
@@ -130,18 +134,25 @@ void RequestLog::delete_oldest_outcomes(const CatalogSnapshot& snapshot) {
 }
 
 Status RequestLog::replay_outcome(const CatalogSnapshot& snapshot, const RequestId& id,
-                                  google::protobuf::MessageLite& response) const {
+                                  google::protobuf::MessageLite& response,
+                                  const std::function<Status()>& handler) const {
   const std::string key = make_outcome_key(id);
   const auto outcome = snapshot.parse_value<proto::RequestOutcome>(key);
   if (outcome.error_code() != 0) {
     return Error{static_cast<ErrorCode>(outcome.error_code()), outcome.content()};
   }
-  if (!response.ParseFromString(outcome.content())) {
+  if (outcome.omits_response()) {
+    // add_request_guards() refuses every transaction of this execution.
+    const Execution execution(id, /*is_replay=*/true);
+    FIDELIS_TRY(handler());
+  } else if (!response.ParseFromString(outcome.content())) {
     return make_error(ErrorCode::kCorruption, "invalid response: key={}", key);
   }
   // The copy that committed the change may have stopped before this step.
   return make_durable_();
 }
+
+bool is_replaying_write() { return Execution::current != nullptr && Execution::current->is_replay; }
 
 Status add_request_guards(const CatalogSnapshot& snapshot, Transaction& transaction) {
   if (Execution::current == nullptr) return {};

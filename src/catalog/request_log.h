@@ -13,7 +13,8 @@ namespace fidelis {
 /// A handler calls Transaction::set_response() on its last transaction, which then stores the
 /// outcome atomically with the change. Otherwise, as for a refusal or a request that changes
 /// nothing, the outcome is stored after the handler returns and before the client is answered.
-/// Thread-safe.
+/// A response that is too large to store is computed again: a later copy runs the handler, which
+/// finds its change done and can commit nothing. Thread-safe.
 class RequestLog {
  public:
   static constexpr size_t kDefaultCapacity = 1024;
@@ -34,12 +35,16 @@ class RequestLog {
  private:
   void delete_oldest_outcomes(const CatalogSnapshot& snapshot);
   Status replay_outcome(const CatalogSnapshot& snapshot, const RequestId& id,
-                        google::protobuf::MessageLite& response) const;
+                        google::protobuf::MessageLite& response,
+                        const std::function<Status()>& handler) const;
 
   Catalog& catalog_;
   const std::function<Status()> make_durable_;
   const size_t capacity_;
 };
+
+/// Whether this thread runs the handler of a write that has succeeded, only for its response.
+bool is_replaying_write();
 
 /// If this thread executes a write, guards `transaction` against an outcome from another copy, and
 /// adds the outcome of Transaction::set_response(). Errors: kAlreadyExists when `snapshot` has

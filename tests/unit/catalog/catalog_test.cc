@@ -252,6 +252,26 @@ TEST_F(RequestLogTest, CopyGetsTheCommittedResponseOnlyOnceItIsDurable) {
   EXPECT_EQ(execution_count, 1);
 }
 
+TEST_F(RequestLogTest, EveryCopyGetsAResponseThatIsTooLargeToStore) {
+  const RequestId id = make_request_id();
+  const std::string content(4 << 20, 'x');
+  for (const bool is_replay : {false, true}) {
+    proto::RequestOutcome response;
+    EXPECT_TRUE(log_.execute_write(id, response, [&]() -> Status {
+      EXPECT_EQ(is_replaying_write(), is_replay);
+      response.set_content(content);
+      const auto revision =
+          catalog_.commit_transaction(Transaction()
+                                          .put_value("text", get_text() + "x")
+                                          .set_response(response.SerializeAsString()));
+      EXPECT_EQ(revision.has_code(ErrorCode::kAlreadyExists), is_replay);
+      return {};
+    }));
+    EXPECT_TRUE(response.content() == content);
+  }
+  EXPECT_EQ(get_text(), "x");
+}
+
 TEST_F(RequestLogTest, RunningCopyHasNoEffectAfterAnotherOneHasCommitted) {
   const RequestId id = make_request_id();
   EXPECT_TRUE(execute_write(id, [&] {
