@@ -5,11 +5,13 @@
 #include <future>
 #include <optional>
 #include <stop_token>
+#include <thread>
 
 #include "base/allocation_failure.h"
 #include "base/result.h"
 #include "base/thread_pool.h"
 #include "base/time.h"
+#include "executor/coordinator_call.h"
 
 /// Blocking library calls from Python. The caller holds the GIL.
 namespace fidelis::python {
@@ -43,6 +45,7 @@ auto call_cancellable(Function function, Duration stop_timeout = 2s) {
       [pending = std::optional(std::move(function)), token = stop_source.get_token()]() mutable {
         const Function owned = std::move(*pending);
         pending.reset();
+        const CoordinatorCallScope scope(token);
         return catch_allocation_failure([&] { return owned(token); });
       });
   auto future = task->get_future();
@@ -54,13 +57,14 @@ auto call_cancellable(Function function, Duration stop_timeout = 2s) {
     // A stop callback may block.
     get_call_pool().submit_task([stop_source] { stop_source.request_stop(); });
     const nanobind::gil_scoped_release release;
+    while (!stop_source.stop_requested()) std::this_thread::yield();
     future.wait_for(stop_timeout);
     throw;
   }
   return take_value(future.get());
 }
 
-/// As call_cancellable(), for a function that an interrupt leaves running.
+/// As call_cancellable(), for a function of which an interrupt stops only the coordinator calls.
 template <typename Function>
 auto call_blocking(Function function) {
   return call_cancellable(

@@ -12,6 +12,8 @@
 namespace fidelis {
 namespace {
 
+thread_local std::stop_token scope_stop_token;
+
 /// The calls of one request, at most one per coordinator at a time. Their callbacks share it.
 struct Attempts {
   struct PendingCall {
@@ -83,6 +85,13 @@ struct Attempts {
     return selected_error;
   }
 
+  void cancel_request() {
+    const MutexLock lock(mutex);
+    if (!final_reply) final_reply = {"", Error{ErrorCode::kCancelled, "cancelled"}};
+    cancel_calls();
+    condition.notify_all();
+  }
+
   void cancel_calls() FIDELIS_REQUIRES(mutex) {
     for (const auto& [address, call] : std::exchange(pending_calls, {}))
       call.stop_source.request_stop();
@@ -101,6 +110,8 @@ class CoordinatorCall {
   }
 
   CoordinatorReply run_rounds(const std::function<CoordinatorList()>& list_coordinators) {
+    const std::stop_callback cancellation(scope_stop_token,
+                                          [this] { attempts_->cancel_request(); });
     const MutexLock lock(attempts_->mutex);
     for (Backoff backoff;;) {
       const CoordinatorList list = list_coordinators();
@@ -253,6 +264,11 @@ class CoordinatorCall {
 };
 
 }  // namespace
+
+CoordinatorCallScope::CoordinatorCallScope(std::stop_token stop_token)
+    : outer_stop_token_(std::exchange(scope_stop_token, std::move(stop_token))) {}
+
+CoordinatorCallScope::~CoordinatorCallScope() { scope_stop_token = std::move(outer_stop_token_); }
 
 CoordinatorReply call_any_coordinator(RpcClient& rpc_client, RetryBudget& budget,
                                       const std::function<CoordinatorList()>& list_coordinators,

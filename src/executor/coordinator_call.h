@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,18 @@ struct CoordinatorList {
   std::vector<std::string> addresses;
   /// The first addresses are those of the voters, whose errors explain a failure.
   size_t voter_count = 0;
+};
+
+/// Applies `stop_token` to the constructing thread's coordinator calls. After a stop, each fails
+/// with kCancelled and sends no further request. The innermost scope counts.
+class CoordinatorCallScope {
+ public:
+  explicit CoordinatorCallScope(std::stop_token stop_token);
+  CoordinatorCallScope(const CoordinatorCallScope&) = delete;
+  ~CoordinatorCallScope();
+
+ private:
+  std::stop_token outer_stop_token_;
 };
 
 /// Sends `request` to one coordinator after another until one gives a final answer, by the retry

@@ -56,6 +56,8 @@ void IngestAttempt::renew_reservation() {
 void IngestAttempt::abort_attempt(const Error& reason) {
   record_failure(reason);
   if (!may_hold_reservation_) return;
+  // A cancelled ingest still frees its names.
+  const CoordinatorCallScope uncancellable_scope({});
   const auto response = call_as_writer<proto::Empty>(proto::AbortIngestRequest(), kAbortTimeout);
   if (response) return;
   log_warning("the sample names stay reserved until attempt_id={:016x} expires: {}",
