@@ -15,6 +15,7 @@ from fidelis.query import (
     Groups,
     Names,
     QueryOptions,
+    SelectionOptions,
     Unlisted,
     check_option_names,
     convert_names,
@@ -115,6 +116,12 @@ class Client:
         **options: Unpack[QueryOptions],
     ) -> None:
         """Writes VCF, BCF or PGEN, as `fidelis view -o path -O output_type` does."""
+        input_files = SelectionOptions(
+            samples_file=options.get("samples_file"), regions_file=options.get("regions_file")
+        )
+        _native.check_export_path(
+            os.fspath(path), output_type, make_selection(None, None, input_files)
+        )
         fields = _native.choose_output_fields(os.fspath(path), output_type, convert_names(fields))
         cursor = self._open_cursor(regions, samples, fields, options)
         cursor.write_file(os.fspath(path), output_type)
@@ -183,11 +190,12 @@ class Client:
 
     def list_samples(self, *, batch: str | None = None, freeze: str | None = None) -> list[str]:
         """Returns the samples in the order of a read without `samples`."""
-        batch_names = [] if batch is None else [batch]
-        return _native.list_samples(self._get_connection(), batch_names, freeze or "")
+        options = SelectionOptions(batches=None if batch is None else [batch], freeze=freeze)
+        return _native.list_samples(self._get_connection(), make_selection(None, None, options))
 
     def list_batches(self, *, freeze: str | None = None) -> list[Batch]:
-        return [Batch(*row) for row in _native.list_batches(self._get_connection(), freeze or "")]
+        selection = make_selection(None, None, {"freeze": freeze})
+        return [Batch(*row) for row in _native.list_batches(self._get_connection(), selection)]
 
     def ingest(
         self,
@@ -252,17 +260,23 @@ class Client:
     ) -> Withdrawal:
         """Removes samples or a batch for good. `confirm=False` only reports what that would be.
 
-        `keep_info` names the hidden INFO keys to return again, and erases the others. An empty
-        list erases all of them.
+        `keep_info` names the hidden INFO keys to return again, and erases the others. "none"
+        erases all of them. An empty list or string is an error.
         """
-        sample_names = convert_names(samples) or []
         if isinstance(samples, str) and "," in samples and samples in self.list_samples():
             raise InvalidArgumentError(f'samples="{samples}" is one name or several; pass a list')
-        kept_keys = [] if keep_info == "none" else convert_names(keep_info)
+        keeps_no_keys = isinstance(keep_info, str) and keep_info == "none"
+        kept_keys = None if keeps_no_keys else convert_names(keep_info)
         connection = self._get_connection()
         return Withdrawal(
             *_native.withdraw_data(
-                connection, sample_names, batch or "", not confirm, kept_keys, allow_reused_names
+                connection,
+                convert_names(samples),
+                batch,
+                not confirm,
+                kept_keys,
+                keeps_no_keys,
+                allow_reused_names,
             )
         )
 

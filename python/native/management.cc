@@ -8,9 +8,11 @@
 #include "connection.h"
 #include "conversion.h"
 #include "executor/catalog_queries.h"
+#include "formats/output_format.h"
 #include "ingest/batch_commit.h"
 #include "ingest/ingester.h"
 #include "query/selection/gene_import.h"
+#include "query/selection/output_path_check.h"
 
 /// Each function returns the members of a class of fidelis.results as a tuple.
 namespace fidelis::python {
@@ -54,13 +56,18 @@ bool abort_ingest(const Connection& connection, const std::string& batch_name) {
   return call_blocking([=] { return abort_parts(*connection.session, batch_name); });
 }
 
-nb::list fetch_samples(const Connection& connection, const Names& batch_names,
-                       const std::string& freeze_name) {
-  return convert_texts(
-      call_blocking([=] { return list_samples(*connection.session, batch_names, freeze_name); }));
+ScanRequest resolve_batches(const Connection& connection, const Selection& selection) {
+  return call_blocking([=] { return resolve_selection(*connection.session, selection); });
 }
 
-nb::list fetch_batches(const Connection& connection, const std::string& freeze_name) {
+nb::list fetch_samples(const Connection& connection, const Selection& selection) {
+  const ScanRequest request = resolve_batches(connection, selection);
+  return convert_texts(call_blocking(
+      [=] { return list_samples(*connection.session, request.batch_names, request.freeze_name); }));
+}
+
+nb::list fetch_batches(const Connection& connection, const Selection& selection) {
+  const std::string freeze_name = resolve_batches(connection, selection).freeze_name;
   nb::list list;
   for (const proto::BatchSummary& batch :
        call_blocking([=] { return list_batches(*connection.session, freeze_name); })) {
@@ -86,16 +93,26 @@ nb::list fetch_freezes(const Connection& connection) {
   return list;
 }
 
-nb::tuple request_withdrawal(const Connection& connection, const Names& sample_names,
-                             const std::string& batch_name, bool is_dry_run,
-                             const std::optional<Names>& kept_info_keys, bool allows_reused_names) {
-  const Withdrawal withdrawal{sample_names, batch_name, is_dry_run, kept_info_keys,
-                              allows_reused_names};
+nb::tuple request_withdrawal(const Connection& connection, const std::optional<Names>& sample_names,
+                             const std::optional<std::string>& batch_name, bool is_dry_run,
+                             const std::optional<Names>& kept_info_keys, bool keeps_no_info_keys,
+                             bool allows_reused_names) {
+  const Withdrawal withdrawal{sample_names,   batch_name,         is_dry_run,
+                              kept_info_keys, keeps_no_info_keys, allows_reused_names};
   const proto::WithdrawResponse response =
       call_blocking([=] { return withdraw_data(*connection.session, withdrawal); });
   return nb::make_tuple(response.sample_count(), convert_texts(response.batch_names()),
                         convert_texts(response.erased_info_keys()),
                         convert_texts(response.undecided_info_keys()));
+}
+
+void check_export_path(const std::string& path, const std::string& output_type,
+                       const Selection& selection) {
+  for (const auto& output_path :
+       list_output_paths(take_value(choose_output_format(output_type, path)), path)) {
+    if (const Status status = check_output_path(output_path, "", selection); !status)
+      raise_error(status.get_error());
+  }
 }
 
 size_t run_gene_import(const Connection& connection, const std::string& path) {
@@ -113,8 +130,9 @@ void bind_management(nb::module_& module) {
   module.def("list_batches", fetch_batches);
   module.def("create_freeze", request_freeze);
   module.def("list_freezes", fetch_freezes);
-  module.def("withdraw_data", request_withdrawal, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
-             nb::arg().none(), nb::arg());
+  module.def("withdraw_data", request_withdrawal, nb::arg(), nb::arg().none(), nb::arg().none(),
+             nb::arg(), nb::arg().none(), nb::arg(), nb::arg());
+  module.def("check_export_path", check_export_path);
   module.def("import_genes", run_gene_import);
 }
 

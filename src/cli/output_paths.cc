@@ -7,20 +7,6 @@
 namespace fidelis {
 namespace {
 
-/// Streams and devices such as /dev/null can be shared.
-bool is_same_regular_file(const std::string& first_path, const std::string& second_path) {
-  if (second_path.empty() || first_path == "-" || second_path == "-") return false;
-  std::error_code error;
-  if (std::filesystem::exists(first_path, error)) {
-    return std::filesystem::is_regular_file(first_path, error) &&
-           std::filesystem::equivalent(first_path, second_path, error);
-  }
-  const auto resolve_path = [&](const std::string& path) {
-    return weakly_canonical(std::filesystem::absolute(path, error), error);
-  };
-  return resolve_path(first_path) == resolve_path(second_path) && !error;
-}
-
 Status check_stats_path(const std::string& path) {
   std::error_code error;
   if (path == "-" || !std::filesystem::is_regular_file(path, error)) return {};
@@ -34,21 +20,6 @@ Status check_stats_path(const std::string& path) {
 }
 
 }  // namespace
-
-Status check_output_path(const std::string& output_path, const std::string& stats_path,
-                         const Selection& selection, const std::string& groups_path) {
-  const std::array<std::pair<const char*, std::string>, 4> other_files = {
-      {{"--stats", stats_path},
-       {"--groups", groups_path},
-       {"--samples-file", selection.samples_file.value_or("")},
-       {"--regions-file", selection.regions_file.value_or("")}}};
-  for (const auto& [option, path] : other_files) {
-    if (!is_same_regular_file(output_path, path)) continue;
-    return make_error(ErrorCode::kInvalidArgument, "--output={} and {}={} are the same file",
-                      output_path, option, path);
-  }
-  return {};
-}
 
 Result<StatsFile> StatsFile::open_path(const std::string& path) {
   StatsFile stats_file;

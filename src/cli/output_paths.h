@@ -4,13 +4,9 @@
 #include <string>
 
 #include "formats/output_file.h"
-#include "query/selection/selection.h"
+#include "query/selection/output_path_check.h"
 
 namespace fidelis {
-
-/// Refuses an --output that is also the command's --stats, or its samples, regions or groups file.
-Status check_output_path(const std::string& output_path, const std::string& stats_path,
-                         const Selection& selection, const std::string& groups_path = "");
 
 /// The file of --stats. It is opened before the work, so that a wrong path fails at once.
 class StatsFile {

@@ -14,6 +14,7 @@ namespace {
 
 struct WithdrawArguments {
   Withdrawal withdrawal;
+  std::vector<std::string> sample_names;
   std::optional<std::string> samples_file;
   std::optional<std::string> kept_info_keys;
   bool is_confirmed = false;
@@ -30,12 +31,16 @@ std::string describe_withdrawal(const proto::WithdrawResponse& scope) {
                      fmt::join(scope.batch_names(), ", "));
 }
 
-Status confirm_withdrawal(const proto::WithdrawResponse& scope) {
+Status confirm_withdrawal(const std::vector<std::string>& sample_names,
+                          const proto::WithdrawResponse& scope) {
   if (scope.batch_names().empty()) return {};
-  print_diagnostic(
-      "This erases {} from the store and every freeze, and cannot be undone.\n"
-      "Continue? [y/N] ",
-      describe_withdrawal(scope));
+  print_diagnostic("This erases {} from the store and every freeze, and cannot be undone.\n",
+                   describe_withdrawal(scope));
+  for (size_t index = 0; index < sample_names.size(); ++index) {
+    if (std::ranges::binary_search(scope.former_name_indexes(), index)) continue;
+    print_diagnostic("  {}\n", sample_names[index]);
+  }
+  print_diagnostic("Continue? [y/N] ");
   std::string line;
   std::getline(std::cin, line);
   const std::string_view answer = trim_whitespace(line);
@@ -43,24 +48,21 @@ Status confirm_withdrawal(const proto::WithdrawResponse& scope) {
   return make_error(ErrorCode::kCancelled, "nothing was withdrawn: answer yes, or pass --yes");
 }
 
-Result<std::vector<std::string>> parse_kept_keys(const std::string& text) {
-  if (text == "none") return std::vector<std::string>();
-  std::vector<std::string> keys = split_name_list(text);
-  if (!keys.empty()) return keys;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "--keep-info is empty: expected INFO keys or none");
-}
-
 Status run_withdraw(Session& session, const WithdrawArguments& arguments) {
   Withdrawal withdrawal = arguments.withdrawal;
+  if (!arguments.sample_names.empty()) withdrawal.sample_names = arguments.sample_names;
   if (arguments.samples_file) {
     withdrawal.sample_names =
         FIDELIS_TRY(load_sample_table(session, *arguments.samples_file)).names;
   }
-  if (arguments.kept_info_keys) {
-    withdrawal.kept_info_keys = FIDELIS_TRY(parse_kept_keys(*arguments.kept_info_keys));
+  withdrawal.keeps_no_info_keys = arguments.kept_info_keys == "none";
+  if (arguments.kept_info_keys && !withdrawal.keeps_no_info_keys) {
+    withdrawal.kept_info_keys = split_name_list(*arguments.kept_info_keys);
   }
-  if (!arguments.is_confirmed) withdrawal.confirm_scope = confirm_withdrawal;
+  if (!arguments.is_confirmed) {
+    withdrawal.confirm_scope = std::bind_front(
+        confirm_withdrawal, withdrawal.sample_names.value_or(std::vector<std::string>()));
+  }
   const proto::WithdrawResponse scope = FIDELIS_TRY(withdraw_data(session, withdrawal));
   print_diagnostic(
       "{}. `fidelis status` shows when the erasure is complete.\n",
@@ -84,7 +86,7 @@ void add_withdraw_command(CommandLine& command_line) {
       });
   CLI::Option* batch = command.add_option("--batch", withdrawal.batch_name, "A whole batch");
   CLI::Option* samples =
-      add_literal_arguments(command, "SAMPLE", withdrawal.sample_names, "Samples")->excludes(batch);
+      add_literal_arguments(command, "SAMPLE", arguments->sample_names, "Samples")->excludes(batch);
   command.add_option("-S,--samples-file", arguments->samples_file, "Samples in a list or table")
       ->type_name("FILE")
       ->excludes(batch)

@@ -1,6 +1,31 @@
 #include "client/data_management.h"
 
 namespace fidelis {
+namespace {
+
+Result<proto::WithdrawRequest> make_withdraw_request(const Withdrawal& withdrawal) {
+  proto::WithdrawRequest request;
+  if (const auto& names = withdrawal.sample_names) {
+    if (names->empty()) return make_error(ErrorCode::kInvalidArgument, "the sample list is empty");
+    request.mutable_sample_names()->Assign(names->begin(), names->end());
+  }
+  if (const auto& name = withdrawal.batch_name) {
+    if (name->empty()) return make_error(ErrorCode::kInvalidArgument, "the batch name is empty");
+    request.set_batch_name(*name);
+  }
+  if (const auto& keys = withdrawal.kept_info_keys) {
+    if (keys->empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--keep-info is empty: expected INFO keys or none");
+    }
+    request.mutable_kept_info_keys()->Assign(keys->begin(), keys->end());
+  }
+  request.set_decides_info_keys(withdrawal.kept_info_keys || withdrawal.keeps_no_info_keys);
+  request.set_allows_reused_names(withdrawal.allows_reused_names);
+  return request;
+}
+
+}  // namespace
 
 Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& name) {
   proto::CreateFreezeRequest request;
@@ -15,23 +40,17 @@ Result<std::vector<proto::FreezeSummary>> list_freezes(Session& session) {
 }
 
 Result<proto::WithdrawResponse> withdraw_data(Session& session, const Withdrawal& withdrawal) {
-  proto::WithdrawRequest request;
-  request.mutable_sample_names()->Assign(withdrawal.sample_names.begin(),
-                                         withdrawal.sample_names.end());
-  request.set_batch_name(withdrawal.batch_name);
-  request.set_allows_reused_names(withdrawal.allows_reused_names);
-  if (const auto& keys = withdrawal.kept_info_keys) {
-    request.set_decides_info_keys(true);
-    request.mutable_kept_info_keys()->Assign(keys->begin(), keys->end());
-  }
+  proto::WithdrawRequest request = FIDELIS_TRY(make_withdraw_request(withdrawal));
   request.set_is_dry_run(true);
   auto scope = FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
   if (withdrawal.is_dry_run) return scope;
   if (withdrawal.confirm_scope) FIDELIS_TRY(withdrawal.confirm_scope(scope));
   request.set_is_dry_run(false);
   request.set_max_commit_sequence(scope.sequence());
+  *request.mutable_decision_scope() = scope.decision_scope();
   // The response of a request that ran twice may be the second, which withdrew nothing.
-  FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request));
+  *scope.mutable_undecided_info_keys() =
+      FIDELIS_TRY(session.call_coordinator<proto::WithdrawResponse>(request)).undecided_info_keys();
   return scope;
 }
 

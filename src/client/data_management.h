@@ -17,15 +17,17 @@ Result<proto::FreezeSummary> create_freeze(Session& session, const std::string& 
 /// In order of creation.
 Result<std::vector<proto::FreezeSummary>> list_freezes(Session& session);
 
-/// Has samples, a batch, or only `kept_info_keys`.
+/// Has samples, a batch, or only a decision on INFO keys. An empty list or name is an error.
 struct Withdrawal {
-  std::vector<std::string> sample_names;
-  std::string batch_name;
+  std::optional<std::vector<std::string>> sample_names;
+  std::optional<std::string> batch_name;
   /// Only reports what would be withdrawn.
   bool is_dry_run = false;
   /// Erases the other INFO keys that the withdrawal hides; absent leaves them hidden and stored.
   /// Without samples it applies to every batch that awaits this decision.
   std::optional<std::vector<std::string>> kept_info_keys;
+  /// As `kept_info_keys`, and erases all of those keys.
+  bool keeps_no_info_keys = false;
   /// Accepts a name that was withdrawn before and now belongs to a later batch.
   bool allows_reused_names = false;
   /// Receives what would be withdrawn, and may prevent it with an error.

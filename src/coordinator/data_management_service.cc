@@ -1,9 +1,12 @@
 #include "coordinator/data_management_service.h"
 
+#include <unordered_set>
+
 #include "base/failpoint.h"
 #include "base/text.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/request_log.h"
 #include "catalog/withdrawal.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
@@ -58,8 +61,27 @@ Status check_kept_keys(const proto::WithdrawRequest& request, const CatalogSnaps
 
 void add_distinct_names(const std::vector<std::string>& names,
                         google::protobuf::RepeatedPtrField<std::string>& output) {
+  std::unordered_set<std::string_view> known_names(output.begin(), output.end());
   for (const std::string& name : names) {
-    if (std::find(output.begin(), output.end(), name) == output.end()) *output.Add() = name;
+    if (known_names.insert(name).second) *output.Add() = name;
+  }
+}
+
+/// Applies the decision of `request` to `record`, the new record of `batch`, as far as the dry run
+/// has listed it.
+void apply_decision(const Batch& batch, const proto::WithdrawRequest& request,
+                    proto::BatchRecord& record, proto::WithdrawResponse& response) {
+  const auto& confirmed_counts = request.decision_scope().withdrawal_counts();
+  const auto confirmed = confirmed_counts.find(record.attempt_id());
+  if (!request.is_dry_run() && confirmed == confirmed_counts.end()) return;
+  const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
+  add_distinct_names(decide_info_keys(*batch.manifest, kept_keys, record),
+                     *response.mutable_erased_info_keys());
+  // A withdrawal since the dry run has hidden the kept keys again, and needs its own decision.
+  if (!request.is_dry_run() && !list_undecided_info_keys(*batch.manifest, batch.record).empty()) {
+    record.set_decided_withdrawal_count(std::max<uint32_t>(
+        batch.record.decided_withdrawal_count(),
+        std::min<uint32_t>(confirmed->second, record.decided_withdrawal_count())));
   }
 }
 
@@ -72,16 +94,33 @@ std::optional<proto::BatchRecord> apply_withdrawal(const Batch& batch,
   proto::BatchRecord record = batch.record;
   for (const uint32_t index : record.withdrawn_sample_indexes()) sample_indexes.erase(index);
   record.mutable_withdrawn_sample_indexes()->Add(sample_indexes.begin(), sample_indexes.end());
-  if (request.decides_info_keys()) {
-    const std::vector kept_keys(request.kept_info_keys().begin(), request.kept_info_keys().end());
-    add_distinct_names(decide_info_keys(*batch.manifest, kept_keys, record),
-                       *response.mutable_erased_info_keys());
-  }
+  if (request.decides_info_keys()) apply_decision(batch, request, record, response);
   add_distinct_names(list_undecided_info_keys(*batch.manifest, record),
                      *response.mutable_undecided_info_keys());
   if (record.SerializeAsString() == batch.record.SerializeAsString()) return std::nullopt;
   response.add_batch_names(record.batch_name());
   response.set_sample_count(response.sample_count() + sample_indexes.size());
+  if (request.decides_info_keys()) {
+    (*response.mutable_decision_scope()->mutable_withdrawal_counts())[record.attempt_id()] =
+        record.withdrawn_sample_indexes_size();
+  }
+  return record;
+}
+
+/// Returns the record of `withdrawn` with the names that `located`, the same batch before its
+/// withdrawal, has at `sample_indexes`. Returns nothing when it has them all.
+std::optional<proto::BatchRecord> add_withdrawn_names(const Batch& withdrawn, Batch located,
+                                                      const std::set<uint32_t>& sample_indexes) {
+  located.record.mutable_withdrawn_sample_indexes()->Assign(sample_indexes.begin(),
+                                                            sample_indexes.end());
+  proto::BatchRecord record = withdrawn.record;
+  const std::vector<uint64_t> known_hashes = hash_withdrawn_names(withdrawn);
+  std::unordered_set<uint64_t> hashes(known_hashes.begin(), known_hashes.end());
+  for (const uint64_t hash : hash_withdrawn_names(located)) {
+    if (hashes.insert(hash).second) record.add_withdrawn_name_hashes(hash);
+  }
+  if (record.withdrawn_name_hashes_size() == withdrawn.record.withdrawn_name_hashes_size())
+    return std::nullopt;
   return record;
 }
 
@@ -90,10 +129,12 @@ using SamplesByAttempt = std::map<uint64_t, std::set<uint32_t>>;
 /// A batch without sample indexes is affected only by the request's decision on INFO keys.
 Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
                                            const MatrixIndex& index,
-                                           const proto::WithdrawRequest& request) {
+                                           const proto::WithdrawRequest& request,
+                                           proto::WithdrawResponse& response) {
   SamplesByAttempt samples;
   const WithdrawnNames withdrawn_names(snapshot);
-  for (const std::string& name : request.sample_names()) {
+  for (int name_index = 0; name_index < request.sample_names_size(); ++name_index) {
+    const std::string& name = request.sample_names(name_index);
     const Batch* former_batch = withdrawn_names.find_batch(name);
     if (const std::optional<SampleLocation> location = index.find_sample(name)) {
       const IndexedBatch& batch = *location->batch;
@@ -107,6 +148,7 @@ Result<SamplesByAttempt> locate_withdrawal(const CatalogSnapshot& snapshot,
       samples[batch.record.attempt_id()].insert(location->sample_index);
     } else if (former_batch != nullptr) {
       samples.try_emplace(former_batch->record.attempt_id());
+      response.add_former_name_indexes(name_index);
     } else {
       return index.describe_missing_sample(name);
     }
@@ -157,11 +199,14 @@ Result<proto::FreezeSummary> DataManagementService::attempt_freeze(const Catalog
         snapshot, Transaction()
                       .put_value(key, freeze.SerializeAsString())
                       .set_response(summarize_freeze(freeze, current).SerializeAsString())));
-  } else if (FIDELIS_TRY(index->get_batch_set(name))->batches != current.batches) {
+    return summarize_freeze(freeze, current);
+  }
+  const BatchSet& frozen = *FIDELIS_TRY(index->get_batch_set(name));
+  if (frozen.batches != current.batches && !is_replaying_write()) {
     return make_error(ErrorCode::kAlreadyExists,
                       "freeze \"{}\" already exists with other batches, and never changes", name);
   }
-  return summarize_freeze(freeze, current);
+  return summarize_freeze(freeze, frozen);
 }
 
 Result<proto::ListFreezesResponse> DataManagementService::list_freezes(
@@ -183,6 +228,10 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_data(
     return make_error(ErrorCode::kInvalidArgument,
                       "expected either sample names or a batch name, and INFO keys to keep only "
                       "without a batch name");
+  }
+  if (request.decides_info_keys() && !request.is_dry_run() && !request.has_decision_scope()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a decision on INFO keys needs the decision_scope of its dry run");
   }
   proto::WithdrawResponse response =
       FIDELIS_TRY(request.batch_name().empty()
@@ -227,30 +276,37 @@ Result<proto::WithdrawResponse> DataManagementService::withdraw_samples(
   const SnapshotPointer snapshot = FIDELIS_TRY(context_.catalog.synchronize_snapshot());
   const auto index = FIDELIS_TRY(indexes_.get_index(*snapshot));
   FIDELIS_TRY(check_kept_keys(request, *snapshot));
-  const SamplesByAttempt samples = FIDELIS_TRY(locate_withdrawal(*snapshot, *index, request));
-  // An event per batch keeps each within etcd's limits.
   proto::WithdrawResponse response;
   response.set_sequence(snapshot->get_last_sequence());
+  const SamplesByAttempt samples =
+      FIDELIS_TRY(locate_withdrawal(*snapshot, *index, request, response));
+  // An event per batch keeps each within etcd's limits.
   for (const Batch* batch : snapshot->list_committed_batches()) {
     const auto entry = samples.find(batch->record.attempt_id());
     if (entry == samples.end()) continue;
     if (!apply_withdrawal(*batch, entry->second, request, response) || request.is_dry_run())
       continue;
     FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& current) {
-      return append_withdrawal(current, entry->first, entry->second, request);
+      return append_withdrawal(current, *batch, entry->second, request);
     }));
   }
   return response;
 }
 
 Status DataManagementService::append_withdrawal(const CatalogSnapshot& snapshot,
-                                                uint64_t attempt_id,
+                                                const Batch& located,
                                                 const std::set<uint32_t>& sample_indexes,
                                                 const proto::WithdrawRequest& request) {
-  const Batch* batch = snapshot.find_batch(attempt_id);
-  if (batch == nullptr || !batch->is_committed()) return {};
+  const Batch* batch = snapshot.find_batch(located.record.attempt_id());
+  if (batch == nullptr) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "batch \"{}\" has left the catalog during the withdrawal; run it again",
+                      located.record.batch_name());
+  }
   proto::WithdrawResponse changes;
-  const auto record = apply_withdrawal(*batch, sample_indexes, request, changes);
+  const auto record = batch->is_committed()
+                          ? apply_withdrawal(*batch, sample_indexes, request, changes)
+                          : add_withdrawn_names(*batch, located, sample_indexes);
   if (!record) return {};
   Transaction transaction;
   add_record_change(*batch, *record, transaction);

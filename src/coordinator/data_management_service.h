@@ -23,7 +23,7 @@ class DataManagementService {
   Result<proto::WithdrawResponse> withdraw_batch(const CatalogSnapshot& snapshot,
                                                  const proto::WithdrawRequest& request);
   Result<proto::WithdrawResponse> withdraw_samples(const proto::WithdrawRequest& request);
-  Status append_withdrawal(const CatalogSnapshot& snapshot, uint64_t attempt_id,
+  Status append_withdrawal(const CatalogSnapshot& snapshot, const Batch& located,
                            const std::set<uint32_t>& sample_indexes,
                            const proto::WithdrawRequest& request);
 

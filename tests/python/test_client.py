@@ -141,7 +141,7 @@ def test_ingest_freeze_genes_and_withdraw(cluster, tmp_path):
     client.ingest("third", third_path, allow_reused_names=True)
     with pytest.raises(fidelis.FidelisError, match="pass a list"):
         client.withdraw("a,b", allow_reused_names=True, confirm=True)
-    client.withdraw("a", keep_info=[], allow_reused_names=True, confirm=True)
+    client.withdraw("a", keep_info="none", allow_reused_names=True, confirm=True)
     assert client.list_samples() == ["b", "a,b"]
 
 
