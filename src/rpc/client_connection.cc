@@ -35,10 +35,11 @@ Error make_cancellation_error() { return {ErrorCode::kCancelled, "the call was c
 }  // namespace
 
 ClientConnection::ClientConnection(asio::io_context& context, std::shared_ptr<TlsContext> tls,
-                                   std::string address, Duration inactivity_timeout,
-                                   Duration handshake_queue_timeout)
+                                   std::shared_ptr<HostResolver> resolver, std::string address,
+                                   Duration inactivity_timeout, Duration handshake_queue_timeout)
     : context_(context),
       tls_(std::move(tls)),
+      resolver_(std::move(resolver)),
       address_(std::move(address)),
       inactivity_timeout_(inactivity_timeout),
       handshake_queue_timeout_(handshake_queue_timeout),
@@ -171,16 +172,27 @@ void ClientConnection::open_channel() {
   if (!error)
     return connect_to_endpoints({{numeric_address, target->port}},
                                 Clock::now() + kDescriptorTimeout);
-  auto resolver = std::make_shared<tcp::resolver>(context_);
-  resolver->async_resolve(
-      target->host, std::to_string(target->port),
-      [self = shared_from_this(), channel = channel_, resolver](
-          error_code error, const tcp::resolver::results_type& results) {
-        if (self->channel_ != channel) return;
-        if (error) return self->fail_connection({ErrorCode::kUnavailable, error.message()});
-        self->connect_to_endpoints({results.begin(), results.end()},
-                                   Clock::now() + kDescriptorTimeout);
-      });
+  const Result<HostResolver::Lookup> lookup = resolver_->start_lookup(target->host);
+  lookup ? connect_after_lookup(*lookup, target->port) : fail_connection(lookup.get_error());
+}
+
+void ClientConnection::connect_after_lookup(const HostResolver::Lookup& lookup, uint16_t port) {
+  // The lookup's thread may outlive this event loop, so it cannot post to it.
+  auto timer = std::make_shared<asio::steady_timer>(
+      context_, std::clamp<Duration>((Clock::now() - lookup.start_time) / 4, 200us, 50ms));
+  timer->async_wait([self = shared_from_this(), channel = channel_, timer, lookup,
+                     port](error_code) {
+    if (self->channel_ != channel) return;
+    const std::optional<Result<HostAddresses>> addresses = lookup.poll_result();
+    if (!addresses) return self->connect_after_lookup(lookup, port);
+    if (!*addresses) return self->fail_connection(addresses->get_error());
+    std::vector<tcp::endpoint> endpoints;
+    for (const asio::ip::address& address : **addresses) endpoints.emplace_back(address, port);
+    std::ranges::rotate(
+        endpoints,
+        endpoints.begin() + static_cast<ptrdiff_t>(self->failed_connect_count_ % endpoints.size()));
+    self->connect_to_endpoints(std::move(endpoints), Clock::now() + kDescriptorTimeout);
+  });
 }
 
 void ClientConnection::connect_to_endpoints(std::vector<tcp::endpoint> endpoints,
@@ -226,6 +238,7 @@ bool ClientConnection::close_if_idle() {
 }
 
 void ClientConnection::fail_connection(const Error& error) {
+  if (channel_ && !registration_) ++failed_connect_count_;
   if (const std::shared_ptr<Channel> channel = channel_) channel->close_channel(error);
   // A channel that is still connecting has no listener to notify.
   handle_close(error);

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "rpc/channel.h"
+#include "rpc/host_resolver.h"
 
 namespace fidelis {
 
@@ -19,8 +20,8 @@ class ClientConnection : public Channel::Listener,
   using Callback = std::function<void(Result<Reply<Buffer>>)>;
 
   ClientConnection(boost::asio::io_context& context, std::shared_ptr<TlsContext> tls,
-                   std::string address, Duration inactivity_timeout,
-                   Duration handshake_queue_timeout);
+                   std::shared_ptr<HostResolver> resolver, std::string address,
+                   Duration inactivity_timeout, Duration handshake_queue_timeout);
 
   /// Empties `callback` once the call is pending, which a failed allocation may prevent.
   void start_call(uint64_t call_id, EncodedFrame request, TimePoint deadline,
@@ -52,6 +53,7 @@ class ClientConnection : public Channel::Listener,
   void cancel_call(uint64_t call_id, const Error& error);
   /// Thread-safe.
   void post_cancellation(uint64_t call_id);
+  void connect_after_lookup(const HostResolver::Lookup& lookup, uint16_t port);
   /// Tries `endpoints` in order, and waits for a free descriptor until `descriptor_deadline`.
   void connect_to_endpoints(std::vector<boost::asio::ip::tcp::endpoint> endpoints,
                             TimePoint descriptor_deadline);
@@ -64,6 +66,7 @@ class ClientConnection : public Channel::Listener,
 
   boost::asio::io_context& context_;
   const std::shared_ptr<TlsContext> tls_;
+  const std::shared_ptr<HostResolver> resolver_;
   const std::string address_;
   const Duration inactivity_timeout_;
   const Duration handshake_queue_timeout_;
@@ -78,6 +81,8 @@ class ClientConnection : public Channel::Listener,
   TimePoint keepalive_delay_end_;
   /// When the server first reported that it has queued the handshake of `channel_`.
   std::optional<TimePoint> handshake_queue_time_;
+  /// Selects the first of a host name's addresses to try, since one may drop all packets.
+  size_t failed_connect_count_ = 0;
   bool is_stopped_ = false;
   /// Of register_connection(), while the socket is connected.
   std::shared_ptr<void> registration_;

@@ -20,6 +20,7 @@ struct RpcClient::State {
   const Duration inactivity_timeout;
   const Duration handshake_queue_timeout;
   const std::shared_ptr<TlsContext> tls;
+  const std::shared_ptr<HostResolver> resolver = std::make_shared<HostResolver>();
   IoThreads io_threads;
   std::atomic<uint64_t> next_call_id = 1;
   Mutex mutex;
@@ -50,7 +51,7 @@ struct RpcClient::State {
     // Inserted last, because starting a thread can throw.
     Peer peer{.context = io_threads.get_next_context()};
     peer.connection = std::make_shared<ClientConnection>(
-        *peer.context, tls, address, inactivity_timeout, handshake_queue_timeout);
+        *peer.context, tls, resolver, address, inactivity_timeout, handshake_queue_timeout);
     if (is_stopping) peer.connection->stop_connection();
     return peers.emplace(address, std::move(peer)).first->second;
   }

@@ -107,7 +107,7 @@ class RpcServer {
   /// `observer` runs on an I/O thread for each call that the role check or the authorizer refuses.
   /// Set it before start_serving().
   void set_refusal_observer(RefusalObserver observer);
-  /// `check` runs on an I/O thread before each authorized call; its error refuses the call. Set it
+  /// `check` runs on an I/O thread before the authorizer; its error refuses the call. Set it
   /// before start_serving().
   void set_admission_check(std::function<Status(const MethodInfo&)> check);
   /// Cancels each open call that the admission check now refuses, and answers it with that error.

@@ -33,8 +33,9 @@ Result<const HandlerTable::Method*> HandlerTable::authorize_method(const PeerIde
                       "permission denied: user \"{}\" with role {} may not send {}", peer.name,
                       get_role_name(peer.role), name);
   }
-  if (authorizer) FIDELIS_TRY(authorizer(peer));
+  // This comes first, because a server that refuses calls may also lose its access lease.
   FIDELIS_TRY(admission_check(*found->second.info));
+  if (authorizer) FIDELIS_TRY(authorizer(peer));
   return &found->second;
 }
 
