@@ -32,12 +32,15 @@ T take_value(Result<T> result) {
 /// Returns the threads that make the calls. Starting one per call would add a tenth to a lookup.
 ThreadPool& get_call_pool();
 
+/// Lets an interrupted ingest free its names before the exit.
+inline constexpr Duration kStopTimeout = 2s;
+
 /// Runs `function` on another thread, and returns its value or raises its error. An interrupt
 /// requests a stop on the function's std::stop_token, and is raised once the function has returned
-/// or `stop_timeout` has passed. The function may outlive the call, so it owns what it uses, and
-/// uses no Python object. The default timeout lets an ingest free its names before the exit.
+/// or any `stop_timeout` has passed. The function may outlive the call, so it owns what it uses,
+/// and uses no Python object.
 template <typename Function>
-auto call_cancellable(Function function, Duration stop_timeout = 2s) {
+auto call_cancellable(Function function, std::optional<Duration> stop_timeout = kStopTimeout) {
   using Output = std::invoke_result_t<Function, std::stop_token>;
   const std::stop_source stop_source;
   const auto task = std::make_shared<std::packaged_task<Output()>>(
@@ -58,7 +61,11 @@ auto call_cancellable(Function function, Duration stop_timeout = 2s) {
     get_call_pool().submit_task([stop_source] { stop_source.request_stop(); });
     const nanobind::gil_scoped_release release;
     while (!stop_source.stop_requested()) std::this_thread::yield();
-    future.wait_for(stop_timeout);
+    if (stop_timeout) {
+      future.wait_for(*stop_timeout);
+    } else {
+      future.wait();
+    }
     throw;
   }
   return take_value(future.get());

@@ -41,12 +41,17 @@ nb::list read_all_rows(const Cursor& cursor) {
 }
 
 void write_file(const Cursor& cursor, const std::string& path, const std::string& output_type) {
-  const OutputOptions options{.path = path,
-                              .format = take_value(choose_output_format(output_type, path))};
-  call_cancellable([=](const std::stop_token& stop_token) {
-    cursor.view->scan->set_stop_token(stop_token);
-    return write_view(*cursor.view, options);
-  });
+  const OutputFormat format = take_value(choose_output_format(output_type, path));
+  std::error_code error;
+  // A writer that outlived the call would damage the next export to the same file. The writer of a
+  // pipe may be blocked for good.
+  const bool is_stream = path == "-" || std::filesystem::is_other(path, error);
+  call_cancellable(
+      [=](const std::stop_token& stop_token) {
+        cursor.view->scan->set_stop_token(stop_token);
+        return write_view(*cursor.view, {.path = path, .format = format, .stop_token = stop_token});
+      },
+      is_stream ? std::optional(kStopTimeout) : std::nullopt);
 }
 
 std::optional<ArraySet> take_block(BlockStream& stream) {

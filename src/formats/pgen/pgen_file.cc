@@ -30,7 +30,7 @@ Status PgenFile::append_records(const EncodedRecords& records) {
   return {};
 }
 
-Status PgenFile::finish_file() const {
+Status PgenFile::finish_file(const std::stop_token& stop_token) const {
   constexpr size_t kBlockRecordCount = 1 << 16;
   constexpr uint8_t kWholeByteTypesFlag = 0x04;
   constexpr uint8_t kTrustedReferencesFlag = 0x40;
@@ -40,7 +40,7 @@ Status PgenFile::finish_file() const {
   const size_t block_count = (record_count + kBlockRecordCount - 1) / kBlockRecordCount;
   uint64_t index_offset = kFixedHeaderBytes + (block_count * sizeof(uint64_t));
   uint64_t record_offset = index_offset + (record_count * (1 + length_size));
-  FIDELIS_TRY(move_records(record_offset));
+  FIDELIS_TRY(move_records(record_offset, stop_token));
 
   Bytes header = {0x6c, 0x1b, 0x10};
   append_fixed(header, static_cast<uint32_t>(record_count));
@@ -62,9 +62,12 @@ Status PgenFile::finish_file() const {
   return report_deferred_errors(file_.get_descriptor(), "the .pgen file");
 }
 
-Status PgenFile::move_records(uint64_t destination_offset) const {
+Status PgenFile::move_records(uint64_t destination_offset,
+                              const std::stop_token& stop_token) const {
   Bytes buffer(std::min<uint64_t>(records_size_bytes_, 1 << 20));
   for (uint64_t offset = records_size_bytes_; offset > 0;) {
+    if (stop_token.stop_requested())
+      return make_error(ErrorCode::kCancelled, "the PGEN output was cancelled");
     const MutableByteSpan bytes(buffer.data(), std::min<uint64_t>(offset, buffer.size()));
     offset -= bytes.size();
     FIDELIS_TRY(file_.read_at(kFixedHeaderBytes + offset, bytes));

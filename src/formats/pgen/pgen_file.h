@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <stop_token>
 
 #include "base/files.h"
 #include "formats/pgen/record_encoder.h"
@@ -17,7 +18,8 @@ class PgenFile {
   /// Errors: kUnsupported for more records than PLINK 2 reads.
   Status append_records(const EncodedRecords& records);
   /// Moves the records behind the header, whose size depends on their number, and writes it.
-  Status finish_file() const;
+  /// Errors: kCancelled after a stop.
+  Status finish_file(const std::stop_token& stop_token = {}) const;
 
  private:
   /// The magic number, the mode, the two counts and the flags.
@@ -25,7 +27,7 @@ class PgenFile {
 
   PgenFile(File file, uint32_t sample_count)
       : file_(std::move(file)), sample_count_(sample_count) {}
-  Status move_records(uint64_t destination_offset) const;
+  Status move_records(uint64_t destination_offset, const std::stop_token& stop_token) const;
 
   File file_;
   uint32_t sample_count_;

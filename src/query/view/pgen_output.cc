@@ -118,7 +118,7 @@ Status write_pgen_files(const View& view, const OutputOptions& options,
       },
       progress));
   FIDELIS_TRY(pvar_file.finish_output());
-  return pgen_file.finish_file();
+  return pgen_file.finish_file(options.stop_token);
 }
 
 }  // namespace fidelis

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <stop_token>
 
 #include "formats/output_format.h"
 #include "query/scan/scan_client.h"
@@ -26,6 +27,8 @@ struct OutputOptions {
   /// BCF always has its header.
   bool includes_header = true;
   bool includes_records = true;
+  /// Cancels the work that follows the scan.
+  std::stop_token stop_token;
 };
 
 /// Runs the scan and writes VCF, BCF or PGEN. The scan's workers format and compress; the calling
