@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "etcd/voter_set.h"
 #include "proto/request_log.pb.h"
 #include "rpc/retry_policy.h"
 
@@ -39,14 +40,24 @@ bool has_outcome(const CatalogSnapshot& snapshot, const RequestId& id) {
   return snapshot.find_value(make_outcome_key(id)) != nullptr;
 }
 
+/// Returns a number that increases across recoveries too, each of which restarts etcd's revisions.
+int64_t add_epoch_number(const CatalogSnapshot& snapshot, int64_t revision) {
+  constexpr int kRevisionBitCount = 40;
+  return static_cast<int64_t>(uint64_t{get_epoch_number(snapshot.get_epoch())}
+                              << kRevisionBitCount) +
+         revision;
+}
+
 /// Succeeds if the absence of an outcome from `snapshot` shows that there never was one.
 Status check_horizon(const CatalogSnapshot& snapshot, const RequestId& id) {
-  const int64_t horizon = snapshot.parse_value<proto::OutcomeHorizon>(kHorizonKey).revision();
-  if (horizon <= id.base_revision && id.base_revision <= snapshot.get_revision()) return {};
+  const int64_t horizon = add_epoch_number(
+      snapshot, snapshot.parse_value<proto::OutcomeHorizon>(kHorizonKey).revision());
+  const int64_t revision = add_epoch_number(snapshot, snapshot.get_revision());
+  if (horizon <= id.base_revision && id.base_revision <= revision) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "request_id={:016x} has expired, and may or may not have taken effect; run the "
                     "command again: base_revision={} is not between {} and {}",
-                    id.value, id.base_revision, horizon, snapshot.get_revision());
+                    id.value, id.base_revision, horizon, revision);
 }
 
 void add_outcome(const Execution& execution, const Result<std::string>& response,
@@ -96,7 +107,8 @@ void RequestLog::attach_to_server(RpcServer& server, ThreadPool& pool) {
       Access::kAnyRole, pool,
       [this](const auto&, ServerCall&) -> Result<proto::GetRevisionResponse> {
         proto::GetRevisionResponse response;
-        response.set_revision(FIDELIS_TRY(catalog_.synchronize_snapshot())->get_revision());
+        const SnapshotPointer snapshot = FIDELIS_TRY(catalog_.synchronize_snapshot());
+        response.set_revision(add_epoch_number(*snapshot, snapshot->get_revision()));
         return response;
       });
 }

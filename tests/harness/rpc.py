@@ -17,7 +17,7 @@ from harness.deployment import read_server_config
 FRAME_HEADER = struct.Struct("<2sBBBBHIIQ")
 REQUEST_HEADER = struct.Struct("<qQq")
 REQUEST_KIND, KEEPALIVE_KIND = 1, 5
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 
 
 @contextlib.contextmanager
