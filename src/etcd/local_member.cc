@@ -1,7 +1,9 @@
 #include "etcd/local_member.h"
 
 #include <algorithm>
+#include <cstdio>
 
+#include "base/files.h"
 #include "base/log.h"
 #include "base/random.h"
 
@@ -51,8 +53,8 @@ LocalMember::LocalMember(const EtcdConfig& config, PeerDirectory& directory, Etc
       directory_(directory),
       admin_(admin),
       report_state_(std::move(report_state)),
-      epoch_(directory.get_membership().epoch()),
-      wal_(read_wal_summary(get_etcd_directory(config, epoch_))) {
+      epoch_(directory.get_membership().epoch()) {
+  read_logs();
   std::error_code error;
   std::filesystem::remove(config.data_directory / "etcd.pid", error);
 }
@@ -78,7 +80,7 @@ void LocalMember::refresh_report() {
   // A member accepts connections before its first quorum, but does not answer on them.
   const auto running_count = std::ranges::count_if(
       directory_.list_peers(), [](const auto& peer) { return peer.second.report.is_running(); });
-  if (process_ && running_count >= kQuorumCount) {
+  if (process_ && running_count >= get_min_quorum_count(membership)) {
     if (const auto answer = admin_.get_status(config_.client_address)) status = *answer;
   }
   if (status.leader_id != 0) {
@@ -88,6 +90,10 @@ void LocalMember::refresh_report() {
     }
     if (!leader_time_) leader_time_ = Clock::now();
     if (Clock::now() - *leader_time_ > 1s) failed_start_count_ = 0;
+  }
+  if (former_wal_.member_id != 0 && status.leader_id != 0 &&
+      read_wal_summary(get_etcd_directory(config_, epoch_)).last_term > kBootstrapTerm) {
+    delete_former_data();
   }
   const bool has_log = member != nullptr && has_log_entries(*member);
   // A member that cannot run must not keep the next one out of a start without a quorum.
@@ -99,8 +105,8 @@ void LocalMember::refresh_report() {
     report.set_has_leader(status.leader_id != 0);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
     report.set_has_data(has_log && !is_database_damaged_ && !is_failing);
-    report.set_last_term(has_log ? wal_.last_term : 0);
-    report.set_last_index(has_log ? wal_.last_index : 0);
+    report.set_last_term(has_log ? get_reported_wal().last_term : 0);
+    report.set_last_index(has_log ? get_reported_wal().last_index : 0);
   });
 }
 
@@ -111,8 +117,22 @@ bool LocalMember::has_log_entries(const proto::EtcdMember& member) const {
     return exists(get_etcd_directory(config_, epoch_) / "member/wal", error);
   }
   // A machine that was replaced and later promoted again may hold its former member's log.
-  return wal_.last_term != 0 &&
-         (process_ || member.member_id() == 0 || member.member_id() == wal_.member_id);
+  const WalSummary& wal = get_reported_wal();
+  return wal.last_term != 0 &&
+         (process_ || member.member_id() == 0 || member.member_id() == wal.member_id);
+}
+
+std::filesystem::path LocalMember::get_former_directory() const {
+  return get_etcd_directory(config_, epoch_) / "former";
+}
+
+void LocalMember::read_logs() {
+  wal_ = read_wal_summary(get_etcd_directory(config_, epoch_));
+  former_wal_ = read_wal_summary(get_former_directory());
+}
+
+bool LocalMember::needs_former_data() const {
+  return !process_ && wal_.last_term <= kBootstrapTerm && former_wal_.last_term > kBootstrapTerm;
 }
 
 bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
@@ -127,9 +147,11 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   const bool has_leader = std::ranges::any_of(reports, &Report::has_leader);
   const bool is_member = find_member(membership, config_.supervisor_address) != nullptr;
   const Duration stop_duration = Clock::now() - change_time_;
-  const StartDecision decision =
+  StartDecision decision =
       has_leader ? StartDecision::kWait
                  : decide_start(own_report, reports, stop_duration > kAbsenceGracePeriod);
+  // The initial voters may all have become standbys of a cluster that exists.
+  if (directory_.awaits_membership() && !has_leader) decision = StartDecision::kTooFewLogs;
 
   Status status;
   if (!is_member) {
@@ -142,6 +164,9 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
     }
   }
   if (!status) log_info("the etcd member cannot start yet: {}", status.get_error().message);
+  const bool has_had_leader = std::ranges::any_of(
+      reports, [](const Report& report) { return report.last_term() > kBootstrapTerm; });
+  if (!has_leader && has_had_leader) return has_certain_quorum(membership, reports);
   return decision != StartDecision::kTooFewLogs;
 }
 
@@ -168,15 +193,18 @@ Status LocalMember::rejoin_cluster(const Report& leader, const std::vector<Repor
     return make_error(ErrorCode::kUnavailable, "etcd does not list peer_address={}",
                       config_.peer_address);
   }
-  if (wal_.member_id != own_member->member_id || wal_.cluster_id != barrier.cluster_id) {
+  if (const WalSummary& wal = get_reported_wal();
+      wal.member_id != own_member->member_id || wal.cluster_id != barrier.cluster_id) {
     delete_data("it belongs to another member or has no readable log");
-  } else if (std::ranges::count(leader.consistent_members(), config_.supervisor_address) == 0) {
-    // The quorum may have reused a term that this log holds, and Raft would not see the conflict.
-    delete_data("the others restarted without it");
   } else if (exit_count_ >= kMaxFailedStartCount) {
     delete_data("etcd keeps exiting");
   } else if (is_database_damaged_) {
     delete_data("its database differs from the other voters'");
+  } else if (wal_.last_term > kBootstrapTerm &&
+             std::ranges::count(leader.consistent_members(), config_.supervisor_address) == 0) {
+    // The quorum may have reused a term that this log holds, and Raft would not see the conflict.
+    log_warning("copying the etcd data again because the others restarted without it");
+    FIDELIS_TRY(move_data(get_etcd_directory(config_, epoch_), get_former_directory()));
   }
   if (wal_.member_id == 0) {
     FIDELIS_TRY(create_empty_wal(get_etcd_directory(config_, epoch_), barrier.cluster_id,
@@ -206,6 +234,9 @@ Result<Barrier> LocalMember::fence_former_state(const Report& leader,
 
 Status LocalMember::start_without_quorum(const std::vector<Report>& reports, bool is_new_cluster) {
   if (!directory_.get_own_report().has_data()) delete_data("it belongs to another member");
+  if (needs_former_data()) {
+    FIDELIS_TRY(move_data(get_former_directory(), get_etcd_directory(config_, epoch_)));
+  }
   directory_.update_own_report([&](Report& own_report) {
     own_report.set_cold_start_id(own_report.cold_start_id() + 1 + (generate_random_id() >> 24));
     own_report.clear_consistent_members();
@@ -239,14 +270,34 @@ void LocalMember::stop_process() {
     report_state_(false, epoch_);
     process_.reset();
   }
-  wal_ = read_wal_summary(get_etcd_directory(config_, epoch_));
+  read_logs();
   change_time_ = Clock::now();
   barrier_term_.reset();
   rejoin_count_ = 0;
   leader_time_.reset();
 }
 
+Status LocalMember::move_data(const std::filesystem::path& source_directory,
+                              const std::filesystem::path& target_directory) {
+  const std::filesystem::path source = source_directory / "member";
+  const std::filesystem::path target = target_directory / "member";
+  std::error_code error;
+  std::filesystem::remove_all(target, error);
+  FIDELIS_TRY(fidelis::create_directories(target_directory));
+  if (std::rename(source.c_str(), target.c_str()) != 0) return make_errno_error("rename", source);
+  read_logs();
+  FIDELIS_TRY(sync_directory(target_directory));
+  return sync_directory(source_directory);
+}
+
+void LocalMember::delete_former_data() {
+  std::error_code error;
+  std::filesystem::remove_all(get_former_directory(), error);
+  former_wal_ = {};
+}
+
 void LocalMember::delete_data(std::string_view reason) {
+  delete_former_data();
   const auto directory = get_etcd_directory(config_, epoch_);
   std::error_code error;
   if (std::filesystem::remove_all(directory / "member", error) != 0) {

@@ -23,7 +23,7 @@ class LocalMember {
   void refresh_report();
 
   /// Starts a stopped member if that is safe. `peer_reports` answer the latest probe. Returns
-  /// false when too few members have a log for a quorum to form.
+  /// false when the members with a log may be too few to form a quorum.
   bool try_start(const std::vector<proto::SupervisorReport>& peer_reports);
 
   /// Stops the running member. It starts again only beside a quorum, and without its data.
@@ -31,6 +31,12 @@ class LocalMember {
 
  private:
   bool has_log_entries(const proto::EtcdMember& member) const;
+  /// Has the data from before a restart that the member missed, until it has been copied again.
+  std::filesystem::path get_former_directory() const;
+  void read_logs();
+  /// The copy was interrupted, so a start without a quorum takes the former data.
+  bool needs_former_data() const;
+  const WalSummary& get_reported_wal() const { return needs_former_data() ? former_wal_ : wal_; }
   Status rejoin_cluster(const proto::SupervisorReport& leader,
                         const std::vector<proto::SupervisorReport>& reports);
   Result<Barrier> fence_former_state(const proto::SupervisorReport& leader,
@@ -39,6 +45,10 @@ class LocalMember {
                               bool is_new_cluster);
   Status start_process(const std::vector<proto::Candidate>& initial_members);
   void stop_process();
+  /// Replaces the data in `target_directory`.
+  Status move_data(const std::filesystem::path& source_directory,
+                   const std::filesystem::path& target_directory);
+  void delete_former_data();
   void delete_data(std::string_view reason);
 
   const EtcdConfig& config_;
@@ -48,6 +58,7 @@ class LocalMember {
 
   uint64_t epoch_ = 0;
   WalSummary wal_;
+  WalSummary former_wal_;
   /// The membership's version at the latest refresh_report().
   uint64_t reported_version_ = 0;
   bool is_database_damaged_ = false;

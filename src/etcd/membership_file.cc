@@ -37,4 +37,16 @@ Result<proto::Membership> read_membership_file(const EtcdConfig& config) {
                     path.string(), config.cluster_id);
 }
 
+std::set<std::string> read_unconfirmed_addresses(const EtcdConfig& config) {
+  const Result<std::string> content = read_file(config.data_directory / kFileName);
+  proto::Membership membership;
+  if (!content || !membership.ParseFromString(*content)) return {};
+  std::set<std::string> addresses;
+  for (const auto& member : membership.members()) {
+    addresses.insert(member.candidate().supervisor_address());
+  }
+  for (const std::string& address : config.initial_voters) addresses.erase(address);
+  return addresses;
+}
+
 }  // namespace fidelis

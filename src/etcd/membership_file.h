@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "etcd/etcd_config.h"
 #include "proto/membership.pb.h"
 
@@ -11,5 +14,9 @@ Status write_membership_file(const EtcdConfig& config, const proto::Membership& 
 /// beside it belongs to the epoch and the member that it names.
 /// Errors: kNotFound; kCorruption for a damaged file or another cluster's.
 Result<proto::Membership> read_membership_file(const EtcdConfig& config);
+
+/// Returns the supervisors, other than the initial voters, that a file without a checksum names. On
+/// a standby of release 0.1.0 only they can confirm the file.
+std::set<std::string> read_unconfirmed_addresses(const EtcdConfig& config);
 
 }  // namespace fidelis

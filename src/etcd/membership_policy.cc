@@ -26,23 +26,47 @@ StartDecision decide_bootstrap(const Report& own_report, const std::vector<Repor
   return is_first || first_report.has_data() ? StartDecision::kBootstrap : StartDecision::kWait;
 }
 
+bool is_learner(const proto::Membership& membership, const Report& report) {
+  const auto* member = find_member(membership, report.candidate().supervisor_address());
+  return member != nullptr && member->is_learner();
+}
+
+int count_voters(const proto::Membership& membership) {
+  return static_cast<int>(
+      std::ranges::count(membership.members(), false, &proto::EtcdMember::is_learner));
+}
+
 }  // namespace
+
+int get_min_quorum_count(const proto::Membership& membership) {
+  return std::min(kQuorumCount, (count_voters(membership) / 2) + 1);
+}
+
+bool has_certain_quorum(const proto::Membership& membership, const std::vector<Report>& reports) {
+  return std::ranges::count_if(reports, &Report::has_data) > membership.members_size() / 2 &&
+         std::ranges::count_if(reports, [&](const Report& report) {
+           return report.has_data() && !is_learner(membership, report);
+         }) > count_voters(membership) / 2;
+}
 
 StartDecision decide_start(const Report& own_report, const std::vector<Report>& reports,
                            bool is_grace_period_over) {
-  const int member_count = own_report.membership().members_size();
+  const proto::Membership& membership = own_report.membership();
+  const int member_count = membership.members_size();
   const bool is_complete = std::ssize(reports) == member_count;
   if (is_complete && std::ranges::all_of(reports, [](const Report& report) {
         return report.last_term() <= kBootstrapTerm;
       })) {
     return decide_bootstrap(own_report, reports);
   }
-  if (std::ranges::count_if(reports, &Report::has_data) < kQuorumCount) {
+  if (std::ranges::count_if(reports, &Report::has_data) < get_min_quorum_count(membership)) {
     return StartDecision::kTooFewLogs;
   }
   if (!own_report.has_data() || !(is_complete || is_grace_period_over)) return StartDecision::kWait;
   // With no more than a quorum running, a leader needs every vote, so it has the longest log.
   const auto preceding_count = std::ranges::count_if(reports, [&](const Report& report) {
+    // A majority of an odd number of members has no room for one without a vote.
+    if (member_count % 2 == 1 && is_learner(membership, report)) return false;
     return report.is_running() || get_rank(report) > get_rank(own_report);
   });
   return preceding_count <= member_count / 2 ? StartDecision::kColdStart : StartDecision::kWait;

@@ -24,6 +24,14 @@ enum class StartDecision : uint8_t {
   kColdStart,
 };
 
+/// No fewer members can elect a leader. etcd may have removed an eighth voter of `membership`.
+int get_min_quorum_count(const proto::Membership& membership);
+
+/// Whether the members with a log can elect a leader, whichever change etcd has made after
+/// `membership`: a promotion, a removal or none.
+bool has_certain_quorum(const proto::Membership& membership,
+                        const std::vector<proto::SupervisorReport>& reports);
+
 /// Decides for a stopped member while no leader exists. `reports` are those of the members that
 /// answered, `own_report` among them. `is_grace_period_over` permits a start with absent members.
 StartDecision decide_start(const proto::SupervisorReport& own_report,

@@ -35,6 +35,7 @@ PeerDirectory::PeerDirectory(const EtcdConfig& config) : config_(config) {
     offer_membership(*saved);
   } else if (!saved.has_code(ErrorCode::kNotFound)) {
     log_warning("ignoring the saved etcd membership: {}", saved.get_error().message);
+    unconfirmed_addresses_ = read_unconfirmed_addresses(config);
   }
 }
 
@@ -70,6 +71,9 @@ std::vector<Report> PeerDirectory::probe_peers(bool includes_standbys) {
     addresses.insert(config_.standbys.begin(), config_.standbys.end());
     for (const auto& [address, peer] : list_peers()) addresses.insert(address);
   }
+  if (awaits_membership()) {
+    addresses.insert(unconfirmed_addresses_.begin(), unconfirmed_addresses_.end());
+  }
   addresses.erase(config_.supervisor_address);
   std::map<std::string, std::future<Result<Reply<Report>>>> calls;
   for (const std::string& address : addresses) {
@@ -102,6 +106,11 @@ VoterSet PeerDirectory::get_voter_set() const {
     voters.coordinator_addresses.push_back(member.candidate().coordinator_address());
   }
   return voters;
+}
+
+bool PeerDirectory::awaits_membership() const {
+  const MutexLock lock(mutex_);
+  return membership_hash_ == 0 && !unconfirmed_addresses_.empty();
 }
 
 bool PeerDirectory::is_membership_adopted() const {

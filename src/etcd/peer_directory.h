@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/mutex.h"
@@ -42,6 +43,9 @@ class PeerDirectory {
   proto::SupervisorReport get_own_report() const;
   proto::Membership get_membership() const { return get_own_report().membership(); }
   VoterSet get_voter_set() const;
+  /// Whether the membership is still the initial one, although a saved one that could not be
+  /// verified names other members. Those are probed too.
+  bool awaits_membership() const;
   /// Whether a majority of the voters has reported the current membership.
   bool is_membership_adopted() const;
   /// `update` runs under a lock, and must not change the membership.
@@ -61,6 +65,8 @@ class PeerDirectory {
   void save_membership();
 
   const EtcdConfig& config_;
+  /// Constant after the constructor.
+  std::set<std::string> unconfirmed_addresses_;
   RunningClock clock_;
   mutable Mutex mutex_;
   proto::SupervisorReport own_report_ FIDELIS_GUARDED_BY(mutex_);

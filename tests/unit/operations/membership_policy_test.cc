@@ -100,6 +100,36 @@ TEST(ColdStart, EmptyDiskDoesNotCompleteAQuorum) {
   EXPECT_EQ(decide_start(reports[0], reports, true), StartDecision::kTooFewLogs);
 }
 
+/// Each report is of a member. With `has_learner` the first one is a learner.
+std::vector<Report> make_member_reports(const std::vector<uint64_t>& last_indexes,
+                                        bool has_learner = false) {
+  std::vector<Report> reports = make_reports(last_indexes);
+  proto::Membership membership;
+  for (const Report& report : reports) {
+    *membership.add_members()->mutable_candidate() = report.candidate();
+  }
+  membership.mutable_members(0)->set_is_learner(has_learner);
+  for (Report& report : reports) *report.mutable_membership() = membership;
+  return reports;
+}
+
+TEST(ColdStart, QuorumFollowsTheVoterCount) {
+  using testing::ElementsAre;
+  EXPECT_THAT(run_cold_start(make_member_reports({10, 0, 20, 0, 10})), ElementsAre(10, 20, 10));
+  EXPECT_THAT(run_cold_start(make_member_reports({10, 0, 20, 0, 10, 0})), ElementsAre());
+  EXPECT_THAT(run_cold_start(make_member_reports({30, 5, 10, 20, 30}, true)),
+              ElementsAre(30, 10, 20, 30));
+}
+
+TEST(ColdStart, FourLogsOfEightMembersAreNoCertainQuorum) {
+  for (const bool has_learner : {false, true}) {
+    auto reports = make_member_reports({10, 10, 10, 10, 0, 0, 0, 0}, has_learner);
+    EXPECT_FALSE(has_certain_quorum(reports[0].membership(), reports));
+    reports[4].set_has_data(true);
+    EXPECT_TRUE(has_certain_quorum(reports[0].membership(), reports));
+  }
+}
+
 TEST(ColdStart, AbsentMembersGetAGracePeriod) {
   const auto reports = make_reports({20, 10, 10, 10, 10, 10});
   EXPECT_EQ(decide_start(reports[0], reports, false), StartDecision::kWait);
