@@ -9,6 +9,7 @@
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/node_list.h"
+#include "catalog/withdrawal_migration.h"
 
 namespace fidelis {
 namespace {
@@ -128,6 +129,8 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced) {
     return Error{ErrorCode::kFailedPrecondition, reason->value};
   }
   FIDELIS_TRY(EventLog::replicate_events(*snapshot, replicas));
+  // An ingest does it too, but the nodes with the manifest may be gone by then.
+  FIDELIS_TRY(migrate_withdrawn_names(context_, *snapshot));
 
   // Only now is every event among these machines, which the list promises.
   std::set<std::pair<uint32_t, uint64_t>> disks;

@@ -87,6 +87,8 @@ class CatalogRecovery {
     FIDELIS_TRY(flush_writes());
     hit_failpoint("recovery_before_end");
     std::this_thread::sleep_until(lease_expiry_time);
+    history_.events.back().mutable_absent_sequences()->Assign(history_.absent_sequences.begin(),
+                                                              history_.absent_sequences.end());
     add_last_event(history_.events.back(),
                    pending_.delete_key(kRecoveryKey).delete_key(kRecoveryLeaseKey));
     FIDELIS_TRY(flush_writes());
@@ -124,7 +126,8 @@ class CatalogRecovery {
     for (const auto& record : records)
       FIDELIS_TRY(check_format_version(kCatalogFormat, record.format_version()));
     history_ =
-        merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()));
+        merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()),
+                        FIDELIS_TRY(replicas_.read_history_names()));
     for (const std::string& loss : history_.losses) {
       FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
     }
@@ -144,6 +147,10 @@ class CatalogRecovery {
     Status evidence = AttemptEvidence(context_, attempt_id).check_not_aborted();
     if (evidence.has_code(ErrorCode::kFailedPrecondition)) return {};
     FIDELIS_TRY(evidence);
+    if (const Status reservation = check_reservation(history_, plan); !reservation) {
+      response_.add_warnings(reservation.get_error().message);
+      return {};
+    }
     RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(collect_copies(attempt_id)));
     for (const std::string& warning : parts.warnings) response_.add_warnings(warning);
     return put_values(std::move(parts.writes));
@@ -171,6 +178,7 @@ class CatalogRecovery {
       if (!status.has_code(ErrorCode::kNotFound)) return status;
       FIDELIS_TRY(tolerate_loss(status.get_error().add_context(
           fmt::format("batch \"{}\" cannot be restored", record.batch_name()))));
+      history_.absent_sequences.insert(record.commit_sequence());
     }
     // A batch that cannot be restored leaves the catalog without a tombstone: its chunks stay.
     FIDELIS_TRY(flush_writes());

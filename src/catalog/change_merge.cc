@@ -92,14 +92,6 @@ class ChangeMerger {
   EventValues take_writes() { return std::move(writes_); }
 
  private:
-  /// Returns an empty manifest when no record holds it.
-  proto::Manifest load_manifest(const BatchRecord& record) const {
-    const auto frame = merged_.paged_contents.find(record.manifest().digest());
-    if (frame == merged_.paged_contents.end()) return {};
-    Result<proto::Manifest> manifest = decompress_manifest(frame->second);
-    return manifest ? manifest.take_value() : proto::Manifest();
-  }
-
   void write_batch(const BatchRecord& record) {
     writes_[make_batch_key(record.attempt_id())] = record.SerializeAsString();
   }
@@ -108,8 +100,9 @@ class ChangeMerger {
     auto current = parse_value<BatchRecord>(merged_.values, key);
     if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) std::swap(current, incoming);
     if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
-      const Batch other{.record = incoming,
-                        .manifest = std::make_shared<proto::Manifest>(load_manifest(incoming))};
+      const Batch other{
+          .record = incoming,
+          .manifest = std::make_shared<proto::Manifest>(merged_.load_manifest(incoming))};
       if (!other.manifest->sample_names().empty() || incoming.withdrawn_sample_indexes().empty()) {
         const std::vector<uint64_t> hashes = hash_withdrawn_names(other);
         append_missing({hashes.begin(), hashes.end()}, *current.mutable_withdrawn_name_hashes());
@@ -129,7 +122,7 @@ class ChangeMerger {
   /// A batch that vanished has often been ingested again. The matrix has each sample once, so the
   /// batch is then left out, and its withdrawals apply to the other one.
   void add_batch(BatchRecord record, bool is_commit) {
-    proto::Manifest manifest = load_manifest(record);
+    proto::Manifest manifest = merged_.load_manifest(record);
     std::unordered_map<std::string, bool> is_withdrawn_by_name;
     for (const std::string& name : manifest.sample_names()) is_withdrawn_by_name[name] = false;
     for (const uint32_t index : record.withdrawn_sample_indexes()) {
@@ -141,7 +134,7 @@ class ChangeMerger {
     bool is_name_taken = false;
     for (BatchRecord& other : list_committed_batches(merged_.values)) {
       is_name_taken |= other.batch_name() == record.batch_name();
-      const proto::Manifest other_manifest = load_manifest(other);
+      const proto::Manifest other_manifest = merged_.load_manifest(other);
       if (!transfer_withdrawals(is_withdrawn_by_name, other_manifest, other)) continue;
       is_left_out = true;
       if (!is_commit) continue;
@@ -152,10 +145,31 @@ class ChangeMerger {
               record.batch_name(), record.attempt_id(), other.batch_name(),
               is_identical ? "the same content" : "other content for some of its samples"));
     }
-    if (is_left_out) return;
+    if (is_left_out || !apply_batch_withdrawals(manifest, record)) return;
     if (is_name_taken) rename_batch(std::move(manifest), record);
     record.set_commit_sequence(sequence_);
     write_batch(record);
+  }
+
+  /// The repeated ingest may have been withdrawn since, or some of its samples and then the batch.
+  /// Withdraws those samples from `record`, and returns false if it is to be left out.
+  bool apply_batch_withdrawals(const proto::Manifest& manifest, BatchRecord& record) {
+    for (const BatchRecord& other : merged_.list_batches()) {
+      if (other.state() != proto::BATCH_STATE_WITHDRAWN ||
+          origin_values_.contains(make_batch_key(other.attempt_id()))) {
+        continue;
+      }
+      if (identify_content(other) == manifest.content_digest()) {
+        merged_.warnings.push_back(fmt::format(
+            R"(batch "{}" with attempt_id={:016x} is left out, because the withdrawn batch "{}" )"
+            "had the same content",
+            record.batch_name(), record.attempt_id(), other.batch_name()));
+        return false;
+      }
+      const std::vector<uint32_t> indexes = merged_.find_withdrawn_names(other, manifest);
+      add_withdrawals({indexes.begin(), indexes.end()}, record);
+    }
+    return true;
   }
 
   /// Returns whether `manifest` has one of the names.
@@ -190,7 +204,7 @@ class ChangeMerger {
 
   /// Equal for a batch and for a repetition of its ingest.
   std::string identify_content(const BatchRecord& record) const {
-    const std::string digest = load_manifest(record).content_digest();
+    const std::string digest = merged_.load_manifest(record).content_digest();
     return digest.empty() ? make_batch_key(record.attempt_id()) : digest;
   }
 
@@ -259,6 +273,13 @@ EventValues merge_changes(const proto::CatalogEvent& event, const EventValues& o
                           MergedHistory& merged) {
   ChangeMerger merger(origin_values, merged);
   for (const auto& write : event.writes()) merger.merge_write(write.key(), write.value());
+  return merger.take_writes();
+}
+
+EventValues merge_value(const std::string& key, const std::string& value, MergedHistory& merged) {
+  const EventValues origin_values;
+  ChangeMerger merger(origin_values, merged);
+  merger.merge_write(key, value);
   return merger.take_writes();
 }
 

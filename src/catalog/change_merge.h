@@ -12,6 +12,9 @@ namespace fidelis {
 EventValues merge_changes(const proto::CatalogEvent& event, const EventValues& origin_values,
                           MergedHistory& merged);
 
+/// As merge_changes(), for the first write of `key` in its history.
+EventValues merge_value(const std::string& key, const std::string& value, MergedHistory& merged);
+
 /// Extends `merged.reordered_attempt_ids` by the batches that `event` writes.
 void mark_reordered_batches(const proto::CatalogEvent& event, MergedHistory& merged);
 

@@ -1,11 +1,17 @@
 #include "catalog/history_merge.h"
 
 #include <algorithm>
+#include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "base/digest.h"
+#include "catalog/catalog_keys.h"
 #include "catalog/change_merge.h"
 #include "catalog/event_history.h"
+#include "catalog/returned_batches.h"
+#include "catalog/withdrawal.h"
+#include "model/manifest_encoding.h"
 
 namespace fidelis {
 namespace {
@@ -14,12 +20,19 @@ struct StoredEvent {
   proto::CatalogEvent event;
   std::string digest;
   std::string record_name;
+  /// A HistoryRecord names it.
+  bool is_in_catalog = false;
 };
 
 /// By sequence, then by preference.
 using EventIndex = std::multimap<uint64_t, StoredEvent>;
-/// By sequence. It lacks the sequences without a record.
-using History = std::map<uint64_t, const StoredEvent*>;
+
+struct History {
+  /// By sequence. It lacks the sequences without a record.
+  std::map<uint64_t, const StoredEvent*> events;
+  /// Where no digest decided between several events.
+  std::set<uint64_t> ambiguous_sequences;
+};
 
 /// Stands in for an event whose loss an earlier recovery accepted.
 proto::CatalogEvent make_placeholder(uint64_t sequence) {
@@ -28,27 +41,40 @@ proto::CatalogEvent make_placeholder(uint64_t sequence) {
   return event;
 }
 
-/// Returns the history that ends with `last`.
-History trace_history(const EventIndex& events, const StoredEvent& last) {
+/// Orders the events of one sequence by the evidence that the latest catalog had them. An event
+/// without writes is a recovery's, which came after the history that it lost.
+auto get_evidence_rank(const StoredEvent& stored) {
+  return std::tuple(stored.event.epoch_number(), stored.is_in_catalog,
+                    stored.event.writes().empty());
+}
+
+/// Returns the history that ends with `last`. Where it has a choice, it avoids `avoided_names`.
+History trace_history(const EventIndex& events, const StoredEvent& last,
+                      const std::set<std::string>& avoided_names = {}) {
   History history;
   std::set<std::string> merged_names;
   // An empty `digest` matches every event.
-  const auto find_event = [&](uint64_t sequence, const std::string& digest) -> const StoredEvent* {
+  const auto find_events = [&](uint64_t sequence, const std::string& digest) {
+    std::vector<const StoredEvent*> matches;
     for (auto [entry, end] = events.equal_range(sequence); entry != end; ++entry) {
       const StoredEvent& stored = entry->second;
       if (merged_names.contains(stored.record_name)) continue;
-      if (digest.empty() || stored.digest == digest) return &stored;
+      if (digest.empty() || stored.digest == digest) matches.push_back(&stored);
     }
-    return nullptr;
+    return matches;
   };
   std::string digest = last.digest;
   for (uint64_t sequence = last.event.sequence(); sequence > 0; --sequence) {
-    const StoredEvent* stored = find_event(sequence, std::exchange(digest, ""));
-    if (stored == nullptr) {
-      stored = find_event(sequence, compute_event_digest(make_placeholder(sequence)));
+    std::vector<const StoredEvent*> matches = find_events(sequence, std::exchange(digest, ""));
+    if (matches.empty()) {
+      matches = find_events(sequence, compute_event_digest(make_placeholder(sequence)));
     }
-    if (stored == nullptr) continue;
-    history[sequence] = stored;
+    if (matches.empty()) continue;
+    if (matches.size() > 1) history.ambiguous_sequences.insert(sequence);
+    const StoredEvent* stored = std::ranges::max(matches, {}, [&](const StoredEvent* match) {
+      return std::pair(!avoided_names.contains(match->record_name), get_evidence_rank(*match));
+    });
+    history.events[sequence] = stored;
     digest = stored->event.previous_digest();
     merged_names.insert(stored->event.merged_record_names().begin(),
                         stored->event.merged_record_names().end());
@@ -56,9 +82,22 @@ History trace_history(const EventIndex& events, const StoredEvent& last) {
   return history;
 }
 
+/// Events without a digest that follow a catalog's last one may continue its rival instead. Returns
+/// that last event if `history` has such a place.
+const StoredEvent* find_contested_end(const History& history) {
+  for (const uint64_t sequence : history.ambiguous_sequences) {
+    const auto next = history.events.find(sequence + 1);
+    if (history.events.at(sequence)->is_in_catalog && next != history.events.end() &&
+        !next->second->is_in_catalog) {
+      return history.events.at(sequence);
+    }
+  }
+  return nullptr;
+}
+
 EventValues replay_history(const History& history) {
   EventValues values;
-  for (const auto& [sequence, stored] : history) {
+  for (const auto& [sequence, stored] : history.events) {
     for (const auto& write : stored->event.writes()) values[write.key()] = write.value();
   }
   return values;
@@ -70,42 +109,143 @@ proto::CatalogEvent& append_event(MergedHistory& merged, uint32_t epoch_number) 
       epoch_number));
 }
 
-/// Fills `merged` with the latest history, and returns the names of the records that it covers.
-std::set<std::string> keep_latest_history(const EventIndex& events, CatalogPosition watermark,
-                                          MergedHistory& merged) {
+/// Appends an event with `writes`, and applies them.
+proto::CatalogEvent& append_writes(const EventValues& writes, uint32_t epoch_number,
+                                   MergedHistory& merged) {
+  proto::CatalogEvent& event = append_event(merged, epoch_number);
+  for (const auto& [key, value] : writes) {
+    proto::CatalogWrite& write = *event.add_writes();
+    write.set_key(key);
+    write.set_value(merged.values[key] = value);
+  }
+  return event;
+}
+
+/// Fills `merged` with the latest history, and returns that.
+History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
+                            MergedHistory& merged) {
   const auto get_rank = [](const EventIndex::value_type& entry) {
-    return CatalogPosition{entry.second.event.epoch_number(), entry.first};
+    return std::pair(CatalogPosition{entry.second.event.epoch_number(), entry.first},
+                     get_evidence_rank(entry.second));
   };
   History history;
   CatalogPosition position;
   if (!events.empty()) {
     const auto& latest = *std::ranges::max_element(events, {}, get_rank);
     history = trace_history(events, latest.second);
-    position = get_rank(latest);
+    position = get_rank(latest).first;
   }
-  const uint64_t last_sequence =
-      std::max(position.sequence, std::max(position, watermark).sequence);
-  std::set<std::string> record_names;
+  uint64_t last_sequence = std::max(position.sequence, std::max(position, watermark).sequence);
   for (uint64_t sequence = 1; sequence <= last_sequence; ++sequence) {
-    const auto found = history.find(sequence);
-    if (found == history.end()) {
-      merged.losses.push_back(
-          fmt::format("no live node holds the record of sequence={}", sequence));
-      merged.events.push_back(make_placeholder(sequence));
-      continue;
+    if (history.events.contains(sequence)) continue;
+    merged.losses.push_back(fmt::format("no live node holds the record of sequence={}", sequence));
+  }
+  if (const StoredEvent* last = find_contested_end(history)) {
+    history = trace_history(events, *last);
+    last_sequence = last->event.sequence();
+  }
+  for (uint64_t sequence = 1; sequence <= last_sequence; ++sequence) {
+    const auto found = history.events.find(sequence);
+    const proto::CatalogEvent& event = merged.events.emplace_back(
+        found == history.events.end() ? make_placeholder(sequence) : found->second->event);
+    if (event.writes().empty() && event.epoch_number() == 0) {
+      merged.absent_sequences.insert(sequence);
     }
-    const proto::CatalogEvent& event = merged.events.emplace_back(found->second->event);
-    record_names.insert(found->second->record_name);
-    record_names.insert(event.merged_record_names().begin(), event.merged_record_names().end());
   }
   merged.values = replay_history(history);
-  return record_names;
+  return history;
+}
+
+/// Returns the names of the records that `history` covers.
+std::set<std::string> list_record_names(const History& history) {
+  std::set<std::string> names;
+  for (const auto& [sequence, stored] : history.events) {
+    const auto& merged_names = stored->event.merged_record_names();
+    names.insert(merged_names.begin(), merged_names.end());
+    names.insert(stored->record_name);
+  }
+  return names;
+}
+
+/// The kept events need not all have been in one catalog. Appends events that restore what an
+/// ingest, a freeze and a withdrawal ensure.
+void repair_history(const History& history, uint32_t epoch_number, MergedHistory& merged) {
+  const auto apply_writes = [&](EventValues writes) {
+    std::erase_if(writes, [&](const auto& write) {
+      const auto current = merged.values.find(write.first);
+      return current != merged.values.end() && *current == write;
+    });
+    if (!writes.empty()) append_writes(writes, epoch_number, merged);
+  };
+  for (const uint64_t sequence : history.ambiguous_sequences) {
+    const StoredEvent& stored = *history.events.at(sequence);
+    if (stored.is_in_catalog) continue;
+    (stored.event.writes().empty() ? merged.warnings : merged.losses)
+        .push_back(fmt::format("two histories have an event of sequence={}, and no record says "
+                               "which one the later events follow, so a later freeze may differ",
+                               sequence));
+    // A later event of the other history may have overwritten a withdrawal or a revocation.
+    for (const proto::CatalogWrite& write : stored.event.writes()) {
+      if (write.key().starts_with(kBatchPrefix) || write.key().starts_with(kUserPrefix)) {
+        apply_writes(merge_value(write.key(), write.value(), merged));
+      }
+    }
+  }
+  for (const proto::BatchRecord& record : remove_superseded_batches(merged)) {
+    apply_writes(
+        merge_value(make_batch_key(record.attempt_id()), record.SerializeAsString(), merged));
+  }
+  apply_writes(exclude_absent_batches(merged));
 }
 
 }  // namespace
 
+std::vector<proto::BatchRecord> MergedHistory::list_batches() const {
+  std::vector<proto::BatchRecord> records;
+  for (const auto& [key, value] : values) {
+    if (key.starts_with(kBatchPrefix)) records.emplace_back().ParseFromString(value);
+  }
+  return records;
+}
+
+proto::Manifest MergedHistory::load_manifest(const proto::BatchRecord& record) const {
+  std::string digest = record.manifest().digest();
+  if (digest.empty() && record.commit_sequence() - 1 < events.size()) {
+    for (const proto::CatalogWrite& write : events[record.commit_sequence() - 1].writes()) {
+      if (proto::BatchRecord committed; write.key() == make_batch_key(record.attempt_id()) &&
+                                        committed.ParseFromString(write.value())) {
+        digest = committed.manifest().digest();
+      }
+    }
+  }
+  const auto frame = paged_contents.find(digest);
+  if (frame == paged_contents.end()) return {};
+  Result<proto::Manifest> manifest = decompress_manifest(frame->second);
+  return manifest ? manifest.take_value() : proto::Manifest();
+}
+
+std::vector<uint32_t> MergedHistory::find_withdrawn_names(const proto::BatchRecord& record,
+                                                          const proto::Manifest& manifest) const {
+  Batch batch{.record = record};
+  if (!record.withdrawn_sample_indexes().empty()) {
+    batch.manifest = std::make_shared<proto::Manifest>(load_manifest(record));
+    if (batch.manifest->sample_names().empty()) return {};
+  }
+  const std::vector<uint64_t> hashes = hash_withdrawn_names(batch);
+  if (hashes.empty()) return {};
+  const std::set withdrawn_hashes(hashes.begin(), hashes.end());
+  std::vector<uint32_t> indexes(manifest.sample_names_size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  Batch all_samples{.manifest = std::make_shared<proto::Manifest>(manifest)};
+  all_samples.record.mutable_withdrawn_sample_indexes()->Assign(indexes.begin(), indexes.end());
+  const std::vector<uint64_t> name_hashes = hash_withdrawn_names(all_samples);
+  std::erase_if(indexes,
+                [&](uint32_t index) { return !withdrawn_hashes.contains(name_hashes[index]); });
+  return indexes;
+}
+
 MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPosition watermark,
-                              uint32_t epoch_number) {
+                              uint32_t epoch_number, const std::set<std::string>& history_names) {
   MergedHistory merged;
   EventIndex events;
   for (proto::EventRecord& record : records) {
@@ -114,24 +254,24 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
       merged.paged_contents[digest.serialize_bytes()] = std::move(*record.mutable_paged_content());
     }
     const proto::CatalogEvent& event = record.event();
-    events.emplace(event.sequence(),
-                   StoredEvent{event, compute_event_digest(event), make_record_name(event)});
+    const std::string name = make_record_name(event);
+    events.emplace(event.sequence(), StoredEvent{event, compute_event_digest(event), name,
+                                                 history_names.contains(name)});
   }
 
-  const std::set<std::string> kept_names = keep_latest_history(events, watermark, merged);
+  const History kept = keep_latest_history(events, watermark, merged);
+  repair_history(kept, epoch_number, merged);
+  const std::set<std::string> kept_names = list_record_names(kept);
+  std::set<std::string> own_names;
+  for (const auto& [sequence, stored] : kept.events) own_names.insert(stored->record_name);
   for (const auto& [sequence, stored] : events) {
     if (kept_names.contains(stored.record_name)) continue;
-    History origin = trace_history(events, stored);
-    origin.erase(sequence);
-    const EventValues writes = merge_changes(stored.event, replay_history(origin), merged);
-    proto::CatalogEvent& event = append_event(merged, epoch_number);
+    History origin = trace_history(events, stored, own_names);
+    origin.events.erase(sequence);
+    proto::CatalogEvent& event = append_writes(
+        merge_changes(stored.event, replay_history(origin), merged), epoch_number, merged);
     *event.mutable_merged_record_names() = stored.event.merged_record_names();
     event.add_merged_record_names(stored.record_name);
-    for (const auto& [key, value] : writes) {
-      proto::CatalogWrite& write = *event.add_writes();
-      write.set_key(key);
-      write.set_value(merged.values[key] = value);
-    }
   }
   for (const auto& [sequence, stored] : events) mark_reordered_batches(stored.event, merged);
   append_event(merged, epoch_number);

@@ -8,6 +8,7 @@
 
 #include "catalog/epoch_policy.h"
 #include "proto/catalog.pb.h"
+#include "proto/manifest.pb.h"
 
 namespace fidelis {
 
@@ -15,6 +16,14 @@ namespace fidelis {
 using EventValues = std::map<std::string, std::string>;
 
 struct MergedHistory {
+  /// In any state.
+  std::vector<proto::BatchRecord> list_batches() const;
+  /// Also finds that of a withdrawn batch. Returns an empty manifest when no record holds it.
+  proto::Manifest load_manifest(const proto::BatchRecord& record) const;
+  /// Returns the indexes of the samples of `manifest` whose names were withdrawn from `record`.
+  std::vector<uint32_t> find_withdrawn_names(const proto::BatchRecord& record,
+                                             const proto::Manifest& manifest) const;
+
   /// From sequence 1 on. The last one has no writes, and opens the new epoch.
   std::vector<proto::CatalogEvent> events;
   EventValues values;
@@ -23,6 +32,8 @@ struct MergedHistory {
   /// Batches whose withdrawals have another order in some history, so that the number of them which
   /// a stripe has erased says nothing.
   std::set<uint64_t> reordered_attempt_ids;
+  /// For the last event, which lacks them since restoring the batches can add more.
+  std::set<uint64_t> absent_sequences;
   /// Changes that the result lacks.
   std::vector<std::string> losses;
   /// Changes that it has in another form.
@@ -34,7 +45,10 @@ struct MergedHistory {
 /// The history of the latest event is kept as it is. The changes of every other event are repeated
 /// after it, in events that name their origin (catalog/change_merge.h). Of two equally late events,
 /// the earlier one in `records` is preferred. `watermark` reveals missing records at the end.
+/// Where an event has no `previous_digest`, `history_names` (those of the HistoryRecords) decide
+/// which event precedes it.
 MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPosition watermark,
-                              uint32_t epoch_number);
+                              uint32_t epoch_number,
+                              const std::set<std::string>& history_names = {});
 
 }  // namespace fidelis

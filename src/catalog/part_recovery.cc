@@ -76,6 +76,33 @@ std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history
   return plans;
 }
 
+Status check_reservation(const MergedHistory& history, const proto::PartPlan& plan) {
+  const proto::BatchRecord& reservation = plan.reservation();
+  const proto::Manifest manifest = history.load_manifest(reservation);
+  const std::set<std::string_view> names(manifest.sample_names().begin(),
+                                         manifest.sample_names().end());
+  // A plan that was merged from another history was checked against none of these batches.
+  const bool is_merged =
+      plan.sequence() > history.events.size() ||
+      std::ranges::count(history.events[plan.sequence() - 1].writes(),
+                         PartKeys(reservation.attempt_id()).plan, &proto::CatalogWrite::key) == 0;
+  for (const proto::BatchRecord& record : history.list_batches()) {
+    const bool is_later = record.commit_sequence() > plan.sequence();
+    if (!is_later && !is_merged) continue;
+    if (!history.find_withdrawn_names(record, manifest).empty() ||
+        (is_later &&
+         (record.batch_name() == reservation.batch_name() ||
+          std::ranges::any_of(history.load_manifest(record).sample_names(),
+                              [&](const auto& name) { return names.contains(name); })))) {
+      return make_error(ErrorCode::kConflict,
+                        R"(the parts of batch "{}" are left out, because batch "{}" has since )"
+                        "had their name or samples",
+                        reservation.batch_name(), record.batch_name());
+    }
+  }
+  return {};
+}
+
 RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan& plan,
                              const Copies& copies) {
   const proto::BatchRecord& record = plan.reservation();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "catalog/history_merge.h"
 #include "catalog/stripe_recovery.h"
 #include "etcd/transaction.h"
@@ -13,9 +14,13 @@
 /// Restores the finished parts of uncommitted batches from their events. No I/O.
 namespace fidelis {
 
-/// Returns the latest plan of each batch name that has no commit. An abort is no event, so the
-/// caller asks the nodes for it.
+/// Returns the latest plan of each batch name that has no commit or abort. Earlier releases wrote
+/// no event for an abort, so the caller also asks the nodes for it.
 std::vector<proto::PartPlan> list_uncommitted_plans(const MergedHistory& history);
+
+/// A commit relies on its reservation, so none is restored that a catalog has been without.
+/// Errors: kConflict if a batch has taken the name or a sample of `plan` since.
+Status check_reservation(const MergedHistory& history, const proto::PartPlan& plan);
 
 struct RecoveredParts {
   /// Empty when no part is complete.

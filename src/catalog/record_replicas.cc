@@ -227,27 +227,31 @@ Status RecordReplicas::replicate_history(uint32_t epoch_number,
       make_put_request(name, epoch_number), 0, [&] { return Buffer(content); }, state);
 }
 
+Result<proto::EventRecord> RecordReplicas::read_event(const std::string& name) {
+  auto copies = read_copies<proto::EventRecord>(name);
+  std::vector<size_t>& holders = holders_[name];
+  if (holders.empty()) return proto::EventRecord();
+  // Any one copy may be the only one with the content.
+  for (const size_t index : holders) {
+    if (copies.contains(index) && make_record_name(copies[index].event()) == name) continue;
+    return make_error(ErrorCode::kUnavailable, "node_id={} has not returned its record {}",
+                      nodes_[index].node_id(), name);
+  }
+  const auto get_content_size = [](const auto& copy) { return copy.second.paged_content().size(); };
+  auto& best_copy = *std::ranges::max_element(copies, {}, get_content_size);
+  std::erase_if(holders, [&](size_t index) {
+    return get_content_size(*copies.find(index)) < get_content_size(best_copy);
+  });
+  return std::move(best_copy.second);
+}
+
 Result<std::vector<proto::EventRecord>> RecordReplicas::read_events() {
   std::vector names(listing_.event_record_names.begin(), listing_.event_record_names.end());
   std::ranges::sort(names, std::greater(),
                     [&](const std::string& name) { return holders_.at(name).size(); });
-  const auto get_content_size = [](const auto& copy) { return copy.second.paged_content().size(); };
   std::vector<proto::EventRecord> records;
-  for (const std::string& name : names) {
-    auto copies = read_copies<proto::EventRecord>(name);
-    std::vector<size_t>& holders = holders_.at(name);
-    // Any one copy may be the only one with the content.
-    for (const size_t index : holders) {
-      if (copies.contains(index) && make_record_name(copies[index].event()) == name) continue;
-      return make_error(ErrorCode::kUnavailable, "node_id={} has not returned its record {}",
-                        nodes_[index].node_id(), name);
-    }
-    auto& best_copy = *std::ranges::max_element(copies, {}, get_content_size);
-    std::erase_if(holders, [&](size_t index) {
-      return get_content_size(*copies.find(index)) < get_content_size(best_copy);
-    });
-    records.push_back(std::move(best_copy.second));
-  }
+  records.reserve(names.size());
+  for (const std::string& name : names) records.push_back(FIDELIS_TRY(read_event(name)));
   return records;
 }
 

@@ -68,8 +68,10 @@ class RecordReplicas {
   Status replicate_history(uint32_t epoch_number,
                            std::span<const proto::CatalogEvent> events) const;
 
-  /// Returns the most complete copy of each listed event record, those with more copies first. A
+  /// Returns the most complete copy of an event's record, or an empty record if none is listed. A
   /// copy that lacks the paged content counts as missing from then on. Errors: kUnavailable.
+  Result<proto::EventRecord> read_event(const std::string& name);
+  /// Reads each listed event record, and returns those with more copies first.
   Result<std::vector<proto::EventRecord>> read_events();
   /// Brings each event's record, in order, to 7 machines, or to all that accept it; `make_record`
   /// is called only if a copy is missing. Errors: kUnavailable when fewer than 4 machines then hold

@@ -46,6 +46,11 @@ Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
     }
     for (const proto::CatalogWrite& write : record.event().writes()) {
       if (write.key() != request.batch_key()) continue;
+      // Another history may have committed the attempt, so an abort's event proves nothing.
+      if (proto::BatchRecord batch;
+          batch.ParseFromString(write.value()) && batch.state() == proto::BATCH_STATE_ABORTED) {
+        continue;
+      }
       response.add_record_digests(compute_digest(view_as_bytes(write.value())).serialize_bytes());
     }
   }

@@ -268,6 +268,52 @@ def test_recovery_keeps_an_event_that_only_a_fenced_catalog_has(cluster, add_bat
     assert cluster.view_records() == expected
 
 
+def lose_and_recover_catalog(cluster, *options):
+    cluster.stop_cluster()
+    for directory in cluster.directory.glob("machines/*/etcd"):
+        shutil.rmtree(directory)
+    cluster.start_cluster("--no-wait")
+    return cluster.run_command("admin", "recover-catalog", *options).stderr
+
+
+def test_expired_parts_stay_aborted(start_cluster, tmp_path):
+    cluster = start_cluster(coordinator_options={"part_retention_seconds": 1})
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.ingest_batch("draft", "--part=1/1", write_small_vcf(tmp_path / "a.vcf", ["A"]))
+    # The events are the plan, the part and the abort.
+    wait_until(lambda: count_record_machines(cluster) == [7, 7, 7])
+    cluster.coordinator_options = {"part_retention_seconds": 3600}
+    lose_and_recover_catalog(cluster)
+    with pytest.raises(RuntimeError, match="has no parts"):
+        cluster.ingest_batch("draft", "--commit")
+    cluster.wait_for_chunks()
+    assert not list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))
+
+
+def test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later(cluster, tmp_path):
+    paths = {name: write_small_vcf(tmp_path / f"{name}.vcf", [name]) for name in "ABC"}
+    cluster.ingest_batch("again", paths["A"])
+    cluster.ingest_batch("once", paths["B"])
+    cluster.ingest_batch("draft", "--part=1/1", paths["C"])
+    cluster.stop_cluster()
+    chunks = {path: path.read_bytes() for path in cluster.directory.rglob("*.chunk")}
+    for path in chunks:
+        path.unlink()
+    assert "batch_count=0" in lose_and_recover_catalog(cluster, "--allow-incomplete")
+    cluster.ingest_batch("again", paths["A"])
+    cluster.ingest_batch("final", paths["C"])
+    cluster.run_command("withdraw", "--yes", "C")
+    cluster.run_command("freeze", "create", "paper")
+    expected = cluster.view_records("--freeze=paper")
+
+    cluster.stop_cluster()
+    for path, content in chunks.items():
+        path.write_bytes(content)
+    assert 'the parts of batch "draft" are left out' in lose_and_recover_catalog(cluster)
+    assert cluster.run_command("samples").stdout.split() == ["B", "A"]
+    assert cluster.view_records("--freeze=paper") == expected
+
+
 def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add_batch, tmp_path):
     cluster = start_cluster(environment={"FIDELIS_FAILPOINT_DIRECTORY": str(tmp_path)})
     cluster.run_command("admin", "pause-maintenance")

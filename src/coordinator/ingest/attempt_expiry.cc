@@ -20,11 +20,12 @@ Transaction require_no_change(const CatalogSnapshot& snapshot, const std::string
 
 }  // namespace
 
-AttemptExpiry::AttemptExpiry(Catalog& catalog, Duration timeout, Duration part_retention)
-    : catalog_(catalog),
-      timeout_(timeout),
-      part_retention_(part_retention),
-      interval_(std::min<Duration>(1s, timeout / 4)),
+AttemptExpiry::AttemptExpiry(const CoordinatorContext& context)
+    : context_(context),
+      catalog_(context.catalog),
+      timeout_(context.config.ingest_timeout),
+      part_retention_(context.config.part_retention),
+      interval_(std::min<Duration>(1s, timeout_ / 4)),
       task_(interval_, [this] { expire_attempts(); }) {}
 
 void AttemptExpiry::expire_attempts() {
@@ -39,7 +40,7 @@ void AttemptExpiry::expire_attempts() {
     if (std::optional<PartSet> parts = PartSet::load_parts(snapshot, attempt_id)) {
       expire_parts(snapshot, *batch, std::move(*parts));
     } else if (observe_key(snapshot, lease_key) >= timeout_) {
-      abort_attempt(*batch,
+      abort_attempt(snapshot, *batch,
                     fmt::format("it was not renewed for {} s", convert_to_seconds(timeout_)),
                     require_no_change(snapshot, lease_key));
     }
@@ -71,17 +72,16 @@ void AttemptExpiry::expire_parts(const CatalogSnapshot& snapshot, const Batch& b
              (parts.finished_parts.empty() ||
               observe_key(snapshot, keys.allocation) >= part_retention_)) {
     parts.add_guards(transaction);
-    abort_attempt(batch,
+    abort_attempt(snapshot, batch,
                   parts.finished_parts.empty() ? "its parts were not renewed"
                                                : "its parts were not committed in time",
                   std::move(transaction));
   }
 }
 
-void AttemptExpiry::abort_attempt(const Batch& batch, const std::string& reason,
-                                  Transaction guards) {
-  add_batch_removal(batch, proto::BATCH_STATE_ABORTED, reason, guards);
-  if (catalog_.commit_transaction(std::move(guards))) {
+void AttemptExpiry::abort_attempt(const CatalogSnapshot& snapshot, const Batch& batch,
+                                  const std::string& reason, Transaction guards) {
+  if (commit_abort(context_, snapshot, batch, reason, std::move(guards))) {
     log_info("aborted the ingest of batch_name={}: {}", batch.record.batch_name(), reason);
   }
 }

@@ -4,18 +4,18 @@
 #include <string>
 
 #include "base/periodic_task.h"
-#include "catalog/catalog.h"
+#include "catalog/coordinator_context.h"
 #include "catalog/part_set.h"
 
 namespace fidelis {
 
-/// Aborts attempts, and fences part writers, whose lease key has not been rewritten for `timeout`.
+/// Aborts attempts, and fences part writers, whose lease key is unchanged for `ingest_timeout`.
 /// An attempt with a finished part lasts for `part_retention` after its last writer. Every
 /// coordinator runs one and measures on its own monotonic clock; time without a catalog quorum does
 /// not count.
 class AttemptExpiry {
  public:
-  AttemptExpiry(Catalog& catalog, Duration timeout, Duration part_retention);
+  explicit AttemptExpiry(const CoordinatorContext& context);
 
  private:
   struct Observation {
@@ -25,10 +25,12 @@ class AttemptExpiry {
 
   void expire_attempts();
   void expire_parts(const CatalogSnapshot& snapshot, const Batch& batch, PartSet parts);
-  void abort_attempt(const Batch& batch, const std::string& reason, Transaction guards);
+  void abort_attempt(const CatalogSnapshot& snapshot, const Batch& batch, const std::string& reason,
+                     Transaction guards);
   /// Returns for how long `key` has been observed without a change. Call it once in each interval.
   Duration observe_key(const CatalogSnapshot& snapshot, const std::string& key);
 
+  const CoordinatorContext& context_;
   Catalog& catalog_;
   const Duration timeout_;
   const Duration part_retention_;

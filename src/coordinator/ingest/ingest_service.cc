@@ -5,6 +5,7 @@
 #include "catalog/attempt_evidence.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/withdrawal_migration.h"
 #include "coordinator/add_method.h"
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/part_transitions.h"
@@ -65,7 +66,7 @@ IngestService::IngestService(const CoordinatorContext& context, MatrixIndexCache
       indexes_(indexes),
       placer_(placer),
       part_service_(context),
-      expiry_(context.catalog, context.config.ingest_timeout, context.config.part_retention) {
+      expiry_(context) {
   constexpr Access kAccess = Access::kIngesterOrAbove;
   context.server.add_method<proto::BeginIngestRequest>(
       kAccess, context.pool,
@@ -113,7 +114,10 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
   }
   FIDELIS_TRY(check_batch_conflicts(manifest, snapshot, *index));
   // The commit need not repeat this: a reserved name is in no batch, and cannot be withdrawn.
-  if (!request.allows_reused_names()) FIDELIS_TRY(check_reused_names(manifest, snapshot));
+  if (!request.allows_reused_names()) {
+    FIDELIS_TRY(migrate_withdrawn_names(context_, snapshot));
+    FIDELIS_TRY(check_reused_names(manifest, snapshot));
+  }
   if (const Batch* reserved = find_reserved_batch(snapshot, manifest.batch_name())) {
     std::optional<PartSet> parts = PartSet::load_parts(snapshot, reserved->record.attempt_id());
     const auto part_index =
@@ -346,28 +350,28 @@ Result<proto::PagedValue> IngestService::write_manifest(const proto::Manifest& m
 }
 
 Result<proto::Empty> IngestService::abort_ingest(const proto::AbortIngestRequest& request) {
-  return retry_transaction(
-      context_.catalog, [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
-        const Batch* batch = snapshot.find_batch(request.attempt_id());
-        if (batch == nullptr || !batch->is_ingesting()) return proto::Empty();
-        Transaction transaction;
-        bool ends_attempt = true;
-        if (auto parts = PartSet::load_parts(snapshot, request.attempt_id());
-            parts && request.writer_id() != 0) {
-          const proto::PartWriter* writer = parts->find_writer(request.writer_id());
-          if (writer == nullptr) return proto::Empty();
-          ends_attempt = !parts->has_other_parts(writer->part_index());
-          if (ends_attempt) parts->add_guards(transaction);
-        }
-        if (ends_attempt) {
-          add_batch_removal(*batch, proto::BATCH_STATE_ABORTED, "its client ended it", transaction);
-        } else {
-          transaction.delete_key(
-              PartKeys(request.attempt_id()).make_lease_key(request.writer_id()));
-        }
+  FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
+    const Batch* batch = snapshot.find_batch(request.attempt_id());
+    if (batch == nullptr || !batch->is_ingesting()) return {};
+    Transaction transaction;
+    if (auto parts = PartSet::load_parts(snapshot, request.attempt_id());
+        parts && request.writer_id() != 0) {
+      const proto::PartWriter* writer = parts->find_writer(request.writer_id());
+      if (writer == nullptr) return {};
+      if (parts->has_other_parts(writer->part_index())) {
+        transaction.delete_key(PartKeys(request.attempt_id()).make_lease_key(request.writer_id()));
         FIDELIS_TRY(context_.catalog.commit_transaction(std::move(transaction)));
-        return proto::Empty();
-      });
+        return {};
+      }
+      parts->add_guards(transaction);
+    }
+    return commit_abort(context_, snapshot, *batch, "its client ended it", std::move(transaction));
+  }));
+  if (has_abort_event(*FIDELIS_TRY(context_.catalog.synchronize_snapshot()),
+                      request.attempt_id())) {
+    FIDELIS_TRY(context_.event_log.replicate_events());
+  }
+  return proto::Empty();
 }
 
 }  // namespace fidelis

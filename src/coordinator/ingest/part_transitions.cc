@@ -10,6 +10,7 @@
 
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_keys.h"
+#include "catalog/event_history.h"
 
 namespace fidelis {
 namespace {
@@ -105,6 +106,28 @@ void add_window_release(PartSet parts, uint64_t writer_id, uint32_t stripe_index
   indexes.erase(std::remove(indexes.begin(), indexes.end(), stripe_index), indexes.end());
   transaction.require_presence(PartKeys(parts.attempt_id).make_lease_key(writer_id));
   parts.add_allocation_change(transaction);
+}
+
+Status commit_abort(const CoordinatorContext& context, const CatalogSnapshot& snapshot,
+                    const Batch& batch, const std::string& reason, Transaction guards) {
+  const std::string plan_key = PartKeys(batch.record.attempt_id()).plan;
+  guards.require_revision(plan_key, snapshot.get_mod_revision(plan_key));
+  add_batch_removal(batch, proto::BATCH_STATE_ABORTED, reason, guards);
+  if (snapshot.parse_value<proto::PartPlan>(plan_key).sequence() != 0) {
+    FIDELIS_TRY(context.event_log.append_event(snapshot, std::move(guards)));
+  } else {
+    FIDELIS_TRY(context.catalog.commit_transaction(std::move(guards)));
+  }
+  return {};
+}
+
+bool has_abort_event(const CatalogSnapshot& snapshot, uint64_t attempt_id) {
+  const Batch* batch = snapshot.find_batch(attempt_id);
+  if (batch == nullptr || batch->record.state() != proto::BATCH_STATE_ABORTED) return false;
+  const std::string key = make_batch_key(attempt_id);
+  return std::ranges::any_of(list_events(snapshot), [&](const proto::CatalogEvent& event) {
+    return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) != 0;
+  });
 }
 
 Status check_all_parts_finished(const PartSet& parts) {

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "catalog/catalog.h"
+#include "catalog/coordinator_context.h"
 #include "catalog/part_set.h"
 #include "proto/coordinator.pb.h"
 
@@ -34,6 +34,13 @@ bool has_window_capacity(const proto::PartAllocation& allocation, const proto::P
 /// Adds the removal of a stripe from the write window, guarded by the lease of its writer.
 void add_window_release(PartSet parts, uint64_t writer_id, uint32_t stripe_index,
                         Transaction& transaction);
+
+/// Aborts `batch` if `guards` hold. Once its plan is in an event, so is its abort, and a recovery
+/// does not restore it. Errors: those of EventLog::append_event().
+Status commit_abort(const CoordinatorContext& context, const CatalogSnapshot& snapshot,
+                    const Batch& batch, const std::string& reason, Transaction guards);
+
+bool has_abort_event(const CatalogSnapshot& snapshot, uint64_t attempt_id);
 
 /// Errors: kFailedPrecondition, which lists the missing parts.
 Status check_all_parts_finished(const PartSet& parts);

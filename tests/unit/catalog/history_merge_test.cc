@@ -18,8 +18,9 @@ using ::testing::IsEmpty;
 
 struct TestHistory {
   void add_event(const std::string& key, const google::protobuf::MessageLite& value) {
-    proto::CatalogEvent event =
-        make_next_event(records.empty() ? proto::CatalogEvent() : records.back().event(), 0);
+    proto::CatalogEvent event = make_next_event(
+        records.empty() ? proto::CatalogEvent() : records.back().event(), epoch_number);
+    if (!has_digests) event.clear_previous_digest();
     event.add_writes()->set_key(key);
     event.mutable_writes(0)->set_value(value.SerializeAsString());
     *records.emplace_back().mutable_event() = event;
@@ -56,6 +57,24 @@ struct TestHistory {
     add_event(kFreezePrefix + name, freeze);
   }
 
+  /// Appends the event that ends a recovery.
+  void end_recovery(std::initializer_list<uint64_t> absent_sequences = {}) {
+    epoch_number += has_digests;
+    add_event("", proto::FreezeRecord());
+    proto::CatalogEvent& event = *records.back().mutable_event();
+    event.clear_writes();
+    event.mutable_absent_sequences()->Assign(absent_sequences.begin(), absent_sequences.end());
+  }
+
+  std::set<std::string> list_record_names() const {
+    std::set<std::string> names;
+    for (const auto& record : records) names.insert(make_record_name(record.event()));
+    return names;
+  }
+
+  /// False for release 0.1.0.
+  bool has_digests = true;
+  uint32_t epoch_number = 0;
   std::vector<proto::EventRecord> records;
   std::map<uint64_t, proto::BatchRecord> batches;
 };
@@ -85,6 +104,16 @@ class HistoryMergeTest : public ::testing::Test {
     proto::BatchRecord record;
     record.ParseFromString(merged_.values.at(make_batch_key(attempt_id)));
     return record;
+  }
+
+  std::vector<uint64_t> list_frozen_attempts(const std::string& name) const {
+    proto::FreezeRecord freeze;
+    freeze.ParseFromString(merged_.values.at(kFreezePrefix + name));
+    std::vector<uint64_t> attempt_ids;
+    for (const proto::BatchRecord& record : merged_.list_batches()) {
+      if (is_in_freeze(record, freeze)) attempt_ids.push_back(record.attempt_id());
+    }
+    return attempt_ids;
   }
 
   TestHistory kept_;
@@ -159,6 +188,89 @@ TEST_F(HistoryMergeTest, MissingRecordsAreLosses) {
   kept_.create_freeze("v1");
   EXPECT_THAT(merge_histories({kept_.records.back()}, {.sequence = 3}, 1).losses,
               ElementsAre(HasSubstr("sequence=1"), HasSubstr("sequence=3")));
+}
+
+TEST_F(HistoryMergeTest, ReturnedBatchIsOnlyInTheFreezesThatHadIt) {
+  kept_.create_freeze("before");
+  kept_.end_recovery({1});
+  kept_.commit_batch(2, "next", "de");
+  kept_.create_freeze("after");
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_THAT(list_frozen_attempts("before"), ElementsAre(1));
+  EXPECT_THAT(list_frozen_attempts("after"), ElementsAre(2));
+}
+
+TEST_F(HistoryMergeTest, ReturnedBatchYieldsToItsRepeatedIngest) {
+  kept_.withdraw_sample(1, 0);
+  kept_.end_recovery({1, 2});
+  kept_.commit_batch(2, "again", "abc");
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_THAT(merged_.losses, IsEmpty());
+  EXPECT_FALSE(merged_.values.contains(make_batch_key(1)));
+  EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), ElementsAre(0));
+
+  kept_.batches[2].set_state(proto::BATCH_STATE_WITHDRAWN);
+  kept_.batches[2].clear_manifest();
+  kept_.add_event(make_batch_key(2), kept_.batches[2]);
+  merged_ = merge_histories(kept_.records, {}, 2);
+  EXPECT_FALSE(merged_.values.contains(make_batch_key(1)));
+  EXPECT_THAT(merged_.absent_sequences, ElementsAre(1));
+}
+
+TEST_F(HistoryMergeTest, ReusedNameOfAWithdrawnSampleSupersedesNothing) {
+  kept_.withdraw_sample(1, 0);
+  kept_.commit_batch(2, "reuse", "ad");
+  merged_ = merge_histories(kept_.records, {}, 1);
+  EXPECT_EQ(merged_.list_batches().size(), 2);
+  EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), IsEmpty());
+}
+
+/// Release 0.1.0 lost the commit of batch 3, and its recovery continued without it.
+class ReleaseHistoryTest : public HistoryMergeTest {
+ protected:
+  ReleaseHistoryTest() {
+    kept_.has_digests = other_.has_digests = false;
+    other_.commit_batch(3, "late", "fg");
+    kept_.end_recovery();
+  }
+
+  /// The lost history has more copies.
+  void merge_records(const std::set<std::string>& history_names) {
+    std::vector<proto::EventRecord> records = other_.records;
+    records.insert(records.end(), kept_.records.begin() + 1, kept_.records.end());
+    merged_ = merge_histories(records, {}, 1, history_names);
+  }
+};
+
+TEST_F(ReleaseHistoryTest, HistoryRecordSeparatesHistoriesOfAnyLength) {
+  kept_.commit_batch(2, "next", "de");
+  kept_.create_freeze("paper");
+  for (const char* name : {"v1", "v2", "v3", "v4"}) {
+    other_.create_freeze(name);
+    merge_records(kept_.list_record_names());
+    EXPECT_THAT(merged_.losses, IsEmpty());
+    EXPECT_THAT(merged_.warnings, IsEmpty());
+    EXPECT_THAT(list_frozen_attempts("paper"), ElementsAre(1, 2));
+    EXPECT_THAT(list_frozen_attempts(name), ElementsAre(1, 3));
+  }
+}
+
+TEST_F(ReleaseHistoryTest, RecoveryEventIsPreferredWithoutAHistoryRecord) {
+  kept_.commit_batch(2, "late", "fg");
+  kept_.create_freeze("paper");
+  merge_records({});
+  EXPECT_THAT(merged_.losses, IsEmpty());
+  EXPECT_THAT(list_frozen_attempts("paper"), ElementsAre(1, 2));
+  EXPECT_FALSE(merged_.values.contains(make_batch_key(3)));
+}
+
+TEST_F(ReleaseHistoryTest, UndecidableHistoryIsReportedAndKeepsEveryWithdrawal) {
+  other_.withdraw_sample(1, 0);
+  kept_.create_freeze("paper");
+  kept_.withdraw_sample(1, 1);
+  merge_records({});
+  EXPECT_THAT(merged_.losses, ElementsAre(HasSubstr("sequence=3")));
+  EXPECT_THAT(get_batch(1).withdrawn_sample_indexes(), ElementsAre(1, 0));
 }
 
 }  // namespace

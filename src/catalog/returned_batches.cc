@@ -1,0 +1,108 @@
+#include "catalog/returned_batches.h"
+
+#include <algorithm>
+#include <ranges>
+#include <unordered_set>
+
+#include "catalog/catalog_keys.h"
+#include "catalog/catalog_snapshot.h"
+
+namespace fidelis {
+namespace {
+
+bool ends_recovery(const proto::CatalogEvent& event) {
+  return event.epoch_number() != 0 && event.writes().empty() && event.merged_record_names().empty();
+}
+
+/// The batch names and sample names of some batches.
+class TakenNames {
+ public:
+  void add_batch(const proto::BatchRecord& record, const proto::Manifest& manifest) {
+    batch_names_.insert(record.batch_name());
+    sample_names_.insert(manifest.sample_names().begin(), manifest.sample_names().end());
+  }
+
+  /// Ignores the withdrawn samples of `record`, whose names a later batch may reuse.
+  bool overlaps_batch(const proto::BatchRecord& record, const proto::Manifest& manifest) const {
+    const std::unordered_set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
+                                               record.withdrawn_sample_indexes().end());
+    for (int index = 0; index < manifest.sample_names_size(); ++index) {
+      if (sample_names_.contains(manifest.sample_names(index)) &&
+          !withdrawn_indexes.contains(index)) {
+        return true;
+      }
+    }
+    return batch_names_.contains(record.batch_name());
+  }
+
+ private:
+  std::unordered_set<std::string> batch_names_;
+  std::unordered_set<std::string> sample_names_;
+};
+
+}  // namespace
+
+std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged) {
+  std::set<uint64_t> absent_sequences;
+  for (const proto::CatalogEvent& event : merged.events | std::views::filter(ends_recovery)) {
+    absent_sequences = {event.absent_sequences().begin(), event.absent_sequences().end()};
+  }
+  std::vector<proto::BatchRecord> records = merged.list_batches();
+  std::ranges::sort(records, std::greater(), &proto::BatchRecord::commit_sequence);
+  TakenNames committed_names;
+  TakenNames withdrawn_names;
+  std::vector<proto::BatchRecord> superseded;
+  for (const proto::BatchRecord& record : records) {
+    const proto::Manifest manifest = merged.load_manifest(record);
+    if (record.state() == proto::BATCH_STATE_WITHDRAWN) withdrawn_names.add_batch(record, manifest);
+    if (record.state() != proto::BATCH_STATE_COMMITTED) continue;
+    if (absent_sequences.contains(record.commit_sequence()) &&
+        withdrawn_names.overlaps_batch(record, manifest)) {
+      merged.warnings.push_back(fmt::format(
+          R"(batch "{}" with attempt_id={:016x} is left out, because a batch that replaced it has )"
+          "been withdrawn",
+          record.batch_name(), record.attempt_id()));
+    } else if (!manifest.sample_names().empty() &&
+               committed_names.overlaps_batch(record, manifest)) {
+      superseded.insert(superseded.begin(), record);
+    } else {
+      committed_names.add_batch(record, manifest);
+      continue;
+    }
+    merged.values.erase(make_batch_key(record.attempt_id()));
+    merged.absent_sequences.insert(record.commit_sequence());
+  }
+  return superseded;
+}
+
+EventValues exclude_absent_batches(const MergedHistory& merged) {
+  const std::vector<proto::BatchRecord> records = merged.list_batches();
+  std::vector<const proto::BatchRecord*> absent_records;
+  EventValues writes;
+  for (const proto::CatalogEvent& event : merged.events) {
+    if (ends_recovery(event)) {
+      absent_records.clear();
+      for (const proto::BatchRecord& record : records) {
+        if (std::ranges::count(event.absent_sequences(), record.commit_sequence()) != 0) {
+          absent_records.push_back(&record);
+        }
+      }
+    }
+    for (const proto::CatalogWrite& write : event.writes()) {
+      proto::FreezeRecord freeze;
+      if (!write.key().starts_with(kFreezePrefix) ||
+          !freeze.ParseFromString(merged.values.at(write.key())) ||
+          freeze.sequence() != event.sequence()) {
+        continue;
+      }
+      for (const proto::BatchRecord* record : absent_records) {
+        if (!is_in_freeze(*record, freeze)) continue;
+        freeze.add_excluded_attempt_ids(record->attempt_id());
+        writes[write.key()] = freeze.SerializeAsString();
+      }
+    }
+  }
+  return writes;
+}
+
+}  // namespace fidelis

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <vector>
+
+#include "catalog/history_merge.h"
+
+// An incomplete recovery leaves a batch out and keeps its place among the events. When its records
+// and chunks return, the events that followed were not checked against it. No I/O.
+
+namespace fidelis {
+
+/// Removes from `merged.values` each committed batch whose name, or one of whose samples, a later
+/// batch has taken. Returns them in commit order, except those whose successor has been withdrawn:
+/// they stay out, with a warning.
+std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged);
+
+/// Returns the writes that exclude each batch from the freezes that were created without it.
+EventValues exclude_absent_batches(const MergedHistory& merged);
+
+}  // namespace fidelis
