@@ -144,7 +144,6 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced) {
     listed_disks_ = std::move(disks);
   }
   audit_time_ = Clock::now();
-  replicas_.emplace(replicas);
   if (replicas.get_nodes().size() != live_nodes.size()) {
     audited_fingerprint_ = 0;
     return make_error(ErrorCode::kUnavailable,
@@ -152,7 +151,9 @@ Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced) {
                       replicas.get_nodes().size(), live_nodes.size());
   }
   audited_fingerprint_ = fingerprint;
-  return {};
+  // A drained machine may be switched off next, with the chunks that an older catalog refers to.
+  if (!is_forced || position.sequence == 0) return {};
+  return context_.event_log.write_watermark(position.revision);
 }
 
 /// A catalog that keeps changing gets a watermark only now and then, since each costs 7 fsyncs.
@@ -162,7 +163,7 @@ void CatalogGuard::update_watermark(CatalogPosition position) {
       (is_changing && Clock::now() < watermark_time_ + kWatermarkInterval)) {
     return;
   }
-  if (!replicas_->write_watermark(position)) return;
+  if (!context_.event_log.write_watermark(position.revision)) return;
   watermark_ = position;
   watermark_time_ = Clock::now();
 }

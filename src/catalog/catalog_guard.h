@@ -28,8 +28,8 @@ class CatalogGuard {
 
   /// Audits the records now; for the maintenance leader. On success every live node has listed its
   /// records, each is on 7 undrained machines (or on all that accept it, and at least 4), and the
-  /// machine list is current. Thread-safe. Errors: kUnavailable; those of a node's write;
-  /// kFailedPrecondition for a catalog that needs a recovery.
+  /// machine list and the watermark are current. Thread-safe. Errors: kUnavailable; those of a
+  /// node's write; kFailedPrecondition for a catalog that needs a recovery.
   Status settle_records();
 
  private:
@@ -55,8 +55,6 @@ class CatalogGuard {
   uint64_t audited_fingerprint_ FIDELIS_GUARDED_BY(audit_mutex_) = 0;
   TimePoint audit_time_ FIDELIS_GUARDED_BY(audit_mutex_);
   std::set<std::pair<uint32_t, uint64_t>> listed_disks_ FIDELIS_GUARDED_BY(audit_mutex_);
-  /// Of that audit.
-  std::optional<RecordReplicas> replicas_ FIDELIS_GUARDED_BY(audit_mutex_);
   CatalogPosition observed_position_ FIDELIS_GUARDED_BY(audit_mutex_);
   CatalogPosition watermark_ FIDELIS_GUARDED_BY(audit_mutex_);
   TimePoint watermark_time_ FIDELIS_GUARDED_BY(audit_mutex_);

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/periodic_task.h"
 #include "catalog/attempt_evidence.h"
+#include "catalog/batch_compatibility.h"
 #include "catalog/batch_transitions.h"
 #include "catalog/catalog_guard.h"
 #include "catalog/catalog_keys.h"
@@ -19,6 +20,7 @@
 #include "catalog/part_recovery.h"
 #include "catalog/part_set.h"
 #include "catalog/stripe_recovery.h"
+#include "executor/chunk_recovery.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
 #include "model/stripe_record.h"
@@ -125,9 +127,22 @@ class CatalogRecovery {
     std::vector<proto::EventRecord> records = FIDELIS_TRY(replicas_.read_events());
     for (const auto& record : records)
       FIDELIS_TRY(check_format_version(kCatalogFormat, record.format_version()));
+    Status read_status;
+    const auto compare_batches = [&](const auto& manifest, const auto& earlier) -> Status {
+      Status status = compare_stored_batches(
+          manifest, earlier, std::bind_front(&CatalogRecovery::load_site_chunk, this));
+      if (status || status.has_code(ErrorCode::kFailedPrecondition)) return status;
+      // restore_content() reports a stripe with too few chunks.
+      if (!status.has_code(ErrorCode::kNotFound) && read_status) {
+        read_status =
+            status.get_error().is_retryable() ? status : tolerate_loss(status.get_error());
+      }
+      return {};
+    };
     history_ =
         merge_histories(std::move(records), watermark, get_epoch_number(snapshot_.get_epoch()),
-                        FIDELIS_TRY(replicas_.read_history_names()));
+                        FIDELIS_TRY(replicas_.read_history_names()), compare_batches);
+    FIDELIS_TRY(read_status);
     for (const std::string& loss : history_.losses) {
       FIDELIS_TRY(tolerate_loss({ErrorCode::kNotFound, loss}));
     }
@@ -224,6 +239,37 @@ class CatalogRecovery {
     return put_value(make_batch_key(attempt_id), record.SerializeAsString());
   }
 
+  /// Errors: kNotFound when its stripe has too few chunks; those of recover_chunk().
+  Result<Buffer> load_site_chunk(uint64_t attempt_id, uint32_t site_group_index) {
+    if (!compared_stripes_.contains(attempt_id)) {
+      std::vector<RecoveredStripe> stripes;
+      for (auto& [index, copies] : FIDELIS_TRY(collect_copies(attempt_id))) {
+        stripes.push_back(recover_stripe(std::move(copies)));
+      }
+      compared_stripes_[attempt_id] = std::move(stripes);
+    }
+    NodeEndpoints nodes;
+    for (const proto::HeartbeatRequest& node : replicas_.get_nodes()) {
+      proto::NodeEndpoint& endpoint = *nodes.Add();
+      endpoint.set_node_id(node.node_id());
+      endpoint.set_address(node.address());
+      endpoint.set_is_live(true);
+    }
+    for (const auto& [stripe, is_readable] : compared_stripes_[attempt_id]) {
+      const auto slot = std::ranges::find_if(stripe.slots(), [&](const proto::Slot& candidate) {
+        return candidate.kind() == proto::SLOT_KIND_SITE &&
+               candidate.site_group_index() == site_group_index;
+      });
+      if (!is_readable || slot == stripe.slots().end()) continue;
+      return FIDELIS_TRY(recover_chunk(context_.session.get_rpc_client(), nodes, stripe,
+                                       slot - stripe.slots().begin(), false,
+                                       {.traffic_class = proto::TRAFFIC_CLASS_MAINTENANCE}))
+          .payload.load_all();
+    }
+    return make_error(ErrorCode::kNotFound, "no live node holds site_group_index={}",
+                      site_group_index);
+  }
+
   /// Returns the attempt's chunk files by stripe index.
   Result<std::map<uint32_t, std::vector<DescribedChunk>>> collect_copies(
       uint64_t attempt_id) const {
@@ -293,6 +339,8 @@ class CatalogRecovery {
   int64_t fence_revision_ = 0;
 
   MergedHistory history_;
+  /// By attempt ID.
+  std::map<uint64_t, std::vector<RecoveredStripe>> compared_stripes_;
   Transaction pending_;
   size_t pending_bytes_ = 0;
   proto::RecoverCatalogResponse response_;

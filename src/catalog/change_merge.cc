@@ -146,9 +146,26 @@ class ChangeMerger {
               is_identical ? "the same content" : "other content for some of its samples"));
     }
     if (is_left_out || !apply_batch_withdrawals(manifest, record)) return;
+    if (const Status status = compare_with_unknown_batches(record); !status) {
+      if (is_commit) merged_.losses.push_back(status.get_error().message);
+      return;
+    }
     if (is_name_taken) rename_batch(std::move(manifest), record);
     record.set_commit_sequence(sequence_);
     write_batch(record);
+  }
+
+  /// Its ingest has compared `record` only with the batches of its own history.
+  Status compare_with_unknown_batches(const BatchRecord& record) const {
+    for (const BatchRecord& other : list_committed_batches(merged_.values)) {
+      if (origin_values_.contains(make_batch_key(other.attempt_id()))) continue;
+      if (const Status status = merged_.compare_batches(record, other); !status) {
+        return status.get_error().add_context(fmt::format(
+            R"(batch "{}" with attempt_id={:016x} is left out, because it cannot join batch "{}")",
+            record.batch_name(), record.attempt_id(), other.batch_name()));
+      }
+    }
+    return {};
   }
 
   /// The repeated ingest may have been withdrawn since, or some of its samples and then the batch.

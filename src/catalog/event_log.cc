@@ -1,5 +1,8 @@
 #include "catalog/event_log.h"
 
+#include <algorithm>
+
+#include "base/random.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/event_history.h"
 #include "catalog/part_set.h"
@@ -8,6 +11,14 @@
 
 namespace fidelis {
 namespace {
+
+/// A watermark goes to 7 of this many machines, so that it does not call every node.
+constexpr size_t kWatermarkCandidateCount = 10;
+
+std::set<std::string> list_drained_machines(const CatalogSnapshot& snapshot) {
+  const auto drains = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
+  return {drains.drained_machines().begin(), drains.drained_machines().end()};
+}
 
 proto::EventRecord make_event_record(const CatalogSnapshot& snapshot,
                                      const proto::CatalogEvent& event) {
@@ -69,13 +80,33 @@ Status EventLog::replicate_events() const {
 Status EventLog::replicate_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas,
                                   std::optional<uint32_t> epoch_number) {
   if (!epoch_number) epoch_number = get_position(snapshot).epoch_number;
-  const auto drains = snapshot.parse_value<proto::MaintenanceSettings>(kDrainsKey);
-  replicas.set_drained_machines(
-      {drains.drained_machines().begin(), drains.drained_machines().end()});
+  replicas.set_drained_machines(list_drained_machines(snapshot));
   const std::vector<proto::CatalogEvent> events = list_events(snapshot);
   FIDELIS_TRY(replicas.replicate_history(*epoch_number, events));
   return replicas.replicate_events(*epoch_number, events,
                                    std::bind_front(make_event_record, std::cref(snapshot)));
+}
+
+Status EventLog::write_watermark(int64_t revision) {
+  const MutexLock lock(watermark_mutex_);
+  const SnapshotPointer snapshot = catalog_.get_snapshot();
+  const CatalogPosition position = get_position(*snapshot);
+  if (watermark_.epoch_number == position.epoch_number && watermark_.revision >= revision) {
+    return {};
+  }
+  // A watermark after the last record would pass for the loss of an event.
+  if (watermark_.sequence != position.sequence) FIDELIS_TRY(replicate_events());
+  const std::set<std::string> drained_machines = list_drained_machines(*snapshot);
+  std::set<std::string> machines;
+  std::vector<proto::HeartbeatRequest> nodes = registry_.list_live_nodes();
+  std::ranges::sort(nodes, {}, [](const auto& node) { return mix_bits(node.node_id()); });
+  std::erase_if(nodes, [&](const proto::HeartbeatRequest& node) {
+    return machines.size() == kWatermarkCandidateCount || !node.is_writable() ||
+           drained_machines.contains(node.machine()) || !machines.insert(node.machine()).second;
+  });
+  FIDELIS_TRY(RecordReplicas(rpc_client_, nodes).write_watermark(position));
+  watermark_ = position;
+  return {};
 }
 
 }  // namespace fidelis

@@ -29,6 +29,11 @@ class EventLog {
   static Status replicate_events(const CatalogSnapshot& snapshot, RecordReplicas& replicas,
                                  std::optional<uint32_t> epoch_number = {});
 
+  /// Stores the catalog's position on 7 machines, as far as they accept it, unless this coordinator
+  /// has stored one from `revision` on. A copy of etcd from before it is then detected.
+  /// Errors: those of RecordReplicas::write_watermark().
+  Status write_watermark(int64_t revision);
+
   RecordReplicas list_replicas() const { return {rpc_client_, registry_.list_live_nodes()}; }
 
  private:
@@ -36,6 +41,9 @@ class EventLog {
   RevisionQuorum& quorum_;
   const NodeRegistry& registry_;
   RpcClient& rpc_client_;
+  /// Held during the write, so that no position replaces a later one.
+  Mutex watermark_mutex_;
+  CatalogPosition watermark_ FIDELIS_GUARDED_BY(watermark_mutex_);
 };
 
 }  // namespace fidelis

@@ -244,9 +244,15 @@ std::vector<uint32_t> MergedHistory::find_withdrawn_names(const proto::BatchReco
   return indexes;
 }
 
+Status MergedHistory::compare_batches(const proto::BatchRecord& record,
+                                      const proto::BatchRecord& other) const {
+  return comparison ? comparison(load_manifest(record), load_manifest(other)) : Status();
+}
+
 MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPosition watermark,
-                              uint32_t epoch_number, const std::set<std::string>& history_names) {
-  MergedHistory merged;
+                              uint32_t epoch_number, const std::set<std::string>& history_names,
+                              BatchComparison comparison) {
+  MergedHistory merged{.comparison = std::move(comparison)};
   EventIndex events;
   for (proto::EventRecord& record : records) {
     if (!record.paged_content().empty()) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "catalog/epoch_policy.h"
 #include "proto/catalog.pb.h"
 #include "proto/manifest.pb.h"
@@ -15,6 +17,10 @@ namespace fidelis {
 /// The last value that events wrote to each key.
 using EventValues = std::map<std::string, std::string>;
 
+/// Fails unless two batches that no ingest has compared can be in one matrix.
+using BatchComparison =
+    std::function<Status(const proto::Manifest& manifest, const proto::Manifest& earlier)>;
+
 struct MergedHistory {
   /// In any state.
   std::vector<proto::BatchRecord> list_batches() const;
@@ -23,7 +29,12 @@ struct MergedHistory {
   /// Returns the indexes of the samples of `manifest` whose names were withdrawn from `record`.
   std::vector<uint32_t> find_withdrawn_names(const proto::BatchRecord& record,
                                              const proto::Manifest& manifest) const;
+  /// Returns why `record` cannot join the committed batch `other`. A batch without a manifest has
+  /// no conflict, and cannot be restored.
+  Status compare_batches(const proto::BatchRecord& record, const proto::BatchRecord& other) const;
 
+  /// May be empty.
+  BatchComparison comparison;
   /// From sequence 1 on. The last one has no writes, and opens the new epoch.
   std::vector<proto::CatalogEvent> events;
   EventValues values;
@@ -49,6 +60,7 @@ struct MergedHistory {
 /// which event precedes it.
 MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPosition watermark,
                               uint32_t epoch_number,
-                              const std::set<std::string>& history_names = {});
+                              const std::set<std::string>& history_names = {},
+                              BatchComparison comparison = {});
 
 }  // namespace fidelis

@@ -49,6 +49,7 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
   }
   std::vector<proto::BatchRecord> records = merged.list_batches();
   std::ranges::sort(records, std::greater(), &proto::BatchRecord::commit_sequence);
+  std::vector<const proto::BatchRecord*> later_records;
   TakenNames committed_names;
   TakenNames withdrawn_names;
   std::vector<proto::BatchRecord> superseded;
@@ -56,17 +57,22 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
     const proto::Manifest manifest = merged.load_manifest(record);
     if (record.state() == proto::BATCH_STATE_WITHDRAWN) withdrawn_names.add_batch(record, manifest);
     if (record.state() != proto::BATCH_STATE_COMMITTED) continue;
-    if (absent_sequences.contains(record.commit_sequence()) &&
-        withdrawn_names.overlaps_batch(record, manifest)) {
+    const bool was_absent = absent_sequences.contains(record.commit_sequence());
+    const auto has_conflict = [&](const proto::BatchRecord* later) {
+      return !merged.compare_batches(record, *later);
+    };
+    if (was_absent && withdrawn_names.overlaps_batch(record, manifest)) {
       merged.warnings.push_back(fmt::format(
           R"(batch "{}" with attempt_id={:016x} is left out, because a batch that replaced it has )"
           "been withdrawn",
           record.batch_name(), record.attempt_id()));
     } else if (!manifest.sample_names().empty() &&
-               committed_names.overlaps_batch(record, manifest)) {
+               (committed_names.overlaps_batch(record, manifest) ||
+                (was_absent && std::ranges::any_of(later_records, has_conflict)))) {
       superseded.insert(superseded.begin(), record);
     } else {
       committed_names.add_batch(record, manifest);
+      if (!was_absent) later_records.push_back(&record);
       continue;
     }
     merged.values.erase(make_batch_key(record.attempt_id()));

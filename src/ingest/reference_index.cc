@@ -1,47 +1,15 @@
 #include "ingest/reference_index.h"
 
 #include <algorithm>
-#include <cctype>
 #include <set>
 #include <utility>
 
 #include "base/failpoint.h"
 #include "codec/site_page.h"
-#include "codec/typed_value.h"
+#include "matrix/reference_conflict.h"
 
 namespace fidelis {
 namespace {
-
-std::string_view get_reference(const SiteBlock& sites, size_t site_index) {
-  ByteReader reader(sites.alleles.get_value(site_index));
-  return view_as_text(read_typed_value(reader).value_or(TypedValue()).data);
-}
-
-bool are_references_compatible(std::string_view left, std::string_view right) {
-  const size_t size = std::min(left.size(), right.size());
-  return std::ranges::equal(left.substr(0, size), right.substr(0, size), [](uint8_t a, uint8_t b) {
-    return a == b || std::toupper(a) == std::toupper(b) || std::toupper(a) == 'N' ||
-           std::toupper(b) == 'N';
-  });
-}
-
-/// Returns the indexes of the first two sites that conflict. `other` is not empty.
-std::optional<std::pair<size_t, size_t>> find_conflict(const SiteBlock& own,
-                                                       const SiteBlock& other) {
-  size_t first_own =
-      std::ranges::lower_bound(own.positions, other.positions.front()) - own.positions.begin();
-  for (size_t site = 0; site < other.get_site_count(); ++site) {
-    const int64_t position = other.positions[site];
-    while (first_own < own.get_site_count() && own.positions[first_own] < position) ++first_own;
-    for (size_t own_site = first_own;
-         own_site < own.get_site_count() && own.positions[own_site] == position; ++own_site) {
-      if (!are_references_compatible(get_reference(own, own_site), get_reference(other, site))) {
-        return std::pair(own_site, site);
-      }
-    }
-  }
-  return std::nullopt;
-}
 
 ScanRequest make_site_request() {
   return {.field_names = std::vector<std::string>(),
@@ -83,13 +51,12 @@ Status ReferenceIndex::compare_sites(const std::string& contig_name, const SiteB
        ++entry) {
     const std::shared_ptr<const SiteBlock> page = FIDELIS_TRY(load_page(entry->second));
     const SiteBlock& own = *page;
-    if (const auto conflict = find_conflict(own, sites)) {
+    if (const auto conflict = find_reference_conflict(own, sites)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "REF conflict at {}:{}: the input has REF={:.60}, but batch \"{}\" has "
                         "REF={:.60}; check the reference assembly and the allele order",
-                        contig_name, own.positions[conflict->first] + 1,
-                        get_reference(own, conflict->first), batch_name,
-                        get_reference(sites, conflict->second));
+                        contig_name, conflict->position + 1, conflict->own_reference, batch_name,
+                        conflict->other_reference);
     }
   }
   return {};

@@ -19,6 +19,7 @@ class JobExecution {
                ChunkDeleter& deleter, ByteBudget& write_budget, const StripeJob& job)
       : catalog_(context.catalog),
         quorum_(context.quorum),
+        event_log_(context.event_log),
         snapshot_(catalog_.get_snapshot()),
         term_(term),
         calls_(calls),
@@ -135,6 +136,12 @@ class JobExecution {
     if (const Status status = quorum_.confirm_revision(revision_); !status) {
       return log_failure("cannot delete chunks", status.get_error());
     }
+    // A copy of etcd from before an erasure cannot read the stripe afterwards, so it must stop.
+    if (const Status status =
+            job_.stripe.version() != 0 ? event_log_.write_watermark(job_.revision) : Status();
+        !status) {
+      return log_failure("cannot delete chunks", status.get_error());
+    }
     // `stripe_` may already have locations that are not published yet.
     if (const Status status = deleter_.delete_surplus_chunks(job_.stripe, job_.tombstones);
         !status) {
@@ -164,6 +171,7 @@ class JobExecution {
 
   Catalog& catalog_;
   RevisionQuorum& quorum_;
+  EventLog& event_log_;
   const SnapshotPointer snapshot_;
   const LeaderTerm term_;
   CallGroup& calls_;

@@ -1,5 +1,6 @@
 """The catalog after etcd has lost acknowledged keys."""
 
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import subprocess
 import pytest
 
 from harness import run_program, wait_until
+from harness.literal_batches import write_literal_batch
 from harness.small_vcf import write_small_vcf
 
 
@@ -276,6 +278,20 @@ def lose_and_recover_catalog(cluster, *options):
     return cluster.run_command("admin", "recover-catalog", *options).stderr
 
 
+@contextlib.contextmanager
+def recover_without_chunks(cluster):
+    """Runs an incomplete recovery. At the exit it stops the cluster, and the chunks return."""
+    cluster.stop_cluster()
+    chunks = {path: path.read_bytes() for path in cluster.directory.rglob("*.chunk")}
+    for path in chunks:
+        path.unlink()
+    assert "batch_count=0" in lose_and_recover_catalog(cluster, "--allow-incomplete")
+    yield
+    cluster.stop_cluster()
+    for path, content in chunks.items():
+        path.write_bytes(content)
+
+
 def test_expired_parts_stay_aborted(start_cluster, tmp_path):
     cluster = start_cluster(coordinator_options={"part_retention_seconds": 1})
     cluster.run_command("admin", "pause-maintenance")
@@ -295,23 +311,30 @@ def test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later(cl
     cluster.ingest_batch("again", paths["A"])
     cluster.ingest_batch("once", paths["B"])
     cluster.ingest_batch("draft", "--part=1/1", paths["C"])
-    cluster.stop_cluster()
-    chunks = {path: path.read_bytes() for path in cluster.directory.rglob("*.chunk")}
-    for path in chunks:
-        path.unlink()
-    assert "batch_count=0" in lose_and_recover_catalog(cluster, "--allow-incomplete")
-    cluster.ingest_batch("again", paths["A"])
-    cluster.ingest_batch("final", paths["C"])
-    cluster.run_command("withdraw", "--yes", "C")
-    cluster.run_command("freeze", "create", "paper")
-    expected = cluster.view_records("--freeze=paper")
-
-    cluster.stop_cluster()
-    for path, content in chunks.items():
-        path.write_bytes(content)
+    with recover_without_chunks(cluster):
+        cluster.ingest_batch("again", paths["A"])
+        cluster.ingest_batch("final", paths["C"])
+        cluster.run_command("withdraw", "--yes", "C")
+        cluster.run_command("freeze", "create", "paper")
+        expected = cluster.view_records("--freeze=paper")
     assert 'the parts of batch "draft" are left out' in lose_and_recover_catalog(cluster)
     assert cluster.run_command("samples").stdout.split() == ["B", "A"]
     assert cluster.view_records("--freeze=paper") == expected
+
+
+def test_returned_batch_with_another_reference_is_left_out(cluster, tmp_path):
+    def ingest_site(name, reference):
+        records = ["100 A G . . GT 0/1", f"400 {reference} G . . GT 1/1"]
+        cluster.ingest_batch(name, write_literal_batch(tmp_path / f"{name}.vcf", [name], records))
+
+    ingest_site("first", "A")
+    ingest_site("unknown", "N")
+    with recover_without_chunks(cluster):
+        ingest_site("second", "C")
+    with pytest.raises(RuntimeError, match=r'batch "first" .* chr1:400 has REF=A, .* REF=C'):
+        lose_and_recover_catalog(cluster)
+    cluster.run_command("admin", "recover-catalog", "--allow-incomplete")
+    assert cluster.run_command("samples").stdout.split() == ["unknown", "second"]
 
 
 def test_chunks_of_a_forgotten_ingest_keep_an_erasure_pending(start_cluster, add_batch, tmp_path):

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cctype>
 
+#include "catalog/batch_compatibility.h"
 #include "catalog/withdrawal.h"
-#include "model/contig_name.h"
 
 namespace fidelis {
 namespace {
@@ -31,47 +31,6 @@ Status check_samples(const proto::Manifest& manifest, const CatalogSnapshot& sna
                         "sample \"{}\" is reserved by the unfinished ingest of batch \"{}\"; if "
                         "that ingest has died, reuse its batch name or wait until it expires",
                         name, batch->record.batch_name());
-    }
-  }
-  return {};
-}
-
-Status check_key_types(std::string_view column,
-                       const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& keys,
-                       const std::vector<proto::KeyDefinition>& stored_keys) {
-  for (const proto::KeyDefinition& key : keys) {
-    const auto stored = std::ranges::find(stored_keys, key.name(), &proto::KeyDefinition::name);
-    if (stored != stored_keys.end() && stored->type() != key.type()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "{} key {} has Type={}, but earlier batches have Type={}", column,
-                        key.name(), key.type(), stored->type());
-    }
-  }
-  return {};
-}
-
-Status check_contigs(const proto::Manifest& manifest, const BatchSet& stored) {
-  std::unordered_map<std::string_view, uint64_t> lengths;
-  std::unordered_map<std::string, std::string_view> names_by_normal_form;
-  for (const proto::Contig& contig : stored.contigs) {
-    lengths.emplace(contig.name(), contig.length());
-    names_by_normal_form.emplace(normalize_contig_name(contig.name()), contig.name());
-  }
-  for (const proto::Contig& contig : manifest.contigs()) {
-    if (const auto length = lengths.find(contig.name()); length != lengths.end()) {
-      if (contig.length() == 0 || length->second == 0 || contig.length() == length->second)
-        continue;
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "contig \"{}\" has length={}, but earlier batches have length={}; is it "
-                        "another reference assembly?",
-                        contig.name(), contig.length(), length->second);
-    }
-    const auto alias = names_by_normal_form.find(normalize_contig_name(contig.name()));
-    if (alias != names_by_normal_form.end()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "contig \"{}\" is named \"{}\" in earlier batches; rename it with "
-                        "`bcftools annotate --rename-chrs`",
-                        contig.name(), alias->second);
     }
   }
   return {};
@@ -107,9 +66,7 @@ Status check_reused_names(const proto::Manifest& manifest, const CatalogSnapshot
 Status check_batch_conflicts(const proto::Manifest& manifest, const CatalogSnapshot& snapshot,
                              const MatrixIndex& index) {
   const BatchSet& stored = *FIDELIS_TRY(index.get_batch_set(""));
-  FIDELIS_TRY(check_contigs(manifest, stored));
-  FIDELIS_TRY(check_key_types("FORMAT", manifest.format_keys(), stored.format_keys));
-  FIDELIS_TRY(check_key_types("INFO", manifest.info_keys(), stored.info_keys));
+  FIDELIS_TRY(check_definitions(manifest, stored.contigs, stored.format_keys, stored.info_keys));
   return check_samples(manifest, snapshot, index);
 }
 

@@ -1,0 +1,15 @@
+# H41: with a copy of etcd from just before an erasure, a batch was unreadable
+
+**Found by** a model that tested the records on the nodes.
+
+**Symptom.** `view` failed with "no readable source", and `recover-catalog` printed "nothing was changed".
+
+**Cause.** The copy had every event, and the old chunks were deleted up to 30 s before a watermark covered the new stripe
+record.
+
+**Fix.** Maintenance writes such a watermark before it deletes chunks of an erased stripe, so the copy stops and is
+recovered. Concurrent jobs share a write, and the periodic watermark takes the same path, so none replaces a later one.
+
+**Test.** The regression case H41.
+
+**Cost.** Up to one write on 7 machines per erased stripe. That was not timed.

@@ -1,0 +1,156 @@
+#include "catalog/batch_compatibility.h"
+
+#include <algorithm>
+#include <optional>
+#include <unordered_map>
+
+#include "codec/site_chunk.h"
+#include "matrix/reference_conflict.h"
+#include "model/contig_name.h"
+
+namespace fidelis {
+namespace {
+
+Status check_key_types(std::string_view column,
+                       const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& keys,
+                       const std::vector<proto::KeyDefinition>& stored_keys) {
+  for (const proto::KeyDefinition& key : keys) {
+    const auto stored = std::ranges::find(stored_keys, key.name(), &proto::KeyDefinition::name);
+    if (stored != stored_keys.end() && stored->type() != key.type()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} key {} has Type={}, but earlier batches have Type={}", column,
+                        key.name(), key.type(), stored->type());
+    }
+  }
+  return {};
+}
+
+Status check_contigs(const proto::Manifest& manifest,
+                     const std::vector<proto::Contig>& stored_contigs) {
+  std::unordered_map<std::string_view, uint64_t> lengths;
+  std::unordered_map<std::string, std::string_view> names_by_normal_form;
+  for (const proto::Contig& contig : stored_contigs) {
+    lengths.emplace(contig.name(), contig.length());
+    names_by_normal_form.emplace(normalize_contig_name(contig.name()), contig.name());
+  }
+  for (const proto::Contig& contig : manifest.contigs()) {
+    if (const auto length = lengths.find(contig.name()); length != lengths.end()) {
+      if (contig.length() == 0 || length->second == 0 || contig.length() == length->second)
+        continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "contig \"{}\" has length={}, but earlier batches have length={}; is it "
+                        "another reference assembly?",
+                        contig.name(), contig.length(), length->second);
+    }
+    const auto alias = names_by_normal_form.find(normalize_contig_name(contig.name()));
+    if (alias != names_by_normal_form.end()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "contig \"{}\" is named \"{}\" in earlier batches; rename it with "
+                        "`bcftools annotate --rename-chrs`",
+                        contig.name(), alias->second);
+    }
+  }
+  return {};
+}
+
+/// Compares the REF alleles of two batches.
+class ReferenceComparison {
+ public:
+  ReferenceComparison(const proto::Manifest& own, const proto::Manifest& other,
+                      const SiteChunkLoader& load_chunk)
+      : own_(own), other_(other), load_chunk_(load_chunk) {}
+
+  Status compare_batches() const {
+    for (int own_index = 0; own_index < own_.site_groups_size(); ++own_index) {
+      std::optional<SiteChunk> own_chunk;
+      for (int other_index = 0; other_index < other_.site_groups_size(); ++other_index) {
+        if (!do_groups_overlap(own_.site_groups(own_index), other_.site_groups(other_index))) {
+          continue;
+        }
+        if (!own_chunk) own_chunk = FIDELIS_TRY(open_chunk(own_, own_index));
+        FIDELIS_TRY(compare_chunks(*own_chunk, FIDELIS_TRY(open_chunk(other_, other_index))));
+      }
+    }
+    return {};
+  }
+
+ private:
+  struct SiteChunk {
+    Result<SiteBlock> decode_page(uint32_t page_index) const {
+      return reader->decode_page(page_index, {kSiteAlleles}, fragments);
+    }
+
+    std::shared_ptr<const SiteChunkReader> reader;
+    ChunkFragments fragments;
+  };
+
+  Result<SiteChunk> open_chunk(const proto::Manifest& manifest, int site_group_index) const {
+    const Buffer chunk = FIDELIS_TRY(load_chunk_(manifest.attempt_id(), site_group_index));
+    return SiteChunk{FIDELIS_TRY(SiteChunkReader::open_index(chunk)), ChunkFragments(chunk)};
+  }
+
+  bool do_pages_overlap(const SitePage& own, const SitePage& other) const {
+    return own.first_position <= other.last_position && other.first_position <= own.last_position &&
+           own_.contigs(static_cast<int>(own.contig_index)).name() ==
+               other_.contigs(static_cast<int>(other.contig_index)).name();
+  }
+
+  bool do_groups_overlap(const proto::SiteGroup& own, const proto::SiteGroup& other) const {
+    const auto get_extent = [](const proto::SiteSpan& span) {
+      return SitePage{.contig_index = span.contig_index(),
+                      .first_position = span.first_position(),
+                      .last_position = span.last_position()};
+    };
+    for (const proto::SiteSpan& own_span : own.spans()) {
+      for (const proto::SiteSpan& other_span : other.spans()) {
+        if (do_pages_overlap(get_extent(own_span), get_extent(other_span))) return true;
+      }
+    }
+    return false;
+  }
+
+  Status compare_chunks(const SiteChunk& own, const SiteChunk& other) const {
+    const std::vector<SitePage>& own_pages = own.reader->get_pages();
+    const std::vector<SitePage>& other_pages = other.reader->get_pages();
+    for (uint32_t own_index = 0; own_index < own_pages.size(); ++own_index) {
+      const SitePage& page = own_pages[own_index];
+      for (uint32_t other_index = 0; other_index < other_pages.size(); ++other_index) {
+        if (!do_pages_overlap(page, other_pages[other_index])) continue;
+        const SiteBlock own_sites = FIDELIS_TRY(own.decode_page(own_index));
+        const SiteBlock other_sites = FIDELIS_TRY(other.decode_page(other_index));
+        const auto conflict = find_reference_conflict(own_sites, other_sites);
+        if (!conflict) continue;
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{}:{} has REF={:.60}, but earlier batches have REF={:.60}",
+                          own_.contigs(static_cast<int>(page.contig_index)).name(),
+                          conflict->position + 1, conflict->own_reference,
+                          conflict->other_reference);
+      }
+    }
+    return {};
+  }
+
+  const proto::Manifest& own_;
+  const proto::Manifest& other_;
+  const SiteChunkLoader& load_chunk_;
+};
+
+}  // namespace
+
+Status check_definitions(const proto::Manifest& manifest, const std::vector<proto::Contig>& contigs,
+                         const std::vector<proto::KeyDefinition>& format_keys,
+                         const std::vector<proto::KeyDefinition>& info_keys) {
+  FIDELIS_TRY(check_contigs(manifest, contigs));
+  FIDELIS_TRY(check_key_types("FORMAT", manifest.format_keys(), format_keys));
+  return check_key_types("INFO", manifest.info_keys(), info_keys);
+}
+
+Status compare_stored_batches(const proto::Manifest& manifest, const proto::Manifest& earlier,
+                              const SiteChunkLoader& load_chunk) {
+  FIDELIS_TRY(check_definitions(manifest, {earlier.contigs().begin(), earlier.contigs().end()},
+                                {earlier.format_keys().begin(), earlier.format_keys().end()},
+                                {earlier.info_keys().begin(), earlier.info_keys().end()}));
+  return ReferenceComparison(manifest, earlier, load_chunk).compare_batches();
+}
+
+}  // namespace fidelis
