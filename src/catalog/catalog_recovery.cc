@@ -168,6 +168,7 @@ class CatalogRecovery {
     }
     RecoveredParts parts = recover_parts(history_, plan, FIDELIS_TRY(collect_copies(attempt_id)));
     for (const std::string& warning : parts.warnings) response_.add_warnings(warning);
+    history_.absent_sequences.merge(parts.absent_sequences);
     return put_values(std::move(parts.writes));
   }
 
@@ -191,8 +192,14 @@ class CatalogRecovery {
       const Status status = restore_content(record);
       if (status) return {};
       if (!status.has_code(ErrorCode::kNotFound)) return status;
-      FIDELIS_TRY(tolerate_loss(status.get_error().add_context(
-          fmt::format("batch \"{}\" cannot be restored", record.batch_name()))));
+      const Error error = status.get_error().add_context(
+          fmt::format("batch \"{}\" cannot be restored", record.batch_name()));
+      if (history_.former_absent_sequences.contains(record.commit_sequence())) {
+        // An earlier recovery has accepted this loss.
+        response_.add_warnings(error.message);
+      } else {
+        FIDELIS_TRY(tolerate_loss(error));
+      }
       history_.absent_sequences.insert(record.commit_sequence());
     }
     // A batch that cannot be restored leaves the catalog without a tombstone: its chunks stay.

@@ -1,11 +1,15 @@
 #include "catalog/change_merge.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <string_view>
 #include <unordered_map>
 #include <unordered_set>
+#include <utility>
 
 #include "base/digest.h"
+#include "catalog/batch_transitions.h"
 #include "catalog/catalog.h"
 #include "catalog/catalog_keys.h"
 #include "catalog/withdrawal.h"
@@ -32,24 +36,18 @@ Message parse_value(const EventValues& values, const std::string& key) {
 }
 
 std::vector<BatchRecord> list_committed_batches(const EventValues& values) {
-  std::vector<BatchRecord> records;
-  for (const auto& [key, value] : values) {
-    if (!key.starts_with(kBatchPrefix)) continue;
-    auto record = parse_message<BatchRecord>(value);
-    if (record.state() == proto::BATCH_STATE_COMMITTED) records.push_back(std::move(record));
-  }
+  std::vector<BatchRecord> records = list_batch_records(values);
+  std::erase_if(records,
+                [](const auto& record) { return record.state() != proto::BATCH_STATE_COMMITTED; });
   return records;
 }
 
-/// Returns whether `target` has grown.
 template <typename List>
-bool append_missing(const List& source, List& target) {
-  const int former_size = target.size();
+void append_missing(const List& source, List& target) {
   std::unordered_set<typename List::value_type> present(target.begin(), target.end());
   for (const auto& element : source) {
     if (present.insert(element).second) *target.Add() = element;
   }
-  return target.size() != former_size;
 }
 
 bool is_prefix(const auto& prefix, const auto& list) {
@@ -58,8 +56,22 @@ bool is_prefix(const auto& prefix, const auto& list) {
 
 void add_withdrawals(const google::protobuf::RepeatedField<uint32_t>& sample_indexes,
                      BatchRecord& record) {
-  if (append_missing(sample_indexes, *record.mutable_withdrawn_sample_indexes())) {
-    record.clear_decided_withdrawal_count();
+  append_missing(sample_indexes, *record.mutable_withdrawn_sample_indexes());
+}
+
+/// Both records have the same samples. Optional INFO keys stay visible if a decision has followed
+/// every withdrawal.
+void merge_withdrawals(const BatchRecord& incoming, BatchRecord& record) {
+  std::set<uint32_t> decided_indexes;
+  for (const BatchRecord* source : {&incoming, &std::as_const(record)}) {
+    const auto indexes =
+        source->withdrawn_sample_indexes() | std::views::take(source->decided_withdrawal_count());
+    decided_indexes.insert(indexes.begin(), indexes.end());
+  }
+  add_withdrawals(incoming.withdrawn_sample_indexes(), record);
+  append_missing(incoming.erased_info_keys(), *record.mutable_erased_info_keys());
+  if (std::cmp_equal(decided_indexes.size(), record.withdrawn_sample_indexes_size())) {
+    record.set_decided_withdrawal_count(decided_indexes.size());
   }
 }
 
@@ -98,7 +110,10 @@ class ChangeMerger {
 
   void merge_batch(const std::string& key, BatchRecord incoming) {
     auto current = parse_value<BatchRecord>(merged_.values, key);
-    if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) std::swap(current, incoming);
+    if (incoming.state() == proto::BATCH_STATE_WITHDRAWN) {
+      if (!merged_.values.contains(key)) withdraw_repeated_ingest(incoming);
+      std::swap(current, incoming);
+    }
     if (current.state() == proto::BATCH_STATE_WITHDRAWN) {
       const Batch other{
           .record = incoming,
@@ -109,8 +124,7 @@ class ChangeMerger {
       }
       write_batch(current);
     } else if (current.state() == proto::BATCH_STATE_COMMITTED) {
-      add_withdrawals(incoming.withdrawn_sample_indexes(), current);
-      append_missing(incoming.erased_info_keys(), *current.mutable_erased_info_keys());
+      merge_withdrawals(incoming, current);
       write_batch(current);
     } else if (incoming.state() == proto::BATCH_STATE_COMMITTED) {
       add_batch(std::move(incoming), !origin_values_.contains(key));
@@ -119,9 +133,56 @@ class ChangeMerger {
     }
   }
 
-  /// A batch that vanished has often been ingested again. The matrix has each sample once, so the
-  /// batch is then left out, and its withdrawals apply to the other one.
+  bool is_in_origin(const BatchRecord& record) const {
+    return origin_values_.contains(make_batch_key(record.attempt_id()));
+  }
+
+  /// A batch that vanished has often been ingested again. Returns that ingest of the content of
+  /// `record`, in any state. If both histories withdrew the content and ingested it again, their
+  /// ingests correspond in order.
+  std::optional<BatchRecord> find_repeated_ingest(const BatchRecord& record) const {
+    const std::string content = identify_content(record);
+    auto earlier_count =
+        std::ranges::count_if(list_batch_records(origin_values_), [&](const BatchRecord& other) {
+          return other.commit_sequence() < record.commit_sequence() && !merged_.has_commit(other) &&
+                 identify_content(other) == content;
+        });
+    for (const BatchRecord& other : list_batch_records(merged_.values)) {
+      if (is_in_origin(other) || identify_content(other) != content) continue;
+      if (earlier_count-- == 0) return other;
+    }
+    return std::nullopt;
+  }
+
+  void withdraw_repeated_ingest(const BatchRecord& record) {
+    const std::optional<BatchRecord> repeated = find_repeated_ingest(record);
+    if (!repeated || repeated->state() != proto::BATCH_STATE_COMMITTED) return;
+    Transaction removal;
+    add_batch_removal(
+        {.record = *repeated,
+         .manifest = std::make_shared<proto::Manifest>(merged_.load_manifest(*repeated))},
+        proto::BATCH_STATE_WITHDRAWN, "", removal);
+    for (const Transaction::Put& put : removal.puts) writes_[put.key] = put.value;
+  }
+
+  /// The matrix has each sample once. So a batch whose samples another one has is left out, and its
+  /// withdrawals apply to that one.
   void add_batch(BatchRecord record, bool is_commit) {
+    const auto report_omission = [&](std::vector<std::string>& messages, const BatchRecord& other,
+                                     std::string_view reason) {
+      if (!is_commit) return;
+      messages.push_back(
+          fmt::format(R"(batch "{}" with attempt_id={:016x} is left out, because batch "{}" {})",
+                      record.batch_name(), record.attempt_id(), other.batch_name(), reason));
+    };
+    if (std::optional<BatchRecord> repeated = find_repeated_ingest(record)) {
+      if (repeated->state() != proto::BATCH_STATE_COMMITTED) {
+        return report_omission(merged_.warnings, *repeated, "was withdrawn with the same content");
+      }
+      merge_withdrawals(record, *repeated);
+      write_batch(*repeated);
+      return report_omission(merged_.warnings, *repeated, "has the same content");
+    }
     proto::Manifest manifest = merged_.load_manifest(record);
     std::unordered_map<std::string, bool> is_withdrawn_by_name;
     for (const std::string& name : manifest.sample_names()) is_withdrawn_by_name[name] = false;
@@ -134,22 +195,16 @@ class ChangeMerger {
     bool is_name_taken = false;
     for (BatchRecord& other : list_committed_batches(merged_.values)) {
       is_name_taken |= other.batch_name() == record.batch_name();
-      const proto::Manifest other_manifest = merged_.load_manifest(other);
-      if (!transfer_withdrawals(is_withdrawn_by_name, other_manifest, other)) continue;
+      if (!transfer_withdrawals(is_withdrawn_by_name, other)) continue;
       is_left_out = true;
-      if (!is_commit) continue;
-      const bool is_identical = other_manifest.content_digest() == manifest.content_digest();
-      (is_identical ? merged_.warnings : merged_.losses)
-          .push_back(fmt::format(
-              R"(batch "{}" with attempt_id={:016x} is left out, because batch "{}" has {})",
-              record.batch_name(), record.attempt_id(), other.batch_name(),
-              is_identical ? "the same content" : "other content for some of its samples"));
+      report_omission(merged_.losses, other, "has other content for some of its samples");
     }
-    if (is_left_out || !apply_batch_withdrawals(manifest, record)) return;
+    if (is_left_out) return;
     if (const Status status = compare_with_unknown_batches(record); !status) {
       if (is_commit) merged_.losses.push_back(status.get_error().message);
       return;
     }
+    adopt_withdrawals(manifest, record);
     if (is_name_taken) rename_batch(std::move(manifest), record);
     record.set_commit_sequence(sequence_);
     write_batch(record);
@@ -158,7 +213,7 @@ class ChangeMerger {
   /// Its ingest has compared `record` only with the batches of its own history.
   Status compare_with_unknown_batches(const BatchRecord& record) const {
     for (const BatchRecord& other : list_committed_batches(merged_.values)) {
-      if (origin_values_.contains(make_batch_key(other.attempt_id()))) continue;
+      if (is_in_origin(other)) continue;
       if (const Status status = merged_.compare_batches(record, other); !status) {
         return status.get_error().add_context(fmt::format(
             R"(batch "{}" with attempt_id={:016x} is left out, because it cannot join batch "{}")",
@@ -168,35 +223,37 @@ class ChangeMerger {
     return {};
   }
 
-  /// The repeated ingest may have been withdrawn since, or some of its samples and then the batch.
-  /// Withdraws those samples from `record`, and returns false if it is to be left out.
-  bool apply_batch_withdrawals(const proto::Manifest& manifest, BatchRecord& record) {
-    for (const BatchRecord& other : merged_.list_batches()) {
-      if (other.state() != proto::BATCH_STATE_WITHDRAWN ||
-          origin_values_.contains(make_batch_key(other.attempt_id()))) {
-        continue;
+  /// Withdraws the names from `record` that were withdrawn from batches which its history lacks,
+  /// except those that it has reused deliberately.
+  void adopt_withdrawals(const proto::Manifest& manifest, BatchRecord& record) const {
+    std::set<uint32_t> indexes;
+    for (const BatchRecord& other : list_batch_records(merged_.values)) {
+      if (is_in_origin(other)) continue;
+      for (const uint32_t index : merged_.find_withdrawn_names(other, manifest)) {
+        indexes.insert(index);
       }
-      if (identify_content(other) == manifest.content_digest()) {
-        merged_.warnings.push_back(fmt::format(
-            R"(batch "{}" with attempt_id={:016x} is left out, because the withdrawn batch "{}" )"
-            "had the same content",
-            record.batch_name(), record.attempt_id(), other.batch_name()));
-        return false;
-      }
-      const std::vector<uint32_t> indexes = merged_.find_withdrawn_names(other, manifest);
-      add_withdrawals({indexes.begin(), indexes.end()}, record);
     }
-    return true;
+    for (const BatchRecord& other : list_batch_records(origin_values_)) {
+      for (const uint32_t index : merged_.find_withdrawn_names(other, manifest)) {
+        indexes.erase(index);
+      }
+    }
+    add_withdrawals({indexes.begin(), indexes.end()}, record);
   }
 
-  /// Returns whether `manifest` has one of the names.
+  /// Returns whether `record` has one of the names, and it is not withdrawn there.
   bool transfer_withdrawals(const std::unordered_map<std::string, bool>& is_withdrawn_by_name,
-                            const proto::Manifest& manifest, BatchRecord& record) {
+                            BatchRecord& record) {
+    const proto::Manifest manifest = merged_.load_manifest(record);
+    const std::set withdrawn_indexes(record.withdrawn_sample_indexes().begin(),
+                                     record.withdrawn_sample_indexes().end());
     bool has_name = false;
     google::protobuf::RepeatedField<uint32_t> sample_indexes;
     for (int index = 0; index < manifest.sample_names_size(); ++index) {
       const auto found = is_withdrawn_by_name.find(manifest.sample_names(index));
-      if (found == is_withdrawn_by_name.end()) continue;
+      if (found == is_withdrawn_by_name.end() || withdrawn_indexes.contains(index)) continue;
+      // A batch of the same history has reused the name.
+      if (found->second && is_in_origin(record)) continue;
       has_name = true;
       if (found->second) sample_indexes.Add(index);
     }
@@ -294,7 +351,14 @@ EventValues merge_changes(const proto::CatalogEvent& event, const EventValues& o
 }
 
 EventValues merge_value(const std::string& key, const std::string& value, MergedHistory& merged) {
-  const EventValues origin_values;
+  EventValues origin_values;
+  if (key.starts_with(kBatchPrefix)) {
+    const uint64_t commit_sequence = parse_message<BatchRecord>(value).commit_sequence();
+    for (const BatchRecord& record : list_batch_records(merged.values)) {
+      if (record.commit_sequence() >= commit_sequence) break;
+      origin_values[make_batch_key(record.attempt_id())] = record.SerializeAsString();
+    }
+  }
   ChangeMerger merger(origin_values, merged);
   merger.merge_write(key, value);
   return merger.take_writes();

@@ -12,7 +12,7 @@ namespace fidelis {
 EventValues merge_changes(const proto::CatalogEvent& event, const EventValues& origin_values,
                           MergedHistory& merged);
 
-/// As merge_changes(), for the first write of `key` in its history.
+/// As merge_changes(), for a write of the kept history that its later events did not see.
 EventValues merge_value(const std::string& key, const std::string& value, MergedHistory& merged);
 
 /// Extends `merged.reordered_attempt_ids` by the batches that `event` writes.

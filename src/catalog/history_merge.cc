@@ -95,6 +95,18 @@ const StoredEvent* find_contested_end(const History& history) {
   return nullptr;
 }
 
+std::vector<proto::BatchRecord> list_committed_writes(const proto::CatalogEvent& event) {
+  std::vector<proto::BatchRecord> records;
+  for (const proto::CatalogWrite& write : event.writes()) {
+    if (proto::BatchRecord record; write.key().starts_with(kBatchPrefix) &&
+                                   record.ParseFromString(write.value()) &&
+                                   record.state() == proto::BATCH_STATE_COMMITTED) {
+      records.push_back(std::move(record));
+    }
+  }
+  return records;
+}
+
 EventValues replay_history(const History& history) {
   EventValues values;
   for (const auto& [sequence, stored] : history.events) {
@@ -150,6 +162,9 @@ History keep_latest_history(const EventIndex& events, CatalogPosition watermark,
         found == history.events.end() ? make_placeholder(sequence) : found->second->event);
     if (event.writes().empty() && event.epoch_number() == 0) {
       merged.absent_sequences.insert(sequence);
+    } else if (ends_recovery(event)) {
+      merged.former_absent_sequences = {event.absent_sequences().begin(),
+                                        event.absent_sequences().end()};
     }
   }
   merged.values = replay_history(history);
@@ -200,24 +215,31 @@ void repair_history(const History& history, uint32_t epoch_number, MergedHistory
 
 }  // namespace
 
-std::vector<proto::BatchRecord> MergedHistory::list_batches() const {
+std::vector<proto::BatchRecord> list_batch_records(const EventValues& values) {
   std::vector<proto::BatchRecord> records;
   for (const auto& [key, value] : values) {
     if (key.starts_with(kBatchPrefix)) records.emplace_back().ParseFromString(value);
   }
+  std::ranges::sort(records, {}, &proto::BatchRecord::commit_sequence);
   return records;
 }
 
+bool ends_recovery(const proto::CatalogEvent& event) {
+  return event.epoch_number() != 0 && event.writes().empty() && event.merged_record_names().empty();
+}
+
+bool MergedHistory::has_commit(const proto::BatchRecord& record) const {
+  return std::ranges::any_of(events, [&](const proto::CatalogEvent& event) {
+    return std::ranges::count(list_committed_writes(event), record.attempt_id(),
+                              &proto::BatchRecord::attempt_id) != 0;
+  });
+}
+
 proto::Manifest MergedHistory::load_manifest(const proto::BatchRecord& record) const {
-  std::string digest = record.manifest().digest();
-  if (digest.empty() && record.commit_sequence() - 1 < events.size()) {
-    for (const proto::CatalogWrite& write : events[record.commit_sequence() - 1].writes()) {
-      if (proto::BatchRecord committed; write.key() == make_batch_key(record.attempt_id()) &&
-                                        committed.ParseFromString(write.value())) {
-        digest = committed.manifest().digest();
-      }
-    }
-  }
+  const auto committed = manifest_digests.find(record.attempt_id());
+  const std::string& digest = record.has_manifest() || committed == manifest_digests.end()
+                                  ? record.manifest().digest()
+                                  : committed->second;
   const auto frame = paged_contents.find(digest);
   if (frame == paged_contents.end()) return {};
   Result<proto::Manifest> manifest = decompress_manifest(frame->second);
@@ -260,6 +282,9 @@ MergedHistory merge_histories(std::vector<proto::EventRecord> records, CatalogPo
       merged.paged_contents[digest.serialize_bytes()] = std::move(*record.mutable_paged_content());
     }
     const proto::CatalogEvent& event = record.event();
+    for (const proto::BatchRecord& batch : list_committed_writes(event)) {
+      merged.manifest_digests[batch.attempt_id()] = batch.manifest().digest();
+    }
     const std::string name = make_record_name(event);
     events.emplace(event.sequence(), StoredEvent{event, compute_event_digest(event), name,
                                                  history_names.contains(name)});

@@ -17,13 +17,19 @@ namespace fidelis {
 /// The last value that events wrote to each key.
 using EventValues = std::map<std::string, std::string>;
 
+/// Returns the batches in any state, in commit order.
+std::vector<proto::BatchRecord> list_batch_records(const EventValues& values);
+
+/// Whether a recovery has ended with `event`.
+bool ends_recovery(const proto::CatalogEvent& event);
+
 /// Fails unless two batches that no ingest has compared can be in one matrix.
 using BatchComparison =
     std::function<Status(const proto::Manifest& manifest, const proto::Manifest& earlier)>;
 
 struct MergedHistory {
-  /// In any state.
-  std::vector<proto::BatchRecord> list_batches() const;
+  /// Whether `events` has committed the batch, even if it was withdrawn later.
+  bool has_commit(const proto::BatchRecord& record) const;
   /// Also finds that of a withdrawn batch. Returns an empty manifest when no record holds it.
   proto::Manifest load_manifest(const proto::BatchRecord& record) const;
   /// Returns the indexes of the samples of `manifest` whose names were withdrawn from `record`.
@@ -40,9 +46,13 @@ struct MergedHistory {
   EventValues values;
   /// Manifests and gene annotations by PagedValue.digest.
   std::map<std::string, std::string> paged_contents;
+  /// The PagedValue.digest of each committed manifest of any history, by attempt ID.
+  std::map<uint64_t, std::string> manifest_digests;
   /// Batches whose withdrawals have another order in some history, so that the number of them which
   /// a stripe has erased says nothing.
   std::set<uint64_t> reordered_attempt_ids;
+  /// The `absent_sequences` of the previous recovery.
+  std::set<uint64_t> former_absent_sequences;
   /// For the last event, which lacks them since restoring the batches can add more.
   std::set<uint64_t> absent_sequences;
   /// Changes that the result lacks.

@@ -28,6 +28,15 @@ Result<std::string> restore_pages(const MergedHistory& history, const std::strin
   return content->second;
 }
 
+uint64_t find_last_write(const MergedHistory& history, const std::string& key) {
+  return std::find_if(history.events.rbegin(), history.events.rend(),
+                      [&](const auto& event) {
+                        return std::ranges::count(event.writes(), key, &proto::CatalogWrite::key) !=
+                               0;
+                      })
+      ->sequence();
+}
+
 /// Appends to `all_writes` only on success.
 Result<proto::PartDescription> restore_part(const MergedHistory& history, uint64_t attempt_id,
                                             const proto::FinishedPart& part, const Copies& copies,
@@ -86,7 +95,7 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
       plan.sequence() > history.events.size() ||
       std::ranges::count(history.events[plan.sequence() - 1].writes(),
                          PartKeys(reservation.attempt_id()).plan, &proto::CatalogWrite::key) == 0;
-  for (const proto::BatchRecord& record : history.list_batches()) {
+  for (const proto::BatchRecord& record : list_batch_records(history.values)) {
     const bool is_later = record.commit_sequence() > plan.sequence();
     if (!is_later && !is_merged) continue;
     if (!history.find_withdrawn_names(record, manifest).empty() ||
@@ -113,14 +122,21 @@ RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan
       restore_pages(history, make_manifest_prefix(record.attempt_id()), record.manifest(), writes);
   proto::PartAllocation allocation;
   std::string dictionary_text;
+  std::set<uint64_t> absent_sequences;
   for (uint32_t part_index = 0; part_index < plan.part_count(); ++part_index) {
     const auto value = history.values.find(keys.make_finished_key(part_index));
     proto::FinishedPart part;
     if (value == history.values.end() || !part.ParseFromString(value->second)) continue;
-    const Result<proto::PartDescription> description =
-        manifest ? restore_part(history, record.attempt_id(), part, copies, writes)
-                 : manifest.get_error();
+    const uint64_t sequence = find_last_write(history, value->first);
+    const auto description = [&]() -> Result<proto::PartDescription> {
+      if (!manifest) return manifest.get_error();
+      if (history.former_absent_sequences.contains(sequence)) {
+        return make_error(ErrorCode::kNotFound, "an earlier recovery has left it out");
+      }
+      return restore_part(history, record.attempt_id(), part, copies, writes);
+    }();
     if (!description) {
+      absent_sequences.insert(sequence);
       recovered.warnings.push_back(
           fmt::format("part {}/{} of batch \"{}\" has to be ingested again: {}", part_index + 1,
                       plan.part_count(), record.batch_name(), description.get_error().message));
@@ -143,6 +159,7 @@ RecoveredParts recover_parts(const MergedHistory& history, const proto::PartPlan
   writes.push_back({make_lease_key(record.attempt_id()), ""});
   writes.push_back({make_batch_key(record.attempt_id()), record.SerializeAsString()});
   recovered.writes = std::move(writes);
+  recovered.absent_sequences = std::move(absent_sequences);
   return recovered;
 }
 

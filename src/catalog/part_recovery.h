@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,9 @@ Status check_reservation(const MergedHistory& history, const proto::PartPlan& pl
 struct RecoveredParts {
   /// Empty when no part is complete.
   std::vector<Transaction::Put> writes;
+  /// The events of the parts that `writes` continues without. They stay out for good, because their
+  /// site group indexes and dictionary versions can be issued again.
+  std::set<uint64_t> absent_sequences;
   /// One for each part that has to be ingested again.
   std::vector<std::string> warnings;
 };

@@ -1,7 +1,6 @@
 #include "catalog/returned_batches.h"
 
 #include <algorithm>
-#include <ranges>
 #include <unordered_set>
 
 #include "catalog/catalog_keys.h"
@@ -9,10 +8,6 @@
 
 namespace fidelis {
 namespace {
-
-bool ends_recovery(const proto::CatalogEvent& event) {
-  return event.epoch_number() != 0 && event.writes().empty() && event.merged_record_names().empty();
-}
 
 /// The batch names and sample names of some batches.
 class TakenNames {
@@ -43,12 +38,8 @@ class TakenNames {
 }  // namespace
 
 std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged) {
-  std::set<uint64_t> absent_sequences;
-  for (const proto::CatalogEvent& event : merged.events | std::views::filter(ends_recovery)) {
-    absent_sequences = {event.absent_sequences().begin(), event.absent_sequences().end()};
-  }
-  std::vector<proto::BatchRecord> records = merged.list_batches();
-  std::ranges::sort(records, std::greater(), &proto::BatchRecord::commit_sequence);
+  std::vector<proto::BatchRecord> records = list_batch_records(merged.values);
+  std::ranges::reverse(records);
   std::vector<const proto::BatchRecord*> later_records;
   TakenNames committed_names;
   TakenNames withdrawn_names;
@@ -57,7 +48,7 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
     const proto::Manifest manifest = merged.load_manifest(record);
     if (record.state() == proto::BATCH_STATE_WITHDRAWN) withdrawn_names.add_batch(record, manifest);
     if (record.state() != proto::BATCH_STATE_COMMITTED) continue;
-    const bool was_absent = absent_sequences.contains(record.commit_sequence());
+    const bool was_absent = merged.former_absent_sequences.contains(record.commit_sequence());
     const auto has_conflict = [&](const proto::BatchRecord* later) {
       return !merged.compare_batches(record, *later);
     };
@@ -82,7 +73,7 @@ std::vector<proto::BatchRecord> remove_superseded_batches(MergedHistory& merged)
 }
 
 EventValues exclude_absent_batches(const MergedHistory& merged) {
-  const std::vector<proto::BatchRecord> records = merged.list_batches();
+  const std::vector<proto::BatchRecord> records = list_batch_records(merged.values);
   std::vector<const proto::BatchRecord*> absent_records;
   EventValues writes;
   for (const proto::CatalogEvent& event : merged.events) {

@@ -322,6 +322,29 @@ def test_data_that_returns_after_an_incomplete_recovery_changes_nothing_later(cl
     assert cluster.view_records("--freeze=paper") == expected
 
 
+def test_part_that_a_recovery_left_out_stays_out(cluster, tmp_path):
+    def ingest_part(number):
+        path = write_literal_batch(tmp_path / "part.vcf", ["A"], [f"{number}00 A G . . GT 0/1"])
+        cluster.ingest_batch("draft", f"--part={number}/3", path, wait=True)
+        return set(cluster.directory.rglob("*.chunk"))
+
+    first_paths = ingest_part(1)
+    chunks = {path: path.read_bytes() for path in ingest_part(2) - first_paths}
+    cluster.stop_cluster()
+    for path in chunks:
+        path.unlink()
+    assert "part 2/3" in lose_and_recover_catalog(cluster)
+    # It gets the site group index of part 2.
+    ingest_part(3)
+    cluster.stop_cluster()
+    for path, content in chunks.items():
+        path.write_bytes(content)
+    assert "part 2/3" in lose_and_recover_catalog(cluster)
+    ingest_part(2)
+    cluster.ingest_batch("draft", "--commit")
+    assert [row.split()[1] for row in cluster.view_records("-H")] == ["100", "200", "300"]
+
+
 def test_returned_batch_with_another_reference_is_left_out(cluster, tmp_path):
     def ingest_site(name, reference):
         records = ["100 A G . . GT 0/1", f"400 {reference} G . . GT 1/1"]

@@ -50,6 +50,18 @@ struct TestHistory {
     add_event(make_batch_key(attempt_id), batches[attempt_id]);
   }
 
+  void decide_info_keys(uint64_t attempt_id) {
+    proto::BatchRecord& batch = batches[attempt_id];
+    batch.set_decided_withdrawal_count(batch.withdrawn_sample_indexes_size());
+    add_event(make_batch_key(attempt_id), batch);
+  }
+
+  void withdraw_batch(uint64_t attempt_id) {
+    batches[attempt_id].set_state(proto::BATCH_STATE_WITHDRAWN);
+    batches[attempt_id].clear_manifest();
+    add_event(make_batch_key(attempt_id), batches[attempt_id]);
+  }
+
   void create_freeze(const std::string& name) {
     proto::FreezeRecord freeze;
     freeze.set_name(name);
@@ -106,11 +118,20 @@ class HistoryMergeTest : public ::testing::Test {
     return record;
   }
 
+  /// Makes `kept_` the longer history first.
+  void extend_and_merge() {
+    while (kept_.records.size() <= other_.records.size()) {
+      kept_.create_freeze(std::to_string(kept_.records.size()));
+    }
+    merge_both();
+    EXPECT_THAT(merged_.losses, IsEmpty());
+  }
+
   std::vector<uint64_t> list_frozen_attempts(const std::string& name) const {
     proto::FreezeRecord freeze;
     freeze.ParseFromString(merged_.values.at(kFreezePrefix + name));
     std::vector<uint64_t> attempt_ids;
-    for (const proto::BatchRecord& record : merged_.list_batches()) {
+    for (const proto::BatchRecord& record : list_batch_records(merged_.values)) {
       if (is_in_freeze(record, freeze)) attempt_ids.push_back(record.attempt_id());
     }
     return attempt_ids;
@@ -209,9 +230,7 @@ TEST_F(HistoryMergeTest, ReturnedBatchYieldsToItsRepeatedIngest) {
   EXPECT_FALSE(merged_.values.contains(make_batch_key(1)));
   EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), ElementsAre(0));
 
-  kept_.batches[2].set_state(proto::BATCH_STATE_WITHDRAWN);
-  kept_.batches[2].clear_manifest();
-  kept_.add_event(make_batch_key(2), kept_.batches[2]);
+  kept_.withdraw_batch(2);
   merged_ = merge_histories(kept_.records, {}, 2);
   EXPECT_FALSE(merged_.values.contains(make_batch_key(1)));
   EXPECT_THAT(merged_.absent_sequences, ElementsAre(1));
@@ -221,8 +240,55 @@ TEST_F(HistoryMergeTest, ReusedNameOfAWithdrawnSampleSupersedesNothing) {
   kept_.withdraw_sample(1, 0);
   kept_.commit_batch(2, "reuse", "ad");
   merged_ = merge_histories(kept_.records, {}, 1);
-  EXPECT_EQ(merged_.list_batches().size(), 2);
+  EXPECT_EQ(list_batch_records(merged_.values).size(), 2);
   EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), IsEmpty());
+}
+
+TEST_F(HistoryMergeTest, BatchThatReusesAWithdrawnNameIsMergedWhole) {
+  kept_.commit_batch(2, "week", "de");
+  other_.commit_batch(3, "week", "de");
+  other_.withdraw_sample(1, 0);
+  other_.withdraw_sample(3, 0);
+  other_.commit_batch(4, "reuse", "adf");
+  other_.withdraw_sample(3, 1);
+  extend_and_merge();
+  EXPECT_THAT(get_batch(2).withdrawn_sample_indexes(), ElementsAre(0, 1));
+  EXPECT_THAT(get_batch(4).withdrawn_sample_indexes(), IsEmpty());
+}
+
+TEST_F(HistoryMergeTest, KeptWithdrawalAppliesToAMergedBatchWithOtherContent) {
+  kept_.commit_batch(2, "one", "de");
+  kept_.withdraw_sample(2, 1);
+  other_.commit_batch(3, "two", "ef");
+  extend_and_merge();
+  EXPECT_THAT(get_batch(3).withdrawn_sample_indexes(), ElementsAre(0));
+}
+
+TEST_F(HistoryMergeTest, BatchWithdrawalReachesTheRepeatedIngestButNoLaterOne) {
+  kept_.commit_batch(2, "week", "de");
+  other_.commit_batch(3, "week", "de");
+  other_.withdraw_batch(3);
+  other_.commit_batch(4, "week", "de");
+  extend_and_merge();
+  EXPECT_EQ(get_batch(2).state(), proto::BATCH_STATE_WITHDRAWN);
+  EXPECT_EQ(get_batch(4).state(), proto::BATCH_STATE_COMMITTED);
+
+  kept_.withdraw_batch(2);
+  kept_.commit_batch(5, "week", "de");
+  extend_and_merge();
+  EXPECT_FALSE(merged_.values.contains(make_batch_key(4)));
+  EXPECT_EQ(get_batch(5).state(), proto::BATCH_STATE_COMMITTED);
+}
+
+TEST_F(HistoryMergeTest, InfoKeysStayVisibleOnlyIfEveryWithdrawalHasADecision) {
+  other_.withdraw_sample(1, 0);
+  other_.decide_info_keys(1);
+  kept_.withdraw_sample(1, 1);
+  extend_and_merge();
+  EXPECT_EQ(get_batch(1).decided_withdrawal_count(), 0);
+  kept_.decide_info_keys(1);
+  extend_and_merge();
+  EXPECT_EQ(get_batch(1).decided_withdrawal_count(), 2);
 }
 
 /// Release 0.1.0 lost the commit of batch 3, and its recovery continued without it.
