@@ -298,13 +298,15 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, con
     return std::pair(!has_node(*state.machine_list, node.machine(), node.node_id()),
                      mix_bits(mix_bits(seed) ^ node.node_id()));
   });
+  // After a round that has waited for a hung disk, the next one tolerates the remaining faults.
+  size_t spare_count = 0;
   while (machines.size() < kRecordMachineCount && !candidates.empty()) {
     NodeList targets;
     std::erase_if(candidates, [&](const proto::HeartbeatRequest& node) {
       if (machines.contains(node.machine()) || unreachable_machines.contains(node.machine())) {
         return true;
       }
-      if (machines.size() + targets.size() == kRecordMachineCount ||
+      if (machines.size() + targets.size() == kRecordMachineCount + spare_count ||
           std::ranges::count(targets, node.machine(), &proto::HeartbeatRequest::machine) != 0) {
         return false;
       }
@@ -320,6 +322,8 @@ Status RecordReplicas::spread_record(const proto::PutRecordRequest& request, con
         return Error{ErrorCode::kUnavailable, replies[index].get_error().message};
       } else if (replies[index].get_error().is_retryable()) {
         unreachable_machines.insert(targets[index].machine());
+        if (!replies[index].has_code(ErrorCode::kUnavailable))
+          spare_count = kToleratedLossCount - 1;
       }
     }
     // This coordinator is probably the one that is cut off, so the client must ask another.

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/digest.h"
+#include "executor/tuning.h"
 
 namespace fidelis {
 namespace {
@@ -93,6 +94,8 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
                         ByteRange payload_range, const TransferOptions& options,
                         const ByteSink& write) {
   if (payload_range.size == 0) return {};
+  const Duration timeout =
+      options.traffic_class == proto::TRAFFIC_CLASS_SCAN ? tuning::kRequestTimeout : kPartTimeout;
   const auto start_part = [&](PageRange part) -> Result<PendingReply<proto::ReadChunksResponse>> {
     proto::ReadChunksRequest request;
     request.set_traffic_class(options.traffic_class);
@@ -102,7 +105,7 @@ Status read_chunk_range(RpcClient& rpc_client, const std::string& address, const
     read.add_first_pages(part.first_page);
     read.add_page_counts(static_cast<uint32_t>(part.page_count));
     return rpc_client.submit_call<proto::ReadChunksResponse>(address, request,
-                                                             {.timeout = kPartTimeout});
+                                                             {.timeout = timeout});
   };
   Bytes payload;
   const auto finish_part = [&](PageRange part, const auto& reply) -> Status {

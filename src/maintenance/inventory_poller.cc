@@ -10,6 +10,10 @@ constexpr Duration kInventoryTimeout = 20s;
 constexpr Duration kShortInactivityTimeout = 1s;
 /// Limits the polls that heartbeats and degraded reads cause.
 constexpr Duration kMinPollInterval = 250ms;
+constexpr Duration kHeartbeatTimeout = 15s;
+constexpr Duration kMaxCommonStallDuration = 120s;
+/// Nodes whose disks return together send their first heartbeats within this time.
+constexpr Duration kStallRecoveryDuration = 5s;
 
 }  // namespace
 
@@ -37,6 +41,19 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
     completed_refresh = std::min(completed_refresh, state.completed_refresh);
   }
   completed_refresh_ = std::max(completed_refresh_, completed_refresh);
+  detect_common_disk_stall();
+}
+
+void InventoryPoller::detect_common_disk_stall() {
+  const TimePoint now = Clock::now();
+  size_t stalled_count = 0;
+  size_t reachable_count = 0;
+  for (const auto& [node_id, inventory] : table_.get_inventories().get_nodes()) {
+    const std::optional<TimePoint>& stall_time = states_[node_id].disk_stall_time;
+    stalled_count += stall_time && now < *stall_time + kMaxCommonStallDuration;
+    reachable_count += inventory.is_reachable();
+  }
+  if (stalled_count > reachable_count) common_stall_end_time_ = now + kStallRecoveryDuration;
 }
 
 void InventoryPoller::request_liveness_check(uint32_t node_id, bool has_short_timeout) {
@@ -67,13 +84,21 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   proto::GetInventoryRequest request;
   request.set_known_incarnation_id(state.incarnation_id);
   request.set_known_inventory_version(state.inventory_version);
+  // Such a node confirms no commit and soon serves no user, even if it answers.
+  const bool lacks_heartbeats = !node.is_live && node.inactivity_duration >= kHeartbeatTimeout;
   calls_.start_call<proto::GetInventoryResponse>(
       node.record.address(), request, kInventoryTimeout,
-      [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_](auto result) {
+      [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_,
+       lacks_heartbeats](auto result) {
+        if (result && lacks_heartbeats) {
+          result = Error{ErrorCode::kUnavailable, "its heartbeats do not arrive"};
+        }
         events_.post_event([this, node_id, revision, refresh, response = std::move(result)] {
           NodeState& polled = states_[node_id];
           polled.is_polling = false;
           polled.has_short_timeout = false;
+          polled.disk_stall_time =
+              response.has_code(ErrorCode::kBusy) ? std::optional(Clock::now()) : std::nullopt;
           polled.completed_refresh = std::max(polled.completed_refresh, refresh);
           apply_inventory(node_id, response, revision);
         });

@@ -12,8 +12,8 @@
 namespace fidelis {
 
 /// Keeps a StripeTable's inventories current. It asks a node when its heartbeat shows a change or
-/// stops, and on request; a node that does not answer is unreachable. Use it on the thread that
-/// runs `events`.
+/// stops, and on request; a node that does not answer, or whose heartbeats stay absent, is
+/// unreachable. Use it on the thread that runs `events`.
 class InventoryPoller {
  public:
   InventoryPoller(RpcClient& rpc_client, EventQueue& events, StripeTable& table)
@@ -41,6 +41,10 @@ class InventoryPoller {
   uint64_t request_refresh() { return ++requested_refresh_; }
   uint64_t get_completed_refresh() const { return completed_refresh_; }
 
+  /// Whether most nodes have stalled disks, or had a moment ago. The cause is then a common one,
+  /// and the nodes that return last need no repair.
+  bool has_common_disk_stall() const { return Clock::now() < common_stall_end_time_; }
+
   /// Returns the nodes whose chunks have changed since the last call.
   std::vector<uint32_t> take_changed_node_ids() { return std::exchange(changed_node_ids_, {}); }
 
@@ -51,11 +55,14 @@ class InventoryPoller {
     uint64_t completed_refresh = 0;
     TimePoint poll_time;
     int64_t poll_revision = 0;
+    /// Set while the node's latest answer is that its disk is stalled.
+    std::optional<TimePoint> disk_stall_time;
     bool is_poll_requested = false;
     bool has_short_timeout = false;
     bool is_polling = false;
   };
 
+  void detect_common_disk_stall();
   bool is_poll_due(const NodeStatus& node, const NodeState& state) const;
   void start_poll(const NodeStatus& node, NodeState& state, int64_t revision);
   void apply_inventory(uint32_t node_id, const Result<proto::GetInventoryResponse>& response,
@@ -68,6 +75,7 @@ class InventoryPoller {
   std::vector<uint32_t> changed_node_ids_;
   uint64_t requested_refresh_ = 1;
   uint64_t completed_refresh_ = 0;
+  TimePoint common_stall_end_time_;
   CallGroup calls_;
 };
 

@@ -3,6 +3,8 @@
 #include "base/failpoint.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "maintenance/node_reachability.h"
+#include "reed_solomon/reed_solomon.h"
 
 namespace fidelis {
 namespace {
@@ -17,6 +19,9 @@ constexpr unsigned kMaxFailedProbeCount = 3;
 /// not each other would otherwise replace each other endlessly. If a successor has really failed,
 /// another follower replaces it.
 constexpr unsigned kMaxFailedSuccessorProbeCount = 200;
+constexpr Duration kReachabilityInterval = 2s;
+/// The leader's count may be 5 s old, and the nodes of a starting cluster appear one by one.
+constexpr unsigned kMinBetterReachabilityCount = 5;
 
 }  // namespace
 
@@ -24,6 +29,7 @@ LeaderElection::LeaderElection(const CoordinatorContext& context, TermListener l
     : context_(context),
       listener_(std::move(listener)),
       incarnation_id_(generate_random_id()),
+      reachability_task_(kReachabilityInterval, [this] { compare_reachability(); }),
       task_(kProbeInterval, [this] { run_election(); }) {}
 
 bool LeaderElection::is_leader_healthy() const {
@@ -56,10 +62,15 @@ void LeaderElection::run_election() {
 bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
                                        int64_t leader_revision) {
   if (leader_revision == 0 || leader.address() == context_.config.advertise_address) return true;
-  if (std::exchange(probed_revision_, leader_revision) != leader_revision) failed_probe_count_ = 0;
-  const auto reply = context_.session.get_rpc_client().call_method<proto::Empty>(
+  if (std::exchange(probed_revision_, leader_revision) != leader_revision) {
+    failed_probe_count_ = 0;
+    better_reachability_count_ = 0;
+  }
+  const auto reply = context_.session.get_rpc_client().call_method<proto::ProbeLeaderResponse>(
       leader.address(), proto::ProbeLeaderRequest(), {.timeout = kProbeTimeout});
   has_reached_successor_ |= reply.is_ok();
+  leader_unreachable_machine_count_ = reply ? reply->unreachable_machine_count() : 0;
+  if (better_reachability_count_ >= kMinBetterReachabilityCount) return true;
   // While etcd has no quorum every probe fails, through no fault of the leader.
   const bool has_failed = !reply && context_.catalog.synchronize_snapshot();
   failed_probe_count_ = has_failed ? failed_probe_count_ + 1 : 0;
@@ -67,8 +78,27 @@ bool LeaderElection::has_leader_failed(const proto::MaintenanceLeader& leader,
          (has_reached_successor_ ? kMaxFailedProbeCount : kMaxFailedSuccessorProbeCount);
 }
 
+void LeaderElection::compare_reachability() {
+  const auto count_own_unreachable_machines = [this] {
+    return count_unreachable_machines(context_.registry, context_.session.get_rpc_client());
+  };
+  const bool is_leader = term_revision_ != 0;
+  unreachable_machine_count_ = is_leader ? count_own_unreachable_machines() : 0;
+  // Machines that are really down are unreachable for a successor too.
+  const auto is_better = [leader_count = leader_unreachable_machine_count_.load()](size_t count) {
+    return leader_count > kParitySlotCount &&
+           (count <= kParitySlotCount || count + kParitySlotCount < leader_count);
+  };
+  if (!is_leader && is_better(count_machines_without_heartbeat(context_.registry)) &&
+      is_better(count_own_unreachable_machines())) {
+    ++better_reachability_count_;
+  } else {
+    better_reachability_count_ = 0;
+  }
+}
+
 void LeaderElection::set_term(int64_t revision) {
-  const int64_t previous_revision = std::exchange(term_revision_, revision);
+  const int64_t previous_revision = term_revision_.exchange(revision);
   if (previous_revision == revision) return;
   quorum_time_ = revision != 0 ? clock_.get_time() : TimePoint::min();
   if (previous_revision != 0) {

@@ -12,8 +12,9 @@
 namespace fidelis {
 
 /// Elects the maintenance leader by compare-and-swap on one key. Followers probe the leader and
-/// replace it when it does not answer, so an idle cluster writes nothing to etcd. Timing decides
-/// only when a leader is replaced; LeaderTerm's fence keeps a replaced one from writing.
+/// replace it when it does not answer or is cut off from the nodes, so an idle cluster writes
+/// nothing to etcd. Timing decides only when a leader is replaced; LeaderTerm's fence keeps a
+/// replaced one from writing.
 class LeaderElection {
  public:
   /// Runs on the election's thread: with a term when this process is elected, and with nothing
@@ -25,17 +26,21 @@ class LeaderElection {
   /// Whether this process leads and has recently reached etcd's quorum. Does not block, so an
   /// overloaded leader still answers its probes. Thread-safe.
   bool is_leader_healthy() const;
+  /// Zero unless this process leads. Thread-safe.
+  size_t get_unreachable_machine_count() const { return unreachable_machine_count_; }
 
  private:
   void run_election();
   bool has_leader_failed(const proto::MaintenanceLeader& leader, int64_t leader_revision);
+  /// Runs on a thread of its own, because its calls may take seconds.
+  void compare_reachability();
   void set_term(int64_t revision);
 
   const CoordinatorContext& context_;
   const TermListener listener_;
   const uint64_t incarnation_id_;
   /// Zero while this process is not the leader.
-  int64_t term_revision_ = 0;
+  std::atomic<int64_t> term_revision_ = 0;
   /// False from this process's term until a later leader answers its probe.
   bool has_reached_successor_ = true;
   int64_t probed_revision_ = 0;
@@ -44,6 +49,12 @@ class LeaderElection {
   RunningClock clock_;
   /// When this process, as the leader, last reached etcd's quorum.
   std::atomic<TimePoint> quorum_time_ = TimePoint::min();
+  std::atomic<size_t> unreachable_machine_count_ = 0;
+  /// From the leader's answer to the latest probe.
+  std::atomic<size_t> leader_unreachable_machine_count_ = 0;
+  /// The consecutive comparisons in which this follower has reached clearly more machines.
+  std::atomic<unsigned> better_reachability_count_ = 0;
+  PeriodicTask reachability_task_;
   PeriodicTask task_;
 };
 

@@ -95,7 +95,9 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
   context.server.add_async_method<proto::ProbeLeaderRequest>(
       Access::kServerOnly, [this](const auto&, const auto& call) {
         if (!election_.is_leader_healthy()) return call->send_error(make_no_leader_error());
-        call->send_response(proto::Empty());
+        proto::ProbeLeaderResponse response;
+        response.set_unreachable_machine_count(election_.get_unreachable_machine_count());
+        call->send_response(response);
       });
   add_leader_method(Access::kAnyRole, &Leader::get_status);
   add_leader_method(Access::kAdminOrServer, &Leader::set_paused);

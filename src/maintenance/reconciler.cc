@@ -149,7 +149,9 @@ void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
 
   const bool is_leader = snapshot_->get_mod_revision(kMaintenanceLeaderKey) == term_.revision;
   // Before every node has been asked once, most would look unavailable as targets.
-  if (is_leader && poller_.get_completed_refresh() != 0) start_due_work(settings.is_paused());
+  if (is_leader && poller_.get_completed_refresh() != 0) {
+    start_due_work(settings.is_paused() || poller_.has_common_disk_stall());
+  }
   request_missing_inventories();
   const uint64_t completed_refresh = poller_.get_completed_refresh();
   poller_.poll_nodes(nodes_, snapshot_->get_revision());

@@ -6,6 +6,7 @@ import signal
 import ssl
 
 import corruption
+from hung_disks import ALL_OPERATIONS, hang_disks
 from partitions import PARTITIONS
 from scenario import TIMEOUT_SECONDS
 
@@ -56,6 +57,20 @@ def fail_disk(rounds, machine):
     fault.hit_count, fault.value = 0, DISK_FAULT_VALUES[name]
     rounds.undo.callback(setattr, fault, "value", 0)
     wait_until(lambda: fault.hit_count, TIMEOUT_SECONDS, name)
+
+
+def hang_disk(rounds, machine):
+    """Returns once a server of the machine has detected the hang."""
+    names = rounds.generator.choice([ALL_OPERATIONS, ["hung_read"], ["hung_write", "hung_fsync"]])
+    rounds.log_step(f"  {names}")
+
+    def count_stalls():
+        paths = (rounds.cluster.directory / "logs").glob(f"{machine}.*.log")
+        return sum(path.read_text(errors="replace").count("refusing calls") for path in paths)
+
+    initial_count = count_stalls()
+    rounds.undo.enter_context(hang_disks(rounds.faults, [machine], names))
+    wait_until(lambda: count_stalls() > initial_count, TIMEOUT_SECONDS, "a stalled disk")
 
 
 def wipe_machine(rounds, machine):

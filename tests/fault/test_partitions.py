@@ -1,7 +1,8 @@
 """Three voters lose packets under load, the etcd leader and the maintenance leader among them."""
 
 import pytest
-from partitions import PARTITIONS
+from partitions import CLIENT_MARK, PARTITIONS, cut_connections
+from scenario import TIMEOUT_SECONDS
 
 from harness import wait_until
 from harness.deployment import read_server_config
@@ -51,4 +52,61 @@ def test_coordinators_that_reach_only_etcd_do_not_keep_replacing_each_other(scen
         assert count_elections() - initial_count < len(victims)
     finally:
         faults.packet_filter.remove_rules()
+    scenario.finish_run()
+
+
+def test_node_that_only_answers_counts_as_down(scenario):
+    faults, cluster = scenario.faults, scenario.cluster
+    victims = faults.machines[-1:]
+
+    def get_victim_node():
+        return cluster.get_status()["machines"][-1]["nodes"][0]
+
+    wait_until(lambda: faults.get_chunk_files(victims, "*-primary-*"), TIMEOUT_SECONDS, "a chunk")
+    scenario.wait_for_batches()
+    cut_connections(faults, victims, faults.get_other_machines(victims))
+    try:
+        wait_until(lambda: get_victim_node()["chunk_count"] == 0, TIMEOUT_SECONDS, "the repair")
+        assert not get_victim_node()["is_live"]
+        scenario.wait_for_progress()
+    finally:
+        faults.packet_filter.remove_rules()
+    wait_until(lambda: get_victim_node()["is_live"], TIMEOUT_SECONDS, "the node's return")
+    scenario.finish_run()
+
+
+@pytest.mark.parametrize("direction", ["calls", "heartbeats"])
+def test_leader_without_contact_to_the_nodes_is_replaced(scenario, direction):
+    faults = scenario.faults
+    leader = faults.find_maintenance_leader()
+    others = faults.get_other_machines([leader])
+    if direction == "calls":
+        callers, ports = [leader], faults.get_ports(others, "node")
+    else:
+        # Only the standbys are cut off, so that the voters' probes still reach the leader.
+        callers, ports = others[-3:], faults.get_ports([leader], "coordinator")
+        faults.kill_machines(others[:1])
+    faults.packet_filter.drop_packets("original", faults.get_group_ids(callers), ports)
+    try:
+        wait_until(lambda: faults.find_maintenance_leader() != leader, TIMEOUT_SECONDS, "a leader")
+        scenario.wait_for_progress()
+    finally:
+        faults.packet_filter.remove_rules()
+    scenario.finish_run()
+
+
+def test_ingest_avoids_every_node_of_an_unreachable_machine(has_private_network, start_scenario):
+    if not has_private_network:
+        pytest.skip("partitions need the right to create a network namespace")
+    scenario = start_scenario(machine_count=7, nodes_per_machine=4)
+    faults = scenario.faults
+    scenario.workload.stop_clients()
+    batch_index = scenario.workload.batch_count
+    ports = faults.get_ports(faults.machines[-3:], "node")
+    faults.packet_filter.drop_packets("original", [CLIENT_MARK], ports)
+    try:
+        ingest = scenario.client.ingest_batch(batch_index)
+    finally:
+        assert faults.packet_filter.remove_rules() > 0
+    assert ingest.succeeded, ingest.error
     scenario.finish_run()

@@ -6,7 +6,7 @@ import pytest
 from disk_images import DiskImages, age_foreign_cluster, fill_foreign_cluster
 from fault_round import FaultRounds
 from file_faults import FILE_FAULTS, FILE_KIND_FAULTS, list_machine_kinds
-from machine_faults import MACHINE_FAULTS, partition_machine
+from machine_faults import MACHINE_FAULTS, hang_disk, partition_machine
 from recoveries import CATALOG_LOSSES, lose_etcd_data, run_recovery_round
 
 ROUND_COUNT = int(os.environ.get("FIDELIS_FAULT_ROUND_COUNT", "4"))
@@ -54,6 +54,18 @@ def test_random_faults(start_rounds, machine_count, nodes_per_machine):
     for round_index in range(ROUND_COUNT):
         rounds.is_compacting = round_index >= ROUND_COUNT / 2
         run_random_round(rounds)
+    rounds.scenario.finish_run()
+
+
+@pytest.mark.parametrize(("machine_count", "nodes_per_machine"), [(8, 2), (10, 1)])
+def test_random_faults_with_hung_disks(start_rounds, machine_count, nodes_per_machine):
+    rounds = start_rounds(machine_count, nodes_per_machine)
+    candidates = MACHINE_FAULTS + [hang_disk] * 4
+    if rounds.faults.packet_filter:
+        candidates += [partition_machine] * 2
+    for _ in range(ROUND_COUNT):
+        chosen_faults = [hang_disk, *rounds.generator.choices(candidates, k=2)]
+        rounds.run_round(rounds.generator.sample(chosen_faults, 3))
     rounds.scenario.finish_run()
 
 
