@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "catalog/catalog_keys.h"
 #include "coordinator/add_method.h"
+#include "model/refseq_chromosomes.h"
 
 namespace fidelis {
 namespace {
@@ -19,7 +20,19 @@ std::string find_store_contig(const BatchSet& batches, const std::string& name) 
   for (const std::string& candidate : {name, number, "chr" + number, alias, "chr" + alias}) {
     if (batches.contig_names.contains(candidate)) return candidate;
   }
-  return "";
+  const std::optional<Chromosome> chromosome = find_refseq_chromosome(name);
+  if (!chromosome) return "";
+  const auto contig =
+      std::ranges::find(batches.contigs, find_store_contig(batches, std::string(chromosome->name)),
+                        &proto::Contig::name);
+  const bool is_same_sequence = contig != batches.contigs.end() &&
+                                (contig->length() == 0 || contig->length() == chromosome->length);
+  return is_same_sequence ? contig->name() : "";
+}
+
+std::string remove_ensembl_version(const std::string& name) {
+  const size_t offset = name.find_last_not_of("0123456789");
+  return name.starts_with("ENS") && name[offset] == '.' ? name.substr(0, offset) : name;
 }
 
 }  // namespace
@@ -67,7 +80,8 @@ Result<proto::FindGenesResponse> GeneService::find_genes(const proto::FindGenesR
   const BatchSet& batches = *FIDELIS_TRY(index->get_batch_set(""));
   proto::FindGenesResponse response;
   for (const std::string& name : request.names()) {
-    const auto found = table->find(name);
+    auto found = table->find(name);
+    if (found == table->end()) found = table->find(remove_ensembl_version(name));
     if (found == table->end()) {
       std::vector<std::string> names;
       for (const auto& entry : *table) names.push_back(entry.first);
@@ -104,7 +118,12 @@ Result<std::shared_ptr<const GeneService::GeneTable>> GeneService::get_table(
   }
   auto table = std::make_shared<GeneTable>();
   for (const proto::Gene& gene : annotation.genes()) {
-    for (const std::string& name : gene.names()) (*table)[name].push_back(gene.interval());
+    for (const std::string& name : gene.names()) {
+      (*table)[name].push_back(gene.interval());
+      const std::string stable_name = remove_ensembl_version(name);
+      if (std::ranges::count(gene.names(), stable_name) == 0)
+        (*table)[stable_name].push_back(gene.interval());
+    }
   }
   table_digest_ = reference.digest();
   return table_ = std::move(table);

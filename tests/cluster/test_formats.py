@@ -122,6 +122,37 @@ def test_annotation_of_another_assembly_is_refused(small_store):
     assert "length=9001, but the store has length=9000" in result.stderr
 
 
+def test_ensembl_identifier_matches_with_or_without_its_version(small_store):
+    table = "chrom,start,end,gene_id\n1,5,10,ENSG01.7\n1,5,10,ENSG02\n"
+    small_store.run_command("genes", "import", "-", input=table)
+    for name in ("ENSG01", "ENSG01.7", "ENSG02", "ENSG02.3"):
+        assert len(read_rows(small_store, "view", "--gene", name)) == 1
+
+
+@pytest.mark.parametrize("contig", ["chrX", "NC_000023.11"])
+def test_refseq_gtf_needs_the_assembly_of_the_store(store, tmp_path, contig):
+    path = write_vcf(tmp_path / "a.vcf", "4.2", "A", f"{contig} 9 . A G . . . GT 0/1")
+    path.write_text(path.read_text().replace("1,length=9000", f"{contig},length=156040895"))
+    store.ingest_batch("a", path)
+    text = 'NC_000023.{}\ts\tgene\t5\t10\t.\t+\t.\tgene_id "G";\n'
+    store.run_command("genes", "import", "-", input=text.format(11))
+    assert len(read_rows(store, "view", "--gene=G")) == 1
+    if contig == "chrX":
+        result = store.run_command("genes", "import", "-", input=text.format(10), check=False)
+        assert "another assembly" in result.stderr
+
+
+def test_filter_names_and_descriptions_may_look_like_header_syntax(store, tmp_path):
+    lines = [f'##FILTER=<ID={name},Description="a, idx -1">' for name in ("QD<2", "FS>60")]
+    records = ["1 5 . A G . QD<2;MQ<40 . GT 0/1", "1 9 . A G . FS>60 . GT 0/1"]
+    path = write_vcf(tmp_path / "a.vcf", "\n".join(["4.2", *lines]), "A", *records)
+    store.ingest_batch("a", "--part=1/1", path)
+    store.ingest_batch("a", "--commit")
+    assert read_rows(store, "view") == [record.split() for record in records]
+    assert [row[1] for row in read_rows(store, "view", "-f", "FS>60")] == ["9"]
+    assert set(lines) <= set(store.run_command("view", "-h").stdout.splitlines())
+
+
 def test_inventory_columns_may_be_named(shared_cluster, tmp_path):
     rows = "".join(f"/a /b;r1;127.0.0.{index};h{index}\r\n" for index in range(1, 8))
     (tmp_path / "hosts").write_text("\ufeffHosts\r\nDirectories;Rack;Address;Name\r\n" + rows)

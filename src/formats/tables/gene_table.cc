@@ -5,6 +5,7 @@
 #include "base/text.h"
 #include "formats/tables/region_table.h"
 #include "formats/tables/text_lines.h"
+#include "model/refseq_chromosomes.h"
 
 namespace fidelis {
 namespace {
@@ -79,6 +80,8 @@ class GeneParser final : public IntervalParser {
   /// A chromosome's own feature follows its genes in some sorted files.
   GeneTable take_table() {
     for (proto::Gene& gene : *table_.request.mutable_genes()) {
+      if (const auto known = find_refseq_chromosome(gene.interval().contig()))
+        table_.contig_lengths.emplace(known->name, known->length);
       const auto chromosome = chromosome_names_.find(gene.interval().contig());
       if (chromosome != chromosome_names_.end())
         gene.mutable_interval()->set_contig(chromosome->second);

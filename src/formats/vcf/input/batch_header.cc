@@ -4,12 +4,11 @@
 #include <strings.h>
 
 #include <algorithm>
-#include <cctype>
-#include <cstdlib>
 #include <limits>
 #include <utility>
 
 #include "codec/cell_block.h"
+#include "formats/vcf/input/c_locale_scope.h"
 #include "formats/vcf/input/parsed_header.h"
 #include "formats/vcf/input/reserved_keys.h"
 #include "model/contig_name.h"
@@ -84,31 +83,6 @@ Status check_unique_attributes(const bcf_hrec_t& record) {
   return {};
 }
 
-/// htslib sizes its dictionaries by the largest IDX attribute.
-Status check_dictionary_indexes(std::string meta_lines) {
-  const CLocaleScope locale_scope;
-  for (char& letter : meta_lines) letter = static_cast<char>(std::toupper(uint8_t(letter)));
-  const uint64_t max_index = meta_lines.size() + (1 << 20);
-  for (size_t offset = 0; (offset = meta_lines.find("IDX", offset)) != std::string::npos;) {
-    const size_t previous = meta_lines.find_last_not_of(' ', offset - 1);
-    offset += 3;
-    if (meta_lines[previous] != ',' && meta_lines[previous] != '<') continue;
-    const size_t start = meta_lines.find_first_not_of("= ", offset);
-    if (start == offset || start == std::string::npos) continue;
-    const int64_t index = std::strtoll(&meta_lines[start], nullptr, 10);
-    if (index < 0 || std::cmp_greater(index, max_index)) {
-      return make_error(ErrorCode::kInvalidArgument, "the header has IDX={}, outside 0 to {}",
-                        index, max_index);
-    }
-  }
-  return {};
-}
-
-Result<ParsedHeader> parse_header(const std::string& meta_lines) {
-  FIDELIS_TRY(check_dictionary_indexes(meta_lines));
-  return ParsedHeader::parse_lines(meta_lines);
-}
-
 }  // namespace
 
 BatchHeader::BatchHeader() : header_(std::make_unique<ParsedHeader>()) {
@@ -128,13 +102,13 @@ Result<BatchHeader> BatchHeader::copy_header() const {
 }
 
 Result<DictionaryMap> BatchHeader::merge_lines(const std::string& meta_lines) {
-  const ParsedHeader source = FIDELIS_TRY(parse_header(meta_lines));
+  const ParsedHeader source = FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines));
   FIDELIS_TRY(merge_header(source, /*keeps_numbers=*/false));
   return make_map(source);
 }
 
 Status BatchHeader::add_missing_lines(const std::string& meta_lines) {
-  return merge_header(FIDELIS_TRY(parse_header(meta_lines)), /*keeps_numbers=*/true);
+  return merge_header(FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines)), /*keeps_numbers=*/true);
 }
 
 Status BatchHeader::merge_header(const ParsedHeader& source, bool keeps_numbers) {
@@ -156,7 +130,7 @@ Status BatchHeader::merge_header(const ParsedHeader& source, bool keeps_numbers)
 }
 
 Result<DictionaryMap> BatchHeader::map_lines(const std::string& meta_lines) const {
-  return make_map(FIDELIS_TRY(parse_header(meta_lines)));
+  return make_map(FIDELIS_TRY(ParsedHeader::parse_lines(meta_lines)));
 }
 
 const HeaderKey* BatchHeader::find_key(NameKind kind, const std::string& name) const {
@@ -276,7 +250,7 @@ Status BatchHeader::declare_name(NameKind kind, const std::string& name, bool ne
   line += kind == NameKind::kContig ? ">" : ",Description=\"Not declared in the input\">";
   // A comma would start another attribute, such as IDX. Quotes come from a spreadsheet.
   const bool is_appended = !name.empty() && name.find_first_of(",\"") == std::string::npos &&
-                           bcf_hdr_append(header_->pointer.get(), line.c_str()) == 0;
+                           header_->append_line(line, /*max_index=*/0).is_ok();
   FIDELIS_TRY(synchronize_lists());
   if (!is_appended || !is_declared(kind, name)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid {} name \"{:.60}\"", kind_name, name);

@@ -3,10 +3,9 @@
 #include <htslib/vcf.h>
 
 #include <memory>
-#include <string>
+#include <string_view>
 
 #include "base/result.h"
-#include "formats/vcf/input/c_locale_scope.h"
 
 namespace fidelis {
 
@@ -16,16 +15,11 @@ struct ParsedHeader {
 
   /// Parses "##" lines into a header without samples. htslib reports and skips a line that it
   /// cannot parse.
-  static Result<ParsedHeader> parse_lines(std::string meta_lines) {
-    const CLocaleScope locale_scope;
-    ParsedHeader header;
-    header.pointer.reset(bcf_hdr_init("r"));
-    meta_lines += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n";
-    if (bcf_hdr_parse(header.pointer.get(), meta_lines.data()) != 0) {
-      return make_error(ErrorCode::kInvalidArgument, "htslib cannot parse the header");
-    }
-    return header;
-  }
+  static Result<ParsedHeader> parse_lines(std::string_view meta_lines);
+
+  /// As bcf_hdr_append(), but a FILTER's name may contain "<" and ">". A line that cannot be
+  /// parsed is skipped. Errors: kInvalidArgument, also for an IDX attribute above `max_index`.
+  Status append_line(std::string_view line, size_t max_index) const;
 };
 
 }  // namespace fidelis
