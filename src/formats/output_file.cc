@@ -37,9 +37,14 @@ Result<OutputFile> OutputFile::open_path(const std::filesystem::path& path) {
   return output;
 }
 
-Status OutputFile::write_buffer(const OutputBuffer& buffer) const {
+Status OutputFile::write_spans(std::span<const ByteSpan> spans) const {
   std::vector<iovec> vectors;
-  for (const ByteSpan span : buffer.list_spans()) {
+  for (ByteSpan span : spans) {
+    // A span may end a record, where a signal between two system calls must not end the output.
+    if (vectors.size() % IOV_MAX == IOV_MAX - 1 && !span.empty()) {
+      vectors.push_back({const_cast<uint8_t*>(span.data()), span.size() - 1});
+      span = span.last(1);
+    }
     vectors.push_back({const_cast<uint8_t*>(span.data()), span.size()});
   }
   for (std::span<iovec> remaining = vectors; !remaining.empty();) {

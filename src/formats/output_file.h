@@ -19,7 +19,8 @@ class OutputFile {
 
   /// Errors: kCancelled when the reader of a pipe has closed it (SIGPIPE must be ignored); those of
   /// make_errno_error().
-  Status write_buffer(const OutputBuffer& buffer) const;
+  Status write_spans(std::span<const ByteSpan> spans) const;
+  Status write_buffer(const OutputBuffer& buffer) const { return write_spans(buffer.list_spans()); }
   Status write_text(std::string_view text) const;
 
   /// Calls report_deferred_errors().

@@ -38,16 +38,42 @@ Result<OutputBuffer> format_block(const ViewPlan& plan, const RowBlock& block,
   return compress_output(std::move(buffer), format);
 }
 
-/// Returns the bytes that tell a reader whether the output is complete.
-OutputBuffer make_trailer(const OutputFormat& format, bool is_complete) {
-  OutputBuffer trailer;
-  if (format.compression_level) {
-    if (is_complete) trailer.append_bytes(get_bgzf_eof_block());
-  } else if (format.is_bcf && !is_complete) {
-    trailer.append_text("\xff");
+/// Writes output that a reader finds incomplete until finish_output(), even if the process is
+/// killed. BGZF has its EOF block for that. Uncompressed BCF lacks the last byte of its last
+/// record.
+class RecordWriter {
+ public:
+  RecordWriter(OutputFile file, const OutputFormat& format)
+      : file_(std::move(file)), format_(format) {}
+
+  Status write_records(const OutputBuffer& buffer) {
+    std::vector<ByteSpan> spans = buffer.list_spans();
+    if (!is_uncompressed_bcf() || spans.empty()) return file_.write_spans(spans);
+    const std::optional<uint8_t> first_byte = std::exchange(pending_byte_, spans.back().back());
+    spans.back() = spans.back().first(spans.back().size() - 1);
+    if (first_byte) spans.insert(spans.begin(), {&*first_byte, 1});
+    return file_.write_spans(spans);
   }
-  return trailer;
-}
+
+  /// After a failure, uncompressed BCF gets the rest of its last record and the start of another.
+  Status finish_output(const Status& scan_status) {
+    OutputBuffer trailer;
+    if (pending_byte_) trailer.append_bytes({&*pending_byte_, 1});
+    if (is_uncompressed_bcf() && !scan_status) trailer.append_text("\xff");
+    if (format_.compression_level && scan_status) trailer.append_bytes(get_bgzf_eof_block());
+    const Status trailer_status = file_.write_buffer(trailer);
+    FIDELIS_TRY(scan_status);
+    FIDELIS_TRY(trailer_status);
+    return file_.finish_output();
+  }
+
+ private:
+  bool is_uncompressed_bcf() const { return format_.is_bcf && !format_.compression_level; }
+
+  const OutputFile file_;
+  const OutputFormat& format_;
+  std::optional<uint8_t> pending_byte_;
+};
 
 }  // namespace
 
@@ -79,9 +105,9 @@ Status write_view(const View& view, const OutputOptions& options,
   if (options.format.is_bcf && !options.includes_header) {
     return make_error(ErrorCode::kInvalidArgument, "BCF output cannot omit the header");
   }
-  const OutputFile file = FIDELIS_TRY(OutputFile::open_path(options.path));
+  RecordWriter writer(FIDELIS_TRY(OutputFile::open_path(options.path)), options.format);
   if (options.includes_header) {
-    FIDELIS_TRY(file.write_buffer(format_header(view.plan.header, options.format)));
+    FIDELIS_TRY(writer.write_records(format_header(view.plan.header, options.format)));
   }
   Status status;
   std::atomic<size_t> row_size_estimate = 0;
@@ -90,12 +116,9 @@ Status write_view(const View& view, const OutputOptions& options,
         [&](RowBlock& block) {
           return format_block(view.plan, block, options.format, row_size_estimate);
         },
-        [&](const OutputBuffer& buffer) { return file.write_buffer(buffer); }, progress);
+        [&](const OutputBuffer& buffer) { return writer.write_records(buffer); }, progress);
   }
-  const Status trailer_status = file.write_buffer(make_trailer(options.format, status.is_ok()));
-  FIDELIS_TRY(status);
-  FIDELIS_TRY(trailer_status);
-  return file.finish_output();
+  return writer.finish_output(status);
 }
 
 }  // namespace fidelis
