@@ -9,7 +9,9 @@
 #include "base/allocation_failure.h"
 #include "base/mutex.h"
 #include "executor/slot_read.h"
+#include "executor/tuning.h"
 #include "operators/task_selection.h"
+#include "rpc/message.h"
 
 namespace fidelis {
 namespace {
@@ -182,7 +184,12 @@ TaskFuture TaskExecutor::submit_task(size_t batch_index, uint32_t site_group_ind
                       std::vector<FieldId>(task.field_ids().begin(), task.field_ids().end()));
   shape.selected_site_count = std::reduce(task.site_counts().begin(), task.site_counts().end());
   shape.site_run_count = task.site_counts_size();
-  const uint64_t result_bytes = estimated_result_bytes.value_or(estimate_result_size(task, shape));
+  // Tasks share a request by this size, so it must also keep large tasks within one message.
+  constexpr uint64_t kRequestBytesPerResultByte =
+      kMaxMessageBytes / 2 / tuning::kMaxTaskResponseBytes;
+  const uint64_t result_bytes =
+      std::max(estimated_result_bytes.value_or(estimate_result_size(task, shape)),
+               task.ByteSizeLong() / kRequestBytesPerResultByte);
   return state_->queue_task({{batch_index, site_group_index, samples.sample_group_index},
                              std::make_shared<const proto::TileTask>(std::move(task)),
                              shape,

@@ -7,6 +7,9 @@
 namespace fidelis {
 namespace {
 
+/// An Evidence and its share of a Derivation take at most 64 bytes of a request, so 16 MiB in all.
+constexpr size_t kMaxTaskEvidenceCount = 1 << 18;
+
 std::vector<GroupSites> list_group_sites(std::span<const CountedSite> sites) {
   std::vector<GroupSites> site_groups;
   for (uint32_t index = 0; index < sites.size(); ++index) {
@@ -41,14 +44,18 @@ CountTasks divide_query(const BatchQuery& query) {
     return std::ranges::lower_bound(last_keys, evidence.site_key) - last_keys.begin();
   };
   std::map<uint64_t, CountedSite> spanning_sites;
+  std::vector<size_t> evidence_counts(tasks.tile_tasks.size());
   for (uint32_t index = 0; index < query.derivations.size(); ++index) {
     const Derivation& derivation = query.derivations[index];
     const auto [first, last] = std::ranges::minmax(derivation.evidence, {}, &Evidence::site_key);
-    const bool spans_tiles = find_task_index(first) != find_task_index(last);
-    CountTask& task = spans_tiles ? tasks.spanning_task : tasks.tile_tasks[find_task_index(first)];
+    const auto task_index = find_task_index(first);
+    evidence_counts[task_index] += derivation.evidence.size();
+    const bool runs_on_node =
+        task_index == find_task_index(last) && evidence_counts[task_index] <= kMaxTaskEvidenceCount;
+    CountTask& task = runs_on_node ? tasks.tile_tasks[task_index] : tasks.spanning_task;
     task.derivations.push_back(derivation);
     task.derivation_indexes.push_back(index);
-    if (!spans_tiles) continue;
+    if (runs_on_node) continue;
     for (const Evidence& evidence : derivation.evidence) {
       spanning_sites[evidence.site_key] = query.sites[query.find_site_index(evidence.site_key)];
     }

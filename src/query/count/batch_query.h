@@ -63,7 +63,8 @@ struct CountTasks {
   /// Each has sites of one site group, so that the node of a tile can run it. Together they have
   /// all sites.
   std::vector<CountTask> tile_tasks;
-  /// The derivations whose evidence is in several of those tasks, with only that evidence.
+  /// The derivations whose evidence is in several of those tasks or would make a request too large,
+  /// with only that evidence.
   CountTask spanning_task;
 };
 
