@@ -53,16 +53,16 @@ std::vector<int32_t> SiteBlock::list_filters(uint32_t site_index) const {
 
 std::optional<TypedValue> SiteBlock::find_info(uint32_t site_index, int32_t key_index) const {
   const fidelis::SiteBlock& sites = *state_->rows.sites;
-  const InfoColumn& info = sites.info.pair_counts.empty() ? sites.structural_info : sites.info;
   std::optional<TypedValue> value;
-  if (info.pair_counts.empty()) return value;
-  info.visit_site(site_index, [&](ByteSpan pairs) {
-    visit_info_pairs(pairs, [&](const InfoPair& pair) {
-      if (!value && pair.key_index == key_index) {
-        value = {pair.value.shape, pair.value.data};
-      }
+  // `info` may have only some keys, such as those of the row key.
+  for (const InfoColumn* info : {&sites.info, &sites.structural_info}) {
+    if (value || info->pair_counts.empty()) continue;
+    info->visit_site(site_index, [&](ByteSpan pairs) {
+      visit_info_pairs(pairs, [&](const InfoPair& pair) {
+        if (!value && pair.key_index == key_index) value = {pair.value.shape, pair.value.data};
+      });
     });
-  });
+  }
   return value;
 }
 

@@ -87,6 +87,10 @@ bool KeyWriter::advance_to_row(size_t row_index) {
 bool KeyWriter::append_cells(const FieldCells& cells, size_t cell_count) {
   if (array_.type == ElementType::kBool) {
     std::memset(array_.data.data() + cell_index_, 1, cell_count);
+  } else if (cells.shape.get_cell_size() == 0 && strings_ != nullptr && !key_.is_format) {
+    // A key without a value must differ from an absent one, which is ".".
+    std::memset(array_.data.data() + (cell_index_ * shape_.value_count),
+                encode_string_element({}, *strings_), cell_count * shape_.value_count);
   } else if (cells.shape.get_cell_size() == 0) {
     append_missing_cells(cell_count);
     return true;

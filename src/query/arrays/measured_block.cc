@@ -51,6 +51,15 @@ void measure_rows(const ArraySchema& schema, size_t key_index, const NumberRows&
     measure_cells(schema, key_index, rows.get_row(row), rows.get_cell_count(), extents);
 }
 
+/// Call it for an INFO key that a row has. A String key without a value takes an element too.
+void measure_present_key(const ArraySchema& schema, size_t key_index, ArrayExtents& extents) {
+  FieldShape& shape = extents.shapes[key_index];
+  const std::string& type = schema.keys[key_index].type;
+  if (shape.value_count == 0 && (type == "String" || type == "Character")) {
+    shape = {ValueType::kChar, 1};
+  }
+}
+
 void append_site(const OutputSite& site, SiteBlock& sites) {
   sites.positions.push_back(site.position);
   sites.reference_lengths.push_back(site.reference_length);
@@ -104,12 +113,14 @@ void measure_sites(const ArraySchema& schema, MeasuredBlock& measured) {
     const int32_t key_index = part.key_index;
     if (const int32_t index = find_index(schema.info_indexes, key_index); index != kNoKey) {
       measure_rows(schema, index, {key_index, *part.pairs, part.entry_indexes}, extents);
+      if (!part.pairs->bytes.empty()) measure_present_key(schema, index, extents);
     }
     for (size_t row = 0; key_index == kNoKey && row < extents.row_count; ++row) {
       visit_info_pairs(part.get_pairs(row), [&](const InfoPair& pair) {
         const int32_t index = find_index(schema.info_indexes, pair.key_index);
         if (index == kNoKey) return;
         measure_cells(schema, index, {pair.value.shape, pair.value.data.data()}, 1, extents);
+        measure_present_key(schema, index, extents);
       });
     }
   }
