@@ -7,6 +7,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from fidelis import _native
+from fidelis.block_iterator import BlockIterator
 from fidelis.results import NamedArray, make_count_table
 
 try:
@@ -28,7 +29,7 @@ def iterate_blocks(stream: _native.TableStream) -> Iterator[list[NamedArray]]:
         while (block := stream.blocks.read_next_block()) is not None:
             yield block
         for message in stream.list_warnings():
-            warnings.warn(message, stacklevel=3)
+            warnings.warn(message, stacklevel=4)
     finally:
         # A traceback would keep the query running through this frame.
         del stream
@@ -64,7 +65,7 @@ def read_calls(stream: _native.TableStream) -> pa.RecordBatchReader:
         data_type = pa.type_for_alias(alias)
         fields.append((name, pa.list_(data_type) if is_list else data_type))
     schema = pa.schema(fields, make_metadata(stream))
-    batches = (convert_calls(schema, block) for block in iterate_blocks(stream))
+    batches = BlockIterator(convert_calls(schema, block) for block in iterate_blocks(stream))
     return pa.RecordBatchReader.from_batches(schema, batches)
 
 
@@ -77,7 +78,7 @@ def convert_counts(block: list[NamedArray], has_carriers: bool) -> pa.RecordBatc
 
 
 def read_counts(stream: _native.TableStream, has_carriers: bool) -> pa.RecordBatchReader:
-    batches = (convert_counts(block, has_carriers) for block in iterate_blocks(stream))
+    batches = BlockIterator(convert_counts(block, has_carriers) for block in iterate_blocks(stream))
     # The first block is empty, and gives the schema.
     schema = next(batches).schema.with_metadata(make_metadata(stream))
     return pa.RecordBatchReader.from_batches(schema, batches)

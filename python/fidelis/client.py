@@ -7,6 +7,7 @@ from collections.abc import Generator, Iterable
 from typing import TYPE_CHECKING, Any, Self, Unpack
 
 from fidelis import _native
+from fidelis.block_iterator import BlockIterator
 from fidelis.chunk_reader import ClusterAddress
 from fidelis.errors import FidelisError, InvalidArgumentError
 from fidelis.query import (
@@ -82,7 +83,7 @@ class Client:
 
         The call pins the catalog snapshot. Closing or dropping the iterator cancels the scan.
         """
-        return _iterate_blocks(self._open_cursor(regions, samples, fields, options))
+        return BlockIterator(_iterate_blocks(self._open_cursor(regions, samples, fields, options)))
 
     def open_dataset(
         self,

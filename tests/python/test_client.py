@@ -162,7 +162,10 @@ def test_withdrawal_ends_the_running_queries_that_it_affects(cluster, tmp_path):
         genotypes.extend(block["call_genotype"] for block in blocks)
     returned = np.concatenate(genotypes)
     assert np.array_equal(returned, expected[: len(returned)])
-    for reader in readers:
+    with pytest.raises(fidelis.ConflictError):
+        next(blocks)
+    # A second read must not return an empty table.
+    for reader in readers * 2:
         with pytest.raises(fidelis.ConflictError, match="withdrawn"):
             reader.read_all()
     returned = np.concatenate([block["call_genotype"] for block in unaffected_blocks])
