@@ -4,6 +4,8 @@ import contextlib
 import select
 import socket
 import threading
+import time
+from collections.abc import Iterator
 from typing import Self
 
 from harness.cluster import Cluster
@@ -20,7 +22,7 @@ TIMEOUT_SECONDS = 60
 INACTIVITY_SECONDS = 1
 
 
-def forward_bytes(client: socket.socket, server: socket.socket) -> int:
+def forward_bytes(client: socket.socket, server: socket.socket, delay_seconds: float = 0) -> int:
     """Returns the bytes of both directions, once either side has closed."""
     size_bytes = 0
     with client, server, contextlib.suppress(OSError):
@@ -29,8 +31,27 @@ def forward_bytes(client: socket.socket, server: socket.socket) -> int:
                 if not (data := source.recv(1 << 16)):
                     return size_bytes
                 size_bytes += len(data)
+                time.sleep(delay_seconds)
                 (server if source is client else client).sendall(data)
     return size_bytes
+
+
+@contextlib.contextmanager
+def run_latency_proxy(server_address: str, delay_seconds: float) -> Iterator[str]:
+    """Yields the address of a proxy that delays all bytes of both directions."""
+    host, _, port = server_address.partition(":")
+
+    def accept_connections() -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                sockets = listener.accept()[0], socket.create_connection((host, int(port)))
+                arguments = (*sockets, delay_seconds)
+                threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept_connections, daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+        listener.shutdown(socket.SHUT_RDWR)
 
 
 class DelayingProxy:

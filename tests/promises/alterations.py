@@ -102,6 +102,13 @@ class AlterationSource:
         altered = [replace(o, exit_code=exit_code, stderr="timeout") for o in candidates[:1]]
         return self.writes + altered if altered else None
 
+    def list_failure_alterations(self) -> Iterator[Alteration]:
+        for name, pattern, replacement in (
+            ("wrong call before a failure", REFERENCE_CALL, r"\g<1>7\2"),
+            ("lost row before a failure", r"(?m)^chr.*\n(?=(chr.*\n){20})", ""),
+        ):
+            yield Alteration(name, "P4", self.replace_text(self.failed_views, pattern, replacement))
+
     def list_alterations(self) -> Iterator[Alteration]:
         for name, promise, command, output, pattern, replacement in OUTPUT_ALTERATIONS:
             reads = [
@@ -112,11 +119,7 @@ class AlterationSource:
                 and bool(read.query.shard_count) == (promise == "shards")
             ]
             yield Alteration(name, promise, self.replace_text(reads, pattern, replacement))
-        for name, pattern, replacement in (
-            ("wrong call before a failure", REFERENCE_CALL, r"\g<1>7\2"),
-            ("lost row before a failure", r"(?m)^chr.*\n(?=(chr.*\n){20})", ""),
-        ):
-            yield Alteration(name, "P4", self.replace_text(self.failed_views, pattern, replacement))
+        yield from self.list_failure_alterations()
         commits = ("ingest", "commit")
         yield Alteration("stale read", "P1/P3", self.move_listing(commits, is_stale=True))
         yield Alteration("uncommitted batch", "P2", self.move_listing(commits, is_stale=False))

@@ -14,7 +14,7 @@ from promises.comparison import (
     sort_within_positions,
 )
 from promises.operations import Operation, RecordDirectory
-from promises.queries import Query
+from promises.queries import LISTINGS, Query
 from promises.selection import Refusal, Selection, resolve_selection
 from promises.site_columns import is_key_visible
 from promises.tables import Table, parse_answer
@@ -75,6 +75,7 @@ class ReadCheck:
         except (ValueError, LookupError) as error:
             return ReadResult("P4", f"malformed output: {error!r}")
         if self.operation.exit_code != 0:
+            tables = [] if self.query.command in LISTINGS else tables
             return self.check_partial_answers(tables) or self.check_failure()
         if len(tables) > 1:
             if len(self.candidates) == 1:

@@ -98,6 +98,26 @@ TEST_F(GrantTest, LargeCellsTaskWithoutPagesIsSentInPartsWithTheSameResult) {
   }
 }
 
+TEST_F(GrantTest, EveryOperatorsResultIsJoinedFromByteRanges) {
+  for (const proto::TileTask& task : make_tasks()) {
+    const Bytes expected = run_node_task(locate_chunk(0, true), task).take_value();
+    const size_t range_bytes = (expected.size() / 3) + 1;
+    for (const uint32_t checksum_error : {0, 1}) {
+      TaskParts parts(std::make_shared<proto::TileTask>(task), 1, /*requires_node=*/true);
+      Result<std::optional<TaskResult>> result = std::nullopt;
+      while (result && !*result) {
+        const Bytes rest =
+            run_node_task(locate_chunk(0, true), *parts.get_next_part()).take_value();
+        const ByteSpan range = ByteSpan(rest).first(std::min(rest.size(), range_bytes));
+        result = parts.add_result({Buffer::copy_from(range), 1, rest.size() - range.size(),
+                                   compute_crc32c(expected) ^ checksum_error});
+      }
+      ASSERT_EQ(result.is_ok(), checksum_error == 0);
+      if (result) EXPECT_EQ(copy_bytes((*result)->bytes), expected);
+    }
+  }
+}
+
 TEST_F(GrantTest, GrantEndsWithItsKeyWithAWithdrawalAndWithItsChunksVersion) {
   proto::Grant grant = make_grant(stripe_.record, 0b101);
   grant.set_revision(7);

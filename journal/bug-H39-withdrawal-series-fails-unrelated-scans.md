@@ -1,0 +1,23 @@
+# H39: A series of withdrawals fails queries that it does not affect
+
+**Found by** the model that tested the part stress.
+
+**How it showed.** With a withdrawal every 100 ms, the queries of a user 150 ms from the coordinators failed after 34 s.
+
+**Cause.** Each withdrawal ended all grants, so a renewed one was outdated when it reached a node. A plan of the same batch
+was also repeated for as long as its manifest digest changed before the names were fetched.
+
+**Fix.** A node still refuses an earlier grant, which makes the scan [check its snapshot](bug-W1-query-returns-part-of-a-batch.md).
+The repeated read has `is_grant_renewed`, and is refused only if it covers a batch or a sample that was withdrawn since.
+The access list gives nodes each batch's latest withdrawn samples for that. Sample names are served for an outdated digest,
+and a repeated plan includes the descriptions.
+
+A revision per batch would be simpler. But a scan of other samples of the same batch would still starve, and a scan would
+not notice a withdrawal from a batch that it no longer reads.
+
+**Tests.** `tests/cluster/test_withdrawal_series.py` withdraws from the queried tile.
+`GrantTest.RenewedGrantOutlivesWithdrawalsOfCellsThatAreNotRead` checks what a node still refuses.
+
+**Cost.** Up to about 3 KiB of the access list per batch with withdrawals, and a byte per slot of its grants. A scan that
+needs a [recount](bug-W7-cpp-api-returns-withdrawn-counts.md), which each withdrawal from its batch affects, opens only once two
+plans in a row agree.
