@@ -93,9 +93,7 @@ bool FetchContext::admit_hedge(uint32_t node_id, double gain, const ReadCost& co
 }
 
 void FetchContext::fail_scan(const Error& error) {
-  if (!status_) return;
-  status_ = error;
-  stats.has_withdrawn_samples = error.code == ErrorCode::kConflict;
+  if (status_) status_ = error;
 }
 
 }  // namespace fidelis

@@ -16,6 +16,16 @@
 
 namespace fidelis {
 
+/// When a scan reads the values of AC, AN and AF, which describe a batch's remaining samples.
+enum class StoredCounts : uint8_t {
+  kAlways,
+  /// If it selects exactly the remaining samples of one batch.
+  kForRemainingSamples,
+  /// The same, for a batch without a withdrawn sample.
+  kForAllSamples,
+  kNever,
+};
+
 /// What a scan selects, and how it runs. The default selects the whole matrix.
 struct ScanRequest {
   /// Absent for the whole genome. A record that overlaps any region is returned, once.
@@ -44,9 +54,7 @@ struct ScanRequest {
   /// The keys of SiteBlock::info that are read; absent for all of them. The keys of the row key are
   /// added when batches are merged. A key that a batch lacks is ignored.
   std::optional<std::vector<std::string>> info_key_names;
-  /// Leaves out the values of AC, AN and AF unless the samples are those of one whole batch. Their
-  /// pairs then have the value of a flag.
-  bool omits_whole_batch_counts = false;
+  StoredCounts stored_counts = StoredCounts::kAlways;
   /// Lets a scan of one batch without context omit rows at which no selected sample has an ALT
   /// allele in GT. It may keep any of them.
   bool needs_only_carrier_rows = false;

@@ -39,6 +39,8 @@ struct ScanBatch {
   uint32_t withdrawn_sample_count = 0;
   /// Whether the values of AC, AN and AF are read. Otherwise their pairs have the value of a flag.
   bool reads_stored_counts = true;
+  /// The scan returns one of those values, and `has_unerased_samples` holds.
+  bool needs_recount = false;
 
   /// Includes withdrawn samples.
   uint32_t get_stored_sample_count() const {
@@ -47,6 +49,9 @@ struct ScanBatch {
   }
   bool selects_only_genotypes() const {
     return field_ids.size() == 1 && manifest->format_keys(field_ids[0]).name() == "GT";
+  }
+  bool selects_remaining_samples() const {
+    return sample_indexes.size() + withdrawn_sample_count == get_stored_sample_count();
   }
   bool selects_all_samples() const { return sample_indexes.size() == get_stored_sample_count(); }
 };
@@ -62,6 +67,8 @@ struct ScanSnapshot {
   /// The FORMAT keys of all batches, selected or not.
   std::vector<proto::KeyDefinition> format_keys;
   google::protobuf::RepeatedPtrField<proto::NodeEndpoint> nodes;
+  /// The batches with `needs_recount`, with all their remaining samples and tiles. Null for none.
+  std::shared_ptr<const ScanSnapshot> recount_snapshot = {};
 };
 
 }  // namespace fidelis

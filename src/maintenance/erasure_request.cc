@@ -3,31 +3,12 @@
 #include <algorithm>
 
 #include "catalog/withdrawal.h"
-#include "matrix/record_schema.h"
 #include "model/header_line.h"
 #include "model/stripe_record.h"
+#include "operators/info_recount.h"
 
 namespace fidelis {
 namespace {
-
-proto::CountKeys find_count_keys(const proto::Manifest& manifest) {
-  const std::vector<HeaderLine> lines = parse_header_lines(manifest.header_text());
-  const auto find_info_key = [&](std::string_view name) {
-    const auto line = std::ranges::find_if(lines, [&](const HeaderLine& candidate) {
-      return candidate.get_kind() == "INFO" && candidate.find_attribute("ID") == name;
-    });
-    return line == lines.end() ? kNoKey : line->dictionary_index;
-  };
-  proto::CountKeys keys;
-  keys.set_allele_count_key(find_info_key("AC"));
-  keys.set_allele_number_key(find_info_key("AN"));
-  keys.set_allele_frequency_key(find_info_key("AF"));
-  const auto& fields = manifest.format_keys();
-  const auto field = std::ranges::find(fields, kGenotypeFieldName, &proto::KeyDefinition::name);
-  keys.set_genotype_field_id(field == fields.end() ? kNoKey
-                                                   : static_cast<int32_t>(field - fields.begin()));
-  return keys;
-}
 
 void add_site_regions(const proto::Manifest& manifest, uint32_t site_group_index,
                       proto::SlotErasure& erasure) {

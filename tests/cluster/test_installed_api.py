@@ -147,6 +147,16 @@ def test_example_prints_sites_and_cells(program_directory, store):
     assert result.returncode == 1 and "chr17" in result.stderr
 
 
+def test_counts_omit_a_withdrawn_sample_before_its_erasure(program_directory, cluster, tmp_path):
+    for name in ("first", "second"):
+        samples, records = [f"{name}-a", f"{name}-b"], ["7 A C . AN=4 GT:DP 0/1:10 1/1:5"]
+        cluster.ingest_batch(name, write_literal_batch(tmp_path / "a.vcf", samples, records, KEYS))
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.run_command("withdraw", "--yes", "second-b")
+    result = run_program(program_directory / "print_depths", "chr1", env=cluster.environment)
+    assert result.stdout == "first 7  A C AN=4 DP=15\nsecond 7  A C AN=2 DP=10\n"
+
+
 def test_program_of_the_released_manual_runs(program_directory, store):
     result = run_program(program_directory / "released", env=store.environment, cwd=store.directory)
     assert result.stdout.splitlines() == ["3", "first-b 3", "2"]

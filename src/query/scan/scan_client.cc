@@ -58,6 +58,19 @@ SampleNames take_sample_names(proto::BatchPlan& plan) {
   return names;
 }
 
+void choose_count_source(const ScanRequest& request, size_t batch_count, ScanBatch& batch) {
+  using enum StoredCounts;
+  const StoredCounts use = request.stored_counts;
+  const bool is_whole_batch = (use == kForRemainingSamples && batch.selects_remaining_samples()) ||
+                              (use == kForAllSamples && batch.selects_all_samples());
+  batch.reads_stored_counts = use == kAlways || (batch_count == 1 && is_whole_batch);
+  batch.needs_recount =
+      batch.reads_stored_counts && batch.has_unerased_samples &&
+      std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
+        return is_recomputed_info_key(key.name()) && request.reads_info_key(key.name());
+      });
+}
+
 Result<std::vector<ScanBatch>> load_batches(
     ScanResources& resources, const ScanRequest& request,
     google::protobuf::RepeatedPtrField<proto::BatchPlan>& plans) {
@@ -86,9 +99,7 @@ Result<std::vector<ScanBatch>> load_batches(
     batch.manifest = std::move(contents[index].description);
     if (batch.sample_names.empty()) batch.sample_names = std::move(contents[index].sample_names);
     batch.field_ids = FIDELIS_TRY(select_fields(request, *batch.manifest));
-    batch.reads_stored_counts =
-        !batch.has_unerased_samples &&
-        (!request.omits_whole_batch_counts || (batches.size() == 1 && batch.selects_all_samples()));
+    choose_count_source(request, batches.size(), batch);
   }
   return batches;
 }
@@ -172,6 +183,32 @@ Result<ScanSnapshot> fetch_snapshot(ScanResources& resources, const ScanRequest&
   return snapshot;
 }
 
+/// Sets `recount_snapshot`. Errors: kConflict when a withdrawal has changed one of its batches.
+Status plan_recount(ScanResources& resources, const ScanRequest& request, ScanSnapshot& snapshot) {
+  ScanRequest count_request{.field_names = std::vector<std::string>(),
+                            .site_columns = kSiteCore,
+                            .lists_tile_slots = true,
+                            .loads_sample_names = false};
+  const auto get_version = [](const ScanBatch& batch) {
+    return std::pair(batch.manifest->attempt_id(), batch.withdrawn_sample_count);
+  };
+  std::vector<std::pair<uint64_t, uint32_t>> versions;
+  for (const ScanBatch& batch : snapshot.batches) {
+    if (!batch.needs_recount) continue;
+    count_request.batch_names.push_back(batch.manifest->batch_name());
+    versions.push_back(get_version(batch));
+  }
+  if (versions.empty()) return {};
+  count_request.regions = request.regions;
+  Result<ScanSnapshot> counted = fetch_snapshot(resources, count_request, /*is_repeated=*/false);
+  if (counted.has_code(ErrorCode::kNotFound) ||
+      (counted && !std::ranges::equal(counted->batches, versions, {}, get_version))) {
+    return Error{ErrorCode::kConflict, "a withdrawal came between the two plans of a scan"};
+  }
+  snapshot.recount_snapshot = std::make_shared<ScanSnapshot>(FIDELIS_TRY(std::move(counted)));
+  return {};
+}
+
 Result<std::unique_ptr<Scan>> create_scan(ScanResources& resources, ScanRequest request,
                                           ScanSnapshot snapshot, TimePoint start_time) {
   for (const ScanBatch& batch : snapshot.batches) {
@@ -243,8 +280,12 @@ Session& ScanClient::get_session() const { return *resources_->session; }
 Result<std::unique_ptr<Scan>> ScanClient::open_scan(ScanRequest request) {
   const TimePoint start_time = Clock::now();
   bool is_repeated = false;
-  ScanSnapshot snapshot = FIDELIS_TRY(repeat_on_conflict(
-      [&] { return fetch_snapshot(*resources_, request, std::exchange(is_repeated, true)); }));
+  ScanSnapshot snapshot = FIDELIS_TRY(repeat_on_conflict([&]() -> Result<ScanSnapshot> {
+    ScanSnapshot planned =
+        FIDELIS_TRY(fetch_snapshot(*resources_, request, std::exchange(is_repeated, true)));
+    FIDELIS_TRY(plan_recount(*resources_, request, planned));
+    return planned;
+  }));
   FIDELIS_TRY(check_block_spans(*this, request, snapshot));
   return create_scan(*resources_, std::move(request), std::move(snapshot), start_time);
 }

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/allocation_failure.h"
+#include "query/scan/info_recounter.h"
 #include "query/scan/pipeline/batch_prefetcher.h"
 #include "query/scan/pipeline/block_builder.h"
 #include "query/scan/pipeline/block_splitter.h"
@@ -130,6 +131,11 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   FIDELIS_CHECK(!std::exchange(has_run_, true));
   limits_ = choose_scan_limits(plans_, request_.memory_limit_bytes, snapshot_.nodes.size(),
                                resources_.options.thread_pool->get_max_thread_count());
+  if (snapshot_.recount_snapshot) {
+    recounter_ = FIDELIS_TRY(catch_allocation_failure([&]() -> Result<decltype(recounter_)> {
+      return std::make_shared<InfoRecounter>(resources_, request_, snapshot_);
+    }));
+  }
   const auto control_promise = std::make_shared<std::promise<double>>();
   std::future<double> control_seconds = control_promise->get_future();
   resources_.control_pool.submit_task([&, control_promise] {
@@ -143,7 +149,10 @@ Status ScanExecution::run_pipeline(const Scan::ProcessFunction& process,
   // After a worker's error the control thread may be waiting for a read.
   loop_->wake_thread();
   stats_.serial_seconds += control_seconds.get() + consumer_seconds;
+  if (recounter_) recounter_->cancel_counts();
   blocks_.drain_tasks();
+  recounter_.reset();
+  stats_.has_withdrawn_samples = status.has_code(ErrorCode::kConflict);
   stats_.total_seconds = get_elapsed_seconds(start_time_);
   return status;
 }
@@ -249,6 +258,7 @@ Status ScanExecution::process_block(uint64_t sequence_number, BlockSlices slices
       build_row_block(plans_, schemas_, std::exchange(slices, {}), thread_pool,
                       thread_pool.get_max_thread_count() / window_.get_running_count()));
   block.sequence_number = sequence_number;
+  if (recounter_) FIDELIS_TRY(recounter_->recount_block(block));
   measure_block(block, includes_context_, result);
   const TimePoint start_time = Clock::now();
   result.consume_functions.push_back(FIDELIS_TRY(process(block)));

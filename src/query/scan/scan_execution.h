@@ -15,6 +15,8 @@
 
 namespace fidelis {
 
+class InfoRecounter;
+
 /// A block that has been processed and awaits the consumer.
 struct BlockResult {
   /// One per part of split_block().
@@ -72,6 +74,8 @@ class ScanExecution {
   /// By batch.
   std::vector<RecordSchema> schemas_;
   std::vector<BatchPlan> plans_;
+  /// Null unless the scan runs and has a ScanSnapshot::recount_snapshot.
+  std::shared_ptr<InfoRecounter> recounter_;
   ScanLimits limits_;
   const std::shared_ptr<EventLoop> loop_ = std::make_shared<EventLoop>();
   /// Its status is the outcome of the scan.

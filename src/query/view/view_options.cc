@@ -23,7 +23,9 @@ void ViewOptions::configure_request(ScanRequest& request) const {
   request.loads_sample_names = (request.loads_sample_names || request.names_samples()) &&
                                (!field_names || !field_names->empty());
   request.site_columns = kAllSiteColumns & ~(includes_info ? kSiteStructuralInfo : kSiteInfo);
-  request.omits_whole_batch_counts = true;
+  request.stored_counts =
+      reads_genotypes() ? StoredCounts::kForAllSamples : StoredCounts::kForRemainingSamples;
+  if (changes_stored_rows()) request.stored_counts = StoredCounts::kNever;
   request.info_key_names = includes_info ? info_key_names : std::nullopt;
   if (request.info_key_names) request.add_info_keys(kRequiredInfoKeyNames);
 }

@@ -33,6 +33,9 @@ struct ViewOptions {
   bool reads_genotypes() const {
     return is_non_reference_only || matrix.max_frequency || includes_field("GT");
   }
+  bool changes_stored_rows() const {
+    return row_form == RowForm::kSplit || matrix.depends_on_calls();
+  }
   bool reads_cells() const { return reads_genotypes() || !field_names->empty(); }
   const InfoColumn& get_info_column(const SiteBlock& sites) const {
     return includes_info ? sites.info : sites.structural_info;

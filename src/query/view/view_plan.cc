@@ -35,18 +35,14 @@ BatchMapping map_batch(const ScanSnapshot& snapshot, const ScanBatch& batch,
 }
 
 SiteMode choose_site_mode(const ScanSnapshot& snapshot, const ViewOptions& options) {
-  if (snapshot.batches.size() > 1 || options.row_form == RowForm::kSplit ||
-      options.matrix.depends_on_calls()) {
-    return SiteMode::kMerged;
-  }
+  if (snapshot.batches.size() > 1 || options.changes_stored_rows()) return SiteMode::kMerged;
   if (snapshot.batches.empty() || !options.includes_info) return SiteMode::kUnchanged;
   const ScanBatch& batch = snapshot.batches[0];
-  const bool is_whole = batch.selects_all_samples() && !batch.has_unerased_samples;
   const bool has_counts =
       std::ranges::any_of(batch.manifest->info_keys(), [&](const proto::KeyDefinition& key) {
         return is_recomputed_info_key(key.name()) && options.includes_info_key(key.name());
       });
-  return is_whole || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
+  return batch.reads_stored_counts || !has_counts ? SiteMode::kUnchanged : SiteMode::kSubset;
 }
 
 InfoAction choose_info_action(const HeaderLine& line, const ViewPlan& plan) {
