@@ -69,6 +69,33 @@ def test_up_and_down_do_not_wait_for_a_paused_machine(cluster):
     assert not any(map(cluster.is_process_running, paused_ids))
 
 
+def test_machine_of_a_copy_does_not_join_the_running_original(cluster, tmp_path):
+    copy = Cluster(tmp_path / "copy")
+    shutil.copytree(cluster.directory, copy.directory, ignore=shutil.ignore_patterns("machines"))
+    cluster.kill_machines(["machine-06"])
+    try:
+        assert "is in use" in run_refused_command(
+            "up", copy.directory, "--only=machine-06", "--no-wait"
+        )
+        assert not copy.get_process_ids("machine-06")
+    finally:
+        copy.stop_cluster()
+    assert len(cluster.get_process_ids("machine-00")) == 3
+
+
+@pytest.mark.parametrize("command", ["up", "down"])
+def test_processes_of_a_renamed_directory_are_stopped(cluster, tmp_path, command):
+    former_ids = [pid for ids in list_process_ids(cluster).values() for pid in ids]
+    renamed = Cluster(cluster.directory.rename(tmp_path / "renamed"))
+    try:
+        renamed.run_command("cluster", command, renamed.directory)
+        assert not any(map(cluster.is_process_running, former_ids))
+        assert len(list_etcd_machines(renamed)) == (7 if command == "up" else 0)
+    finally:
+        renamed.stop_cluster()
+        renamed.directory.rename(cluster.directory)
+
+
 def test_clusters_that_start_at_once_or_are_down_share_no_port(tmp_path):
     def collect_addresses(name):
         cluster = Cluster(tmp_path / name)

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/deployment/cluster_readiness.h"
 #include "cli/deployment/local_layout.h"
+#include "cli/deployment/port_allocator.h"
 #include "cli/standard_streams.h"
 #include "etcd/etcd_config.h"
 
@@ -18,6 +19,7 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRespawnInterval = 500ms;
 /// A start can fail because a process that was just killed still holds its port or its lock.
 constexpr int kMaxSpawnCount = 4;
+constexpr Duration kPortReleaseTimeout = 5s;
 /// A coordinator that kept running needs a moment to notice the members that were just started.
 constexpr Duration kRecoveryWarningDelay = 2500ms;
 
@@ -31,7 +33,7 @@ Result<std::vector<ServerProcess>> list_servers(const DeploymentDirectory& direc
     const auto add_server = [&](const char* command, const std::filesystem::path& config_file,
                                 uint32_t port) {
       const std::string stem = config_file.stem();
-      servers.push_back({command, name, format_machine_address(machine, port), config_file,
+      servers.push_back({command, name, format_machine_address(machine, port), port, config_file,
                          directory.get_path() / "machines" / name / (stem + ".pid"),
                          directory.get_path() / "logs" / fmt::format("{}.{}.log", name, stem)});
     };
@@ -65,6 +67,29 @@ Status write_pid_file(const ServerProcess& server, pid_t pid) {
   return output << content << std::flush ? Status() : make_errno_error("write", server.pid_file);
 }
 
+/// A copy of a cluster has the original's ports and certificates. Its clients would use the
+/// original's servers, and its servers would join them.
+Status check_port_ownership(const std::filesystem::path& root,
+                            const std::vector<ServerProcess>& servers) {
+  const RunningClock clock;
+  const TimePoint deadline = clock.get_time() + kPortReleaseTimeout;
+  while (true) {
+    const auto processes = find_cluster_processes(root);
+    const auto server = std::ranges::find_if(servers, [&](const ServerProcess& candidate) {
+      return !processes.contains(candidate.config_file) && !can_bind_port(candidate.port);
+    });
+    if (server == servers.end()) return {};
+    if (clock.get_time() >= deadline) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the {} of {} does not start: address={} is in use by a process that does "
+                        "not belong to {}. A cluster and its copies share their ports, and each "
+                        "client.toml reaches whichever runs; stop the other with `cluster down`",
+                        server->command, server->machine, server->address, root.string());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
 /// Keeps the selected servers running while `cluster up` waits for them.
 class ServerLauncher {
  public:
@@ -72,9 +97,13 @@ class ServerLauncher {
       : root_(std::move(root)), servers_(servers) {}
 
   /// A machine whose directory was deleted has lost its disk, and must not go on from memory.
+  /// After a rename of the cluster's directory, no process finds its files.
   Status stop_servers_without_directory() const {
     const auto processes = find_cluster_processes(root_);
     std::vector<pid_t> pids;
+    for (const auto& [path, pid] : processes) {
+      if (!path.native().starts_with((root_ / "").native())) pids.push_back(pid);
+    }
     std::error_code error;
     for (const ServerProcess& server : servers_) {
       const auto process = processes.find(server.config_file);
@@ -113,11 +142,12 @@ class ServerLauncher {
     while (true) {
       const Duration elapsed_time = clock.get_time() - start_time;
       const Status status = check_cluster_readiness(*session, awaited_servers);
-      if (status) return {};
+      // A copy that was started at the same time may be the one that has answered.
+      if (status) return check_port_ownership(root_, servers_);
       if (status.has_code(ErrorCode::kFailedPrecondition) && elapsed_time > kRecoveryWarningDelay) {
         print_diagnostic("warning: the processes run, but the catalog does not serve: {}\n",
                          status.get_error().message);
-        return {};
+        return check_port_ownership(root_, servers_);
       }
       if (convert_to_seconds(elapsed_time) > timeout_seconds) {
         return status.get_error().add_context(
@@ -126,6 +156,7 @@ class ServerLauncher {
       }
       std::this_thread::sleep_for(kPollInterval);
       if (Clock::now() - spawn_time < kRespawnInterval) continue;
+      FIDELIS_TRY(check_port_ownership(root_, servers_));
       FIDELIS_TRY(start_absent_servers());
       spawn_time = Clock::now();
     }
@@ -186,6 +217,7 @@ Status start_local_cluster(const std::filesystem::path& path, const LocalCluster
 
   ServerLauncher launcher(directory.get_path(), servers);
   FIDELIS_TRY(launcher.stop_servers_without_directory());
+  FIDELIS_TRY(check_port_ownership(directory.get_path(), FIDELIS_TRY(list_servers(directory, {}))));
   Status status = launcher.start_absent_servers();
   if (status && options.waits_until_ready) {
     status = launcher.wait_until_ready(options.timeout_seconds);

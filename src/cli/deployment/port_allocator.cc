@@ -20,18 +20,6 @@ constexpr unsigned kEndPort = 32768;
 /// Larger than the ports of 3 machines, so that a running cluster has one bound in each block.
 constexpr unsigned kBlockPortCount = 64;
 
-bool can_bind_port(unsigned port) {
-  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const int enabled = 1;
-  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  const sockaddr_in address{.sin_family = AF_INET,
-                            .sin_port = htons(static_cast<uint16_t>(port)),
-                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const int result = bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
-  close(descriptor);
-  return result == 0;
-}
-
 bool can_bind_block(unsigned first_port) {
   for (unsigned port = first_port; port < first_port + kBlockPortCount; ++port) {
     if (!can_bind_port(port)) return false;
@@ -62,6 +50,18 @@ std::vector<unsigned> list_blocks(const std::filesystem::path& registry,
 }
 
 }  // namespace
+
+bool can_bind_port(unsigned port) {
+  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  const int enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+  const sockaddr_in address{.sin_family = AF_INET,
+                            .sin_port = htons(static_cast<uint16_t>(port)),
+                            .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const int result = bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  close(descriptor);
+  return result == 0;
+}
 
 Result<std::vector<uint16_t>> reserve_ports(size_t port_count,
                                             const std::filesystem::path& cluster_directory) {

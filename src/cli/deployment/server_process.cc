@@ -77,7 +77,10 @@ std::multimap<std::filesystem::path, pid_t> find_cluster_processes(
     const auto command_line = read_file(entry.path() / "cmdline");
     if (!command_line) continue;
     const std::string_view path = get_identifying_path(split_text(*command_line, '\0'));
-    if (path.starts_with(config_prefix) || path.starts_with(data_prefix)) {
+    if (path.empty()) continue;
+    if (path.starts_with(config_prefix) || path.starts_with(data_prefix) ||
+        read_symlink(entry.path() / "fd" / "2", error).parent_path() ==
+            cluster_directory / "logs") {
       processes.emplace(path, pid);
     }
   }

@@ -17,6 +17,7 @@ struct ServerProcess {
   std::string command;
   std::string machine;
   std::string address;
+  uint32_t port = 0;
   std::filesystem::path config_file;
   std::filesystem::path pid_file;
   std::filesystem::path log_file;
@@ -24,7 +25,8 @@ struct ServerProcess {
 
 /// Returns the running nodes and coordinators of the cluster in `cluster_directory` by
 /// configuration file, and its etcd members by data directory. It reads the command lines in
-/// /proc, because a pid file may be stale, restored from a copy, or name a reused pid.
+/// /proc, because a pid file may be stale, restored from a copy, or name a reused pid. After a
+/// rename of the directory it finds them by their log files, and the keys are the former paths.
 std::multimap<std::filesystem::path, pid_t> find_cluster_processes(
     const std::filesystem::path& cluster_directory);
 
