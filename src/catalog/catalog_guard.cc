@@ -103,18 +103,21 @@ Status CatalogGuard::admit_load() {
   return {};
 }
 
-Status CatalogGuard::settle_records() {
+Status CatalogGuard::settle_records(const std::set<uint32_t>& down_node_ids) {
   // A catalog that is not admitted must not shorten the machine list that it is waiting for.
   const uint64_t load_id = FIDELIS_TRY(context_.catalog.get_admitted_load_id());
   if (context_.catalog.find_admission(load_id) != supervisor_.get_cold_start_id()) {
     return make_error(ErrorCode::kUnavailable, "the catalog has restarted");
   }
-  return audit_records(load_id, true);
+  return audit_records(load_id, true, down_node_ids);
 }
 
-Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced) {
+Status CatalogGuard::audit_records(uint64_t load_id, bool is_forced,
+                                   const std::set<uint32_t>& down_node_ids) {
   const MutexLock lock(audit_mutex_);
-  const std::vector<proto::HeartbeatRequest> live_nodes = context_.registry.list_live_nodes();
+  std::vector<proto::HeartbeatRequest> live_nodes = context_.registry.list_live_nodes();
+  std::erase_if(live_nodes,
+                [&](const auto& node) { return down_node_ids.contains(node.node_id()); });
   const CatalogPosition position = get_position(*context_.catalog.get_snapshot());
   uint64_t fingerprint = mix_bits(load_id) ^ position.sequence;
   for (const auto& node : live_nodes) fingerprint = mix_bits(fingerprint ^ node.incarnation_id());

@@ -30,12 +30,14 @@ class CatalogGuard {
   /// records, each is on 7 undrained machines (or on all that accept it, and at least 4), and the
   /// machine list and the watermark are current. Thread-safe. Errors: kUnavailable; those of a
   /// node's write; kFailedPrecondition for a catalog that needs a recovery.
-  Status settle_records();
+  /// `down_node_ids` count as not live, although they may send heartbeats.
+  Status settle_records(const std::set<uint32_t>& down_node_ids);
 
  private:
   void run_checks();
   Status admit_load();
-  Status audit_records(uint64_t load_id, bool is_forced);
+  Status audit_records(uint64_t load_id, bool is_forced,
+                       const std::set<uint32_t>& down_node_ids = {});
   void update_watermark(CatalogPosition position) FIDELIS_REQUIRES(audit_mutex_);
   /// Returns a snapshot that is newer than `replicas`.
   Result<SnapshotPointer> compare_with_records(uint64_t load_id, const RecordReplicas& replicas);

@@ -68,15 +68,19 @@ FenceProbe EpochLease::get_latest_probe() const {
 
 FenceProbe EpochLease::probe_fences() {
   FenceProbe probe{.start_time = Clock::now()};
-  ReplyCollector<proto::GetFenceResponse> replies(rpc_client_,
-                                                  select_addresses(registry_.list_nodes()),
+  const std::vector<NodeStatus> nodes = registry_.list_nodes();
+  ReplyCollector<proto::GetFenceResponse> replies(rpc_client_, select_addresses(nodes),
                                                   proto::GetFenceRequest(), kProbeTimeout);
   replies.wait_for_count(kToleratedLossCount + 1, kProbeTimeout);
   replies.wait_for_all(kExtraReplyTimeout);
+  std::set<std::string> machines;
   for (const proto::GetFenceResponse& fence : replies.get_responses()) {
-    ++probe.machine_count;
+    for (const NodeStatus& node : nodes) {
+      if (node.record.node_id() == fence.node_id()) machines.insert(node.record.machine());
+    }
     probe.highest_epoch_number = std::max(probe.highest_epoch_number, fence.epoch_number());
   }
+  probe.machine_count = machines.size();
   const MutexLock lock(mutex_);
   return latest_probe_ = probe;
 }

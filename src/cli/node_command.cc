@@ -1,15 +1,23 @@
 #include "base/large_allocator.h"
+#include "base/log.h"
 #include "cli/command.h"
-#include "node/storage_node.h"
+#include "node/node_runner.h"
 
 namespace fidelis {
 namespace {
 
+constexpr Duration kDirectoryCheckInterval = 1s;
+
 Status run_node(const std::string& config_path) {
   block_termination_signals();
   delay_memory_return();
-  const auto node =
-      FIDELIS_TRY(StorageNode::start_node(FIDELIS_TRY(NodeConfig::load_file(config_path))));
+  NodeRunner runner(FIDELIS_TRY(NodeConfig::load_file(config_path)));
+  FIDELIS_TRY(runner.start_node());
+  const PeriodicTask directory_task(kDirectoryCheckInterval, [&runner] {
+    if (const Status status = runner.follow_directory(); !status) {
+      log_error("cannot restart the node: {}", status.get_error().message);
+    }
+  });
   wait_for_termination_signal();
   return {};
 }

@@ -113,9 +113,10 @@ Status run_coordinator(const std::filesystem::path& config_path,
       OperationsService::start_service(context, operations_config, *supervisor, access));
   MatrixIndexCache indexes;
   ClusterPlacer placer(catalog, registry);
-  MaintenanceService maintenance(context, *supervisor, maintenance_config);
+  std::atomic<bool> is_leader = false;
   CatalogGuard guard(context, etcd, *supervisor, voter_check, lease,
-                     [&] { return maintenance.is_leader(); });
+                     [&] { return is_leader.load(); });
+  MaintenanceService maintenance(context, *supervisor, guard, maintenance_config, is_leader);
   QueryService queries(context, indexes);
   IngestService ingests(context, indexes, placer);
   DataManagementService data_management(context, indexes, access);

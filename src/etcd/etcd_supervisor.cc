@@ -176,10 +176,11 @@ void EtcdSupervisor::set_drained_machines(std::set<std::string> machines) {
   state_->replacer->set_drained_machines(std::move(machines));
 }
 
-bool EtcdSupervisor::expedite_replacements() {
-  if (!state_->replacer->has_pending_replacement()) return true;
-  state_->urgency_deadline = Clock::now() + kUrgencyDuration;
-  return false;
+Status EtcdSupervisor::expedite_replacements() {
+  Status status = state_->replacer->check_voters();
+  if (status.has_code(ErrorCode::kUnavailable))
+    state_->urgency_deadline = Clock::now() + kUrgencyDuration;
+  return status;
 }
 
 int EtcdSupervisor::count_healthy_voters() const {

@@ -54,10 +54,10 @@ class EtcdSupervisor {
   /// Voters among `machines` are replaced, and standbys among them are not promoted.
   void set_drained_machines(std::set<std::string> machines);
 
-  /// Returns true when every voter is healthy and not drained, or no standby can replace one.
-  /// Otherwise shortens the replacement timeout for the next few seconds. Blocks for up to a
-  /// second.
-  bool expedite_replacements();
+  /// Succeeds when there are 7 voters, all healthy and not drained. Blocks for up to a second.
+  /// Errors: kUnavailable, after it has shortened the replacement timeout for the next few seconds;
+  /// kFailedPrecondition without a standby.
+  Status expedite_replacements();
 
   /// The voters that follow a leader, as far as this supervisor has heard.
   int count_healthy_voters() const;

@@ -1,5 +1,7 @@
 #include "etcd/voter_replacer.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -61,13 +63,26 @@ Status VoterReplacer::adopt_unsupervised_leadership(EtcdAdmin& admin) {
   return {};
 }
 
-bool VoterReplacer::has_pending_replacement() const {
+Status VoterReplacer::check_voters() const {
   // A voter that died a moment ago still looks healthy in its last report.
-  if (!assess_candidates().standbys.empty()) directory_.probe_peers(false);
-  Assessment assessment = assess_candidates();
-  for (MemberHealth& health : assessment.members) health.needs_replacement |= !health.is_healthy;
-  return std::ssize(assessment.members) > kVoterCount ||
-         plan_membership_change(assessment.members, assessment.standbys).has_value();
+  directory_.probe_peers(false);
+  const Assessment assessment = assess_candidates();
+  std::vector<std::string> machines;
+  for (const MemberHealth& health : assessment.members) {
+    if (health.member.is_learner() || std::ssize(assessment.members) > kVoterCount) {
+      return make_error(ErrorCode::kUnavailable, "a voter is being replaced");
+    }
+    if (!health.is_healthy || health.needs_replacement)
+      machines.push_back(health.member.candidate().machine());
+  }
+  if (machines.empty() && std::ssize(assessment.members) == kVoterCount) return {};
+  const std::string description =
+      fmt::format("the catalog has {} of {} voters that are healthy and not drained",
+                  assessment.members.size() - machines.size(), kVoterCount);
+  if (!assessment.standbys.empty()) return Error{ErrorCode::kUnavailable, description};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{}, and no standby to replace [{}]; start or add a coordinator", description,
+                    fmt::join(machines, ", "));
 }
 
 int VoterReplacer::count_healthy_voters() const {

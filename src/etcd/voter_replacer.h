@@ -20,8 +20,8 @@ class VoterReplacer {
 
   // The remaining methods are thread-safe.
   void set_drained_machines(std::set<std::string> machines);
-  /// Whether a step is due, or will be once an unhealthy voter times out. Probes the members.
-  bool has_pending_replacement() const;
+  /// As EtcdSupervisor::expedite_replacements(), without an effect on the timeout.
+  Status check_voters() const;
   int count_healthy_voters() const;
 
  private:

@@ -71,6 +71,7 @@ Status write_chunk(RpcClient& rpc_client, const std::string& address, const prot
   const ChunkKey chunk = make_chunk_key(stripe, slot_index, is_secondary);
   proto::WriteChunkRequest request;
   *request.mutable_chunk_id() = make_chunk_id(chunk);
+  request.set_node_id(get_chunk(stripe, slot_index, is_secondary).node_id());
   request.set_generation(get_chunk(stripe, slot_index, is_secondary).generation());
   request.set_traffic_class(options.traffic_class);
   const PageRange pages{0, get_page_count(payload.get_size())};

@@ -82,14 +82,20 @@ Result<proto::Stripe> StripeWriter::store_stripe(const PendingStripe& chunks) {
                         .parity_chunks = std::move(parity_chunks),
                         .durable_node_ids = std::vector<uint32_t>(get_slot_count(record))};
   *stripe.placement.mutable_stripe() = std::move(record);
-  FIDELIS_TRY(write_stripe(stripe));
 
-  hit_failpoint("ingest.stripe_written");
   proto::RecordStripeRequest request;
   request.set_writer_id(attempt_.get_writer_id());
-  *request.mutable_stripe() = stripe.placement.stripe();
-  FIDELIS_TRY(
-      attempt_.get_session().call_coordinator<proto::Empty>(request, attempt_.get_retry_timeout()));
+  while (true) {
+    FIDELIS_TRY(write_stripe(stripe));
+    hit_failpoint("ingest.stripe_written");
+    *request.mutable_stripe() = stripe.placement.stripe();
+    const auto response = attempt_.get_session().call_coordinator<proto::Empty>(
+        request, attempt_.get_retry_timeout());
+    if (response) break;
+    // kConflict means that a machine has been drained since the placement.
+    if (!response.has_code(ErrorCode::kConflict)) return response.get_error();
+    log_warning("placing a stripe again: {}", response.get_error().message);
+  }
   allocator_.notify_stripe_recorded();
   hit_failpoint("ingest.stripe_recorded");
   return request.stripe();

@@ -26,6 +26,7 @@ class AttemptCollector {
   /// Includes unreachable nodes as last seen, unless they are retired.
   uint64_t count_remaining_chunks() const;
   bool has_due_deletion() const;
+  bool has_remaining_chunks(uint32_t node_id) const { return remainders_.contains(node_id); }
 
  private:
   static constexpr unsigned kMaxConcurrentAttemptCount = 4;

@@ -21,6 +21,19 @@ PlacementNode make_placement_node(const NodeStatus& node,
           .available_bytes = node.heartbeat.available_bytes()};
 }
 
+std::vector<uint32_t> list_drained_holders(const CatalogSnapshot& snapshot,
+                                           const proto::Stripe& stripe) {
+  const proto::MaintenanceSettings settings = parse_maintenance_settings(snapshot);
+  std::vector<uint32_t> node_ids;
+  for (const proto::Slot& slot : stripe.slots()) {
+    const proto::NodeRecord* node = snapshot.find_node(slot.primary().node_id());
+    if (node != nullptr && is_machine_drained(settings, node->machine())) {
+      node_ids.push_back(node->node_id());
+    }
+  }
+  return node_ids;
+}
+
 std::optional<proto::PlaceStripeResponse> forward_placement(const CoordinatorContext& context,
                                                             proto::PlaceStripeRequest request) {
   const std::string address = context.catalog.get_snapshot()
@@ -52,7 +65,17 @@ Status ClusterPlacer::place_primaries(proto::Stripe& stripe,
     return batch != nullptr && !batch->is_ingesting();
   });
   placer_.update_nodes(list_placement_nodes());
-  return placer_.place_primaries(stripe, failed_node_ids);
+  std::vector<uint32_t> excluded_node_ids = list_drained_holders(*snapshot_, stripe);
+  excluded_node_ids.insert(excluded_node_ids.end(), failed_node_ids.begin(), failed_node_ids.end());
+  Status status = placer_.place_primaries(stripe, excluded_node_ids);
+  if (status || count_usable_machines() >= get_slot_count(stripe) ||
+      parse_maintenance_settings(*snapshot_).drained_machines().empty()) {
+    return status;
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "drains have left too few machines for this ingest's stripes; run it again: "
+                    "required_machine_count={} remaining_machine_count={}",
+                    get_slot_count(stripe), count_usable_machines());
 }
 
 size_t ClusterPlacer::count_usable_machines() const {

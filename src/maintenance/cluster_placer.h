@@ -14,6 +14,10 @@ namespace fidelis {
 PlacementNode make_placement_node(const NodeStatus& node,
                                   const proto::MaintenanceSettings& settings);
 
+/// Returns the nodes of drained machines on which `stripe` places a primary.
+std::vector<uint32_t> list_drained_holders(const CatalogSnapshot& snapshot,
+                                           const proto::Stripe& stripe);
+
 /// Has the maintenance leader answer `request`, so that concurrent ingests see each other's
 /// unrecorded stripes. Returns nothing when this coordinator should answer: it is the leader, or
 /// the leader is slow or refuses.
@@ -27,7 +31,8 @@ class ClusterPlacer {
   ClusterPlacer(Catalog& catalog, const NodeRegistry& registry)
       : catalog_(catalog), registry_(registry) {}
 
-  /// As StripePlacer::place_primaries().
+  /// As StripePlacer::place_primaries(), where the nodes of drained machines count as failed.
+  /// Errors: also kFailedPrecondition when fewer machines are undrained than the stripe has slots.
   Status place_primaries(proto::Stripe& stripe, std::span<const uint32_t> failed_node_ids);
 
   /// Counts the registered machines that are not drained, live or not.

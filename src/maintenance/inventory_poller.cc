@@ -82,10 +82,18 @@ void InventoryPoller::start_poll(const NodeStatus& node, NodeState& state, int64
   state.poll_time = Clock::now();
   state.poll_revision = revision;
   proto::GetInventoryRequest request;
+  request.set_node_id(node.record.node_id());
   request.set_known_incarnation_id(state.incarnation_id);
   request.set_known_inventory_version(state.inventory_version);
   // Such a node confirms no commit and soon serves no user, even if it answers.
   const bool lacks_heartbeats = !node.is_live && node.inactivity_duration >= kHeartbeatTimeout;
+  for (const InventoryChunk& chunk :
+       table_.get_inventories().find_node(request.node_id())->chunks) {
+    if (!chunk.is_corrupt) continue;
+    proto::InventoryEntry& entry = *request.add_corrupt_chunks();
+    *entry.mutable_chunk_id() = make_chunk_id(chunk.key);
+    entry.set_generation(chunk.generation);
+  }
   calls_.start_call<proto::GetInventoryResponse>(
       node.record.address(), request, kInventoryTimeout,
       [this, node_id = node.record.node_id(), revision, refresh = requested_refresh_,

@@ -83,6 +83,7 @@ class JobExecution {
     add_stripe_endpoints(*snapshot_, request.stripe(), *request.mutable_nodes());
     std::vector<std::future<Result<proto::BuildChunkResponse>>> responses;
     for (const Transfer& transfer : job_.transfers) {
+      request.set_node_id(transfer.target_node_id);
       request.set_slot_index(transfer.position.slot_index);
       request.set_is_secondary(transfer.position.is_secondary);
       responses.push_back(
@@ -113,6 +114,12 @@ class JobExecution {
       const auto response =
           submit_node_call<proto::EraseStripeResponse>(transfer.target_node_id, request).get();
       if (!response) return add_failed_transfer(transfer, response.get_error());
+      if (const uint32_t node_id = response->failed_node_id()) {
+        report_.outcome.unwritable_node_id = node_id;
+        return add_failed_transfer(
+            transfer, make_error(ErrorCode::kUnavailable, "cannot write to node_id={}: {}", node_id,
+                                 response->error_message()));
+      }
       adopt_rewritten_slots(response->stripe());
       hit_failpoint("erasure_before_publish");
     }

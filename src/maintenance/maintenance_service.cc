@@ -29,10 +29,11 @@ Error add_alarm_context(const Error& error, const proto::CatalogSpace& space) {
 
 struct MaintenanceService::Leader {
   Leader(const CoordinatorContext& coordinator_context, EtcdSupervisor& etcd_supervisor,
-         const CatalogSpaceMonitor& monitor, LeaderTerm leader_term,
+         CatalogGuard& catalog_guard, const CatalogSpaceMonitor& monitor, LeaderTerm leader_term,
          const MaintenanceConfig& config)
       : context(coordinator_context),
         supervisor(etcd_supervisor),
+        guard(catalog_guard),
         space_monitor(monitor),
         term(leader_term),
         reconciler(context, term, config),
@@ -47,13 +48,34 @@ struct MaintenanceService::Leader {
     for (proto::CatalogSpace& space : space_monitor.list_voter_spaces()) {
       *status.add_catalog_spaces() = std::move(space);
     }
-    if (request.waits_until_settled() && !supervisor.expedite_replacements() &&
-        status.is_settled()) {
-      status.set_is_settled(false);
-      // The client repeats its request at once.
-      std::this_thread::sleep_for(kVoterPollInterval);
-    }
+    if (!request.waits_until_settled()) return status;
+    const Status catalog_status = settle_catalog(status);
+    if (catalog_status) return status;
+    status.set_pending_catalog_work(catalog_status.get_error().message);
+    // The client repeats its request at once.
+    if (status.is_settled()) std::this_thread::sleep_for(kVoterPollInterval);
+    status.set_is_settled(false);
     return status;
+  }
+
+  /// Succeeds once the catalog depends on no machine that is down or drained.
+  Status settle_catalog(proto::ClusterStatus& status) {
+    const Status voter_status = supervisor.expedite_replacements();
+    status.set_lacks_standby(voter_status.has_code(ErrorCode::kFailedPrecondition));
+    FIDELIS_TRY(voter_status);
+    std::set<uint32_t> down_node_ids;
+    for (const proto::MachineStatus& machine : status.machines()) {
+      for (const proto::NodeStatus& node : machine.nodes()) {
+        if (!node.is_live()) down_node_ids.insert(node.node_id());
+      }
+      // The supervisor may not have learned of the latest drain.
+      if (machine.is_drained() &&
+          std::ranges::count(supervisor.get_voter_machines(), machine.name()) != 0) {
+        return make_error(ErrorCode::kUnavailable, "the drained machine={} is a voter",
+                          machine.name());
+      }
+    }
+    return status.is_settled() ? guard.settle_records(down_node_ids) : Status();
   }
 
   Result<proto::Empty> set_paused(const proto::SetMaintenancePausedRequest& request) {
@@ -78,6 +100,7 @@ struct MaintenanceService::Leader {
 
   const CoordinatorContext& context;
   EtcdSupervisor& supervisor;
+  CatalogGuard& guard;
   const CatalogSpaceMonitor& space_monitor;
   const LeaderTerm term;
   Reconciler reconciler;
@@ -85,9 +108,12 @@ struct MaintenanceService::Leader {
 };
 
 MaintenanceService::MaintenanceService(const CoordinatorContext& context,
-                                       EtcdSupervisor& supervisor, MaintenanceConfig config)
+                                       EtcdSupervisor& supervisor, CatalogGuard& guard,
+                                       MaintenanceConfig config, std::atomic<bool>& is_leader)
     : context_(context),
       supervisor_(supervisor),
+      guard_(guard),
+      is_leader_(is_leader),
       space_monitor_(context, config.etcd, supervisor),
       config_(std::move(config)),
       pool_(kHandlerThreadCount),
@@ -140,11 +166,12 @@ void MaintenanceService::add_leader_method(Access access,
 
 void MaintenanceService::set_term(std::optional<LeaderTerm> term) {
   std::shared_ptr<Leader> leader =
-      term ? std::make_shared<Leader>(context_, supervisor_, space_monitor_, *term, config_)
+      term ? std::make_shared<Leader>(context_, supervisor_, guard_, space_monitor_, *term, config_)
            : nullptr;
   const MutexLock lock(mutex_);
   // The former leader's threads are joined after the unlock.
   std::swap(leader_, leader);
+  is_leader_ = term.has_value();
 }
 
 std::shared_ptr<MaintenanceService::Leader> MaintenanceService::get_leader() const {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/mutex.h"
+#include "catalog/catalog_guard.h"
 #include "etcd/etcd_supervisor.h"
 #include "maintenance/catalog_space_monitor.h"
 #include "maintenance/leader_election.h"
@@ -14,12 +15,10 @@ namespace fidelis {
 /// methods of proto/maintenance.proto: itself as the leader, else by forwarding them.
 class MaintenanceService {
  public:
+  /// Keeps `is_leader` current, although a replaced leader may not know it yet.
   MaintenanceService(const CoordinatorContext& context, EtcdSupervisor& supervisor,
-                     MaintenanceConfig config);
+                     CatalogGuard& guard, MaintenanceConfig config, std::atomic<bool>& is_leader);
   ~MaintenanceService();
-
-  /// Does not block. A replaced leader may not know it yet.
-  bool is_leader() const { return get_leader() != nullptr; }
 
  private:
   struct Leader;
@@ -31,6 +30,8 @@ class MaintenanceService {
 
   const CoordinatorContext& context_;
   EtcdSupervisor& supervisor_;
+  CatalogGuard& guard_;
+  std::atomic<bool>& is_leader_;
   CatalogSpaceMonitor space_monitor_;
   const MaintenanceConfig config_;
   mutable Mutex mutex_;

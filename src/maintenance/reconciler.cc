@@ -102,8 +102,7 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   status.set_is_settled(is_refreshed && is_settled());
   *status.mutable_repair() = repair_totals_;
   describe_cluster(*snapshot_, nodes_, scheduler_, status);
-  *status.mutable_erasure() =
-      describe_erasure(*snapshot_, scheduler_.get_table(), collector_.count_remaining_chunks());
+  *status.mutable_erasure() = describe_erasure(*snapshot_, scheduler_.get_table(), collector_);
   const int64_t revision = snapshot_->get_revision();
   lock.unlock();
   // A scan that follows a fresh status must find the chunks that it reports.

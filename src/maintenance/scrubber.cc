@@ -13,6 +13,24 @@ constexpr unsigned kMaxConcurrentStepCount = 20;
 /// The clock is stored this many times per period.
 constexpr int kClockStepCount = 16;
 
+/// Parity that was wrong from the start has a wrong digest too, so it becomes a new chunk. Returns
+/// whether `stripe` has changed.
+bool replace_parity_digests(const proto::VerifyStripeResponse& response, proto::Stripe& stripe) {
+  if (response.parity_digests_size() != kParitySlotCount) return false;
+  const uint64_t generation = stripe.generation() + 1;
+  for (uint32_t index = 0; index < kParitySlotCount; ++index) {
+    proto::Chunk& chunk = get_mutable_chunk(stripe, get_data_slot_count(stripe) + index, false);
+    const std::string& digest = response.parity_digests(static_cast<int>(index));
+    if (chunk.digest() == digest) continue;
+    chunk.set_digest(digest);
+    chunk.set_node_id(0);
+    chunk.set_version(generation);
+    stripe.set_version(generation);
+    stripe.set_generation(generation);
+  }
+  return stripe.generation() == generation;
+}
+
 }  // namespace
 
 Scrubber::Scrubber(const CoordinatorContext& context, LeaderTerm term, Reconciler& reconciler,
@@ -129,10 +147,11 @@ Status Scrubber::run_pass(bool is_requested) {
 }
 
 void Scrubber::scrub_node(const proto::NodeRecord& node) {
-  const auto response = calls_
-                            .submit_call<proto::ScrubNodeResponse>(
-                                node.address(), proto::ScrubNodeRequest(), kNodeScrubTimeout)
-                            .get();
+  proto::ScrubNodeRequest request;
+  request.set_node_id(node.node_id());
+  const auto response =
+      calls_.submit_call<proto::ScrubNodeResponse>(node.address(), request, kNodeScrubTimeout)
+          .get();
   const MutexLock lock(mutex_);
   if (!response) return status_.set_skipped_node_count(status_.skipped_node_count() + 1);
   status_.set_chunk_count(status_.chunk_count() + response->chunk_count());
@@ -159,46 +178,35 @@ void Scrubber::verify_stripe(StripeId stripe_id) {
           .submit_call<proto::VerifyStripeResponse>(verifier != nullptr ? verifier->address() : "",
                                                     request, kVerifyTimeout)
           .get();
-  const size_t corrupt_count = response ? mark_mismatched_chunks(stripe, *response) : 0;
-  if (response) replace_parity_digests(stripe, stored->mod_revision, *response);
+  const size_t corrupt_count =
+      response ? record_mismatches(stripe, stored->mod_revision, *response) : 0;
   const MutexLock lock(mutex_);
   if (!response) return status_.set_skipped_stripe_count(status_.skipped_stripe_count() + 1);
   status_.set_stripe_count(status_.stripe_count() + 1);
   status_.set_corrupt_chunk_count(status_.corrupt_chunk_count() + corrupt_count);
 }
 
-size_t Scrubber::mark_mismatched_chunks(const proto::Stripe& stripe,
-                                        const proto::VerifyStripeResponse& response) {
+size_t Scrubber::record_mismatches(proto::Stripe stripe, int64_t revision,
+                                   const proto::VerifyStripeResponse& response) {
+  // Otherwise scans need the locations, for the pages that are intact.
+  const bool is_repairable =
+      std::cmp_less_equal(response.mismatched_slot_indexes_size(), kParitySlotCount);
   size_t marked_count = 0;
   for (const uint32_t slot_index : response.mismatched_slot_indexes()) {
     if (slot_index >= get_slot_count(stripe)) continue;
     const ChunkKey key = make_chunk_key(stripe, slot_index, false);
     log_warning("chunk does not match its stripe: {}", format_chunk_key(key));
-    const proto::Chunk& chunk = get_chunk(stripe, slot_index, false);
-    marked_count += reconciler_.mark_corrupt(chunk.node_id(), key, chunk.generation());
+    proto::Chunk& chunk = get_mutable_chunk(stripe, slot_index, false);
+    if (!reconciler_.mark_corrupt(chunk.node_id(), key, chunk.generation())) continue;
+    // The node lists this copy as intact, so only the record can tell the next leader.
+    if (is_repairable) chunk.set_node_id(0);
+    ++marked_count;
   }
-  return marked_count;
-}
-
-/// Parity that was wrong from the start has a wrong digest too, so it becomes a new chunk.
-void Scrubber::replace_parity_digests(proto::Stripe stripe, int64_t revision,
-                                      const proto::VerifyStripeResponse& response) {
-  if (response.parity_digests_size() != kParitySlotCount) return;
-  const uint64_t generation = stripe.generation() + 1;
-  for (uint32_t index = 0; index < kParitySlotCount; ++index) {
-    proto::Chunk& chunk = get_mutable_chunk(stripe, get_data_slot_count(stripe) + index, false);
-    const std::string& digest = response.parity_digests(static_cast<int>(index));
-    if (chunk.digest() == digest) continue;
-    chunk.set_digest(digest);
-    chunk.set_node_id(0);
-    chunk.set_version(generation);
-    stripe.set_version(generation);
-    stripe.set_generation(generation);
-  }
-  if (stripe.generation() != generation) return;
+  if (!replace_parity_digests(response, stripe) && marked_count == 0) return 0;
   const auto result =
       context_.catalog.replace_stripe(stripe, revision, term_.make_fenced_transaction());
-  if (!result) log_warning("cannot replace wrong parity: {}", result.get_error().message);
+  if (!result) log_warning("cannot record the scrub's result: {}", result.get_error().message);
+  return marked_count;
 }
 
 }  // namespace fidelis

@@ -30,10 +30,8 @@ class Scrubber {
   void scrub_node(const proto::NodeRecord& node);
   void verify_stripe(StripeId stripe_id);
   /// Returns how many were not known to be corrupt.
-  size_t mark_mismatched_chunks(const proto::Stripe& stripe,
-                                const proto::VerifyStripeResponse& response);
-  void replace_parity_digests(proto::Stripe stripe, int64_t revision,
-                              const proto::VerifyStripeResponse& response);
+  size_t record_mismatches(proto::Stripe stripe, int64_t revision,
+                           const proto::VerifyStripeResponse& response);
 
   const CoordinatorContext& context_;
   const LeaderTerm term_;

@@ -180,7 +180,7 @@ int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable
 }
 
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
-                                      uint64_t removed_chunk_count) {
+                                      const AttemptCollector& collector) {
   proto::ErasureStatus status;
   for (const uint64_t attempt_id : find_unlisted_attempts(snapshot, table.get_inventories())) {
     status.add_unlisted_attempt_ids(fmt::format("{:016x}", attempt_id));
@@ -201,11 +201,24 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
   status.mutable_undecided_info_keys()->Assign(undecided_keys.begin(), undecided_keys.end());
   status.set_pending_stripe_count(table.get_totals()[Total::kUnerasedStripeCount]);
   status.set_pending_deletion_count(table.get_totals()[Total::kReplacedCopyCount] +
-                                    removed_chunk_count);
+                                    collector.count_remaining_chunks());
   status.set_unconfirmed_node_count(
       std::ranges::count_if(table.get_inventories().get_nodes(), [&](const auto& entry) {
         return entry.second.revision < revision && !entry.second.is_retired();
       }));
+  if (status.pending_stripe_count() == 0) {
+    const std::set<uint32_t> holder_node_ids = table.list_replaced_copy_holders();
+    std::set<std::string> machines;
+    for (const auto& [node_id, node] : snapshot.get_nodes()) {
+      const NodeInventory* inventory = table.get_inventories().find_node(node_id);
+      if (inventory == nullptr || inventory->is_retired()) continue;
+      if (inventory->revision < revision || holder_node_ids.contains(node_id) ||
+          collector.has_remaining_chunks(node_id)) {
+        machines.insert(node.record.machine());
+      }
+    }
+    status.mutable_pending_machines()->Assign(machines.begin(), machines.end());
+  }
   status.set_is_complete(
       status.pending_stripe_count() == 0 && status.pending_deletion_count() == 0 &&
       status.unconfirmed_node_count() == 0 && status.unlisted_attempt_ids().empty());

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "maintenance/attempt_collector.h"
 #include "maintenance/job_executor.h"
 
 namespace fidelis {
@@ -20,8 +21,7 @@ int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot);
 /// from it, or 0 when nothing has been withdrawn.
 int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table);
 
-/// `removed_chunk_count` counts the chunks of aborted attempts and withdrawn batches.
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
-                                      uint64_t removed_chunk_count);
+                                      const AttemptCollector& collector);
 
 }  // namespace fidelis

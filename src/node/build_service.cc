@@ -4,6 +4,7 @@
 #include "base/mutex.h"
 #include "codec/spill_store.h"
 #include "executor/chunk_recovery.h"
+#include "node/node_identity.h"
 
 namespace fidelis {
 namespace {
@@ -14,6 +15,7 @@ constexpr unsigned kVerifySourceCount = 4;
 Result<proto::BuildChunkResponse> build_chunk(const NodeContext& context,
                                               const proto::BuildChunkRequest& request,
                                               const ServerCall& call) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   SpillStore spill_store(context.store.get_directory(), context.build_memory_bytes);
   const TransferOptions options{proto::TRAFFIC_CLASS_MAINTENANCE, call.get_stop_token(),
                                 std::max(1U, request.source_concurrency()),

@@ -5,17 +5,17 @@
 #include <vector>
 
 #include "base/digest.h"
+#include "node/node_identity.h"
 #include "proto/catalog.pb.h"
 #include "proto/deletion.pb.h"
 
 namespace fidelis {
 namespace {
 
-/// Another node may be listening at the address that the sender had for `node_id`.
+/// A location of 0 in a stripe's record is that of a lost chunk, and matches no node.
 Status check_node_id(const NodeContext& context, uint32_t node_id) {
-  if (node_id == context.node_id) return {};
-  return make_error(ErrorCode::kInvalidArgument, "the request has node_id={} expected={}", node_id,
-                    context.node_id);
+  if (node_id == 0) return make_error(ErrorCode::kInvalidArgument, "the request has node_id=0");
+  return check_node_identity(context, node_id);
 }
 
 Result<std::vector<ChunkFileName>> parse_tombstones(
@@ -33,6 +33,7 @@ Result<std::vector<ChunkFileName>> parse_tombstones(
 Result<proto::GetAttemptEvidenceResponse> get_attempt_evidence(
     const NodeContext& context, const proto::GetAttemptEvidenceRequest& request,
     const ServerCall&) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   if (request.records_abort()) FIDELIS_TRY(context.store.record_abort(request.attempt_id()));
   proto::GetAttemptEvidenceResponse response;
   response.set_has_abort(context.store.has_abort(request.attempt_id()));
@@ -77,6 +78,7 @@ Result<proto::ChunkDescriptor> retain_chunk(const NodeContext& context,
 
 Result<proto::Empty> delete_chunks(const NodeContext& context,
                                    const proto::DeleteChunksRequest& request, const ServerCall&) {
+  FIDELIS_TRY(context.store.check_directory());
   if (!request.tombstones().empty()) {
     FIDELIS_TRY(context.store.delete_marked_chunks(
         FIDELIS_TRY(parse_tombstones(context, request.tombstones())), request.deletion_id()));

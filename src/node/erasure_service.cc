@@ -28,15 +28,20 @@ class StripeErasure {
     FIDELIS_TRY(validate_stripe(stripe_));
     for (const proto::SlotErasure& erasure : request_.slots()) FIDELIS_TRY(rewrite_slot(erasure));
     FIDELIS_TRY(rewrite_parity());
+    proto::EraseStripeResponse response;
     // Each chunk file carries the whole new record, so nothing is written before it is complete.
     for (const auto& [slot_index, payload] : new_primaries_) {
-      const std::string address = FIDELIS_TRY(
-          find_node_address(request_.nodes(), get_chunk(stripe_, slot_index, false).node_id()));
-      FIDELIS_TRY(write_chunk(context_.rpc_client, address, stripe_, slot_index, false,
-                              ByteSource(payload), options_));
+      const uint32_t node_id = get_chunk(stripe_, slot_index, false).node_id();
+      const std::string address = FIDELIS_TRY(find_node_address(request_.nodes(), node_id));
+      const Status status = write_chunk(context_.rpc_client, address, stripe_, slot_index, false,
+                                        ByteSource(payload), options_);
+      if (!status) {
+        response.set_failed_node_id(node_id);
+        response.set_error_message(status.get_error().message);
+        return response;
+      }
       hit_failpoint("erasure_after_chunk_write");
     }
-    proto::EraseStripeResponse response;
     *response.mutable_stripe() = stripe_;
     return response;
   }

@@ -2,18 +2,30 @@
 
 #include <sys/resource.h>
 
+#include "node/node_identity.h"
 #include "node/reconstruction_service.h"
 #include "storage/disk_probe.h"
 
 namespace fidelis {
 namespace {
 
+void restore_damage(const NodeContext& context, const proto::GetInventoryRequest& request) {
+  if (request.known_incarnation_id() == context.incarnation_id) return;
+  for (const proto::InventoryEntry& entry : request.corrupt_chunks()) {
+    const auto chunk = context.store.find_chunk(make_chunk_key(entry.chunk_id()));
+    if (chunk && (*chunk)->generation == entry.generation())
+      context.scrubber.restore_damage(*chunk);
+  }
+}
+
 Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
                                                   const proto::GetInventoryRequest& request,
                                                   const ServerCall&) {
   // The inventory is in RAM, but its chunks count only while the disk answers.
   context.disk_probe.wait_for_response();
-  context.scrubber.check_for_missing_files();
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
+  FIDELIS_TRY(context.scrubber.refresh_inventory());
+  restore_damage(context, request);
   // The version is read before the list, so a change in between is sent again by the next call.
   const uint64_t version = context.store.get_summary().inventory_version;
   proto::GetInventoryResponse response;
@@ -22,19 +34,26 @@ Result<proto::GetInventoryResponse> get_inventory(const NodeContext& context,
   response.set_is_unchanged(request.known_incarnation_id() == context.incarnation_id &&
                             request.known_inventory_version() == version);
   if (response.is_unchanged()) return response;
-  for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
-    if (request.attempt_id() != 0 && chunk->key.attempt_id != request.attempt_id()) continue;
+  const auto add_entry = [&](const ChunkKey& key, uint64_t generation, bool is_corrupt) {
+    if (request.attempt_id() != 0 && key.attempt_id != request.attempt_id()) return;
     proto::InventoryEntry& entry = *response.add_chunks();
-    *entry.mutable_chunk_id() = make_chunk_id(chunk->key);
-    entry.set_generation(chunk->generation);
-    entry.set_is_corrupt(chunk->health != ChunkHealth::kIntact);
+    *entry.mutable_chunk_id() = make_chunk_id(key);
+    entry.set_generation(generation);
+    entry.set_is_corrupt(is_corrupt);
+  };
+  std::set<ChunkKey> partial_chunks = context.store.list_partial_chunks();
+  for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
+    add_entry(chunk->key, chunk->generation, chunk->health != ChunkHealth::kIntact);
+    partial_chunks.erase(chunk->key);
   }
+  for (const ChunkKey& key : partial_chunks) add_entry(key, 0, true);
   return response;
 }
 
 Result<proto::GetDescriptorsResponse> get_descriptors(const NodeContext& context,
                                                       const proto::GetDescriptorsRequest& request,
                                                       const ServerCall&) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   proto::GetDescriptorsResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
     if (chunk->key.attempt_id != request.attempt_id()) continue;
@@ -48,8 +67,9 @@ Result<proto::GetDescriptorsResponse> get_descriptors(const NodeContext& context
 }
 
 Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
-                                            const proto::ScrubNodeRequest&,
+                                            const proto::ScrubNodeRequest& request,
                                             const ServerCall& call) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   FIDELIS_TRY(context.records.remove_corrupt_records());
   proto::ScrubNodeResponse response;
   for (const StoredChunkPointer& chunk : context.store.list_chunks()) {
@@ -64,6 +84,7 @@ Result<proto::ScrubNodeResponse> scrub_node(const NodeContext& context,
 
 Result<proto::Empty> put_record(const NodeContext& context, const proto::PutRecordRequest& request,
                                 const ServerCall& call) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   Status status = context.records.put_record(request.name(), call.get_attachment().get_span(),
                                              request.epoch_number());
   if (status.has_code(ErrorCode::kConflict)) return status.get_error();
@@ -73,23 +94,26 @@ Result<proto::Empty> put_record(const NodeContext& context, const proto::PutReco
 
 Result<proto::Empty> claim_epoch(const NodeContext& context,
                                  const proto::ClaimEpochRequest& request, const ServerCall&) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   FIDELIS_TRY(context.records.claim_epoch(request.epoch_number()));
   return proto::Empty();
 }
 
-proto::GetFenceResponse describe_fence(const RecordStore& records) {
-  const EpochFence fence = records.get_fence();
+proto::GetFenceResponse describe_fence(const NodeContext& context) {
+  const EpochFence fence = context.records.get_fence();
   proto::GetFenceResponse response;
   response.set_epoch_number(fence.epoch_number);
   response.set_is_open(fence.is_open);
+  response.set_node_id(context.node_id);
   return response;
 }
 
 Result<proto::ListRecordsResponse> list_records(const NodeContext& context,
-                                                const proto::ListRecordsRequest&,
+                                                const proto::ListRecordsRequest& request,
                                                 const ServerCall&) {
+  FIDELIS_TRY(check_node_identity(context, request.node_id()));
   proto::ListRecordsResponse response;
-  *response.mutable_fence() = describe_fence(context.records);
+  *response.mutable_fence() = describe_fence(context);
   for (const std::string& name : FIDELIS_TRY(context.records.list_records())) {
     response.add_names(name);
   }
@@ -159,9 +183,8 @@ void add_inventory_methods(const NodeContext& context) {
   server.add_method<proto::ClaimEpochRequest>(Access::kServerOnly, pool,
                                               std::bind_front(claim_epoch, context));
   server.add_async_method<proto::GetFenceRequest>(
-      Access::kServerOnly, [&records = context.records](const auto&, const auto& call) {
-        call->send_response(describe_fence(records));
-      });
+      Access::kServerOnly,
+      [context](const auto&, const auto& call) { call->send_response(describe_fence(context)); });
   server.add_method<proto::ListRecordsRequest>(Access::kAdminOrServer, pool,
                                                std::bind_front(list_records, context));
   server.add_async_method<proto::GetRecordRequest>(Access::kAdminOrServer,

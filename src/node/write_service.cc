@@ -1,6 +1,7 @@
 #include "node/write_service.h"
 
 #include "base/failpoint.h"
+#include "node/node_identity.h"
 
 namespace fidelis {
 namespace {
@@ -70,6 +71,7 @@ Status WriteService::write_part(const Part& part, std::unique_ptr<ChunkFileWrite
   const ChunkKey key = make_chunk_key(request.chunk_id());
   const ByteSpan pages = part.call->get_attachment().get_span();
   if (part.call->is_cancelled()) return Error{ErrorCode::kCancelled, "write cancelled"};
+  FIDELIS_TRY(check_node_identity(context_, request.node_id()));
   FIDELIS_TRY(context_.store.check_free_space(pages.size()));
   if (request.first_page() == 0) {
     const DiskFlow flow = FIDELIS_TRY(make_disk_flow(*part.call, request.traffic_class()));

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/byte_io.h"
@@ -88,6 +89,12 @@ std::optional<ChunkFileName> parse_chunk_file_name(const std::string& text) {
   return name;
 }
 
+std::optional<ChunkKey> parse_partial_file_name(std::filesystem::path name) {
+  if (name.extension() != ChunkFileWriter::kExtension) return std::nullopt;
+  const auto parsed_name = parse_chunk_file_name(name.replace_extension(".chunk"));
+  return parsed_name ? std::optional(parsed_name->key) : std::nullopt;
+}
+
 const proto::Chunk& get_described_chunk(const proto::ChunkDescriptor& descriptor) {
   return get_chunk(descriptor.stripe(), descriptor.chunk_id().slot_index(),
                    descriptor.chunk_id().is_secondary());
@@ -103,9 +110,9 @@ ChunkFileWriter::ChunkFileWriter(Disk& disk, std::filesystem::path path, File fi
 
 Result<std::unique_ptr<ChunkFileWriter>> ChunkFileWriter::create_writer(
     Disk& disk, const std::filesystem::path& directory, const ChunkKey& key, DiskFlow flow) {
-  std::filesystem::path path =
-      directory / fmt::format("{:016x}{}", generate_random_id(), kExtension);
-  File file = FIDELIS_TRY(open_direct_file(path, O_WRONLY | O_CREAT | O_EXCL));
+  std::filesystem::path path = directory / format_chunk_file_name({key, generate_random_id()});
+  path.replace_extension(kExtension);
+  File file = FIDELIS_TRY(open_direct_file(path, O_RDWR | O_CREAT | O_EXCL));
   return std::unique_ptr<ChunkFileWriter>(
       new ChunkFileWriter(disk, std::move(path), std::move(file), key, std::move(flow)));
 }
@@ -123,7 +130,8 @@ Status ChunkFileWriter::append_pages(ByteSpan pages) {
   return {};
 }
 
-Status ChunkFileWriter::finish_file(ByteSpan last_pages, const proto::ChunkDescriptor& descriptor) {
+Status ChunkFileWriter::finish_file(ByteSpan last_pages, const proto::ChunkDescriptor& descriptor,
+                                    ReadBack read_back) {
   const proto::Chunk& record = get_described_chunk(descriptor);
   const uint64_t page_count = page_count_ + last_pages.size() / kPageBytes;
   if (page_count != fidelis::get_page_count(record.size_bytes())) {
@@ -142,7 +150,26 @@ Status ChunkFileWriter::finish_file(ByteSpan last_pages, const proto::ChunkDescr
   FIDELIS_TRY(disk_.write_pages(file_, page_count_, tail, flow_));
   hit_failpoint(flow_.traffic_class == proto::TRAFFIC_CLASS_INGEST ? "write_before_file_sync"
                                                                    : "build_before_file_sync");
-  return file_.sync_to_disk();
+  FIDELIS_TRY(file_.sync_to_disk());
+  const Status status = verify_file(ByteSpan(tail).last(kPageBytes), descriptor, read_back);
+  if (status) return {};
+  return make_error(ErrorCode::kIoError, "the disk does not return the written chunk {}: {}",
+                    format_chunk_key(key_), status.get_error().message);
+}
+
+Status ChunkFileWriter::verify_file(ByteSpan last_page, const proto::ChunkDescriptor& descriptor,
+                                    ReadBack read_back) {
+  const uint64_t page_index = FIDELIS_TRY(file_.get_size()) / kPageBytes - 1;
+  const Buffer page = FIDELIS_TRY(disk_.read_pages(file_, {page_index, 1}, flow_));
+  if (!std::ranges::equal(page.get_span(), last_page)) {
+    return make_error(ErrorCode::kCorruption, "page_index={} differs", page_index);
+  }
+  if (read_back == ReadBack::kWholeFile &&
+      FIDELIS_TRY(compute_chunk_file_digest(disk_, file_, descriptor, {})) !=
+          digest_.get_digest()) {
+    return make_error(ErrorCode::kCorruption, "digest mismatch");
+  }
+  return {};
 }
 
 Result<proto::ChunkDescriptor> read_chunk_descriptor(Disk& disk, const File& file,

@@ -17,11 +17,14 @@ struct ChunkFileName {
 };
 
 std::string format_chunk_file_name(const ChunkFileName& name);
-/// Returns nothing for any other file's name.
+/// These return nothing for any other file's name.
 std::optional<ChunkFileName> parse_chunk_file_name(const std::string& text);
+std::optional<ChunkKey> parse_partial_file_name(std::filesystem::path name);
 
 /// Returns the size and the digest that `descriptor` records for its own chunk.
 const proto::Chunk& get_described_chunk(const proto::ChunkDescriptor& descriptor);
+
+enum class ReadBack : bool { kLastPage, kWholeFile };
 
 /// Writes an unpublished chunk file from first page to last. The destructor removes the file
 /// unless it was renamed. Not thread-safe. After an error, discard the writer.
@@ -36,9 +39,11 @@ class ChunkFileWriter {
 
   /// Verifies and writes pages that are not the chunk's last.
   Status append_pages(ByteSpan pages);
-  /// Writes the remaining pages and the trailer, and syncs the file. `descriptor` has a valid
-  /// stripe. Errors: kCorruption when the size or the digest differs from it.
-  Status finish_file(ByteSpan last_pages, const proto::ChunkDescriptor& descriptor);
+  /// Writes the remaining pages and the trailer, syncs the file, and reads it back. `descriptor`
+  /// has a valid stripe. Errors: kCorruption when the size or the digest differs from it; kIoError
+  /// when the disk does not return what was written.
+  Status finish_file(ByteSpan last_pages, const proto::ChunkDescriptor& descriptor,
+                     ReadBack read_back);
 
   uint64_t get_page_count() const { return page_count_; }
   const std::filesystem::path& get_path() const { return path_; }
@@ -46,6 +51,8 @@ class ChunkFileWriter {
  private:
   ChunkFileWriter(Disk& disk, std::filesystem::path path, File file, const ChunkKey& key,
                   DiskFlow flow);
+  Status verify_file(ByteSpan last_page, const proto::ChunkDescriptor& descriptor,
+                     ReadBack read_back);
 
   Disk& disk_;
   const std::filesystem::path path_;

@@ -4,10 +4,28 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <bit>
+
+#include "base/file_operation_monitor.h"
 #include "base/log.h"
 
 namespace fidelis {
 namespace {
+
+/// A damaged chunk is verified again at file check 1, 2, 4 and so on, and then at this interval.
+constexpr uint32_t kMaxVerificationCheckCount = 64;
+constexpr Duration kSlowProbeDuration = 500ms;
+constexpr Duration kMaxProbeInterval = 20s;
+
+/// Bypasses the scheduler, whose queue may be longer than the timeout of an inventory request.
+Status read_first_page(const StoredChunk& chunk) {
+  const File file = FIDELIS_TRY(open_direct_file(chunk.path, O_RDONLY));
+  const Buffer page = Buffer::allocate(kPageBytes, kPageBytes);
+  // File::read_at() would count as progress of the scheduled reads.
+  const FileOperationScope operation(FileOperationKind::kProbe, chunk.path);
+  if (TEMP_FAILURE_RETRY(pread(file.get_descriptor(), page.data(), page.size(), 0)) >= 0) return {};
+  return make_errno_error("read", chunk.path);
+}
 
 /// Returns whether the payload has the digest that the trailer records.
 Result<bool> compare_file_digest(Disk& disk, const StoredChunk& chunk,
@@ -29,7 +47,11 @@ ChunkScrubber::ChunkScrubber(ChunkStore& store, Duration file_check_interval,
                              std::function<void()> on_damage)
     : store_(store),
       on_damage_(std::move(on_damage)),
-      file_check_task_(file_check_interval, [this] { check_files(); }) {}
+      file_check_task_(file_check_interval, [this] {
+        if (const Status status = check_files(); !status) {
+          log_error("cannot check the chunk files: {}", status.get_error().message);
+        }
+      }) {}
 
 Result<bool> ChunkScrubber::verify_chunk(StoredChunk& chunk, const std::stop_token& stop_token) {
   const Result<bool> has_recorded_digest =
@@ -49,9 +71,14 @@ Result<bool> ChunkScrubber::verify_chunk(StoredChunk& chunk, const std::stop_tok
   return true;
 }
 
-bool ChunkScrubber::record_failure(StoredChunk& chunk, const Error& error, ChunkHealth health) {
+Result<bool> ChunkScrubber::record_failure(StoredChunk& chunk, const Error& error,
+                                           ChunkHealth health) {
+  // A lack of descriptors or memory, or an absent disk, says nothing about the file.
+  if (error.code == ErrorCode::kResourceExhausted) return error;
+  FIDELIS_TRY(store_.check_directory());
   const bool was_intact = chunk.health == ChunkHealth::kIntact;
-  store_.set_chunk_health(chunk, health);
+  // Wrong content that has become unreadable must not be served when it is readable again.
+  store_.set_chunk_health(chunk, std::max(health, chunk.health.load()));
   if (chunk.is_removed) return true;
   store_.get_reader().evict_file(chunk.file_id);
   if (error.code == ErrorCode::kNotFound) store_.forget_missing_chunk(chunk);
@@ -64,10 +91,18 @@ bool ChunkScrubber::record_failure(StoredChunk& chunk, const Error& error, Chunk
 }
 
 void ChunkScrubber::schedule_verification(const StoredChunkPointer& chunk) {
+  if (chunk->health == ChunkHealth::kIntact) enqueue_verification(chunk);
+}
+
+void ChunkScrubber::restore_damage(const StoredChunkPointer& chunk) {
+  if (chunk->health != ChunkHealth::kIntact) return;
+  store_.set_chunk_health(*chunk, ChunkHealth::kDamaged);
+  enqueue_verification(chunk);
+}
+
+void ChunkScrubber::enqueue_verification(const StoredChunkPointer& chunk) {
   const MutexLock lock(mutex_);
-  if (chunk->health != ChunkHealth::kIntact || !scheduled_file_ids_.insert(chunk->file_id).second) {
-    return;
-  }
+  if (!scheduled_file_ids_.insert(chunk->file_id).second) return;
   verification_pool_.submit_task([this, chunk] {
     // The reader may have seen a bad copy in RAM of pages that are intact on the disk.
     store_.get_reader().evict_file(chunk->file_id);
@@ -77,34 +112,61 @@ void ChunkScrubber::schedule_verification(const StoredChunkPointer& chunk) {
   });
 }
 
-void ChunkScrubber::check_for_missing_files() {
-  std::error_code error;
-  const auto directory_time = std::filesystem::last_write_time(store_.get_directory(), error);
-  if (!error && directory_time == checked_directory_time_.load()) return;
-  for (const StoredChunkPointer& chunk : store_.list_chunks()) {
-    if (access(chunk->path.c_str(), F_OK) != 0) {
-      record_failure(*chunk, make_errno_error("access", chunk->path), ChunkHealth::kDamaged);
-    }
+Status ChunkScrubber::refresh_inventory() {
+  for (const StoredChunkPointer& chunk : FIDELIS_TRY(store_.scan_directory())) {
+    if (access(chunk->path.c_str(), F_OK) == 0) continue;
+    FIDELIS_TRY(
+        record_failure(*chunk, make_errno_error("access", chunk->path), ChunkHealth::kDamaged));
   }
-  checked_directory_time_ = directory_time;
+  const TimePoint start_time = Clock::now();
+  if (start_time < next_probe_time_.load()) return {};
+  FIDELIS_TRY(probe_chunks());
+  // A slow disk must not delay every inventory, since a fresh status waits only briefly for them.
+  if (const Duration duration = Clock::now() - start_time; duration > kSlowProbeDuration) {
+    next_probe_time_ = Clock::now() + std::min(2 * duration, kMaxProbeInterval);
+  }
+  return {};
 }
 
-void ChunkScrubber::check_files() {
+Status ChunkScrubber::probe_chunks() {
   for (const StoredChunkPointer& chunk : store_.list_chunks()) {
-    if (stop_source_.stop_requested()) return;
-    struct stat file_status{};
-    if (stat(chunk->path.c_str(), &file_status) != 0) {
-      record_failure(*chunk, make_errno_error("stat", chunk->path), ChunkHealth::kDamaged);
+    if (chunk->health != ChunkHealth::kIntact) continue;
+    const Status status = read_first_page(*chunk);
+    if (status) break;
+    FIDELIS_TRY(record_failure(*chunk, status.get_error(), ChunkHealth::kDamaged));
+  }
+  return {};
+}
+
+Status ChunkScrubber::check_files() {
+  FIDELIS_TRY(refresh_inventory());
+  for (const StoredChunkPointer& chunk : store_.list_chunks()) {
+    if (stop_source_.stop_requested()) break;
+    if (chunk->health != ChunkHealth::kIntact) {
+      const uint32_t check_count = ++chunk->damaged_check_count;
+      if (std::has_single_bit(check_count) || check_count % kMaxVerificationCheckCount == 0) {
+        enqueue_verification(chunk);
+      }
       continue;
     }
-    const bool is_unchanged = file_status.st_ino == chunk->checked_inode &&
-                              static_cast<uint64_t>(file_status.st_size) == chunk->file_size_bytes;
-    if (is_unchanged || chunk->health != ChunkHealth::kIntact) continue;
-    if (const auto descriptor = store_.read_descriptor(*chunk); !descriptor) {
-      record_failure(*chunk, descriptor.get_error(), ChunkHealth::kDamaged);
+    chunk->damaged_check_count = 0;
+    if (const Status status = check_file(*chunk); !status) {
+      FIDELIS_TRY(record_failure(*chunk, status.get_error(), ChunkHealth::kDamaged));
     }
-    chunk->checked_inode = file_status.st_ino;
   }
+  return {};
+}
+
+Status ChunkScrubber::check_file(StoredChunk& chunk) {
+  struct stat file_status{};
+  if (stat(chunk.path.c_str(), &file_status) != 0) return make_errno_error("stat", chunk.path);
+  if (file_status.st_ino == chunk.checked_inode &&
+      static_cast<uint64_t>(file_status.st_size) == chunk.file_size_bytes) {
+    return {};
+  }
+  FIDELIS_TRY(store_.read_descriptor(chunk));
+  chunk.checked_inode = file_status.st_ino;
+  return {};
 }
 
 }  // namespace fidelis

@@ -15,7 +15,8 @@ Metric& get_corrupt_chunk_counter();
 
 /// Finds damaged and missing chunk files, and records them in the store's inventory. In the
 /// background it checks each file's existence and size, and the trailer of any file that it has
-/// not seen before. Thread-safe.
+/// not seen before. It also verifies damaged chunks again, since an error may be transient.
+/// Thread-safe.
 class ChunkScrubber {
  public:
   /// `on_damage` runs on any thread after the inventory has changed.
@@ -23,24 +24,32 @@ class ChunkScrubber {
   ~ChunkScrubber() { stop_source_.request_stop(); }
 
   /// Reads the whole file from the disk and records its health. Returns whether it is intact.
-  /// Errors: kCancelled after a stop.
+  /// Errors: kCancelled after a stop; kResourceExhausted; those of ChunkStore::check_directory().
   Result<bool> verify_chunk(StoredChunk& chunk, const std::stop_token& stop_token);
 
   /// Verifies a chunk that a read found suspect. Does not block, and ignores repeated requests.
   void schedule_verification(const StoredChunkPointer& chunk);
 
-  /// Notices deleted files now. Costs one stat unless the directory has changed.
-  void check_for_missing_files();
+  /// Lists a chunk that an earlier process found damaged as such, until it has been verified.
+  void restore_damage(const StoredChunkPointer& chunk);
+
+  /// Notices deleted and added files now, and a disk that fails its reads. Costs one listing of the
+  /// directory and one page. After an error the inventory is no evidence of what the disk holds.
+  Status refresh_inventory();
 
  private:
-  void check_files();
+  void enqueue_verification(const StoredChunkPointer& chunk);
+  /// Reads one page of each chunk until a read succeeds.
+  Status probe_chunks();
+  Status check_files();
+  Status check_file(StoredChunk& chunk);
   /// Returns whether `chunk` counts as intact: it does when it was deleted meanwhile.
-  bool record_failure(StoredChunk& chunk, const Error& error, ChunkHealth health);
+  Result<bool> record_failure(StoredChunk& chunk, const Error& error, ChunkHealth health);
 
   ChunkStore& store_;
   const std::function<void()> on_damage_;
   std::stop_source stop_source_;
-  std::atomic<std::filesystem::file_time_type> checked_directory_time_{};
+  std::atomic<TimePoint> next_probe_time_{};
   Mutex mutex_;
   std::set<uint64_t> scheduled_file_ids_ FIDELIS_GUARDED_BY(mutex_);
   ThreadPool verification_pool_{1};

@@ -4,7 +4,12 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
+#include <algorithm>
+#include <array>
+#include <ranges>
+
 #include "base/failpoint.h"
+#include "base/file_operation_monitor.h"
 #include "base/log.h"
 #include "storage/directory_listing.h"
 
@@ -15,11 +20,39 @@ namespace {
 constexpr Duration kUnwritableDuration = 10s;
 constexpr uint64_t kStorePartBytes = 512 * kPagePayloadBytes;
 
+/// An empty file, named as a chunk's file followed by `extension`, records that chunk's health.
+struct HealthMarker {
+  ChunkHealth health;
+  std::string_view extension;
+
+  std::filesystem::path make_path(std::filesystem::path chunk_path) const {
+    return chunk_path += extension;
+  }
+};
+/// The first takes precedence.
+constexpr std::array kHealthMarkers = {HealthMarker{ChunkHealth::kWrongContent, ".mismatched"},
+                                       HealthMarker{ChunkHealth::kDamaged, ".damaged"}};
+
+ChunkHealth read_health_marker(const std::filesystem::path& chunk_path) {
+  std::error_code ignored;
+  for (const HealthMarker& marker : kHealthMarkers) {
+    if (exists(marker.make_path(chunk_path), ignored)) return marker.health;
+  }
+  return ChunkHealth::kIntact;
+}
+
+Status rename_chunk_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  const FileOperationScope operation(FileOperationKind::kDirectoryChange, target);
+  if (rename(source.c_str(), target.c_str()) != 0) return make_errno_error("rename", target);
+  return {};
+}
+
 }  // namespace
 
-ChunkStore::ChunkStore(std::filesystem::path directory, const ChunkStoreOptions& options,
-                       TombstoneLog tombstones)
+ChunkStore::ChunkStore(std::filesystem::path directory, DirectoryHandle handle,
+                       const ChunkStoreOptions& options, TombstoneLog tombstones)
     : directory_(std::move(directory)),
+      handle_(std::move(handle)),
       reserved_bytes_(options.reserved_bytes),
       disk_(options.disk),
       reader_(disk_, options.reader),
@@ -30,7 +63,9 @@ Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem
                                                            std::string_view owner) {
   TombstoneLog tombstones =
       FIDELIS_TRY(TombstoneLog::load_log(directory / "tombstones.log", owner));
-  std::unique_ptr<ChunkStore> store(new ChunkStore(directory, options, std::move(tombstones)));
+  DirectoryHandle handle = FIDELIS_TRY(DirectoryHandle::open_directory(directory));
+  std::unique_ptr<ChunkStore> store(
+      new ChunkStore(directory, std::move(handle), options, std::move(tombstones)));
   const MutexLock lock(store->mutation_mutex_);
   FIDELIS_TRY(store->load_inventory());
   // The previous process may have ended between a rename and the directory's fsync.
@@ -39,20 +74,68 @@ Result<std::unique_ptr<ChunkStore>> ChunkStore::open_store(const std::filesystem
 }
 
 Status ChunkStore::load_inventory() {
-  for (const std::filesystem::path& path : FIDELIS_TRY(list_directory(directory_))) {
-    if (path.extension() == ChunkFileWriter::kExtension) FIDELIS_TRY(remove_file(path));
-    const auto name = parse_chunk_file_name(path.filename());
-    if (!name) continue;
-    // A replacement that was interrupted leaves two generations.
-    const auto other = find_chunk(name->key);
-    if (other && (*other)->generation > name->generation) {
+  const std::vector<std::filesystem::path> paths = FIDELIS_TRY(list_directory(directory_));
+  for (const std::filesystem::path& path : paths) {
+    const bool is_orphaned_marker = std::ranges::count(kHealthMarkers, path.extension().native(),
+                                                       &HealthMarker::extension) != 0 &&
+                                    !std::ranges::binary_search(paths, directory_ / path.stem());
+    if (is_orphaned_marker || path.extension() == ChunkFileWriter::kExtension) {
       FIDELIS_TRY(remove_file(path));
-      continue;
     }
-    if (other) FIDELIS_TRY(remove_file((*other)->path));
-    FIDELIS_TRY(add_to_inventory(*name));
+    if (const auto name = parse_chunk_file_name(path.filename()))
+      FIDELIS_TRY(load_chunk_file(*name));
   }
   return {};
+}
+
+Status ChunkStore::load_chunk_file(const ChunkFileName& name) {
+  const std::filesystem::path path = directory_ / format_chunk_file_name(name);
+  // A replacement that was interrupted leaves two generations.
+  const auto other = find_chunk(name.key);
+  if (other && (*other)->generation == name.generation) return {};
+  if (other && (*other)->generation > name.generation) return remove_file(path);
+  FIDELIS_TRY(add_to_inventory(name, read_health_marker(path), /*is_verified=*/false));
+  return other ? remove_file((*other)->path) : Status();
+}
+
+Status ChunkStore::check_directory() {
+  Status status = handle_.check_path();
+  if (status) return {};
+  // The next heartbeat makes the maintenance leader ask, and so learn of the error.
+  const MutexLock lock(mutex_);
+  ++summary_.inventory_version;
+  return status;
+}
+
+Result<std::vector<StoredChunkPointer>> ChunkStore::scan_directory() {
+  FIDELIS_TRY(check_directory());
+  std::map<std::string, StoredChunkPointer> absent_chunks;
+  for (const StoredChunkPointer& chunk : list_chunks()) absent_chunks[chunk->path] = chunk;
+  std::set<ChunkKey> partial_chunks;
+  for (const std::filesystem::path& path : FIDELIS_TRY(list_directory(directory_))) {
+    if (absent_chunks.erase(path) != 0) continue;
+    if (const auto key = parse_partial_file_name(path.filename())) partial_chunks.insert(*key);
+    const auto name = parse_chunk_file_name(path.filename());
+    if (!name) continue;
+    const MutexLock lock(mutation_mutex_);
+    if (const auto chunk = find_chunk(name->key); chunk && (*chunk)->path == path) continue;
+    FIDELIS_TRY(sync_directory(directory_));
+    // The file may have been deleted since the listing.
+    if (const Status status = load_chunk_file(*name); !status.has_code(ErrorCode::kNotFound)) {
+      FIDELIS_TRY(status);
+    }
+  }
+  FIDELIS_TRY(check_directory());
+  const MutexLock lock(mutex_);
+  if (partial_chunks != partial_chunks_) ++summary_.inventory_version;
+  partial_chunks_ = std::move(partial_chunks);
+  const auto chunks = std::views::values(absent_chunks);
+  return std::vector(chunks.begin(), chunks.end());
+}
+
+std::set<ChunkKey> ChunkStore::list_partial_chunks() const {
+  const MutexLock lock(mutex_);
+  return partial_chunks_;
 }
 
 Result<StoredChunkPointer> ChunkStore::find_chunk(const ChunkKey& key) const {
@@ -91,7 +174,8 @@ Status ChunkStore::check_free_space(uint64_t size_bytes) const {
 }
 
 bool ChunkStore::is_writable() const {
-  return Clock::now() >= unwritable_until_.load() && get_available_bytes() > 0;
+  return Clock::now() >= unwritable_until_.load() && get_available_bytes() > 0 &&
+         handle_.check_path();
 }
 
 Status ChunkStore::record_write_status(Status status) {
@@ -135,7 +219,9 @@ Status ChunkStore::store_chunk(const proto::Stripe& stripe, uint32_t slot_index,
 
 Status ChunkStore::publish_chunk(ChunkFileWriter& writer, ByteSpan last_pages,
                                  const proto::ChunkDescriptor& descriptor, Overwrite overwrite) {
-  FIDELIS_TRY(writer.finish_file(last_pages, descriptor));
+  const bool reads_whole_file = has_found_damage_ && overwrite == Overwrite::kReplaceExisting;
+  FIDELIS_TRY(writer.finish_file(last_pages, descriptor,
+                                 reads_whole_file ? ReadBack::kWholeFile : ReadBack::kLastPage));
   ChunkFileName name{make_chunk_key(descriptor.chunk_id()), descriptor.generation()};
 
   const MutexLock lock(mutation_mutex_);
@@ -169,26 +255,34 @@ Status ChunkStore::install_file(const std::filesystem::path& source, const Chunk
                                 const StoredChunkPointer& existing) {
   const std::filesystem::path path = directory_ / format_chunk_file_name(name);
   hit_failpoint("write_before_rename");
-  if (rename(source.c_str(), path.c_str()) != 0) return make_errno_error("rename", path);
+  FIDELIS_TRY(rename_chunk_file(source, path));
   hit_failpoint("write_before_directory_sync");
   if (Status status = sync_directory(directory_); !status) {
     // A new name may not be durable, so it is never listed. A stored chunk keeps its old name.
-    if (!existing || existing->path != path) rename(path.c_str(), source.c_str());
+    if (!existing || existing->path != path) static_cast<void>(rename_chunk_file(path, source));
     return status;
   }
   hit_failpoint("write_after_directory_sync");
-  FIDELIS_TRY(add_to_inventory(name));
+  FIDELIS_TRY(add_to_inventory(name, ChunkHealth::kIntact, /*is_verified=*/true));
   return existing && existing->path != path ? remove_file(existing->path) : Status();
 }
 
-Status ChunkStore::add_to_inventory(const ChunkFileName& name) {
+Status ChunkStore::add_to_inventory(const ChunkFileName& name, ChunkHealth health,
+                                    bool is_verified) {
   const auto chunk = std::make_shared<StoredChunk>();
   chunk->key = name.key;
   chunk->generation = name.generation;
   chunk->path = directory_ / format_chunk_file_name(name);
   chunk->file_id = ++last_file_id_;
   struct stat file_status{};
-  if (stat(chunk->path.c_str(), &file_status) != 0) return make_errno_error("stat", chunk->path);
+  chunk->health = chunk->durable_health = health;
+  if (stat(chunk->path.c_str(), &file_status) != 0) {
+    if (is_verified || errno == ENOENT) return make_errno_error("stat", chunk->path);
+    // One unreadable inode must not keep the node from serving its other chunks.
+    chunk->health = ChunkHealth::kDamaged;
+  }
+  if (chunk->health != ChunkHealth::kIntact) has_found_damage_ = true;
+  if (is_verified) chunk->checked_inode = file_status.st_ino;
   chunk->file_size_bytes = static_cast<uint64_t>(file_status.st_size);
   set_inventory_entry(name.key, chunk);
   return {};
@@ -199,6 +293,7 @@ void ChunkStore::set_inventory_entry(const ChunkKey& key, const StoredChunkPoint
   const StoredChunkPointer previous = std::exchange(chunks_[key], chunk);
   if (chunk) {
     summary_.used_bytes += chunk->file_size_bytes;
+    if (chunk->health != ChunkHealth::kIntact) ++summary_.corrupt_chunk_count;
   } else {
     chunks_.erase(key);
   }
@@ -210,6 +305,36 @@ void ChunkStore::set_inventory_entry(const ChunkKey& key, const StoredChunkPoint
   if (previous->health != ChunkHealth::kIntact) --summary_.corrupt_chunk_count;
   lock.unlock();
   reader_.evict_file(previous->file_id);
+  // A marker that remains costs at most one verification after a restart.
+  static_cast<void>(write_health_marker(*previous, ChunkHealth::kIntact));
+}
+
+Status ChunkStore::write_health_marker(StoredChunk& chunk, ChunkHealth health) {
+  if (chunk.durable_health == health) return {};
+  for (const HealthMarker& marker : kHealthMarkers) {
+    const std::filesystem::path path = marker.make_path(chunk.path);
+    if (marker.health == health) {
+      FIDELIS_TRY(File::open_path(path, O_WRONLY | O_CREAT));
+    } else {
+      FIDELIS_TRY(remove_file(path));
+    }
+  }
+  if (health != ChunkHealth::kIntact) FIDELIS_TRY(sync_directory(directory_));
+  chunk.durable_health = health;
+  return {};
+}
+
+Status ChunkStore::remove_partial_files(const std::function<bool(const ChunkKey&)>& is_deleted) {
+  // Any that are not known yet appear in the next inventory.
+  if (std::ranges::none_of(list_partial_chunks(), is_deleted)) return {};
+  for (const std::filesystem::path& path : FIDELIS_TRY(list_directory(directory_))) {
+    const std::optional<ChunkKey> key = parse_partial_file_name(path.filename());
+    if (key && is_deleted(*key)) FIDELIS_TRY(remove_file(path));
+  }
+  const MutexLock lock(mutex_);
+  std::erase_if(partial_chunks_, is_deleted);
+  ++summary_.inventory_version;
+  return {};
 }
 
 std::vector<StoredChunkPointer> ChunkStore::find_covered_chunks(
@@ -249,12 +374,17 @@ Status ChunkStore::delete_marked_chunks(std::span<const ChunkFileName> tombstone
                       format_chunk_key(chunk->key));
   }
   for (const auto& [key, generation] : tombstones) tombstones_.add_tombstone(key, generation);
+  FIDELIS_TRY(remove_partial_files([&](const ChunkKey& key) {
+    return std::ranges::count(tombstones, key, &ChunkFileName::key) != 0;
+  }));
   return remove_chunks(chunks);
 }
 
 Status ChunkStore::delete_attempt(uint64_t attempt_id) {
   const MutexLock lock(mutation_mutex_);
   tombstones_.add_removed_attempt(attempt_id);
+  FIDELIS_TRY(
+      remove_partial_files([&](const ChunkKey& key) { return key.attempt_id == attempt_id; }));
   std::vector<StoredChunkPointer> chunks = list_chunks();
   std::erase_if(chunks, [&](const auto& chunk) { return chunk->key.attempt_id != attempt_id; });
   return remove_chunks(chunks);
@@ -293,12 +423,16 @@ Result<proto::ChunkDescriptor> ChunkStore::read_descriptor(const StoredChunk& ch
 void ChunkStore::set_chunk_health(StoredChunk& chunk, ChunkHealth health) {
   // With this lock, no replacement is between its rename and its inventory entry.
   const MutexLock mutation_lock(mutation_mutex_);
-  const MutexLock lock(mutex_);
-  if (chunk.is_removed || chunk.health == health) return;
-  if (chunk.health == ChunkHealth::kIntact) ++summary_.corrupt_chunk_count;
-  if (health == ChunkHealth::kIntact) --summary_.corrupt_chunk_count;
-  chunk.health = health;
-  ++summary_.inventory_version;
+  if (chunk.is_removed) return;
+  if (chunk.health != health) {
+    const MutexLock lock(mutex_);
+    if (chunk.health == ChunkHealth::kIntact) ++summary_.corrupt_chunk_count;
+    if (health == ChunkHealth::kIntact) --summary_.corrupt_chunk_count;
+    chunk.health = health;
+    has_found_damage_ = true;
+    ++summary_.inventory_version;
+  }
+  static_cast<void>(record_write_status(write_health_marker(chunk, health)));
 }
 
 void ChunkStore::forget_missing_chunk(StoredChunk& chunk) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "base/mutex.h"
 #include "storage/chunk_file.h"
 #include "storage/chunk_reader.h"
+#include "storage/directory_handle.h"
 #include "storage/tombstone_log.h"
 
 namespace fidelis {
@@ -19,7 +21,8 @@ struct ChunkStoreOptions {
 };
 
 struct ChunkStoreSummary {
-  /// Changes when a chunk is added or removed, or its health changes.
+  /// Changes with list_chunks(), list_partial_chunks() or a chunk's health, and when
+  /// check_directory() fails.
   uint64_t inventory_version = 0;
   uint64_t chunk_count = 0;
   uint64_t corrupt_chunk_count = 0;
@@ -34,7 +37,7 @@ enum class Overwrite : bool {
   kReplaceExisting,
 };
 
-/// The immutable chunk files of one directory. Thread-safe. Only find_chunk(), list_chunks() and
+/// The immutable chunk files of one directory. Thread-safe. Only find_chunk(), the list methods and
 /// get_summary() never wait for the disk.
 class ChunkStore {
  public:
@@ -48,7 +51,16 @@ class ChunkStore {
   Result<StoredChunkPointer> find_chunk(const ChunkKey& key) const;
   /// Ascending by key.
   std::vector<StoredChunkPointer> list_chunks() const;
+  /// The chunks of which the last scan_directory() found an unfinished file.
+  std::set<ChunkKey> list_partial_chunks() const;
   ChunkStoreSummary get_summary() const;
+
+  /// Errors: kUnavailable while the store's path does not lead to the directory that it opened.
+  /// Nothing that is found at that path then says anything about the store's files.
+  Status check_directory();
+  /// Adds the chunk files that have appeared in the directory, and notes the unfinished ones.
+  /// Returns the stored chunks whose files it did not find.
+  Result<std::vector<StoredChunkPointer>> scan_directory();
 
   Result<std::unique_ptr<ChunkFileWriter>> create_writer(const ChunkKey& key, const DiskFlow& flow);
   /// Errors: kResourceExhausted when writing `size_bytes` would use the reserve.
@@ -65,8 +77,9 @@ class ChunkStore {
   void mark_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
   /// Removes the chunk's mark. Errors: kNotFound; kCorruption when it is known to be damaged.
   Result<StoredChunkPointer> retain_chunk(const ChunkKey& key);
-  /// These delete the covered chunks and their cached pages, and refuse them from now on. Durable
-  /// on success. Errors: kConflict, with no change, when a covered chunk lacks the mark.
+  /// These delete the covered chunks with their unfinished files and cached pages, and refuse them
+  /// from now on. Durable on success. Errors: kConflict, with no change, when a covered chunk lacks
+  /// the mark.
   Status delete_marked_chunks(std::span<const ChunkFileName> tombstones, uint64_t deletion_id);
   Status delete_attempt(uint64_t attempt_id);
 
@@ -76,7 +89,8 @@ class ChunkStore {
 
   /// Returns the trailer's descriptor, with the current generation.
   Result<proto::ChunkDescriptor> read_descriptor(const StoredChunk& chunk);
-  /// These do nothing to a chunk that has been removed or replaced.
+  /// These do nothing to a chunk that has been removed or replaced. The health is durable unless
+  /// the disk refuses the write, which the next call then repeats.
   void set_chunk_health(StoredChunk& chunk, ChunkHealth health);
   void forget_missing_chunk(StoredChunk& chunk);
 
@@ -92,15 +106,21 @@ class ChunkStore {
   ChunkReader& get_reader() { return reader_; }
 
  private:
-  ChunkStore(std::filesystem::path directory, const ChunkStoreOptions& options,
-             TombstoneLog tombstones);
+  ChunkStore(std::filesystem::path directory, DirectoryHandle handle,
+             const ChunkStoreOptions& options, TombstoneLog tombstones);
 
   Status load_inventory() FIDELIS_REQUIRES(mutation_mutex_);
+  Status load_chunk_file(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
+  Status write_health_marker(StoredChunk& chunk, ChunkHealth health)
+      FIDELIS_REQUIRES(mutation_mutex_);
+  Status remove_partial_files(const std::function<bool(const ChunkKey&)>& is_deleted)
+      FIDELIS_REQUIRES(mutation_mutex_);
   Status check_same_content(const StoredChunk& existing, const proto::ChunkDescriptor& descriptor)
       FIDELIS_REQUIRES(mutation_mutex_);
   Status install_file(const std::filesystem::path& source, const ChunkFileName& name,
                       const StoredChunkPointer& existing) FIDELIS_REQUIRES(mutation_mutex_);
-  Status add_to_inventory(const ChunkFileName& name) FIDELIS_REQUIRES(mutation_mutex_);
+  Status add_to_inventory(const ChunkFileName& name, ChunkHealth health, bool is_verified)
+      FIDELIS_REQUIRES(mutation_mutex_);
   std::vector<StoredChunkPointer> find_covered_chunks(
       std::span<const ChunkFileName> tombstones) const FIDELIS_REQUIRES(mutation_mutex_);
   Status remove_chunks(std::span<const StoredChunkPointer> chunks)
@@ -110,10 +130,13 @@ class ChunkStore {
       FIDELIS_REQUIRES(mutation_mutex_);
 
   const std::filesystem::path directory_;
+  const DirectoryHandle handle_;
   const uint64_t reserved_bytes_;
   Disk disk_;
   ChunkReader reader_;
   std::atomic<TimePoint> unwritable_until_{};
+  /// Set once a chunk has been damaged. Maintenance then reads back all that it writes.
+  std::atomic<bool> has_found_damage_ = false;
 
   /// Held while the directory or the tombstones change, fsync included. Taken before `mutex_`.
   Mutex mutation_mutex_;
@@ -122,6 +145,7 @@ class ChunkStore {
 
   mutable Mutex mutex_;
   std::map<ChunkKey, StoredChunkPointer> chunks_ FIDELIS_GUARDED_BY(mutex_);
+  std::set<ChunkKey> partial_chunks_ FIDELIS_GUARDED_BY(mutex_);
   ChunkStoreSummary summary_ FIDELIS_GUARDED_BY(mutex_);
 };
 

@@ -27,6 +27,10 @@ struct StoredChunk {
   /// Unique within the process; the key of cached descriptors and pages.
   uint64_t file_id = 0;
   std::atomic<ChunkHealth> health = ChunkHealth::kIntact;
+  /// The health that a restart would find. Guarded by the store's mutation mutex.
+  ChunkHealth durable_health = ChunkHealth::kIntact;
+  /// The consecutive file checks that have found `health` damaged. Only their thread uses it.
+  uint32_t damaged_check_count = 0;
   /// Set once the store no longer lists this file; nothing may cache it from then on.
   std::atomic<bool> is_removed = false;
   /// The inode whose trailer was last found valid, or 0.

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRequestTimeout = 60s;
 /// A pause waits for the running transfers.
 constexpr Duration kPauseTimeout = 1h;
+/// Spans the start of a standby, and the return of a replaced voter as one.
+constexpr Duration kStandbyTimeout = 20s;
 
 /// The requests of one command that waits for the cluster to settle.
 class StatusPoller {
@@ -117,6 +119,7 @@ Status drain_machine(Session& session, const std::string& machine,
   FIDELIS_TRY(set_drained(session, machine, true));
   StatusPoller poller(session);
   SettlingProgress settling_progress(progress);
+  TimePoint standby_deadline = TimePoint::max();
   while (true) {
     const proto::ClusterStatus status = FIDELIS_TRY(poller.poll_status(kRequestTimeout));
     const auto found = std::ranges::find(status.machines(), machine, &proto::MachineStatus::name);
@@ -124,7 +127,11 @@ Status drain_machine(Session& session, const std::string& machine,
       return make_error(ErrorCode::kConflict, "the drain of machine \"{}\" was cancelled", machine);
     }
     if (status.is_settled()) return {};
-    if (status.is_paused()) {
+    standby_deadline = status.lacks_standby()
+                           ? std::min(standby_deadline, Clock::now() + kStandbyTimeout)
+                           : TimePoint::max();
+    if (status.is_paused() ||
+        (Clock::now() >= standby_deadline && status.misplaced_chunk_count() == 0)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "machine \"{}\" is marked as drained, but {}", machine,
                         format_remaining_work(status));

@@ -59,9 +59,11 @@ std::string format_erasure(const proto::ErasureStatus& erasure) {
   if (erasure.is_complete()) {
     return fmt::format("complete ({} withdrawn samples)", erasure.withdrawn_sample_count());
   }
-  return fmt::format("pending: {} stripes to rewrite, {} chunks to delete, {} nodes to confirm",
+  return fmt::format("pending: {} stripes to rewrite, {} chunks to delete, {} nodes to confirm{}{}",
                      erasure.pending_stripe_count(), erasure.pending_deletion_count(),
-                     erasure.unconfirmed_node_count());
+                     erasure.unconfirmed_node_count(),
+                     erasure.pending_machines().empty() ? "" : "; waits for: ",
+                     fmt::join(erasure.pending_machines(), " "));
 }
 
 std::string format_activity(const proto::ClusterStatus& status) {
@@ -140,12 +142,15 @@ std::string format_status_json(const proto::ClusterStatus& status) {
 std::string format_remaining_work(const proto::ClusterStatus& status) {
   return fmt::format(
       "{}lagging_chunk_count={} missing_chunk_count={} misplaced_chunk_count={} "
-      "unerased_stripe_count={} unreadable_stripe_count={} is_rebalancing={} "
-      "healthy_voter_count={}; machines: {}",
+      "unerased_stripe_count={} pending_deletion_count={} unreadable_stripe_count={} "
+      "is_rebalancing={} "
+      "healthy_voter_count={}; machines: {}{}{}",
       status.is_paused() ? "maintenance is paused; " : "", status.lagging_chunk_count(),
       status.missing_chunk_count(), status.misplaced_chunk_count(),
-      status.erasure().pending_stripe_count(), status.unreadable_stripe_count(),
-      status.is_rebalancing(), status.healthy_voter_count(), format_machines(status));
+      status.erasure().pending_stripe_count(), status.erasure().pending_deletion_count(),
+      status.unreadable_stripe_count(), status.is_rebalancing(), status.healthy_voter_count(),
+      format_machines(status), status.pending_catalog_work().empty() ? "" : "; ",
+      status.pending_catalog_work());
 }
 
 std::string format_scrub_status(const proto::ScrubStatus& status) {

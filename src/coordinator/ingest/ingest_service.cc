@@ -10,6 +10,7 @@
 #include "coordinator/ingest/batch_conflicts.h"
 #include "coordinator/ingest/part_transitions.h"
 #include "coordinator/ingest/stripe_confirmation.h"
+#include "maintenance/maintenance_keys.h"
 #include "maintenance/placement/stripe_placer.h"
 #include "model/format_version.h"
 #include "model/manifest_encoding.h"
@@ -250,6 +251,7 @@ Result<proto::PlaceStripeResponse> IngestService::place_stripe(
 Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeRequest& request) {
   const proto::Stripe& stripe = request.stripe();
   FIDELIS_TRY(check_new_stripe(stripe));
+  std::vector<uint32_t> drained_node_ids;
   const auto attempt_record = [&](const CatalogSnapshot& snapshot) -> Result<proto::Empty> {
     // Maintenance may have changed the record since an earlier copy of this request.
     const Batch* batch = snapshot.find_batch(stripe.attempt_id());
@@ -257,8 +259,12 @@ Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeReque
       return proto::Empty();
     }
     FIDELIS_TRY(get_ingesting_batch(snapshot, stripe.attempt_id()));
+    // A drain waits only for the stripes that were recorded before it.
+    drained_node_ids = list_drained_holders(snapshot, stripe);
+    if (!drained_node_ids.empty()) return proto::Empty();
     Transaction transaction;
-    transaction.require_presence(make_lease_key(stripe.attempt_id()));
+    transaction.require_presence(make_lease_key(stripe.attempt_id()))
+        .require_revision(kDrainsKey, snapshot.get_mod_revision(kDrainsKey));
     if (request.writer_id() != 0) {
       PartSet parts =
           FIDELIS_TRY(get_writer_parts(snapshot, stripe.attempt_id(), request.writer_id()));
@@ -269,7 +275,10 @@ Result<proto::Empty> IngestService::record_stripe(const proto::RecordStripeReque
     hit_failpoint("record_stripe_after_transaction");
     return proto::Empty();
   };
-  return retry_transaction(context_.catalog, attempt_record);
+  FIDELIS_TRY(retry_transaction(context_.catalog, attempt_record));
+  if (drained_node_ids.empty()) return proto::Empty();
+  return make_error(ErrorCode::kConflict, "stripe_index={} has a chunk on the drained node_id={}",
+                    stripe.stripe_index(), drained_node_ids.front());
 }
 
 Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest& request) {

@@ -15,11 +15,11 @@ constexpr double kAdoptionPenalty = -kFallbackPenalty / 2;
 
 JobPlanner::JobPlanner(proto::Stripe stripe, int64_t revision, const StripeAssessment& assessment,
                        LoadModel& load, TransferLimiter& limiter,
-                       const std::set<uint32_t>& failing_node_ids)
+                       const MachineExclusions& exclusions)
     : assessment_(assessment),
       load_(load),
       limiter_(limiter),
-      failing_node_ids_(failing_node_ids),
+      exclusions_(exclusions),
       planned_stripe_(std::move(stripe)),
       job_{.stripe = planned_stripe_,
            .revision = revision,
@@ -60,9 +60,25 @@ void JobPlanner::add_transfer(const ChunkNeed& need, const NodePenalty& penalty)
 
 void JobPlanner::add_erasure() {
   if (assessment_.lacks_primary() || !job_.transfers.empty()) return;
+  for (uint32_t slot_index = 0; slot_index < get_slot_count(job_.stripe); ++slot_index) {
+    const proto::Chunk& chunk = get_chunk(job_.stripe, slot_index, false);
+    if (can_store_bytes(load_.get_node(chunk.node_id()), chunk.size_bytes())) continue;
+    // The target holds both versions for a while.
+    add_transfer({{slot_index, false}, TransferReason::kDrain}, [&](const NodeLoad& node) {
+      return can_store_bytes(node, 2 * chunk.size_bytes()) ? 0 : kExcludedPenalty;
+    });
+  }
+  // Without any target the erasure is tried anyway, since it may not rewrite those slots.
+  if (is_limited_ || !job_.transfers.empty()) return;
+
+  const auto get_failure_count = [&](const proto::Slot& slot) {
+    return exclusions_.get_failure_count(get_machine_index(slot.primary().node_id()));
+  };
+  const unsigned min_failure_count =
+      get_failure_count(*std::ranges::min_element(job_.stripe.slots(), {}, get_failure_count));
   for (const proto::Slot& slot : job_.stripe.slots()) {
-    if (limiter_.is_cluster_busy() || limiter_.is_source_busy(0) ||
-        limiter_.is_target_busy(slot.primary().node_id()))
+    if (get_failure_count(slot) != min_failure_count || limiter_.is_cluster_busy() ||
+        limiter_.is_source_busy(0) || limiter_.is_target_busy(slot.primary().node_id()))
       continue;
     job_.transfers.push_back(
         {.reason = TransferReason::kErasure, .target_node_id = slot.primary().node_id()});
@@ -97,20 +113,33 @@ std::optional<uint32_t> JobPlanner::select_target(const ChunkNeed& need,
   const auto substitute = assessment_.substitute_node_ids.find(need.position);
   const uint32_t holder_node_id =
       substitute == assessment_.substitute_node_ids.end() ? 0 : substitute->second;
-  const auto choice = select_node(load_, planned_stripe_, need.position, [&](const NodeLoad& node) {
+  const auto compute_cost = [&](const NodeLoad& node) {
     if (!need.position.is_secondary && is_vacated_machine(node.machine_index)) {
       return kExcludedPenalty;
     }
     double cost = penalty ? penalty(node) : 0;
-    if (failing_node_ids_.contains(node.node_id)) cost += 2 * kFallbackPenalty;
+    cost += 2 * kFallbackPenalty * exclusions_.get_failure_count(node.machine_index);
     if (node.node_id == holder_node_id) return cost + kAdoptionPenalty;
     if (!limiter_.is_target_busy(node.node_id)) return cost;
     return cost + (has_reduced_margin ? kFallbackPenalty : kBusyPenalty);
+  };
+  // No cost outweighs the margin, so an exclusion must be a filter. An optional move that would
+  // reduce the margin is dropped, and needs none.
+  auto choice = select_node(load_, planned_stripe_, need.position, [&](const NodeLoad& node) {
+    const bool is_excluded = !is_optional && exclusions_.get_failure_count(node.machine_index) != 0;
+    return is_excluded ? kExcludedPenalty : compute_cost(node);
   });
+  if (!choice && !is_optional)
+    choice = select_node(load_, planned_stripe_, need.position, compute_cost);
   if (!choice || (is_optional && choice->reduces_margin)) return std::nullopt;
   if (!limiter_.is_target_busy(choice->node_id)) return choice->node_id;
   is_limited_ = true;
   return std::nullopt;
+}
+
+bool JobPlanner::can_store_bytes(const NodeLoad& node, uint64_t size_bytes) const {
+  return node.accepts_chunks && node.available_bytes > size_bytes &&
+         !exclusions_.is_unwritable(node.machine_index);
 }
 
 /// If the transfer that leaves a machine fails, the record keeps its primary there.

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-
+#include "maintenance/placement/machine_exclusions.h"
 #include "maintenance/placement/node_selection.h"
 #include "maintenance/placement/transfer_limiter.h"
 
@@ -22,14 +21,15 @@ struct StripeJob {
 /// `load`, until the caller undoes that.
 class JobPlanner {
  public:
-  /// `failing_node_ids` are targets only when no other node is eligible.
+  /// An excluded machine is a target only when no other is eligible.
   JobPlanner(proto::Stripe stripe, int64_t revision, const StripeAssessment& assessment,
-             LoadModel& load, TransferLimiter& limiter, const std::set<uint32_t>& failing_node_ids);
+             LoadModel& load, TransferLimiter& limiter, const MachineExclusions& exclusions);
 
   /// Adds a transfer unless the chunk lacks a source or a target, or the limits forbid it.
   /// `penalty` is added to each candidate's cost.
   void add_transfer(const ChunkNeed& need, const NodePenalty& penalty = {});
   /// Adds the rewrite of the stripe if every primary is intact and the job has no other transfer.
+  /// Where a primary's node cannot store the new version, it adds that primary's move instead.
   void add_erasure();
 
   /// Whether a transfer was left out only because of the limits.
@@ -43,13 +43,14 @@ class JobPlanner {
   /// Returns Transfer::source_node_id, or nothing when the chunk cannot be built yet.
   std::optional<uint32_t> find_source(ChunkPosition position) const;
   std::optional<uint32_t> select_target(const ChunkNeed& need, const NodePenalty& penalty);
+  bool can_store_bytes(const NodeLoad& node, uint64_t size_bytes) const;
   bool is_vacated_machine(uint32_t machine_index) const;
   uint32_t get_machine_index(uint32_t node_id) const;
 
   const StripeAssessment& assessment_;
   LoadModel& load_;
   TransferLimiter& limiter_;
-  const std::set<uint32_t>& failing_node_ids_;
+  const MachineExclusions& exclusions_;
   proto::Stripe planned_stripe_;
   StripeJob job_;
   bool is_limited_ = false;

@@ -14,7 +14,6 @@ constexpr Duration kFirstBackoff = 100ms;
 constexpr unsigned kMaxBackoffDoublingCount = 7;
 /// For a stripe without a source or a target; a change of the nodes ends the wait early.
 constexpr Duration kBlockedRetryInterval = 30s;
-constexpr Duration kFailingNodeTimeout = 10s;
 
 void keep_commit_repairs(StripeAssessment& assessment) {
   std::erase_if(assessment.needs, [](const ChunkNeed& need) { return !need.blocks_commit; });
@@ -32,7 +31,7 @@ std::vector<StripeJob> RepairScheduler::plan_jobs(TimePoint now, SchedulingPolic
       std::exchange(topology_version_, topology_version) != topology_version;
   const bool has_new_policy = std::exchange(policy_, policy) != policy;
   if (has_new_topology) rebalancer_.allow_next_run();
-  if (now >= failing_nodes_expiry_time_) failing_node_ids_.clear();
+  exclusions_.set_time(now);
   requeue_deferred_stripes(now, has_new_topology || has_new_policy);
 
   std::vector<StripeJob> jobs;
@@ -56,6 +55,7 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   running_stripe_ids_.erase(stripe_id);
   table_.release_load(stripe_id);
   table_.requeue_stripe(stripe_id);
+  update_exclusions(job, outcome, now);
   if (!outcome.has_failed) {
     backoffs_.erase(stripe_id);
     return;
@@ -63,9 +63,22 @@ void RepairScheduler::finish_job(const StripeJob& job, const JobOutcome& outcome
   Backoff& backoff = backoffs_[stripe_id];
   backoff.end_time =
       now + kFirstBackoff * (1U << std::min(backoff.failure_count++, kMaxBackoffDoublingCount));
-  if (failing_node_ids_.empty()) failing_nodes_expiry_time_ = now + kFailingNodeTimeout;
-  failing_node_ids_.insert(outcome.failed_target_node_ids.begin(),
-                           outcome.failed_target_node_ids.end());
+}
+
+void RepairScheduler::update_exclusions(const StripeJob& job, const JobOutcome& outcome,
+                                        TimePoint now) {
+  const auto get_machine_index = [&](uint32_t node_id) {
+    return table_.get_load().get_node(node_id).machine_index;
+  };
+  for (const Transfer& transfer : job.transfers) {
+    if (!outcome.has_failed) exclusions_.record_success(get_machine_index(transfer.target_node_id));
+  }
+  for (const uint32_t node_id : outcome.failed_target_node_ids) {
+    exclusions_.record_failure(get_machine_index(node_id), /*is_unwritable=*/false, now);
+  }
+  if (outcome.unwritable_node_id == 0) return;
+  exclusions_.record_failure(get_machine_index(outcome.unwritable_node_id), /*is_unwritable=*/true,
+                             now);
 }
 
 bool RepairScheduler::is_settled() const {
@@ -110,7 +123,7 @@ void RepairScheduler::plan_demand(ChunkDemand demand, TimePoint now, std::vector
   const bool is_missing = assessment.substitute_node_ids.contains(demand.position);
   if (!is_missing || !assessment.unconfirmed_node_ids.empty()) return;
   JobPlanner planner(std::move(stripe), record->revision, assessment, table_.get_mutable_load(),
-                     limiter_, failing_node_ids_);
+                     limiter_, exclusions_);
   planner.add_transfer(*std::ranges::find(assessment.needs, demand.position, &ChunkNeed::position));
   start_job(planner, jobs);
 }
@@ -141,9 +154,12 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
     if (!assessment.has_work()) return defer_stripe(TimePoint::max());
   }
   JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
-                     limiter_, failing_node_ids_);
+                     limiter_, exclusions_);
   TimePoint retry_time = now + kBlockedRetryInterval;
+  const bool starts_erasure = assessment.needs_erasure() && policy_.starts_erasures;
   for (const ChunkNeed& need : assessment.needs) {
+    // Its only target may fail every time, and an erasure needs a job of its own.
+    if (starts_erasure && need.reason == TransferReason::kMargin) continue;
     // Without either chunk of a slot, every scan of it decodes parity.
     const bool lacks_secondary = std::ranges::any_of(assessment.needs, [&](const ChunkNeed& other) {
       return other.position == ChunkPosition{need.position.slot_index, true} &&
@@ -159,7 +175,7 @@ bool RepairScheduler::plan_stripe(StripePriority priority, TimePoint now,
       planner.add_transfer(need);
     }
   }
-  if (assessment.needs_erasure() && policy_.starts_erasures) planner.add_erasure();
+  if (starts_erasure) planner.add_erasure();
   if (start_job(planner, jobs)) {
     table_.dequeue_stripe(priority);
     return true;
@@ -183,7 +199,7 @@ void RepairScheduler::plan_rebalancing(std::vector<StripeJob>& jobs) {
     if (running_stripe_ids_.contains(*stripe_id) || !assessment.unconfirmed_node_ids.empty())
       return;
     JobPlanner planner(std::move(stripe), record.revision, assessment, table_.get_mutable_load(),
-                       limiter_, failing_node_ids_);
+                       limiter_, exclusions_);
     rebalancer_.plan_moves(table_.get_load(), planner);
     const bool is_limited = planner.is_limited();
     if (!start_job(planner, jobs) && is_limited) return;

@@ -42,6 +42,8 @@ struct ChunkDemand {
 struct JobOutcome {
   bool has_failed = false;
   std::vector<uint32_t> failed_target_node_ids;
+  /// The node to which an erasure could not write, or 0.
+  uint32_t unwritable_node_id = 0;
 };
 
 /// Turns the differences that a StripeTable finds into jobs: least margin first, within the
@@ -74,6 +76,7 @@ class RepairScheduler {
     TimePoint end_time;
   };
 
+  void update_exclusions(const StripeJob& job, const JobOutcome& outcome, TimePoint now);
   void requeue_deferred_stripes(TimePoint now, bool requeues_all);
   bool has_job_capacity() const;
   void plan_queued_stripes(int max_margin, TimePoint now, std::vector<StripeJob>& jobs);
@@ -92,9 +95,7 @@ class RepairScheduler {
   /// Stripes that can make no progress now, by the time of their next try.
   std::set<std::pair<TimePoint, StripeId>> deferred_stripes_;
   std::map<StripeId, Backoff> backoffs_;
-  /// The targets of recently failed transfers; they are forgiven together.
-  std::set<uint32_t> failing_node_ids_;
-  TimePoint failing_nodes_expiry_time_;
+  MachineExclusions exclusions_;
   uint64_t topology_version_ = 0;
   SchedulingPolicy policy_;
 };

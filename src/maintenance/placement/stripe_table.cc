@@ -108,6 +108,22 @@ std::vector<uint32_t> StripeTable::list_unconfirmed_nodes() const {
   return node_ids;
 }
 
+std::set<uint32_t> StripeTable::list_replaced_copy_holders() const {
+  std::set<uint32_t> node_ids;
+  if (totals_[Total::kReplacedCopyCount] == 0) return node_ids;
+  for (const auto& [stripe_id, entry] : entries_) {
+    if (entry.totals[Total::kReplacedCopyCount] == 0) continue;
+    const proto::Stripe stripe = entry.record.parse_stripe();
+    for (const ChunkCopy& copy : inventories_.get_copies(stripe_id)) {
+      if (copy.position.slot_index >= get_slot_count(stripe) ||
+          copy.version != get_chunk(stripe, copy.position).version()) {
+        node_ids.insert(copy.node_id);
+      }
+    }
+  }
+  return node_ids;
+}
+
 const StripeRecord* StripeTable::find_record(StripeId stripe_id) const {
   const auto found = entries_.find(stripe_id);
   return found == entries_.end() ? nullptr : &found->second.record;

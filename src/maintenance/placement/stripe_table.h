@@ -55,6 +55,8 @@ class StripeTable {
   void requeue_stripe(StripeId stripe_id) { changed_stripe_ids_.insert(stripe_id); }
   /// The nodes that must report their inventory again.
   std::vector<uint32_t> list_unconfirmed_nodes() const;
+  /// The nodes with a copy that counts in Total::kReplacedCopyCount, and perhaps retired ones.
+  std::set<uint32_t> list_replaced_copy_holders() const;
   const Totals& get_totals() const { return totals_; }
   /// The number of stripes by margin; it holds no zeros.
   const std::map<int, uint64_t>& get_margin_counts() const { return margin_counts_; }

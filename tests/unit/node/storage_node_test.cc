@@ -1,4 +1,5 @@
 #include "base/byte_io.h"
+#include "catalog/node_calls.h"
 #include "proto/deletion.pb.h"
 #include "tests/unit/node/node_fixture.h"
 
@@ -55,6 +56,78 @@ TEST_F(StorageNodeTest, InventoryOmitsADeletedFileAtOnce) {
   ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
   std::filesystem::remove(get_primary_path(stripe_, 2));
   EXPECT_EQ(get_inventory(1).chunks_size(), 0);
+}
+
+TEST_F(StorageNodeTest, InventoryListsAFileThatReturns) {
+  ASSERT_TRUE(place_chunk(stripe_, 2, false, 1));
+  const std::filesystem::path other_path = directory_.get_path() / "moved";
+  std::filesystem::rename(get_primary_path(stripe_, 2), other_path);
+  ASSERT_EQ(get_inventory(1).chunks_size(), 0);
+  std::filesystem::rename(other_path, get_primary_path(stripe_, 2));
+  EXPECT_EQ(get_inventory(1).chunks_size(), 1);
+}
+
+TEST_F(StorageNodeTest, InventoryListsUnreadableChunksAsCorruptWithoutAScrub) {
+  for (const uint32_t slot_index : {1, 2}) {
+    ASSERT_TRUE(place_chunk(stripe_, slot_index, false, 1));
+    // A directory can be opened, and fails every read.
+    std::filesystem::remove(get_primary_path(stripe_, slot_index));
+    std::filesystem::create_directory(get_primary_path(stripe_, slot_index));
+  }
+  EXPECT_EQ(std::ranges::count_if(get_inventory(1).chunks(), &proto::InventoryEntry::is_corrupt),
+            2);
+}
+
+TEST_F(StorageNodeTest, UnfinishedUploadIsListedAndDeletedByItsTombstone) {
+  const ChunkKey key = make_chunk_key(stripe_.record, 0, false);
+  proto::WriteChunkRequest write;
+  *write.mutable_chunk_id() = make_chunk_id(key);
+  ASSERT_TRUE(get_client().call_method<proto::NodeLoad>(
+      get_address(1), write,
+      {.attachment = {seal_pages(key, 0, make_random_bytes(kPagePayloadBytes, 1))}}));
+  const proto::GetInventoryResponse inventory = get_inventory(1);
+  ASSERT_EQ(inventory.chunks_size(), 1);
+  EXPECT_TRUE(inventory.chunks(0).is_corrupt());
+
+  proto::DeleteChunksRequest deletion;
+  proto::Tombstone& tombstone = *deletion.add_tombstones();
+  *tombstone.mutable_chunk_id() = inventory.chunks(0).chunk_id();
+  tombstone.set_generation(inventory.chunks(0).generation());
+  tombstone.set_node_id(1);
+  ASSERT_TRUE(call_node(Role::kServer, deletion));
+  for (const auto& entry : std::filesystem::directory_iterator(get_data_directory(1))) {
+    EXPECT_NE(entry.path().extension(), ChunkFileWriter::kExtension);
+  }
+  EXPECT_TRUE(place_chunk(stripe_, 0, false, 1));
+}
+
+TEST_F(StorageNodeTest, RequestsForAnotherNodeAreRefused) {
+  const auto expect_refusal = [&](auto request) {
+    request.set_node_id(2);
+    const Result<proto::Empty> response = call_node(Role::kServer, request);
+    ASSERT_FALSE(response) << request.GetTypeName();
+    EXPECT_TRUE(response.get_error().message.ends_with("node_id=2 reaches node_id=1"))
+        << request.GetTypeName();
+  };
+  expect_refusal(proto::WriteChunkRequest());
+  expect_refusal(proto::BuildChunkRequest());
+  expect_refusal(proto::GetInventoryRequest());
+  expect_refusal(proto::GetDescriptorsRequest());
+  expect_refusal(proto::ScrubNodeRequest());
+  expect_refusal(proto::PutRecordRequest());
+  expect_refusal(proto::ListRecordsRequest());
+  expect_refusal(proto::ClaimEpochRequest());
+  expect_refusal(proto::GetAttemptEvidenceRequest());
+
+  std::vector<proto::HeartbeatRequest> nodes(2);
+  for (const uint32_t node_id : {1, 2}) {
+    nodes[node_id - 1].set_node_id(node_id);
+    nodes[node_id - 1].set_address(get_address(1));
+  }
+  const auto replies =
+      call_nodes<proto::ListRecordsResponse>(get_client(), nodes, proto::ListRecordsRequest(), {});
+  EXPECT_TRUE(replies[0]);
+  EXPECT_FALSE(replies[1]);
 }
 
 TEST_F(StorageNodeTest, IngesterCannotReplaceAChunk) {

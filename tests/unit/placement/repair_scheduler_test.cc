@@ -144,6 +144,47 @@ TEST(RepairScheduler, RepairsTheLeastMarginFirstAndWithoutGracePeriod) {
   EXPECT_EQ(get_stripe_id(jobs[0].stripe), get_stripe_id(stripe));
 }
 
+TEST(RepairScheduler, RetryAvoidsEveryMachineThatHasFailed) {
+  SimulatedCluster cluster = make_settled_cluster(10, {}, 2);
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  cluster.get_mutable_chunks(get_chunk(stripe, 0, false).node_id())
+      .erase(make_chunk_key(stripe, 0, false));
+  std::set<uint32_t> failed_machines;
+  // The 6 other primaries leave 4 machines. The fifth try has only failed ones.
+  for (size_t try_count = 1; try_count <= 5; ++try_count) {
+    const StripeJob job = cluster.plan_jobs().at(0);
+    const uint32_t node_id = job.transfers.at(0).target_node_id;
+    EXPECT_EQ(failed_machines.insert(cluster.get_machine(node_id)).second, try_count <= 4);
+    cluster.scheduler.finish_job(job, {.has_failed = true, .failed_target_node_ids = {node_id}},
+                                 cluster.now);
+    cluster.now += 2s;
+  }
+}
+
+TEST(RepairScheduler, ErasureChangesItsWorkerAndMovesAChunkThatItCannotRewrite) {
+  SimulatedCluster cluster(10, 1, {}, 1);
+  cluster.ingest_batch({.sample_group_count = 4, .site_group_count = 1});
+  cluster.run_until_idle();
+  const proto::Stripe stripe = get_first_stripe(cluster);
+  cluster.get_table().update_batch(stripe.attempt_id(),
+                                   {.is_committed = true, .withdrawn_sample_count = 1});
+  const StripeJob erasure = cluster.plan_jobs().at(0);
+  const uint32_t worker_node_id = erasure.transfers.at(0).target_node_id;
+  cluster.scheduler.finish_job(erasure,
+                               {.has_failed = true,
+                                .failed_target_node_ids = {worker_node_id},
+                                .unwritable_node_id = get_chunk(stripe, 6, false).node_id()},
+                               cluster.now);
+  cluster.now += 1s;
+
+  const StripeJob move = cluster.plan_jobs().at(0);
+  ASSERT_EQ(move.transfers.at(0).position, (ChunkPosition{6, false}));
+  cluster.execute_job(move);
+  const Transfer retry = cluster.plan_jobs().at(0).transfers.at(0);
+  EXPECT_EQ(retry.reason, TransferReason::kErasure);
+  EXPECT_NE(retry.target_node_id, worker_node_id);
+}
+
 class ChunkDemandTest : public testing::Test {
  protected:
   void fail_chunk_machine(uint32_t slot_index, bool is_secondary) {

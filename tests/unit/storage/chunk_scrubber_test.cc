@@ -59,5 +59,36 @@ TEST_F(ChunkScrubberTest, ChunkThatWasReplacedMeanwhileIsNotReported) {
   EXPECT_TRUE(store_->find_chunk(get_key(1)));
 }
 
+TEST_F(ChunkScrubberTest, HealthSurvivesARestartUntilTheChunkIsReplaced) {
+  const StoredChunkPointer damaged = add_chunk(1);
+  const StoredChunkPointer mismatched = add_chunk(2);
+  flip_file_bit(damaged->path, 5000);
+  const Buffer page = seal_pages(mismatched->key, 0, make_random_bytes(kPagePayloadBytes, 5));
+  std::fstream(mismatched->path, std::ios::in | std::ios::out) << view_as_text(page.get_span());
+  ASSERT_FALSE(verify_chunk(*damaged) || verify_chunk(*mismatched));
+
+  reopen_store();
+  EXPECT_EQ((*store_->find_chunk(get_key(1)))->health, ChunkHealth::kDamaged);
+  EXPECT_EQ((*store_->find_chunk(get_key(2)))->health, ChunkHealth::kWrongContent);
+  EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 2);
+
+  ASSERT_TRUE(store_slot(1, 1) && store_slot(2, 2));
+  reopen_store();
+  EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 0);
+}
+
+TEST_F(ChunkScrubberTest, DamagedChunkThatIsReadableAgainBecomesIntact) {
+  const StoredChunkPointer chunk = add_chunk(1);
+  flip_file_bit(chunk->path, 5000);
+  ASSERT_FALSE(verify_chunk(*chunk));
+  flip_file_bit(chunk->path, 5000);
+  {
+    const ChunkScrubber scrubber(*store_, 5ms, [] {});
+    EXPECT_TRUE(wait_until([&] { return chunk->health == ChunkHealth::kIntact; }));
+  }
+  reopen_store();
+  EXPECT_EQ(store_->get_summary().corrupt_chunk_count, 0);
+}
+
 }  // namespace
 }  // namespace fidelis

@@ -1,0 +1,17 @@
+# L10: Repair wrote to the disk that cannot read
+
+**Found by** a model that tested storage.
+
+**How it showed.** One disk failed every read and accepted writes. After each scrub its chunks were rebuilt onto it, `wait` exited with 0 at a margin of 3, and 3 losses lost data.
+
+**Cause.** A write counted as a copy without any read. The damaged chunk's node was the emptiest, and so the preferred target.
+
+**Fix.** Every chunk write, an ingest's too, reads its last page back before it is published. Once a node has found damage, it reads back all of each chunk that maintenance writes.
+A failure makes the node unwritable, and excludes it from the retry. Each inventory request also reads one page, and goes on through the chunks while reads fail, so `wait`,
+`status` and a commit notice an unreadable disk without a scrub.
+
+**Options.** A penalty for the former node would not stop ingests or the rebalancer from filling that disk again. Reading all of every chunk back would double the disk traffic of an ingest.
+
+**Tests.** `tests/regression/storage/repair_returns_to_unreadable_disk.py`, `StorageNodeTest.InventoryListsUnreadableChunksAsCorruptWithoutAScrub`.
+
+**Cost.** One 4 KiB read per written chunk, which replaces the file check's later read of its trailer, and one per inventory request.

@@ -1,0 +1,20 @@
+# L8: A drain missed a stripe in flight
+
+**Found by** a model that tested the operator's procedures.
+
+**How it showed.** Four drains exited with 0 while an ingest wrote a stripe to those machines. The ingest was acknowledged, and with the
+machines switched off the batch was unreadable.
+
+**Cause.** Drains were checked only when a stripe was placed. A placed stripe has no record, so the drain did not wait for it, and its record was accepted afterwards.
+
+**Fix.** `record_stripe` refuses a stripe with a primary on a drained machine, and its transaction requires the revision of the drains. So a stripe is
+either recorded before the drain, which then waits for it, or never recorded there. The writer places the refused chunks again; part writers use the same code.
+If fewer machines remain than the stripe has slots, the ingest is refused by name, and a repeat uses narrower stripes.
+
+**Options.** Refusing at the commit would leave recorded stripes on machines that are already off, and fail the ingest where writing again succeeds. Making the drain wait for
+open ingests would hold it for days behind an uncommitted part.
+
+**Tests.** `tests/regression/operations/drain_misses_stripe_in_flight.py`; `test_stripe_in_flight_is_written_again_to_undrained_machines` and
+`test_ingest_whose_stripes_no_longer_fit_is_refused_and_can_be_repeated`.
+
+**Cost.** One more comparison in each stripe's transaction.

@@ -1,0 +1,66 @@
+#include "node/node_runner.h"
+
+#include <fcntl.h>
+
+#include "base/cluster_file.h"
+#include "base/log.h"
+#include "storage/directory_listing.h"
+
+namespace fidelis {
+namespace {
+
+Status copy_chunk_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  const auto partial_path =
+      std::filesystem::path(target).replace_extension(ChunkFileWriter::kExtension);
+  std::error_code error;
+  if (!copy_file(source, partial_path, std::filesystem::copy_options::overwrite_existing, error)) {
+    errno = error.value();
+    return make_errno_error("copy a chunk to", partial_path);
+  }
+  FIDELIS_TRY(FIDELIS_TRY(File::open_path(partial_path, O_RDONLY)).sync_to_disk());
+  if (rename(partial_path.c_str(), target.c_str()) != 0) return make_errno_error("rename", target);
+  return sync_directory(target.parent_path());
+}
+
+/// Durable, also across file systems. Unfinished files are deleted.
+Status move_chunk_files(const std::filesystem::path& source_directory,
+                        const std::filesystem::path& target_directory) {
+  std::error_code ignored;
+  if (equivalent(source_directory, target_directory, ignored)) return {};
+  for (const auto& path : FIDELIS_TRY(list_directory(source_directory))) {
+    // The stem of a health marker is the name of its chunk's file.
+    const bool is_moved =
+        parse_chunk_file_name(path.filename()) || parse_chunk_file_name(path.stem());
+    if (is_moved) FIDELIS_TRY(copy_chunk_file(path, target_directory / path.filename()));
+    if (is_moved || path.extension() == ChunkFileWriter::kExtension) FIDELIS_TRY(remove_file(path));
+  }
+  return sync_directory(source_directory);
+}
+
+}  // namespace
+
+Status NodeRunner::start_node() {
+  FIDELIS_TRY(fidelis::create_directories(config_.data_directory));
+  directory_ = std::make_unique<DirectoryHandle>(
+      FIDELIS_TRY(DirectoryHandle::open_directory(config_.data_directory)));
+  node_ = FIDELIS_TRY(StorageNode::start_node(config_));
+  return {};
+}
+
+Status NodeRunner::follow_directory() {
+  const std::filesystem::path& path = config_.data_directory;
+  if (node_ && directory_->check_path()) return {};
+  // Any other directory may be a bare mount point or a temporary mount. The node stays down.
+  const Result<std::string> owner = read_cluster_file(path / "owner", config_.cluster_id);
+  if (!owner || *owner != std::to_string(config_.node_id)) return {};
+  log_warning("restarting the node, because data_directory={} has been replaced", path.string());
+  node_.reset();
+  if (directory_->is_hidden()) {
+    // The handle keeps an unmount from making the source its own target.
+    const DirectoryHandle target = FIDELIS_TRY(DirectoryHandle::open_directory(path));
+    FIDELIS_TRY(move_chunk_files(directory_->get_descriptor_path(), target.get_descriptor_path()));
+  }
+  return start_node();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "node/storage_node.h"
+
+namespace fidelis {
+
+/// Runs a StorageNode, and restarts it when another directory of that node appears at the
+/// configured path, as when its disk is mounted late. The chunks that such a mount hides move onto
+/// the disk, since no later process could read or erase them. Not thread-safe.
+class NodeRunner {
+ public:
+  explicit NodeRunner(NodeConfig config) : config_(std::move(config)) {}
+
+  Status start_node();
+  /// Call it periodically after start_node(). After an error the node is stopped, and the next call
+  /// tries again.
+  Status follow_directory();
+
+ private:
+  const NodeConfig config_;
+  /// That of the latest node.
+  std::unique_ptr<DirectoryHandle> directory_;
+  std::unique_ptr<StorageNode> node_;
+};
+
+}  // namespace fidelis

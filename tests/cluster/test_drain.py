@@ -1,0 +1,80 @@
+"""After `admin drain` or `wait` has exited with 0, machines can be switched off."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import Cohort, read_bcftools_records, wait_until
+from harness.deployment import end_servers
+from harness.ingest_parts import PartedBatch, resume_process
+from harness.small_vcf import write_small_vcf
+
+
+def drain_machines(cluster, machines):
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda name: cluster.run_command("admin", "drain", name), machines))
+
+
+@pytest.mark.parametrize("options", [[], ["--part=1/1"]], ids=["batch", "part"])
+def test_stripe_in_flight_is_written_again_to_undrained_machines(start_cluster, tmp_path, options):
+    cluster = start_cluster(machine_count=11)
+    path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
+    with PartedBatch(cluster) as batch:
+        ingest = batch.start_ingest(*options, path, failpoint="ingest.stripe_written")
+        chunk_paths = max(
+            (
+                sorted(
+                    cluster.directory.glob(
+                        f"machines/*/chunks/*/*-{stripe_index}-?-primary-*.chunk"
+                    )
+                )
+                for stripe_index in range(2)
+            ),
+            key=len,
+        )
+        machines = [chunk_path.parents[2].name for chunk_path in chunk_paths[-4:]]
+        assert len(set(machines)) == 4
+        drain_machines(cluster, machines)
+        cluster.kill_machines(machines)
+        exit_code, errors = resume_process(ingest)
+        assert exit_code == 0, errors
+        if options:
+            batch.run_ingest("--commit")
+    assert cluster.get_status()["margin"] >= 3
+    assert cluster.view_records() == read_bcftools_records(path)
+
+
+def test_ingest_whose_stripes_no_longer_fit_is_refused_and_can_be_repeated(start_cluster, tmp_path):
+    cluster = start_cluster(machine_count=11)
+    path = Cohort(samples_per_batch=80, site_count=200).write_batch(tmp_path)
+    with PartedBatch(cluster) as batch:
+        ingest = batch.start_ingest("--samples-per-tile=4", path, failpoint="ingest.stripe_placed")
+        drain_machines(cluster, cluster.get_machine_names()[-4:])
+        exit_code, errors = resume_process(ingest)
+        assert exit_code == 1 and "required_machine_count=8 remaining_machine_count=7" in errors
+        batch.run_ingest("--samples-per-tile=4", path)
+    assert cluster.view_records() == read_bcftools_records(path)
+
+
+def test_drained_voter_needs_a_standby(start_cluster):
+    cluster = start_cluster(machine_count=8)
+    end_servers(cluster, ["machine-07"], "coordinator", signal.SIGKILL)
+    result = cluster.run_command("admin", "drain", "machine-00", check=False)
+    assert result.returncode == 1 and "no standby to replace [machine-00]" in result.stderr
+    assert cluster.run_command("wait", "--timeout=0", check=False).returncode == 1
+
+    cluster.start_cluster()
+    cluster.run_command("admin", "drain", "machine-00")
+    assert sorted(cluster.get_status()["voter_machines"]) == cluster.get_machine_names()[1:]
+
+
+def test_wait_needs_the_voters_of_rebooting_machines(cluster):
+    cluster.kill_machines(cluster.get_machine_names()[:3])
+    wait_until(
+        lambda: "4 of 7 voters" in cluster.run_command("wait", "--timeout=0", check=False).stderr
+    )
+    cluster.start_cluster("--no-wait")
+    cluster.wait_for_chunks()
+    cluster.kill_machines(cluster.get_machine_names()[3:6])
+    cluster.run_command("samples")
