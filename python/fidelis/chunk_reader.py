@@ -22,16 +22,23 @@ class ClusterAddress:
 
     def get_connection(self) -> _native.Connection:
         """Returns this process's connection. A host without `config_path` uses $FIDELIS_CONFIG."""
+        path = self.config_path
+        if not os.path.exists(path):
+            path = os.environ.get("FIDELIS_CONFIG", path)
+        change_time = os.stat(path).st_ctime_ns if os.path.exists(path) else None
         key = (os.getpid(), self)
-        if key not in _connections:
-            uses_default = "FIDELIS_CONFIG" in os.environ and not os.path.exists(self.config_path)
-            path = "" if uses_default else self.config_path
-            # No lock, which fork() could copy while it is held.
-            _connections.setdefault(key, _native.open_connection(path, self.thread_count))
-        return _connections[key]
+        # No lock, which fork() could copy while it is held.
+        entry = _connections.get(key)
+        if entry is None or change_time not in (None, entry[0]):
+            entry = _connections[key] = (
+                change_time,
+                _native.open_connection(path, self.thread_count),
+            )
+        return entry[1]
 
 
-_connections: dict[tuple[int, ClusterAddress], _native.Connection] = {}
+# Each with the time at which its configuration file was changed.
+_connections: dict[tuple[int, ClusterAddress], tuple[int | None, _native.Connection]] = {}
 
 
 @dataclass(frozen=True)

@@ -39,6 +39,8 @@ def open_dataset(
         raise InvalidArgumentError(f"chunk_row_count={chunk_row_count} is not positive")
     # An iterator could be neither read twice nor pickled.
     options["apply_filters"] = convert_names(options.get("apply_filters"))
+    if not isinstance(info := options.get("info"), bool | str | None):
+        options["info"] = list(info)
     query = make_query(regions, samples, fields, options)
     index = _native.index_rows(connection, query, chunk_row_count or 0)
     reader = make_reader(cluster, options, index)

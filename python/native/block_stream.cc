@@ -4,6 +4,13 @@
 
 namespace fidelis::python {
 
+Status check_query_process(pid_t process_id) {
+  if (getpid() == process_id) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "an iterator does not survive fork(); start the query in the process that reads it");
+}
+
 BlockStream::BlockStream(const std::shared_ptr<const View>& view)
     : BlockStream([view](const Consumer& consume, const std::stop_token& stop_token) {
         view->scan->set_stop_token(stop_token);
@@ -24,12 +31,14 @@ BlockStream::BlockStream(Producer run_scan) : run_scan_(std::move(run_scan)) {
 }
 
 bool BlockStream::wait_for_block(Duration timeout) {
+  if (!check_query_process(process_id_)) return true;
   const MutexLock lock(mutex_);
   return condition_.wait_for(
       mutex_, timeout, [&]() FIDELIS_REQUIRES(mutex_) { return !blocks_.empty() || status_; });
 }
 
 Result<std::optional<ArraySet>> BlockStream::take_block() {
+  FIDELIS_TRY(check_query_process(process_id_));
   const MutexLock lock(mutex_);
   if (blocks_.empty()) {
     FIDELIS_TRY(*status_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <deque>
 #include <functional>
 #include <optional>
@@ -9,6 +11,9 @@
 #include "query/arrays/array_scan.h"
 
 namespace fidelis::python {
+
+/// Fails in a forked child of `process_id`, which lacks the threads of its queries.
+Status check_query_process(pid_t process_id);
 
 /// Runs a scan on a thread of its own, so that the caller can pull the blocks. The scan
 /// pauses while the queue is full. The destructor cancels it.
@@ -30,6 +35,7 @@ class BlockStream {
  private:
   Status add_block(ArraySet arrays, const std::stop_token& stop_token);
 
+  const pid_t process_id_ = getpid();
   const Producer run_scan_;
   Mutex mutex_;
   std::condition_variable_any condition_;

@@ -28,10 +28,20 @@ ThreadPool& get_call_pool() {
   return *pool;
 }
 
+GilRelease::~GilRelease() {
+  try {
+    PyEval_RestoreThread(state_);
+  } catch (...) {
+    // The interpreter is finalizing, and has called pthread_exit() on this daemon thread. Unwinding
+    // further would release Python objects without the GIL.
+    while (true) pause();
+  }
+}
+
 void wait_interruptibly(const std::function<bool(Duration timeout)>& wait_for) {
   for (bool is_ready = false; !is_ready;) {
     if (PyErr_CheckSignals() != 0) throw nb::python_error();
-    const nb::gil_scoped_release release;
+    const GilRelease release;
     is_ready = wait_for(50ms);
   }
 }

@@ -19,6 +19,17 @@ namespace fidelis::python {
 /// Raises the exception of fidelis.errors that corresponds to the error's code.
 [[noreturn]] void raise_error(const Error& error);
 
+/// Releases the GIL for its lifetime. If the interpreter exits meanwhile, the destructor blocks.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  ~GilRelease();
+
+ private:
+  PyThreadState* const state_ = PyEval_SaveThread();
+};
+
 /// Calls `wait_for` without the GIL until it returns true. Raises KeyboardInterrupt, or whatever
 /// else a signal handler raises.
 void wait_interruptibly(const std::function<bool(Duration timeout)>& wait_for);
@@ -59,7 +70,7 @@ auto call_cancellable(Function function, std::optional<Duration> stop_timeout = 
   } catch (const nanobind::python_error&) {
     // A stop callback may block.
     get_call_pool().submit_task([stop_source] { stop_source.request_stop(); });
-    const nanobind::gil_scoped_release release;
+    const GilRelease release;
     while (!stop_source.stop_requested()) std::this_thread::yield();
     if (stop_timeout) {
       future.wait_for(*stop_timeout);

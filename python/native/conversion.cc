@@ -16,9 +16,12 @@ nb::object convert_numbers(const Array& array, const std::vector<size_t>& shape)
                                              nb::dtype<int64_t>(), nb::dtype<float>()};
   const nb::capsule owner(new Buffer(array.data),
                           [](void* buffer) noexcept { delete static_cast<Buffer*>(buffer); });
-  return nb::ndarray<nb::numpy>(array.data.data(), shape.size(), shape.data(), owner, nullptr,
-                                kTypes[static_cast<uint8_t>(array.type)])
-      .cast();
+  const nb::object values =
+      nb::ndarray<nb::numpy>(array.data.data(), shape.size(), shape.data(), owner, nullptr,
+                             kTypes[static_cast<uint8_t>(array.type)])
+          .cast();
+  // The buffer protocol makes it numpy.longlong, which Zarr does not take for numpy.int64.
+  return array.type == ElementType::kInt64 ? values.attr("view")("int64") : values;
 }
 
 /// Sets each of `objects` to the shared string of its element; to None for kListedString.

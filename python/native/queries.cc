@@ -22,6 +22,7 @@ struct Cursor {
   /// The pointer also owns the scan's client.
   std::shared_ptr<const View> view;
   std::shared_ptr<ThreadPool> pool;
+  pid_t process_id = getpid();
 };
 
 Cursor open_cursor(const Connection& connection, const Query& query) {
@@ -141,6 +142,9 @@ void bind_queries(nb::module_& module) {
       .def("read_all_rows", read_all_rows)
       .def("start_stream",
            [](const Cursor& cursor) {
+             if (const Status status = check_query_process(cursor.process_id); !status) {
+               raise_error(status.get_error());
+             }
              return bind_to_process(std::make_shared<BlockStream>(cursor.view));
            })
       .def("write_file", write_file)

@@ -1,0 +1,10 @@
+# H34: The interpreter aborted at exit if a daemon thread was in a call
+
+- **Found by** the model that tested the part `clients`.
+- **How it showed.** SIGABRT with "exception not rethrown", in 14 of 14 processes.
+- **Cause.** A finalizing interpreter ends a thread that takes the GIL with `pthread_exit`, whose unwinding left the
+  `noexcept` destructor of nanobind's `gil_scoped_release`.
+- **Fix.** `GilRelease` stops the unwinding and blocks that thread until the process ends. Letting it unwind would release
+  Python objects without the GIL.
+- **Test.** The script of H34 in `tests/regression`.
+- **Cost.** None.
