@@ -6,50 +6,12 @@ import subprocess
 import pytest
 
 from harness import Cohort, read_bcftools_records, wait_until
-from harness.rpc import encode_fields, fetch_response, open_connection, parse_fields
-from harness.users import add_user
+from harness.raw_reader import CONFLICT, NOT_FOUND, PERMISSION_DENIED, SERVED, RawReader
 
 COHORT = Cohort(samples_per_batch=12, site_count=20_000)
 SAMPLES = COHORT.get_sample_names()
-SERVED, NOT_FOUND, CONFLICT, PERMISSION_DENIED = 0, 2, 5, 6
-TILE_KIND = 1
 # Far more rows than a scan has in flight.
 CONTIGS = [f"chr{number}" for number in range(1, 21)]
-
-
-class RawReader:
-    """A user who sends the requests of a scan without the client library."""
-
-    def __init__(self, cluster, name):
-        self.cluster = cluster
-        self.credentials = add_user(cluster, name, "reader") / "user"
-
-    def call_server(self, server, machine, method, fields):
-        with open_connection(self.cluster, server, self.credentials, machine) as connection:
-            code, response = fetch_response(connection, method, encode_fields(fields))
-        assert code == 0, response
-        return parse_fields(response)
-
-    def plan_tile(self, sample_name):
-        """Returns the machine and the ChunkId of one tile of the sample, and the plan's grant."""
-        request = {2: sample_name.encode()}
-        plan = self.call_server("coordinator", "machine-00", "PlanScanRequest", request)
-        nodes = map(parse_fields, parse_fields(b"".join(plan[1]))[4])
-        machines = {node[1][0]: node[2][0].decode() for node in nodes}
-        batch = parse_fields(plan[2][0])
-        slots = ((located, parse_fields(located[3][0])) for located in map(parse_fields, batch[6]))
-        located, slot = next(pair for pair in slots if pair[1][1] == [TILE_KIND])
-        primary = parse_fields(slot[5][0])
-        indexes = {2: sum(located[1]), 3: sum(located[2]), 5: sum(primary[4])}
-        chunk_id = b"\x09" + batch[1][0] + encode_fields(indexes)
-        return (machines[primary[5][0]], chunk_id), b"".join(batch[30])
-
-    def read_page(self, tile, grant):
-        """Returns the error code of the read."""
-        machine, chunk_id = tile
-        read = encode_fields({1: chunk_id, 2: 0, 3: 1, 10: encode_fields({2: grant})})
-        response = self.call_server("node-0", machine, "ReadChunksRequest", {1: read})
-        return sum(parse_fields(response[1][0])[1])
 
 
 @pytest.fixture(scope="module")

@@ -12,10 +12,14 @@ from harness.cluster import Cluster
 from harness.commands import wait_until
 
 
-def open_etcd_connection(cluster: Cluster, machine: str) -> http.client.HTTPSConnection:
+def open_etcd_connection(
+    cluster: Cluster, machine: str, client_machine: str = ""
+) -> http.client.HTTPSConnection:
+    """Uses the certificate of `client_machine`, by default `machine`."""
     directory = cluster.directory / "config" / machine
     config = tomllib.loads((directory / "coordinator.toml").read_text())["etcd"]
     context = ssl.create_default_context(cafile=directory / config["ca_file"])
+    directory = directory.with_name(client_machine or machine)
     context.load_cert_chain(directory / config["certificate_file"], directory / config["key_file"])
     return http.client.HTTPSConnection(config["client_address"], timeout=5, context=context)
 

@@ -4,7 +4,8 @@ docs/guarantees.md: "Overload may cost time, but fails no scan." The nodes' CPU 
 nodes share one CPU with --busy-loops=150 other processes. Coordinators and clients use the other
 CPUs. --users=80 users each run one `view`, `count` or `calls`. The nodes' keepalives then miss the
 clients' inactivity timeout of 4 s, which counts as a failure and not as overload. --control gives
-the nodes the same CPU, and runs 24 of the queries, 3 at a time.
+the nodes the same CPU, and runs 24 of the queries, 3 at a time. With
+--servers=coordinator, the coordinators share that CPU instead.
 """
 
 import os
@@ -31,7 +32,7 @@ def check_promise(cluster, directory):
     expected = [cluster.run_command(*query).stdout for query in queries]
     os.sched_setaffinity(0, other_cpus)
     for machine in cluster.get_machine_names():
-        for pattern, cpus in (("*", other_cpus), ("node-*", [node_cpu])):
+        for pattern, cpus in (("*", other_cpus), (get_option("servers", "node-*"), [node_cpu])):
             for process_id in cluster.get_process_ids(machine, pattern):
                 run_program("taskset", "-apc", ",".join(map(str, cpus)), process_id, check=False)
 
