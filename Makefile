@@ -1,5 +1,7 @@
 # A cluster test runs about 20 processes, so several cores go to each pytest worker.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 2) / 3 )))
+# The scripts of tests/regression mostly wait for timeouts.
+REGRESSION_JOBS ?= $(shell echo $$(( $(TEST_JOBS) * 4 / 3 )))
 FUZZ_SECONDS ?= 20
 # 0 draws a new seed for each run.
 FUZZ_SEED ?= 0
@@ -33,7 +35,8 @@ python: build build/venv/test.stamp
 
 test: python
 	$(CTEST) --test-dir build/release
-	$(PYTEST)
+	$(PYTEST) --ignore tests/regression
+	$(PYTEST) --numprocesses $(REGRESSION_JOBS) --dist load --maxschedchunk 1 tests/regression
 
 lint: build build/venv/test.stamp
 	scripts/install-packages lint

@@ -27,7 +27,7 @@ class PromiseViolationError(Exception):
 
 
 def list_script_parameters():
-    for bug_id, bug in BUGS.items():
+    for bug_id, bug in sorted(BUGS.items(), key=lambda item: not item[1].get("is_slow")):
         marks = []
         if status := bug.get("status"):
             is_strict = {"open": True, "intermittent": False}[status]
