@@ -125,11 +125,12 @@ def test_slurm_array_example(store, tmp_path):
 def test_invalid_shards_are_refused(store):
     for options, message in [
         (["--shard=1/2"], "--shard needs --freeze"),
+        (["--freeze=first", "--shard", ""], "--shard: the value is empty"),
         (["--shard=1/2", "--freeze=frist"], 'unknown freeze "frist"'),
         (["--shard=1/2", "--freeze=first", "-r", "chr2,chr9"], "chr9"),
         *(
             (["--freeze=first", "--shard", text], "is not I/N")
-            for text in ["", "2", "0/2", "3/2", "-1/2", "1/2x", "1/99999999999"]
+            for text in ["2", "0/2", "3/2", "-1/2", "1/2x", "1/99999999999"]
         ),
     ]:
         result = store.run_command("view", *options, check=False)
