@@ -28,7 +28,26 @@ void merge_keys(const google::protobuf::RepeatedPtrField<proto::KeyDefinition>& 
   }
 }
 
-BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
+/// Gives the contigs of `density` its order, in which shards are cut. The order of the remaining
+/// batches may differ after a withdrawal. Other contigs keep their indexes.
+void restore_contig_order(const proto::SiteDensity& density,
+                          const std::unordered_map<std::string_view, size_t>& contig_indexes,
+                          std::vector<proto::Contig>& contigs) {
+  std::vector<size_t> indexes;
+  std::vector<proto::Contig> ordered;
+  for (const proto::ContigDensity& contig : density.contigs()) {
+    const auto found = contig_indexes.find(contig.contig());
+    if (found == contig_indexes.end()) continue;
+    indexes.push_back(found->second);
+    ordered.push_back(contigs[found->second]);
+  }
+  std::ranges::sort(indexes);
+  for (size_t rank = 0; rank < indexes.size(); ++rank) contigs[indexes[rank]] = ordered[rank];
+}
+
+/// `density` is that of a freeze, or empty.
+BatchSet make_batch_set(std::vector<const IndexedBatch*> batches,
+                        const proto::SiteDensity& density) {
   BatchSet set{.batches = std::move(batches)};
   std::unordered_map<std::string_view, size_t> contig_indexes;
   std::set<Digest> merged_contig_digests;
@@ -50,6 +69,7 @@ BatchSet make_batch_set(std::vector<const IndexedBatch*> batches) {
       }
     }
   }
+  restore_contig_order(density, contig_indexes, set.contigs);
   proto::PlanScanResponse definitions;
   definitions.mutable_contigs()->Assign(set.contigs.begin(), set.contigs.end());
   set.serialized_contigs = definitions.SerializeAsString();
@@ -147,7 +167,9 @@ Result<const BatchSet*> MatrixIndex::get_batch_set(const std::string& freeze_nam
       batches.push_back(&batch);
     }
   }
-  return &(batch_sets_[freeze_name] = make_batch_set(std::move(batches)));
+  const proto::SiteDensity& density =
+      freeze_name.empty() ? proto::SiteDensity::default_instance() : freeze->site_density();
+  return &(batch_sets_[freeze_name] = make_batch_set(std::move(batches), density));
 }
 
 const IndexedBatch* MatrixIndex::find_batch(uint64_t attempt_id) const {
