@@ -90,8 +90,8 @@ void append_text_column(const CallColumn& column, size_t column_index,
     const TypedValue cell = calls.columns[column_index].get_cell(index);
     uint8_t* const start =
         scratch.reserve_bytes(get_max_text_size(cell.shape) + kMaxNumberTextBytes);
-    const std::string_view text =
-        view_as_text(ByteSpan(start + 1, write_call_cell(writer, column, cell, start)));
+    const std::string_view text = view_as_text(ByteSpan(
+        start + 1, write_call_cell(writer, column, cell, calls.has_phase_prefixes, start)));
     builder.add_text(text, text != ".");
   });
   builder.append_buffers(/*has_offsets=*/true, /*has_values=*/true, buffers);

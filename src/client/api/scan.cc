@@ -1,5 +1,8 @@
 #include "client/api/api_states.h"
+#include "formats/vcf/genotype_phase.h"
+#include "matrix/record_schema.h"
 #include "model/header_line.h"
+#include "model/vcf_version.h"
 
 namespace fidelis::api {
 namespace {
@@ -19,6 +22,39 @@ ScanSnapshot convert_snapshot(const fidelis::ScanSnapshot& snapshot) {
     result.contigs.push_back({contig.name(), contig.length()});
   }
   return result;
+}
+
+/// A batch whose VCF version encodes the phase of a call's first allele.
+struct PhasedBatch {
+  size_t batch_index = 0;
+  FieldId genotype_field_id = 0;
+  bool has_phase_prefixes = false;
+
+  /// Converts GT from the stored form to that of BCF.
+  void convert_genotypes(fidelis::RowBlock& block) const {
+    const fidelis::CellBlock& cells = block.batches[batch_index].cells;
+    const auto column = std::ranges::find(cells.columns, genotype_field_id, &FieldColumn::field_id);
+    for (size_t site = 0; column != cells.columns.end() && site < column->rows.size(); ++site) {
+      const FieldShape shape = column->shapes[site];
+      if (!fidelis::TypedValue{shape}.is_integer() || shape.value_count == 0) continue;
+      const MutableByteSpan calls(column->rows[site], cells.sample_count * shape.get_cell_size());
+      if (!has_phase_prefixes) clear_first_phase_bits(shape, calls);
+      toggle_implicit_phases(shape, calls);
+    }
+  }
+};
+
+std::vector<PhasedBatch> list_phased_batches(const fidelis::ScanSnapshot& snapshot) {
+  std::vector<PhasedBatch> batches;
+  for (size_t index = 0; index < snapshot.batches.size(); ++index) {
+    const proto::Manifest& manifest = *snapshot.batches[index].manifest;
+    const std::optional<FieldId> field_id = find_field_id(manifest, kGenotypeFieldName);
+    if (field_id && !snapshot.batches[index].has_alternate_counts &&
+        has_vcf_version(manifest.header_text(), kPhasePrefixVersion)) {
+      batches.push_back({index, *field_id, manifest.has_phase_prefixes()});
+    }
+  }
+  return batches;
 }
 
 }  // namespace
@@ -47,8 +83,10 @@ void Scan::cancel_scan() { state_->stop_source.request_stop(); }
 const ScanStats& Scan::get_stats() const { return state_->scan->get_stats(); }
 
 Status Scan::run_pipeline(const std::function<Result<ConsumeFunction>(RowBlock&)>& process) {
+  const std::vector<PhasedBatch> phased_batches = list_phased_batches(state_->scan->get_snapshot());
   return state_->scan->run_scan<ConsumeFunction>(
       [&](fidelis::RowBlock& block) {
+        for (const PhasedBatch& batch : phased_batches) batch.convert_genotypes(block);
         RowBlock converted = convert_block(std::move(block));
         return process(converted);
       },

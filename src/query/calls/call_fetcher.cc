@@ -204,6 +204,7 @@ Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) co
   }));
   CallsReader reader(std::move(tile_calls), field_count);
   storage.joined_cells = reader.get_storage();
+  const proto::Manifest& manifest = *scan_.get_snapshot().batches[group.batch_index].manifest;
   const size_t column_count = schema_.columns.size();
   storage.columns.resize(group.calls.size() * column_count);
   for (size_t index = 0; index < group.calls.size(); ++index) {
@@ -221,6 +222,7 @@ Status CallFetcher::join_results(SiteGroupCalls& group, CallStorage& storage) co
     FIDELIS_TRY(
         set_columns(schema_, fetched, calls, reader.get_fields(), storage.split_cells, columns));
     calls.columns = columns;
+    calls.has_phase_prefixes = manifest.has_phase_prefixes();
   }
   return {};
 }

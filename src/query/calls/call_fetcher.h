@@ -20,6 +20,8 @@ struct BatchCalls {
   /// Per CallColumn, one cell for each carrier, with the alleles of a split row. The cells have no
   /// bytes where the record lacks the field. Empty without a carrier.
   std::span<const FieldCells> columns;
+  /// As in the batch's manifest.
+  bool has_phase_prefixes = false;
 };
 
 /// What the BatchCalls of one site group point to.

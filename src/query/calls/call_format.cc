@@ -135,8 +135,9 @@ uint8_t* write_call_cells(std::span<const CallColumn> columns, const BatchCalls&
                           size_t call_index, uint8_t* output) {
   static const ValueTextWriter writer;
   for (size_t column = 0; column < columns.size(); ++column) {
-    [[clang::always_inline]] output = write_call_cell(
-        writer, columns[column], calls.columns[column].get_cell(call_index), output);
+    [[clang::always_inline]] output =
+        write_call_cell(writer, columns[column], calls.columns[column].get_cell(call_index),
+                        calls.has_phase_prefixes, output);
   }
   return output;
 }
@@ -144,12 +145,14 @@ uint8_t* write_call_cells(std::span<const CallColumn> columns, const BatchCalls&
 }  // namespace
 
 uint8_t* write_call_cell(const ValueTextWriter& writer, const CallColumn& column,
-                         const TypedValue& cell, uint8_t* output) {
+                         const TypedValue& cell, bool has_phase_prefixes, uint8_t* output) {
   if (cell.data.empty() || (cell.shape.type == ValueType::kChar && cell.data[0] == 0)) {
     return copy_bytes(view_as_bytes("\t."), output);
   }
   if (!column.is_genotype) return writer.write_vector(output, '\t', cell.shape, cell.data.data());
-  if ((cell.data[0] & 1) == 0) return write_genotype(output, '\t', cell.shape, cell.data.data());
+  if (!has_phase_prefixes || (cell.data[0] & 1) == 0) {
+    return write_genotype(output, '\t', cell.shape, cell.data.data());
+  }
   *output = '\t';
   return write_genotype(output + 1, get_implicit_phase(cell) ? '/' : '|', cell.shape,
                         cell.data.data());

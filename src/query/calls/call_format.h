@@ -17,6 +17,6 @@ std::string format_calls_stats_json(const CallScanStats& stats);
 /// Writes a tab and the VCF text of one cell, and returns the end. `output` has
 /// get_max_text_size() bytes, and kMaxNumberTextBytes more.
 uint8_t* write_call_cell(const ValueTextWriter& writer, const CallColumn& column,
-                         const TypedValue& cell, uint8_t* output);
+                         const TypedValue& cell, bool has_phase_prefixes, uint8_t* output);
 
 }  // namespace fidelis

@@ -71,8 +71,10 @@ Result<CallSchema> make_call_schema(const ScanSnapshot& snapshot,
     if (std::ranges::count(names, name) > 1) {
       return make_error(ErrorCode::kInvalidArgument, "field \"{}\" is listed twice", name);
     }
-    if (name == kEndColumnName &&
-        std::ranges::count(snapshot.format_keys, name, &proto::KeyDefinition::name) == 0) {
+    const auto defines_field = [&](const ScanBatch& batch) {
+      return find_field_id(*batch.manifest, name).has_value();
+    };
+    if (name == kEndColumnName && std::ranges::none_of(snapshot.batches, defines_field)) {
       schema.columns.push_back({.name = name, .is_end = true});
       continue;
     }

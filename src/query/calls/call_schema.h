@@ -40,7 +40,7 @@ struct CallSchema {
 };
 
 /// Without `field_names`, the columns are GT and all other fields of the selected batches. The
-/// name END is the allele's end, unless a batch of the store has such a field.
+/// name END is the allele's end, unless a selected batch has such a field.
 /// Errors: kInvalidArgument for a name that is repeated, or that no batch of the store defines.
 Result<CallSchema> make_call_schema(const ScanSnapshot& snapshot,
                                     const std::optional<std::vector<std::string>>& field_names);

@@ -1,0 +1,11 @@
+# W54: An unselected batch makes `calls --fields END` return `.`
+
+**Found by** the model that tested the part connectors.
+
+**How it showed.** Two deletions of one batch lost their END once another batch declared FORMAT/END.
+
+**Cause.** `make_call_schema` looked for that field among the keys of the whole store.
+
+**Fix.** It looks only in the selected batches.
+
+**Test.** The regression test of W54. **Cost.** None.
