@@ -74,16 +74,26 @@ FieldShape unite_shapes(FieldShape left, FieldShape right) {
 }
 
 /// The largest stored shape of each field, by batch and FieldId. The site columns have them.
+/// For a batch with a withdrawn sample, a field whose cells were read has their shape instead.
 using StoredShapes = std::vector<std::vector<FieldShape>>;
 
-void add_stored_shapes(const RowBlock& block, StoredShapes& shapes) {
+void add_stored_shapes(const ScanSnapshot& snapshot, const RowBlock& block, StoredShapes& shapes) {
   for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
     const SiteBlock& sites = *block.batches[batch_index].sites;
+    std::span<const FieldColumn> columns;
+    if (snapshot.batches[batch_index].withdrawn_sample_count > 0) {
+      columns = block.batches[batch_index].cells.columns;
+    }
+    for (const FieldColumn& column : columns) {
+      FieldShape& united = shapes[batch_index][column.field_id];
+      for (const FieldShape shape : column.shapes) united = unite_shapes(united, shape);
+    }
     std::vector<uint8_t> is_used(sites.formats.size());
     for (const uint32_t format_index : sites.format_indexes) is_used[format_index] = 1;
     for (size_t format_index = 0; format_index < is_used.size(); ++format_index) {
       if (is_used[format_index] == 0) continue;
       for (const auto& [field_id, shape] : sites.formats[format_index]) {
+        if (std::ranges::count(columns, field_id, &FieldColumn::field_id) > 0) continue;
         shapes[batch_index][field_id] = unite_shapes(shapes[batch_index][field_id], shape);
       }
     }
@@ -167,6 +177,29 @@ void infer_format_extents(const View& view, const ArraySchema& schema, const Sto
   }
 }
 
+/// Returns the fields whose stored shape may widen an array for the cell of a withdrawn sample.
+std::vector<std::string> list_revealing_fields(const View& view, const StoredShapes& shapes,
+                                               uint32_t allele_count) {
+  std::vector<std::string> names;
+  for (size_t batch_index = 0; batch_index < shapes.size(); ++batch_index) {
+    const ScanBatch& batch = view.scan->get_snapshot().batches[batch_index];
+    if (batch.withdrawn_sample_count == 0 || !view.plan.options.reads_cells()) continue;
+    for (int field_id = 0; field_id < batch.manifest->format_keys_size(); ++field_id) {
+      const std::string& name = batch.manifest->format_keys(field_id).name();
+      const FieldMapping& field = view.plan.batches[batch_index].fields[field_id];
+      const bool is_genotype = name == "GT" || name == "LGT";
+      const uint64_t min_value_count =
+          is_genotype ? 2 : count_remapped_values(field.dependence, allele_count, 2);
+      if ((is_genotype || field.column_index != kNoColumn) &&
+          shapes[batch_index][field_id].type != ValueType::kChar &&
+          shapes[batch_index][field_id].value_count > std::max<uint64_t>(min_value_count, 1)) {
+        names.push_back(name);
+      }
+    }
+  }
+  return names;
+}
+
 /// Arrays share dimensions, so a view with some keys needs the sizes that all of them give.
 void equalize_dimensions(const ArraySchema& schema, NamedExtents& extents) {
   for (const ArrayKey& key : schema.keys) {
@@ -239,7 +272,7 @@ Result<StoredShapes> measure_sites(const View& sites, RowChunker chunker, RowInd
       [&](const MeasuredBlock& measured) {
         if (measured.extents.row_count == 0) return Status();
         extents.add_extents(measured.extents);
-        add_stored_shapes(measured.block, shapes);
+        add_stored_shapes(sites.scan->get_snapshot(), measured.block, shapes);
         chunker.add_rows(sites.plan.contig_indexes[measured.block.contig_index],
                          measured.columns.sites->positions);
         return Status();
@@ -287,11 +320,20 @@ Result<RowIndex> index_rows(ScanClient& client, const ScanRequest& request,
 
   ScanRequest site_request = request;
   site_request.batch_names = index.batch_names;
-  const View sites = FIDELIS_TRY(open_pinned_view(
-      client, std::move(site_request), make_site_options(options, schema), index.snapshot));
-  sites.scan->set_stop_token(stop_token);
-  const StoredShapes shapes = FIDELIS_TRY(measure_sites(
-      sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index));
+  ViewOptions site_options = make_site_options(options, schema);
+  const auto scan_sites = [&]() -> Result<StoredShapes> {
+    const View sites =
+        FIDELIS_TRY(open_pinned_view(client, site_request, site_options, index.snapshot));
+    sites.scan->set_stop_token(stop_token);
+    return measure_sites(
+        sites, RowChunker(request.regions, view.plan.header.contig_names, chunk_row_count), index);
+  };
+  StoredShapes shapes = FIDELIS_TRY(scan_sites());
+  if (const auto names = list_revealing_fields(view, shapes, index.extents.allele_count);
+      !names.empty()) {
+    std::ranges::copy(names, std::back_inserter(*site_options.field_names));
+    shapes = FIDELIS_TRY(scan_sites());
+  }
 
   infer_format_extents(view, schema, shapes, index.extents);
   equalize_dimensions(schema, index.extents);

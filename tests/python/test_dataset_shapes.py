@@ -1,0 +1,32 @@
+"""A dataset's shapes do not depend on the cells of a withdrawn sample."""
+
+import pytest
+
+import fidelis
+from harness.literal_batches import COMMON_KEYS, write_literal_batch
+
+KEYS = [*COMMON_KEYS, "FORMAT PL G Integer", "FORMAT XF . Float", "FORMAT XP 2 Integer"]
+KEPT_CELL = "0/1:1,0,2:0.5,1.5:."
+WITHDRAWN_CELLS = {"narrow": "0:0,1:.:.", "wide": "0/1/1:1,2,0,3:1,2,3,4:5,6"}
+
+
+@pytest.fixture(scope="module")
+def client(start_module_cluster, tmp_path_factory):
+    path = tmp_path_factory.mktemp("input") / "batch.vcf"
+    with fidelis.connect(start_module_cluster().config_path, thread_count=2) as client:
+        client.ingest("other", write_literal_batch(path, ["other"], ["9 A G . . GT 0/1"], KEYS))
+        for name, cell in WITHDRAWN_CELLS.items():
+            records = [f"9 A C . . GT:PL:XF:XP {KEPT_CELL} {cell}"]
+            client.ingest(name, write_literal_batch(path, [f"kept-{name}", name], records, KEYS))
+            client.withdraw(name, confirm=True)
+        yield client
+
+
+@pytest.mark.parametrize("other_batches", [[], ["other"]])
+@pytest.mark.parametrize("options", [{}, {"fields": "PL"}, {"merge_alleles": True}], ids=str)
+def test_shapes_are_those_of_the_remaining_samples(client, other_batches, options):
+    narrow, wide = (
+        client.open_dataset(batches=[*other_batches, name], unlisted="missing", **options).compute()
+        for name in WITHDRAWN_CELLS
+    )
+    assert narrow.drop_vars("sample_id").identical(wide.drop_vars("sample_id"))
