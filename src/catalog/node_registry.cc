@@ -16,6 +16,18 @@ bool is_registered_as(const proto::NodeRecord& record, const proto::HeartbeatReq
   return record.address() == heartbeat.address() && record.disk_id() == heartbeat.disk_id();
 }
 
+/// A node keeps its address when its disk is replaced, and its disk when its address is corrected.
+bool is_same_node(const proto::NodeRecord& record, const proto::HeartbeatRequest& heartbeat) {
+  return record.machine() == heartbeat.machine() &&
+         (record.address() == heartbeat.address() || record.disk_id() == heartbeat.disk_id());
+}
+
+/// A catalog that awaits its recovery has registered whichever node with an ID came first. The ID
+/// then belongs to the one with more chunks.
+bool has_provisional_nodes(const CatalogSnapshot& snapshot) {
+  return snapshot.get_last_sequence() == 0 || snapshot.find_value(kRecoveryKey) != nullptr;
+}
+
 }  // namespace
 
 proto::NodeRecord make_node_record(const proto::HeartbeatRequest& heartbeat) {
@@ -45,15 +57,52 @@ Status NodeRegistry::record_heartbeat(const proto::HeartbeatRequest& heartbeat) 
                       heartbeat.node_id(), heartbeat.machine(), heartbeat.address());
   }
   const SnapshotPointer snapshot = catalog_.get_snapshot();
-  const proto::NodeRecord* record = snapshot->find_node(heartbeat.node_id());
-  if (record != nullptr && record->machine() != heartbeat.machine()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "node_id={} belongs to machine={}, not to machine={}; use a new node_id",
-                      heartbeat.node_id(), record->machine(), heartbeat.machine());
-  }
   const MutexLock lock(mutex_);
+  if (const std::optional<proto::NodeRecord> owner = find_other_owner(*snapshot, heartbeat)) {
+    const Error error = make_error(ErrorCode::kFailedPrecondition,
+                                   "node_id={} belongs to machine={} address={}, not to machine={} "
+                                   "address={}; use a new node_id",
+                                   heartbeat.node_id(), owner->machine(), owner->address(),
+                                   heartbeat.machine(), heartbeat.address());
+    Contact& contact = refused_contacts_[heartbeat.address()];
+    if (contact.heartbeat.incarnation_id() != heartbeat.incarnation_id())
+      log_error("{}", error.message);
+    contact = {.heartbeat = heartbeat, .time = get_time_()};
+    return error;
+  }
+  refused_contacts_.erase(heartbeat.address());
   store_contact(heartbeat);
   return {};
+}
+
+std::optional<proto::NodeRecord> NodeRegistry::find_other_owner(
+    const CatalogSnapshot& snapshot, const proto::HeartbeatRequest& heartbeat) const {
+  const proto::NodeRecord* record = snapshot.find_node(heartbeat.node_id());
+  const bool is_registered = record != nullptr && is_same_node(*record, heartbeat);
+  if (record != nullptr && !has_provisional_nodes(snapshot)) {
+    return is_registered ? std::nullopt : std::optional(*record);
+  }
+  if (record != nullptr && !is_registered && heartbeat.used_bytes() == 0) return *record;
+  const auto contact = contacts_.find(heartbeat.node_id());
+  if (contact == contacts_.end() || get_time_() - contact->second.time >= liveness_timeout_) {
+    return std::nullopt;
+  }
+  const proto::NodeRecord other = make_node_record(contact->second.heartbeat);
+  const uint64_t other_bytes = contact->second.heartbeat.used_bytes();
+  const bool is_owner = is_same_node(other, heartbeat) || heartbeat.used_bytes() > other_bytes ||
+                        (is_registered && heartbeat.used_bytes() == other_bytes);
+  return is_owner ? std::nullopt : std::optional(other);
+}
+
+std::vector<proto::NodeRecord> NodeRegistry::list_displaced_nodes() const {
+  std::vector<proto::NodeRecord> nodes;
+  const MutexLock lock(mutex_);
+  for (const auto& [address, contact] : refused_contacts_) {
+    if (contact.heartbeat.used_bytes() != 0 && get_time_() - contact.time < liveness_timeout_) {
+      nodes.push_back(make_node_record(contact.heartbeat));
+    }
+  }
+  return nodes;
 }
 
 void NodeRegistry::record_relayed_heartbeat(const proto::HeartbeatRequest& heartbeat) {
@@ -183,7 +232,7 @@ void NodeRegistry::register_nodes() {
       const auto node = snapshot->get_nodes().find(node_id);
       const bool is_new = node == snapshot->get_nodes().end();
       if (!is_new && is_registered_as(node->second.record, contact.heartbeat)) continue;
-      if (!is_new && node->second.record.machine() != contact.heartbeat.machine()) continue;
+      if (!is_new && !is_same_node(node->second.record, contact.heartbeat)) continue;
       // An old heartbeat must not undo what another coordinator registered from a newer one.
       if (now - contact.time > liveness_timeout_ / 2) continue;
       transaction.require_revision(make_node_key(node_id), is_new ? 0 : node->second.mod_revision)

@@ -36,7 +36,7 @@ class NodeRegistry {
                std::function<TimePoint()> get_time);
 
   /// Does not block. Errors: kFailedPrecondition for another cluster's node, or for a node ID
-  /// that belongs to another machine.
+  /// that belongs to another machine, or to another address and disk.
   Status record_heartbeat(const proto::HeartbeatRequest& heartbeat);
 
   /// For one that another coordinator has accepted. It may be late, so it never replaces the
@@ -51,6 +51,8 @@ class NodeRegistry {
   std::vector<NodeStatus> list_nodes() const;
   /// Returns the nodes with a recent heartbeat in ID order, registered or not.
   std::vector<proto::HeartbeatRequest> list_live_nodes() const;
+  /// Returns the running nodes that hold chunks, and are refused because another node has their ID.
+  std::vector<proto::NodeRecord> list_displaced_nodes() const;
   /// Fails with kUnavailable until every running node has had the time to send a heartbeat.
   Status check_first_contact() const;
   /// Whether a node process has started so recently that others may still be starting.
@@ -69,6 +71,9 @@ class NodeRegistry {
     bool has_failed_probe = false;
   };
 
+  std::optional<proto::NodeRecord> find_other_owner(const CatalogSnapshot& snapshot,
+                                                    const proto::HeartbeatRequest& heartbeat) const
+      FIDELIS_REQUIRES(mutex_);
   bool is_overdue(const Contact& contact, TimePoint now) const;
   void store_contact(const proto::HeartbeatRequest& heartbeat) FIDELIS_REQUIRES(mutex_);
   Duration get_inactivity_duration(uint32_t node_id, TimePoint now) const FIDELIS_REQUIRES(mutex_);
@@ -83,6 +88,8 @@ class NodeRegistry {
   std::optional<TimePoint> first_contact_time_ FIDELIS_GUARDED_BY(mutex_);
   TimePoint last_node_start_time_ FIDELIS_GUARDED_BY(mutex_) = TimePoint::min();
   std::map<uint32_t, Contact> contacts_ FIDELIS_GUARDED_BY(mutex_);
+  /// By address.
+  std::map<std::string, Contact> refused_contacts_ FIDELIS_GUARDED_BY(mutex_);
   PeriodicTask registration_task_;
 };
 

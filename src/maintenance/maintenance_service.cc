@@ -94,6 +94,11 @@ struct MaintenanceService::Leader {
     return proto::Empty();
   }
 
+  Result<proto::Empty> expedite_repair(const proto::ExpediteRepairRequest& request) {
+    reconciler.expedite_repair(request.attempt_id());
+    return proto::Empty();
+  }
+
   Result<proto::ScrubClusterResponse> scrub_cluster(const proto::ScrubClusterRequest& request) {
     return scrubber.scrub_cluster(request.request_id());
   }
@@ -130,6 +135,7 @@ MaintenanceService::MaintenanceService(const CoordinatorContext& context,
   add_leader_method(Access::kAdminOrServer, &Leader::wait_until_idle);
   add_leader_method(Access::kAdminOrServer, &Leader::set_drained);
   add_leader_method(Access::kAdminOrServer, &Leader::scrub_cluster);
+  add_leader_method(Access::kServerOnly, &Leader::expedite_repair);
 }
 
 MaintenanceService::~MaintenanceService() = default;

@@ -21,6 +21,8 @@ constexpr Duration kRefreshTimeout = 2s;
 constexpr Duration kSettleTimeout = 1s;
 /// Spans the gap between two requests of a `wait` command.
 constexpr Duration kGraceSuspensionTime = kRefreshTimeout + 2 * kSettleTimeout;
+/// Spans the gap between two tries of a commit.
+constexpr Duration kExpeditedRepairDuration = 15s;
 
 }  // namespace
 
@@ -102,7 +104,8 @@ Result<proto::ClusterStatus> Reconciler::get_status(const proto::GetStatusReques
   status.set_is_settled(is_refreshed && is_settled());
   *status.mutable_repair() = repair_totals_;
   describe_cluster(*snapshot_, nodes_, scheduler_, status);
-  *status.mutable_erasure() = describe_erasure(*snapshot_, scheduler_.get_table(), collector_);
+  *status.mutable_erasure() = describe_erasure(*snapshot_, scheduler_.get_table(), collector_,
+                                               context_.registry.list_displaced_nodes());
   const int64_t revision = snapshot_->get_revision();
   lock.unlock();
   // A scan that follows a fresh status must find the chunks that it reports.
@@ -136,10 +139,21 @@ bool Reconciler::mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t ge
   return scheduler_.get_table().mark_corrupt(node_id, key, generation);
 }
 
+void Reconciler::expedite_repair(uint64_t attempt_id) {
+  const MutexLock lock(mutex_);
+  expedited_batches_[attempt_id] = Clock::now() + kExpeditedRepairDuration;
+  apply_batch_policies();
+  events_.post_event();
+}
+
 void Reconciler::run_round(const std::vector<EventQueue::Event>& events) {
   const MutexLock lock(mutex_);
   // The snapshot is taken after the events, so it has the records that finished jobs wrote.
   apply_catalog_changes();
+  if (std::erase_if(expedited_batches_,
+                    [](const auto& entry) { return entry.second < Clock::now(); }) != 0) {
+    apply_batch_policies();
+  }
   const proto::MaintenanceSettings settings = parse_maintenance_settings(*snapshot_);
   apply_node_changes(settings);
   for (const EventQueue::Event& event : events) event();
@@ -164,22 +178,30 @@ void Reconciler::apply_catalog_changes() {
   if (const int64_t revision = find_withdrawal_revision(*snapshot_);
       revision != withdrawal_revision_) {
     withdrawal_revision_ = revision;
-    erasure_start_time_ = Clock::now() + erasure_delay_;
+    // A later withdrawal joins a pending erasure, and does not postpone it.
+    if (scheduler_.get_table().get_totals()[Total::kUnerasedStripeCount] == 0 &&
+        !collector_.has_due_deletion()) {
+      erasure_start_time_ = Clock::now() + erasure_delay_;
+    }
   }
   collector_.update_attempts(*snapshot_);
   StripeTable& table = scheduler_.get_table();
-  for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
-    table.update_batch(
-        attempt_id,
-        {.is_committed = batch->is_committed(),
-         .withdrawn_sample_count =
-             static_cast<uint32_t>(batch->record.withdrawn_sample_indexes_size()),
-         .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size())});
-  }
+  apply_batch_policies();
   visit_stripe_changes(*previous, *snapshot_, [&](const auto* before, const auto* after) {
     if (after == nullptr) return table.remove_stripe(get_stripe_id(before->parse_stripe()));
     table.update_stripe({after->serialized_stripe, after->mod_revision});
   });
+}
+
+void Reconciler::apply_batch_policies() {
+  for (const auto& [attempt_id, batch] : snapshot_->get_batches()) {
+    scheduler_.get_table().update_batch(
+        attempt_id,
+        {.is_committed = batch->is_committed() && !expedited_batches_.contains(attempt_id),
+         .withdrawn_sample_count =
+             static_cast<uint32_t>(batch->record.withdrawn_sample_indexes_size()),
+         .erased_info_key_count = static_cast<uint32_t>(batch->record.erased_info_keys_size())});
+  }
 }
 
 void Reconciler::apply_node_changes(const proto::MaintenanceSettings& settings) {

@@ -31,11 +31,15 @@ class Reconciler {
   /// due already, or has been done after `generation`.
   bool mark_corrupt(uint32_t node_id, const ChunkKey& key, uint64_t generation);
 
+  /// Serves proto::ExpediteRepairRequest.
+  void expedite_repair(uint64_t attempt_id);
+
  private:
   bool wait_for_rounds(Duration timeout, const std::function<bool()>& condition)
       FIDELIS_REQUIRES(mutex_);
   void run_round(const std::vector<EventQueue::Event>& events);
   void apply_catalog_changes() FIDELIS_REQUIRES(mutex_);
+  void apply_batch_policies() FIDELIS_REQUIRES(mutex_);
   void apply_node_changes(const proto::MaintenanceSettings& settings) FIDELIS_REQUIRES(mutex_);
   void request_missing_inventories() FIDELIS_REQUIRES(mutex_);
   void start_due_work(bool is_paused) FIDELIS_REQUIRES(mutex_);
@@ -62,6 +66,8 @@ class Reconciler {
   AttemptCollector collector_ FIDELIS_GUARDED_BY(mutex_);
   proto::RepairStatus repair_totals_ FIDELIS_GUARDED_BY(mutex_);
   GraceSuspension grace_suspension_ FIDELIS_GUARDED_BY(mutex_);
+  /// By attempt ID: until when a client awaits the acknowledgment of that committed batch.
+  std::map<uint64_t, TimePoint> expedited_batches_ FIDELIS_GUARDED_BY(mutex_);
   int64_t withdrawal_revision_ FIDELIS_GUARDED_BY(mutex_) = 0;
   TimePoint erasure_start_time_ FIDELIS_GUARDED_BY(mutex_);
 

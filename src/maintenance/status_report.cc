@@ -180,7 +180,8 @@ int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable
 }
 
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
-                                      const AttemptCollector& collector) {
+                                      const AttemptCollector& collector,
+                                      std::span<const proto::NodeRecord> displaced_nodes) {
   proto::ErasureStatus status;
   for (const uint64_t attempt_id : find_unlisted_attempts(snapshot, table.get_inventories())) {
     status.add_unlisted_attempt_ids(fmt::format("{:016x}", attempt_id));
@@ -206,9 +207,13 @@ proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const Str
       std::ranges::count_if(table.get_inventories().get_nodes(), [&](const auto& entry) {
         return entry.second.revision < revision && !entry.second.is_retired();
       }));
+  std::set<std::string> machines;
+  for (const proto::NodeRecord& node : displaced_nodes) {
+    status.set_unconfirmed_node_count(status.unconfirmed_node_count() + 1);
+    machines.insert(node.machine());
+  }
   if (status.pending_stripe_count() == 0) {
     const std::set<uint32_t> holder_node_ids = table.list_replaced_copy_holders();
-    std::set<std::string> machines;
     for (const auto& [node_id, node] : snapshot.get_nodes()) {
       const NodeInventory* inventory = table.get_inventories().find_node(node_id);
       if (inventory == nullptr || inventory->is_retired()) continue;

@@ -22,6 +22,7 @@ int64_t find_withdrawal_revision(const CatalogSnapshot& snapshot);
 int64_t find_erasure_revision(const CatalogSnapshot& snapshot, const StripeTable& table);
 
 proto::ErasureStatus describe_erasure(const CatalogSnapshot& snapshot, const StripeTable& table,
-                                      const AttemptCollector& collector);
+                                      const AttemptCollector& collector,
+                                      std::span<const proto::NodeRecord> displaced_nodes);
 
 }  // namespace fidelis

@@ -5,6 +5,7 @@
 #include "base/cluster_file.h"
 #include "base/log.h"
 #include "storage/directory_listing.h"
+#include "storage/mount_check.h"
 
 namespace fidelis {
 namespace {
@@ -40,6 +41,7 @@ Status move_chunk_files(const std::filesystem::path& source_directory,
 }  // namespace
 
 Status NodeRunner::start_node() {
+  FIDELIS_TRY(check_mounts(config_.data_directory));
   FIDELIS_TRY(fidelis::create_directories(config_.data_directory));
   directory_ = std::make_unique<DirectoryHandle>(
       FIDELIS_TRY(DirectoryHandle::open_directory(config_.data_directory)));

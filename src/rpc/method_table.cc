@@ -76,6 +76,7 @@ FIDELIS_METHOD(WaitForIdleMaintenanceRequest, kRead, kNormal);
 FIDELIS_METHOD(SetMaintenancePausedRequest, kWrite, kNormal);
 FIDELIS_METHOD(SetMachineDrainedRequest, kWrite, kNormal);
 FIDELIS_METHOD(ScrubClusterRequest, kIdempotentWrite, kNormal);
+FIDELIS_METHOD(ExpediteRepairRequest, kIdempotentWrite, kNormal);
 FIDELIS_METHOD(RecoverCatalogRequest, kIdempotentWrite, kNormal);
 
 // Coordinators: liveness and quorum.

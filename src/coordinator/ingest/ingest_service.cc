@@ -136,6 +136,7 @@ Result<proto::BeginIngestResponse> IngestService::attempt_begin(
 }
 
 Status IngestService::check_capacity() const {
+  FIDELIS_TRY(check_replaced_disks(context_));
   Status capacity = placer_.check_ingest_capacity();
   if (capacity || std::ranges::all_of(context_.registry.list_nodes(), &NodeStatus::is_live)) {
     return capacity;
@@ -286,7 +287,8 @@ Result<proto::Empty> IngestService::commit_batch(const proto::CommitBatchRequest
   Status reference_check;
   FIDELIS_TRY(retry_transaction(context_.catalog, [&](const CatalogSnapshot& snapshot) -> Status {
     const Batch* known = snapshot.find_batch(request.attempt_id());
-    if (known != nullptr && known->is_committed()) return {};
+    // The earlier commit may not have been acknowledged.
+    if (known != nullptr && known->is_committed()) return confirm_primaries(context_, *known);
     const Batch& batch = *FIDELIS_TRY(get_ingesting_batch(snapshot, request.attempt_id()));
     if (const Batch* unchecked = find_unchecked_batch(snapshot, request)) {
       reference_check =

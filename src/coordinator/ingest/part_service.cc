@@ -89,6 +89,31 @@ bool is_part_finished(const CatalogSnapshot& snapshot, const proto::FinishPartRe
                             request.description().content_digest()) != 0;
 }
 
+Status confirm_writer_stripes(const CoordinatorContext& context, const Batch& batch,
+                              const proto::PartWriter& writer) {
+  Batch own_stripes{.record = batch.record};
+  for (const uint32_t index : writer.stripe_indexes()) {
+    if (batch.find_stripe(index) == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument, "stripe_index={} is not recorded", index);
+    }
+    own_stripes.stripes.push_back(batch.stripes[index]);
+  }
+  return confirm_primaries(context, own_stripes);
+}
+
+/// For a request that is_part_finished() accepts. The earlier copy may not have been acknowledged.
+Status confirm_finished_part(const CoordinatorContext& context, const CatalogSnapshot& snapshot,
+                             const proto::FinishPartRequest& request) {
+  const Batch& batch = *snapshot.find_batch(request.attempt_id());
+  if (const std::optional<PartSet> parts = PartSet::load_parts(snapshot, request.attempt_id())) {
+    for (const auto& [part_index, part] : parts->finished_parts) {
+      if (part.writer().writer_id() != request.writer_id()) continue;
+      return confirm_writer_stripes(context, batch, part.writer());
+    }
+  }
+  return confirm_primaries(context, batch);
+}
+
 }  // namespace
 
 PartService::PartService(const CoordinatorContext& context) : context_(context) {
@@ -196,7 +221,8 @@ Status PartService::publish_plan(const CatalogSnapshot& snapshot, uint64_t attem
 Status PartService::publish_part(const CatalogSnapshot& snapshot,
                                  const proto::FinishPartRequest& request,
                                  bool& has_confirmed_chunks) {
-  if (is_part_finished(snapshot, request)) return {};
+  if (is_part_finished(snapshot, request))
+    return confirm_finished_part(context_, snapshot, request);
   PartSet parts =
       FIDELIS_TRY(get_writer_parts(snapshot, request.attempt_id(), request.writer_id()));
   proto::FinishedPart part;
@@ -204,14 +230,7 @@ Status PartService::publish_part(const CatalogSnapshot& snapshot,
   part.set_content_digest(request.description().content_digest());
 
   const Batch& batch = *snapshot.find_batch(request.attempt_id());
-  Batch own_stripes{.record = batch.record};
-  for (const uint32_t index : part.writer().stripe_indexes()) {
-    if (batch.find_stripe(index) == nullptr) {
-      return make_error(ErrorCode::kInvalidArgument, "stripe_index={} is not recorded", index);
-    }
-    own_stripes.stripes.push_back(batch.stripes[index]);
-  }
-  if (!has_confirmed_chunks) FIDELIS_TRY(confirm_primaries(context_, own_stripes));
+  if (!has_confirmed_chunks) FIDELIS_TRY(confirm_writer_stripes(context_, batch, part.writer()));
   has_confirmed_chunks = true;
 
   const auto frame = compress_zstd(view_as_bytes(request.description().SerializeAsString()));

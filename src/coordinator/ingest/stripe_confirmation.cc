@@ -1,14 +1,127 @@
 #include "coordinator/ingest/stripe_confirmation.h"
 
+#include <fmt/format.h>
+
 #include "catalog/node_calls.h"
 #include "model/stripe_record.h"
+#include "proto/maintenance.pb.h"
 #include "proto/node.pb.h"
 
 namespace fidelis {
+namespace {
+
+constexpr Duration kInventoryTimeout = 10s;
+constexpr Duration kRepairRequestTimeout = 2s;
+
+/// By node ID.
+using NodeChunks = std::map<uint32_t, std::set<ChunkKey>>;
+
+/// Erases those of an attempt's `chunks` that their nodes list as intact. Returns the nodes that
+/// have answered.
+std::set<uint32_t> erase_intact_chunks(const CoordinatorContext& context, uint64_t attempt_id,
+                                       NodeChunks& chunks) {
+  std::vector<proto::HeartbeatRequest> nodes = context.registry.list_live_nodes();
+  std::erase_if(nodes, [&](const auto& node) { return !chunks.contains(node.node_id()); });
+  proto::GetInventoryRequest request;
+  request.set_attempt_id(attempt_id);
+  const auto replies = call_nodes<proto::GetInventoryResponse>(
+      context.session.get_rpc_client(), nodes, request, {.timeout = kInventoryTimeout});
+  std::set<uint32_t> node_ids;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!replies[index]) continue;
+    node_ids.insert(nodes[index].node_id());
+    for (const proto::InventoryEntry& entry : replies[index]->message.chunks()) {
+      if (!entry.is_corrupt())
+        chunks[nodes[index].node_id()].erase(make_chunk_key(entry.chunk_id()));
+    }
+  }
+  return node_ids;
+}
+
+/// Counts the slots for which `is_lost(node_id, key)` holds for each copy that could serve them.
+template <typename Predicate>
+size_t count_lost_slots(const proto::Stripe& stripe, Predicate is_lost) {
+  size_t slot_count = 0;
+  for (uint32_t index = 0; index < get_slot_count(stripe); ++index) {
+    const proto::Slot& slot = stripe.slots(static_cast<int>(index));
+    const bool has_second_copy = has_complete_secondary(slot) && slot.secondary().node_id() != 0;
+    if (is_lost(slot.primary().node_id(), make_chunk_key(stripe, index, false)) &&
+        (!has_second_copy ||
+         is_lost(slot.secondary().node_id(), make_chunk_key(stripe, index, true)))) {
+      ++slot_count;
+    }
+  }
+  return slot_count;
+}
+
+/// Returns the machines on whose new disks `batch` lacks chunks, if that leaves a stripe
+/// unreadable. A node is registered again when its disk changes, so only later registrations than
+/// the batch's record need a look.
+Result<std::set<std::string>> find_emptied_machines(const CoordinatorContext& context,
+                                                    const CatalogSnapshot& snapshot,
+                                                    const Batch& batch) {
+  NodeChunks chunks;
+  for (const auto& stored : batch.stripes) {
+    if (!stored) continue;
+    const proto::Stripe stripe = stored->parse_stripe();
+    NodeChunks suspect_chunks;
+    const size_t slot_count = count_lost_slots(stripe, [&](uint32_t node_id, const ChunkKey& key) {
+      const auto node = snapshot.get_nodes().find(node_id);
+      const bool is_suspect =
+          node != snapshot.get_nodes().end() && node->second.mod_revision > batch.mod_revision;
+      if (is_suspect) suspect_chunks[node_id].insert(key);
+      return is_suspect;
+    });
+    if (slot_count <= kParitySlotCount) continue;
+    for (auto& [node_id, keys] : suspect_chunks) chunks[node_id].merge(keys);
+  }
+  std::set<std::string> machines;
+  if (chunks.empty()) return machines;
+  const std::set<uint32_t> node_ids =
+      erase_intact_chunks(context, batch.record.attempt_id(), chunks);
+  const auto is_absent = [&](uint32_t node_id, const ChunkKey& key) {
+    return node_ids.contains(node_id) && chunks[node_id].contains(key);
+  };
+  // A move or an erasure may have deleted chunks since `snapshot`.
+  const SnapshotPointer latest_snapshot = FIDELIS_TRY(context.catalog.synchronize_snapshot());
+  const Batch* latest_batch = latest_snapshot->find_batch(batch.record.attempt_id());
+  if (latest_batch == nullptr || !latest_batch->is_committed() ||
+      std::ranges::all_of(latest_batch->stripes, [&](const auto& stored) {
+        return !stored || count_lost_slots(stored->parse_stripe(), is_absent) <= kParitySlotCount;
+      })) {
+    return machines;
+  }
+  for (const uint32_t node_id : node_ids) {
+    if (!chunks[node_id].empty()) machines.insert(snapshot.find_node(node_id)->machine());
+  }
+  return machines;
+}
+
+}  // namespace
+
+Status check_replaced_disks(const CoordinatorContext& context) {
+  const SnapshotPointer snapshot = context.catalog.get_snapshot();
+  int64_t revision = 0;
+  for (const auto& [node_id, node] : snapshot->get_nodes())
+    revision = std::max(revision, node.mod_revision);
+  for (const Batch* batch : snapshot->list_committed_batches()) {
+    if (batch->mod_revision > revision) continue;
+    const std::set<std::string> machines =
+        FIDELIS_TRY(find_emptied_machines(context, *snapshot, *batch));
+    if (machines.empty()) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "batch \"{}\" is unreadable, because machines=[{}] run on other data directories than "
+        "before. "
+        "Mount their disks; if those are lost, withdraw that batch before the next ingest",
+        batch->record.batch_name(), fmt::join(machines, ", "));
+  }
+  return {};
+}
 
 Status confirm_primaries(const CoordinatorContext& context, const Batch& batch) {
-  constexpr Duration kInventoryTimeout = 10s;
-  std::map<uint32_t, std::set<ChunkKey>> unconfirmed_chunks;
+  FIDELIS_TRY(check_replaced_disks(context));
+  NodeChunks unconfirmed_chunks;
   for (const auto& stored : batch.stripes) {
     if (!stored) continue;
     const proto::Stripe stripe = stored->parse_stripe();
@@ -17,26 +130,19 @@ Status confirm_primaries(const CoordinatorContext& context, const Batch& batch) 
           make_chunk_key(stripe, slot_index, false));
     }
   }
-  std::vector<proto::HeartbeatRequest> nodes = context.registry.list_live_nodes();
-  std::erase_if(nodes,
-                [&](const auto& node) { return !unconfirmed_chunks.contains(node.node_id()); });
-  proto::GetInventoryRequest request;
-  request.set_attempt_id(batch.record.attempt_id());
-  const auto replies = call_nodes<proto::GetInventoryResponse>(
-      context.session.get_rpc_client(), nodes, request, {.timeout = kInventoryTimeout});
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!replies[index]) continue;
-    for (const proto::InventoryEntry& entry : replies[index]->message.chunks()) {
-      if (entry.is_corrupt()) continue;
-      unconfirmed_chunks[nodes[index].node_id()].erase(make_chunk_key(entry.chunk_id()));
-    }
-  }
+  erase_intact_chunks(context, batch.record.attempt_id(), unconfirmed_chunks);
   for (const auto& [node_id, chunks] : unconfirmed_chunks) {
     if (chunks.empty()) continue;
-    return make_error(
-        ErrorCode::kUnavailable,
-        "batch \"{}\" awaits repair before its commit: node_id={} does not confirm {}",
-        batch.record.batch_name(), node_id, format_chunk_key(*chunks.begin()));
+    if (batch.is_committed()) {
+      proto::ExpediteRepairRequest request;
+      request.set_attempt_id(batch.record.attempt_id());
+      // The client's retry repeats it.
+      std::ignore = context.session.call_coordinator<proto::Empty>(request, kRepairRequestTimeout);
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "batch \"{}\" awaits repair before its {}: node_id={} does not confirm {}",
+                      batch.record.batch_name(), batch.is_committed() ? "acknowledgment" : "commit",
+                      node_id, format_chunk_key(*chunks.begin()));
   }
   return {};
 }

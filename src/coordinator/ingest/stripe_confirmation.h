@@ -4,9 +4,15 @@
 
 namespace fidelis {
 
+/// Errors: kFailedPrecondition when a committed stripe is unreadable because nodes have returned
+/// with other disks. They may be running on bare mount points, where the mounts would hide a new
+/// batch.
+Status check_replaced_disks(const CoordinatorContext& context);
+
 /// Asks the nodes now whether they hold every primary of the attempt intact. The catalog keeps a
 /// stripe's primaries on distinct machines, so success means k+3 distinct live machines.
-/// Errors: kUnavailable, naming the first missing chunk.
+/// Errors: kUnavailable, naming the first missing chunk, whose repair then needs no grace period;
+/// those of check_replaced_disks().
 Status confirm_primaries(const CoordinatorContext& context, const Batch& batch);
 
 }  // namespace fidelis

@@ -85,6 +85,24 @@ TEST_F(NodeRegistryTest, FailedProbeAffectsOnlyPlansAndOnlyUntilTheNextHeartbeat
   EXPECT_TRUE(is_live_in_plans(1));
 }
 
+TEST_F(NodeRegistryTest, UnregisteredIdBelongsToTheNodeWithChunks) {
+  const proto::HeartbeatRequest empty_node = registry_.list_live_nodes().front();
+  proto::HeartbeatRequest sibling = empty_node;
+  sibling.set_address("machine-1:7403");
+  sibling.set_disk_id(2);
+  EXPECT_FALSE(registry_.record_heartbeat(sibling));
+  sibling.set_used_bytes(8192);
+  EXPECT_TRUE(registry_.record_heartbeat(sibling));
+  EXPECT_FALSE(registry_.record_heartbeat(empty_node));
+  EXPECT_THAT(registry_.list_displaced_nodes(), IsEmpty());
+
+  proto::HeartbeatRequest displaced_node = empty_node;
+  displaced_node.set_used_bytes(4096);
+  EXPECT_FALSE(registry_.record_heartbeat(displaced_node));
+  EXPECT_EQ(registry_.list_displaced_nodes().size(), 1U);
+  EXPECT_EQ(registry_.list_live_nodes().front().address(), sibling.address());
+}
+
 TEST_F(NodeRegistryTest, ProbeThatFailsAfterAHeartbeatIsIgnored) {
   advance_time(kLivenessTimeout / 2);
   send_heartbeat(1);

@@ -1,0 +1,39 @@
+"""A repeated ingest succeeds only while the batch survives 3 more losses."""
+
+import shutil
+import signal
+
+import pytest
+
+from harness.deployment import end_servers
+from harness.small_vcf import write_small_vcf
+
+
+def destroy_disks(cluster, machines):
+    end_servers(cluster, machines, "node-*", signal.SIGKILL)
+    for machine in machines:
+        shutil.rmtree(cluster.get_machine_directory(machine) / "chunks")
+
+
+@pytest.mark.parametrize("options", [[], ["--part=1/1"]], ids=["batch", "part"])
+def test_repeat_waits_for_the_repair_of_a_lost_primary(cluster, tmp_path, options):
+    path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
+    cluster.run_command("admin", "pause-maintenance")
+    cluster.ingest_batch("batch", *options, path)
+    chunk_paths = list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))
+    destroy_disks(cluster, [chunk_paths[0].parents[2].name])
+    cluster.ingest_batch("batch", *options, path)
+    assert len(list(cluster.directory.glob("machines/*/chunks/*/*.chunk"))) == len(chunk_paths)
+
+
+def test_batch_that_was_lost_with_its_disks_is_withdrawn_before_the_next_ingest(cluster, tmp_path):
+    path = write_small_vcf(tmp_path / "batch.vcf", ["A", "B"])
+    cluster.ingest_batch("batch", path, wait=True)
+    destroy_disks(cluster, cluster.get_machine_names())
+    cluster.start_cluster()
+    result = cluster.run_command("ingest", "--batch=batch", path, check=False)
+    assert result.returncode == 1 and 'batch "batch" is unreadable' in result.stderr
+
+    cluster.run_command("withdraw", "--yes", "--batch=batch")
+    cluster.ingest_batch("batch", "--allow-reused-names", path)
+    assert len(cluster.view_records()) == 21
