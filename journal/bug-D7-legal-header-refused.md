@@ -9,11 +9,14 @@ were refused.
 regard to quotes. The manifest holds the header, and both its message and its decompressed size are limited to 64
 MiB.
 
-**Fix.** `ParsedHeader` parses line by line. It sets such a name after htslib has parsed the line, and checks IDX in
-the parsed attributes.
+**Fix.** Only of the Description: `ParsedHeader` parses line by line, and checks IDX in the parsed attributes.
 
-**Tests.** `test_filter_names_and_descriptions_may_look_like_header_syntax`.
-`tests/regression/ingest/legal_header_refused.py` still fails in its third case.
+**Tests.** `test_description_may_look_like_an_attribute`. `tests/regression/ingest/legal_header_refused.py` still
+fails in its other two cases.
 
-**What remains.** A header from 64 to 256 MiB is refused with "frame too large". That needs manifests as attachments
-in the begin, commit and plan messages, which was not attempted.
+**What failed.** Setting the FILTER's name after htslib had parsed its line stored `QD<2` exactly. But a model that
+tested it found that bcftools 1.16 then misreads the FILTER names of the output, which is worse than the refusal. It
+was undone.
+
+**What remains.** Such FILTER names are refused, and so is a header from 64 to 256 MiB. The latter needs manifests
+as attachments in the begin, commit and plan messages, which was not attempted.

@@ -16,3 +16,7 @@ BCF file and not an input.
 
 **What failed.** The first version exited with CLI11's code 105, but `view -r ""` had always exited with 1. It uses
 1.
+
+**What failed.** A model that tested the fix found that `--callable $UNSET` also took the first file, as did
+`--batch` for the suffix `.gvcf`, and that `-Ho` was not checked. Both options now refuse a file with genotypes by
+its content.

@@ -12,3 +12,6 @@ refuse the complete content.
 
 **Tests.** `test_documented_pipeline_commits_only_a_complete_source` runs the document's own text on a source that
 is cut between two BGZF blocks, one that is cut inside a block, and the complete one.
+
+**What failed.** The first procedure used `bcftools index --force`. A model that tested it found that this skips the
+check for the EOF block. The test now has a source that lacks only that block.

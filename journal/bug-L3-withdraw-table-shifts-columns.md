@@ -20,3 +20,7 @@ The other one is a group table with three columns and no header (W18).
 
 **Cost.** An R table with row names is refused if they, or the column before the samples, are other stored samples'
 names.
+
+**What failed.** A model that tested the fix found that an empty last column hid the row numbers of
+`write.table(sep=",")`. A quoted empty cell now counts, and for an unquoted one the other reading is checked against
+the store.

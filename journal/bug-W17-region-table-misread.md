@@ -17,3 +17,7 @@ results differ.
 
 **Options.** Taking every such comment as a header would read `1 100 200` under `# chromosome position list` as one
 position.
+
+**What failed.** The first fix took `#chr position ranges of the second panel` between two rows as a header, as a
+model that tested it found. A comment with spaces is now a header only before the rows, and if it has no more words
+than they have cells.

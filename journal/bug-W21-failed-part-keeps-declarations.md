@@ -22,3 +22,6 @@ A batch with a finished part of 727122b keeps all of its lines. A client of 7271
 
 **Options.** Removing a failed writer's lines works only while no other part has appended any. A copy of the header
 for each writer would take up to 1,000 times its size in etcd.
+
+**What failed.** The first fix looked up the shared index of an unsorted contig in the part's own header, which
+could crash. A model that tested it found that (`test_unsorted_part_is_named_by_its_own_contig`).

@@ -10,3 +10,6 @@ pipe without a header stays BED. The files in between, which the documents read 
 
 **Tests.** `tests/regression/ingest/one_based_table_read_as_bed.py`; `ArgumentThatExpectsBedNeverMisreadsATable`.
 `test_callable_regions_limit_the_assumption` used such a file, `targets.txt`, and now names it `targets.bed`.
+
+**What failed.** The first fix took any suffix but `.bed` as a table's, so `targets.bed3` with a `#` header became
+1-based. A model that tested it found that. Only `.csv`, `.tab`, `.tsv` and `.txt` are now.

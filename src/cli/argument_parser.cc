@@ -17,6 +17,16 @@ const CLI::Option* find_option(const CLI::App& command, std::string_view argumen
   return command.get_option_no_throw(std::string(argument.substr(0, name_size)));
 }
 
+/// Returns "-o" for "-Ho".
+std::string remove_leading_flags(const CLI::App& command, std::string argument) {
+  while (argument.size() > 2 && argument[1] != '-' && argument[2] != '-') {
+    const CLI::Option* option = find_option(command, argument);
+    if (option == nullptr || option->get_items_expected_max() != 0) break;
+    argument.erase(1, 1);
+  }
+  return argument;
+}
+
 [[noreturn]] void refuse_value(const CLI::Option& option, std::string_view problem) {
   throw CLI::ParseError(fmt::format("{}: the value is {}", option.get_name(), problem),
                         EXIT_FAILURE);
@@ -26,7 +36,7 @@ const CLI::Option* find_option(const CLI::App& command, std::string_view argumen
 /// argument, even another option.
 void check_option_values(const CLI::App& command, std::span<const char* const> arguments) {
   for (size_t index = 0; index < arguments.size(); ++index) {
-    const std::string_view argument = arguments[index];
+    const std::string argument = remove_leading_flags(command, arguments[index]);
     if (argument == "--") return;
     for (const CLI::App* subcommand : command.get_subcommands({})) {
       if (subcommand->get_name() != argument) continue;

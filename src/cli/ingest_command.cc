@@ -13,7 +13,7 @@
 #include "cli/progress_bar.h"
 #include "cli/selection_options.h"
 #include "cli/standard_streams.h"
-#include "formats/tables/text_lines.h"
+#include "formats/vcf/input/input_file.h"
 #include "ingest/batch_commit.h"
 #include "ingest/ingester.h"
 
@@ -135,26 +135,28 @@ Result<IngestStats> run_commit(const CommandLine& command_line, const IngestOpti
   return commit_parts(FIDELIS_TRY(command_line.open_session()), options);
 }
 
-/// `--batch $UNSET chr*.bcf` would name the batch after its first file, and store the others.
-Status check_batch_name(const IngestOptions& options) {
-  const std::string& name = options.batch_name;
-  const std::string suffix = get_format_suffix(name);
+/// `--batch $UNSET chr*.bcf` would take the first file as the option's value, and store the others.
+Status check_not_input(std::string_view option_name, const std::string& value,
+                       const std::vector<std::string>& paths) {
   std::error_code error;
-  if ((suffix != ".vcf" && suffix != ".bcf") || options.paths.empty() ||
-      !std::filesystem::exists(name, error) ||
-      std::ranges::any_of(options.paths, [&](const std::string& path) {
-        return std::filesystem::equivalent(path, name, error);
-      })) {
+  const auto is_same_file = [&](const std::string& path) {
+    return std::filesystem::equivalent(path, value, error);
+  };
+  ThreadPool thread_pool(1);
+  if (paths.empty() || !std::filesystem::is_regular_file(value, error) ||
+      std::ranges::any_of(paths, is_same_file) || !InputFile::open_file(value, thread_pool)) {
     return {};
   }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "--batch \"{}\" is a file that would not be ingested; is the batch name missing?", name);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "\"{}\" has genotypes that would not be ingested; is the value of {} missing?",
+                    value, option_name);
 }
 
 Status run_ingest(const CommandLine& command_line, IngestArguments arguments) {
   if (arguments.aborts_parts) return run_abort(command_line, arguments.options.batch_name);
-  FIDELIS_TRY(check_batch_name(arguments.options));
+  const IngestOptions& options = arguments.options;
+  FIDELIS_TRY(check_not_input("--batch", options.batch_name, options.paths));
+  FIDELIS_TRY(check_not_input("--callable", options.callable_path.value_or(""), options.paths));
   if (arguments.part) arguments.options.part = FIDELIS_TRY(parse_part(*arguments.part));
   const uint64_t limit_bytes = FIDELIS_TRY(complete_options(arguments.options)).memory_limit_bytes;
   if (limit_bytes >= kMinRetainingLimitBytes) configure_heap_for_throughput();

@@ -142,15 +142,11 @@ def test_refseq_gtf_needs_the_assembly_of_the_store(store, tmp_path, contig):
         assert "another assembly" in result.stderr
 
 
-def test_filter_names_and_descriptions_may_look_like_header_syntax(store, tmp_path):
-    lines = [f'##FILTER=<ID={name},Description="a, idx -1">' for name in ("QD<2", "FS>60")]
-    records = ["1 5 . A G . QD<2;MQ<40 . GT 0/1", "1 9 . A G . FS>60 . GT 0/1"]
-    path = write_vcf(tmp_path / "a.vcf", "\n".join(["4.2", *lines]), "A", *records)
-    store.ingest_batch("a", "--part=1/1", path)
-    store.ingest_batch("a", "--commit")
-    assert read_rows(store, "view") == [record.split() for record in records]
-    assert [row[1] for row in read_rows(store, "view", "-f", "FS>60")] == ["9"]
-    assert set(lines) <= set(store.run_command("view", "-h").stdout.splitlines())
+def test_description_may_look_like_an_attribute(store, tmp_path):
+    line = '##FILTER=<ID=Low,Description="a, idx -1,IDX=-1">'
+    path = write_vcf(tmp_path / "a.vcf", f"4.2\n{line}", "A", "1 5 . A G . Low . GT 0/1")
+    store.ingest_batch("a", path)
+    assert line in store.run_command("view", "-h").stdout.splitlines()
 
 
 def test_inventory_columns_may_be_named(shared_cluster, tmp_path):

@@ -110,6 +110,12 @@ def test_failed_part_leaves_no_declaration(batch, tmp_path, is_killed):
     assert read_outputs() == expected
 
 
+def test_unsorted_part_is_named_by_its_own_contig(batch, tmp_path):
+    batch.run_ingest("--part=1/2", write_input(tmp_path / "1.vcf", ["chr9:5 A G . . GT 0/1"]))
+    path = write_input(tmp_path / "2.vcf", ["chrM:9 A G . . GT 1", "chrM:5 A G . . GT 1"])
+    assert "chrM:5 follows chrM:9" in batch.get_refusal("--part=2/2", path)
+
+
 def test_ploidy_follows_a_length_that_only_a_later_part_gives(batch, tmp_path):
     records = [f"chrX:{position} A G . . GT 1" for position in (50_000_000, 155_000_000)]
     length_line = [("chr2>", "chrX,length=156040895>")]
@@ -149,7 +155,8 @@ def test_documented_pipeline_commits_only_a_complete_source(batch, tmp_path):
     run_program("bcftools", "view", "-Ob", "-o", source_path, text_path)
     content = source_path.read_bytes()
     block_offset = content.index(content[:16], len(content) // 2)
-    for size in (block_offset, block_offset + 100, len(content)):
+    eof_block_offset = content.rindex(content[:16])
+    for size in (block_offset, block_offset + 100, eof_block_offset, len(content)):
         source_path.write_bytes(content[:size])
         result = run_program("bash", "-c", script, cwd=tmp_path, env=environment, check=False)
         is_complete = size == len(content)

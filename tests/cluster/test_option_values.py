@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import REPOSITORY_DIRECTORY, get_program_path, run_program
-from harness.literal_batches import COMMON_KEYS
+from harness.literal_batches import COMMON_KEYS, write_literal_batch
 
 
 def get_refusal(directory, *arguments):
@@ -28,13 +28,20 @@ def test_no_option_takes_the_next_argument_for_an_absent_value(tmp_path):
 
 
 def test_short_option_does_not_take_another_option(tmp_path):
-    assert "the value is missing before -sA" in get_refusal(tmp_path, "view", "-o", "-sA")
+    for option in ("-o", "-Ho"):
+        assert "the value is missing before -sA" in get_refusal(tmp_path, "view", option, "-sA")
 
 
-def test_batch_is_not_named_after_a_file_that_it_would_lack(tmp_path):
-    (tmp_path / "chr1.vcf.gz").touch()
-    message = get_refusal(tmp_path, "ingest", "--batch", "chr1.vcf.gz", "chr2.vcf.gz")
-    assert "is the batch name missing?" in message
+@pytest.mark.parametrize(
+    "option", ["--batch", "--callable", "--spill-directory", "--stats", "--position-fields"]
+)
+def test_no_option_of_ingest_takes_the_first_file(shared_cluster, tmp_path, option):
+    names = ["chr1.gvcf", "chr2.gvcf"]
+    for name in names:
+        write_literal_batch(tmp_path / name, ["A"], [f"{name[:4]}:5 A G . . GT 0/1"])
+    options = ["--unlisted=reference", *(["--batch=a"] if option != "--batch" else []), option]
+    result = shared_cluster.run_command("ingest", *options, *names, cwd=tmp_path, check=False)
+    assert (result.returncode, names[0] in result.stderr) == (1, True)
 
 
 @pytest.mark.parametrize("text", ["010", "0010", "+010"])

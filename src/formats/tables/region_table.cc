@@ -182,12 +182,14 @@ void IntervalParser::parse_skipped_line(std::string_view line) {
 
 bool IntervalParser::is_bed(const TableHeader& header) const {
   return is_bed_ || header.has_column(kBedStartColumn) ||
-         (expects_bed_ && !has_suffix_ && !header.is_present());
+         (expects_bed_ && suffix_.empty() && !header.is_present());
 }
 
 // A BED file has a header only as a comment, and has lost its name if it comes from a pipe.
 Status IntervalParser::check_coordinates(const TableHeader& header) const {
-  const bool is_table = header.is_present() && (has_suffix_ || !header.is_comment());
+  static constexpr std::string_view kTableSuffixes[] = {".csv", ".tab", ".tsv", ".txt"};
+  const bool is_table = header.is_present() &&
+                        (!header.is_comment() || std::ranges::count(kTableSuffixes, suffix_) != 0);
   if (!expects_bed_ || is_bed(header) || is_table) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "the coordinates are ambiguous; name the file *.bed if they are 0-based, or "
@@ -197,11 +199,9 @@ Status IntervalParser::check_coordinates(const TableHeader& header) const {
 Status IntervalParser::check_possible_header(const TableRow& row, const proto::Interval& interval) {
   if (row.possible_header == nullptr) return {};
   const size_t column_count = row.possible_header->get_names().size();
-  // A header may follow a label, as in "# Columns: chrom pos depth".
-  if (column_count > row.cells.size() + 1) return {};
   const Result<proto::Interval> other = parse_columns({*row.possible_header, row.cells});
   if (other ? other->SerializeAsString() == interval.SerializeAsString()
-            : column_count != row.cells.size()) {
+            : column_count != row.cells.size() || is_bed(row.header)) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,

@@ -16,7 +16,7 @@ class IntervalParser : public TableParser {
   /// `suffix` is that of get_format_suffix(). `expects_bed` is for an argument that is usually BED:
   /// a file without a suffix and a header is then BED, and one that may be either is refused.
   IntervalParser(std::string_view suffix, bool expects_bed)
-      : is_bed_(suffix == ".bed"), expects_bed_(expects_bed), has_suffix_(!suffix.empty()) {}
+      : is_bed_(suffix == ".bed"), expects_bed_(expects_bed), suffix_(suffix) {}
 
   bool is_header(const TableHeader& header) const override;
   bool is_data(const TableCells& cells) const override;
@@ -38,7 +38,7 @@ class IntervalParser : public TableParser {
 
   bool is_bed_;
   const bool expects_bed_;
-  const bool has_suffix_;
+  const std::string suffix_;
   /// Whether the third column of a table without a header row has held END so far.
   std::optional<bool> has_end_column_;
 };

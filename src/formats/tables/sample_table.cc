@@ -61,6 +61,7 @@ class SampleParser final : public TableParser {
     table_.names.push_back(FIDELIS_TRY(get_required_cell(row, index, "sample")));
     // If the header lacks its last name and not its first, the sample is one cell to the left.
     if (row.row_name) ignore_other_name(index == 0 ? *row.row_name : row.cells[index - 1]);
+    if (row.may_have_row_name) ignore_other_name(std::string(row.get_cell(index + 1)));
     if (has_groups_) return add_group(row, index);
     for (size_t other = 1; other < row.cells.size(); ++other) {
       if (!header.is_present() || header.get_names()[other].empty())

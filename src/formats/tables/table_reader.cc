@@ -62,8 +62,12 @@ struct HeaderRow {
   TableHeader header;
   std::string line;
   char separator = '\t';
-  /// A comment may be a sentence unless it has tabs or its first word follows the #.
-  bool may_be_sentence = false;
+  /// Whether a comment's first word does not directly follow its first #.
+  bool starts_as_sentence = false;
+
+  bool may_be_sentence() const {
+    return separator == ' ' || (separator != '\t' && starts_as_sentence);
+  }
 };
 
 /// Holds back the first lines until the header is found or ruled out.
@@ -125,7 +129,7 @@ class TableReader {
   /// Each of several concatenated files may have its own columns.
   void read_comment(std::string_view line) {
     std::optional<HeaderRow> header = match_header(line, /*is_comment=*/true);
-    if (header && !header->may_be_sentence) return adopt_header(std::move(*header));
+    if (header && !header->may_be_sentence()) return adopt_header(std::move(*header));
     if (header) possible_header_ = std::move(header);
     parser_.parse_skipped_line(line);
   }
@@ -142,7 +146,7 @@ class TableReader {
       TableHeader header(*cells, is_comment);
       if (!parser_.is_header(header)) continue;
       return HeaderRow{std::move(header), std::string(line), cells->size() > 1 ? separator : '\t',
-                       is_comment && separator != '\t' && names.starts_with(' ')};
+                       is_comment && names.find_first_of(" #") == 0};
     }
     return std::nullopt;
   }
@@ -166,16 +170,30 @@ class TableReader {
     return has_declared_separator ? declared_separator_ : parser_.choose_separator(line);
   }
 
+  /// Adopts or discards a comment that a row shows to be a header or a sentence.
+  void resolve_possible_header(char separator, size_t cell_count) {
+    if (!possible_header_) return;
+    const HeaderRow& comment = *possible_header_;
+    const size_t column_count = comment.header.get_names().size();
+    // A sentence does not have the commas or semicolons of a row. NumPy writes such headers.
+    const bool is_header =
+        comment.separator == ' '
+            ? !comment.starts_as_sentence && !has_rows_ && column_count <= cell_count
+            : comment.separator == separator && column_count == cell_count;
+    if (is_header) {
+      adopt_header(comment);
+    } else if (comment.starts_as_sentence && column_count > cell_count + 1) {
+      // One more word may be a label, as in "# Columns: chrom pos depth".
+      possible_header_.reset();
+    }
+  }
+
   Status parse_row(std::string_view line) {
     // Concatenated files repeat the header.
     if (line == header_.line) return {};
     const char separator = choose_separator(line);
     TableCells cells = FIDELIS_TRY(split_cells(line, separator));
-    // A sentence does not have the commas or semicolons of a row. NumPy writes such headers.
-    if (possible_header_ && separator != ' ' && possible_header_->separator == separator &&
-        possible_header_->header.get_names().size() == cells.size()) {
-      adopt_header(*possible_header_);
-    }
+    resolve_possible_header(separator, cells.size());
     TableRow row{.header = header_.header,
                  .cells = std::move(cells),
                  .separator = separator,
@@ -199,7 +217,11 @@ class TableReader {
       row.cells.erase(row.cells.begin());
       return {};
     }
-    while (row.cells.size() > column_count && row.cells.back().empty()) row.cells.pop_back();
+    row.may_have_row_name = row.cells.size() == column_count + 1 && line.starts_with('"') &&
+                            header_.line.starts_with('"');
+    const bool keeps_empty_cell = row.may_have_row_name && line.ends_with('"');
+    while (!keeps_empty_cell && row.cells.size() > column_count && row.cells.back().empty())
+      row.cells.pop_back();
     const bool is_aligned =
         row.cells.size() == column_count ||
         (row.cells.size() > column_count ? parser_.allows_extra_cells(row, row.separator)

@@ -37,6 +37,8 @@ struct TableRow {
   char separator = '\t';
   /// The first cell of a row of R, for which the header has no column. It is not in `cells`.
   std::optional<std::string> row_name;
+  /// The row may have either a name or a separator after its last cell.
+  bool may_have_row_name = false;
   /// An earlier comment that reads both as a sentence and as a header, or null.
   const TableHeader* possible_header = nullptr;
 

@@ -341,8 +341,28 @@ TEST_F(SelectionFile, ArgumentThatExpectsBedNeverMisreadsATable) {
   EXPECT_EQ(read_callable("a", "chrom,start,end\n1,5,9\n"), "1[4,9)");
   EXPECT_EQ(read_callable("a.list", "1:5-9\n"), "1[4,9)");
   EXPECT_THAT(read_callable("a.tab", "1\t5\t9\n"), HasSubstr("ambiguous"));
-  EXPECT_THAT(read_callable("a", "#chrom\tstart\tend\n1\t5\t9\n"), HasSubstr("ambiguous"));
+  for (const char* name : {"a", "a.bed3", "a.bed.sorted"}) {
+    EXPECT_THAT(read_callable(name, "#chrom\tstart\tend\n1\t5\t9\n"), HasSubstr("ambiguous"));
+  }
   EXPECT_EQ(read_genes("#chrom\tstart\tend\tgene\n1\t5\t9\tA\n", "a.tab"), "A 1[4,9)");
+}
+
+TEST_F(SelectionFile, SentenceWithColumnNamesChangesNoRegion) {
+  for (const std::string comment :
+       {"#chr position ranges of the second panel", "#chr position ranges"}) {
+    EXPECT_THAT(read_regions("a.txt", "1\t5\t9\n" + comment + "\n2\t5\t9\n"),
+                HasSubstr("is its header"));
+  }
+  for (const std::string comment :
+       {"## start of chromosome 2", "# sorted by chromosome position"}) {
+    EXPECT_EQ(read_regions("a.bed", "1\t5\t9\ta\n" + comment + "\n2\t5\t9\tb\n"), "1[5,9)2[5,9)");
+  }
+}
+
+TEST_F(SelectionFile, EmptyLastColumnDoesNotHideRowNames) {
+  EXPECT_THAT(read_samples("a.csv", "\"id\",\"x\"\n\"1\",\"7\",\"\"\n"),
+              HasSubstr("the row has 3"));
+  EXPECT_EQ(read_samples("a.csv", "\"id\",\"x\"\n\"1\",\"7\",\n"), "1//id|x|7");
 }
 
 TEST_F(SelectionFile, RefSeqLengthsHaveTheNamesOfTheirChromosomes) {

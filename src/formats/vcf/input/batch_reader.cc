@@ -291,7 +291,7 @@ Status BatchReader::add_slices(std::vector<DecodedSlice> slices) {
       input.has_stored_phase_bits |= block.has_stored_phase_bits;
       input.defines_phase_bits |=
           block.has_input_phase_bits && (!input.file->is_bcf() || source_->has_absolute_phases);
-      FIDELIS_TRY(order_checker_.check_block(block, header_.get_contigs()));
+      FIDELIS_TRY(order_checker_.check_block(block, get_dictionary().get_contigs()));
       input.record_digest.add_bytes({block.record_digests.front().bytes.data(),
                                      block.record_digests.size() * sizeof(Digest)});
       block.file_index = static_cast<uint32_t>(input_index_);
@@ -343,7 +343,7 @@ Status BatchReader::declare_names(const std::vector<UndeclaredName>& names) {
 }
 
 std::vector<uint32_t> BatchReader::get_contig_order() const {
-  return order_checker_.get_contig_order(header_.get_contigs().size());
+  return order_checker_.get_contig_order(get_dictionary().get_contigs().size());
 }
 
 Digest BatchReader::compute_content_digest() const {

@@ -41,23 +41,13 @@ Result<ParsedHeader> ParsedHeader::parse_lines(std::string_view meta_lines) {
 }
 
 Status ParsedHeader::append_line(std::string_view line, size_t max_index) const {
-  // htslib would pair the bracket of a name such as "QD<2" with those of the line.
-  constexpr std::string_view kPrefix = "##FILTER=<ID=";
-  const std::string_view name =
-      line.starts_with(kPrefix) && line.ends_with('>')
-          ? line.substr(0, std::min(line.find(','), line.size() - 1)).substr(kPrefix.size())
-          : "";
-  const bool has_bracket = name.find_first_of("<>") != std::string_view::npos;
-  std::string text = std::string(line) + '\n';
-  if (has_bracket) text.replace(kPrefix.size(), name.size(), "_");
+  const std::string text = std::string(line) + '\n';
   int size_bytes = 0;
   std::unique_ptr<bcf_hrec_t, void (*)(bcf_hrec_t*)> record(
       bcf_hdr_parse_line(pointer.get(), text.c_str(), &size_bytes), bcf_hrec_destroy);
   if (record == nullptr && size_bytes >= 0) return {};
   if (record != nullptr) FIDELIS_TRY(check_dictionary_index(*record, max_index));
-  if (record == nullptr ||
-      (has_bracket && bcf_hrec_set_val(record.get(), 0, name.data(), name.size(), 0) != 0) ||
-      bcf_hdr_add_hrec(pointer.get(), record.get()) < 0) {
+  if (record == nullptr || bcf_hdr_add_hrec(pointer.get(), record.get()) < 0) {
     return make_error(ErrorCode::kInvalidArgument, "htslib cannot parse the header line \"{:.60}\"",
                       line);
   }

@@ -17,7 +17,7 @@ struct ParsedHeader {
   /// cannot parse.
   static Result<ParsedHeader> parse_lines(std::string_view meta_lines);
 
-  /// As bcf_hdr_append(), but a FILTER's name may contain "<" and ">". A line that cannot be
+  /// A line that cannot be
   /// parsed is skipped. Errors: kInvalidArgument, also for an IDX attribute above `max_index`.
   Status append_line(std::string_view line, size_t max_index) const;
 };
