@@ -74,8 +74,9 @@ double FetchContext::estimate_hedge_gain(Duration age, const ReadCost& next) con
 }
 
 bool FetchContext::exempt_node(uint32_t node_id) {
-  if (exempt_node_ids_.size() < tuning::kMaxExemptNodeCount) exempt_node_ids_.insert(node_id);
-  return exempt_node_ids_.contains(node_id);
+  const std::string machine = fetcher.get_machine(node_id);
+  if (exempt_machines_.size() < tuning::kMaxExemptMachineCount) exempt_machines_.insert(machine);
+  return exempt_machines_.contains(machine);
 }
 
 bool FetchContext::admit_switch(uint32_t node_id, double extra_bytes) {

@@ -65,7 +65,7 @@ class FetchContext {
   GrantDirectory grants;
 
  private:
-  /// Returns whether reads may leave `node_id` without tokens, which holds for the first nodes.
+  /// Returns whether reads may leave `node_id` without tokens, which holds for the first machines.
   bool exempt_node(uint32_t node_id);
   void check_timed_reads(TimePoint now);
 
@@ -75,7 +75,7 @@ class FetchContext {
   TimePoint read_check_time_;
   /// What any request of this client takes now, whatever its node. As of the latest check.
   Duration base_latency_;
-  std::set<uint32_t> exempt_node_ids_;
+  std::set<std::string> exempt_machines_;
   Status status_;
 };
 

@@ -77,6 +77,11 @@ void RangeFetcher::update_nodes(const NodeEndpoints& endpoints) {
   mean_load_.set_disk_bytes_per_second(static_cast<float>(node_count / seconds_per_byte));
 }
 
+std::string RangeFetcher::get_machine(uint32_t node_id) const {
+  const auto found = nodes_.find(node_id);
+  return found != nodes_.end() ? found->second.endpoint.machine() : "";
+}
+
 SourceLoad RangeFetcher::get_source_load(uint32_t node_id) const {
   const auto found = nodes_.find(node_id);
   const bool is_known = found != nodes_.end();

@@ -46,6 +46,9 @@ class RangeFetcher {
   /// Whether `node_id` is known and no failure of it is suspected.
   bool is_node_healthy(uint32_t node_id);
 
+  /// Returns "" for an unknown node.
+  std::string get_machine(uint32_t node_id) const;
+
   /// Returns the load of `node_id`, or the mean load for an unknown node.
   SourceLoad get_source_load(uint32_t node_id) const;
 

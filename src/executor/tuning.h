@@ -39,9 +39,9 @@ inline constexpr double kSiteReadBytes = 64 << 10;
 inline constexpr double kMinSwitchGain = 2;
 /// With this factor, a hedge needs no tokens.
 inline constexpr double kUnbudgetedGain = 10;
-/// The nodes that one scan may avoid without tokens: the tolerated faults, and one false alarm.
-/// More slow nodes mean saturated disks, which costlier sources would load further.
-inline constexpr size_t kMaxExemptNodeCount = 4;
+/// The machines that one scan may avoid without tokens: the tolerated faults, and one false alarm.
+/// More slow machines mean saturated disks, which costlier sources would load further.
+inline constexpr size_t kMaxExemptMachineCount = 4;
 /// Bounds the latency that every source is taken to have, and replaces it at first.
 inline constexpr Duration kMinBaseLatency = 30ms;
 inline constexpr Duration kInitialLatency = 100ms;

@@ -47,7 +47,8 @@ class FailoverSimulation {
     }
     while (
         !std::ranges::all_of(reads, [](const auto& read) { return read->get_data() != nullptr; })) {
-      if (nodes->now > TimePoint(200s)) return Error{ErrorCode::kTimeout, "the reads do not end"};
+      if (nodes->now > TimePoint(timeout))
+        return Error{ErrorCode::kTimeout, "the reads do not end"};
       nodes->advance_time(2ms);
       if (other_scan_delay > 0s) other_scan.record_response(1 << 20, other_scan_delay, nodes->now);
       context.run_events(/*waits_for_event=*/false);
@@ -64,6 +65,7 @@ class FailoverSimulation {
 
   const std::shared_ptr<SimulatedNodes> nodes;
   ScanStats stats;
+  Duration timeout = 200s;
   /// The link delay of another scan of the process, if there is one.
   Duration other_scan_delay{};
 
@@ -219,7 +221,7 @@ TEST(FailoverSimulation, EquallyBusyNodesKeepTheirReads) {
 }
 
 TEST(FailoverSimulation, OnlyAFewBusyNodesAreAvoidedWithoutTokens) {
-  static_assert(SimulatedStripe::kTileCount > tuning::kMaxExemptNodeCount);
+  static_assert(SimulatedStripe::kTileCount > tuning::kMaxExemptMachineCount);
   // A new client has no tokens.
   FailoverSimulation simulation(2, 1);
   for (uint32_t index = 0; index < SimulatedStripe::kTileCount; ++index) {
@@ -229,7 +231,31 @@ TEST(FailoverSimulation, OnlyAFewBusyNodesAreAvoidedWithoutTokens) {
     load.set_disk_bytes_per_second(1e6);
   }
   EXPECT_TRUE(simulation.run_tasks().is_ok());
-  EXPECT_EQ(simulation.stats.degraded_read_count, tuning::kMaxExemptNodeCount);
+  EXPECT_EQ(simulation.stats.degraded_read_count, tuning::kMaxExemptMachineCount);
+}
+
+TEST(FailoverSimulation, AllBusyNodesOfOneMachineAreAvoidedWithoutTokens) {
+  FailoverSimulation simulation(2, 1);
+  for (uint32_t index = 0; index < SimulatedStripe::kTileCount; ++index) {
+    const uint32_t node_id = get_chunk(simulation.nodes->stripes[0], index, true).node_id();
+    proto::NodeEndpoint& endpoint = simulation.nodes->endpoints[static_cast<int>(node_id) - 1];
+    endpoint.set_machine("busy-machine");
+    endpoint.mutable_load()->set_active_user_count(100);
+    endpoint.mutable_load()->set_disk_bytes_per_second(1e6);
+  }
+  EXPECT_TRUE(simulation.run_tasks().is_ok());
+  EXPECT_EQ(simulation.stats.degraded_read_count, SimulatedStripe::kTileCount);
+}
+
+TEST(FailoverSimulation, ReadsWaitInTheQueuesOfSaturatedDisks) {
+  FailoverSimulation simulation(1, 1);
+  simulation.nodes->slow_disk_time = 130s;
+  simulation.timeout = 600s;
+  for (const proto::NodeEndpoint& endpoint : simulation.nodes->endpoints) {
+    simulation.nodes->faults[endpoint.node_id()] = NodeFault::kSlow;
+  }
+  const Result<Duration> duration = simulation.run_tasks();
+  EXPECT_TRUE(duration.is_ok()) << duration.get_error().message;
 }
 
 TEST(FailoverSimulation, CongestedLinkCausesNoSecondRead) {

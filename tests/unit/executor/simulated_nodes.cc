@@ -176,6 +176,7 @@ void SimulatedNodes::start_call(const std::string& address,
       finish_call(link_free_time_, reply);
     });
   }
+  finish_call(now + options.timeout, Error{ErrorCode::kTimeout, "timed out"});
   cancellations_.emplace_back(options.stop_token, [this, finish_call] {
     finish_call(now, Error{ErrorCode::kCancelled, "cancelled"});
   });
