@@ -14,6 +14,8 @@ using Report = proto::SupervisorReport;
 
 /// After a power cut machines boot at different speeds, and each absent one is a risk.
 constexpr Duration kAbsenceGracePeriod = 3s;
+/// A member of a new cluster that has created no log by then is not waited for.
+constexpr Duration kBootstrapTimeout = 5s;
 /// After this many, the data directory is taken to be damaged.
 constexpr int kMaxFailedStartCount = 3;
 
@@ -70,6 +72,7 @@ void LocalMember::refresh_report() {
   if (membership.epoch() != epoch_) {
     epoch_ = membership.epoch();
     stop_process();
+    bootstrap_timer_ = {};
     is_database_damaged_ = false;
     failed_start_count_ = exit_count_ = 0;
   } else if (process_ && (member == nullptr || !is_same_member(*member, wal_.member_id) ||
@@ -104,7 +107,9 @@ void LocalMember::refresh_report() {
     report.set_is_running(process_ != nullptr);
     report.set_has_leader(status.leader_id != 0);
     report.set_is_leader(status.leader_id != 0 && status.leader_id == status.member_id);
-    report.set_has_data(has_log && !is_database_damaged_ && !is_failing);
+    report.set_has_data(has_log && !is_database_damaged_ && !is_failing &&
+                        !start_monitor_.is_excluded());
+    report.set_is_unresponsive(start_monitor_.is_unresponsive());
     report.set_last_term(has_log ? get_reported_wal().last_term : 0);
     report.set_last_index(has_log ? get_reported_wal().last_index : 0);
   });
@@ -146,10 +151,20 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
   const auto leader = std::ranges::find_if(reports, &Report::is_leader);
   const bool has_leader = std::ranges::any_of(reports, &Report::has_leader);
   const bool is_member = find_member(membership, config_.supervisor_address) != nullptr;
+  if (is_member && start_monitor_.assess_round(reports)) {
+    log_warning("the etcd member takes no part in the election, and yields to the next");
+    stop_process();
+    return true;
+  }
+  const bool has_had_leader = std::ranges::any_of(
+      reports, [](const Report& report) { return report.last_term() > kBootstrapTerm; });
+  const Duration bootstrap_duration = bootstrap_timer_.update_condition(
+      std::ssize(reports) == membership.members_size() && !has_had_leader, directory_.get_time());
   const Duration stop_duration = Clock::now() - change_time_;
   StartDecision decision =
       has_leader ? StartDecision::kWait
-                 : decide_start(own_report, reports, stop_duration > kAbsenceGracePeriod);
+                 : decide_start(own_report, reports, stop_duration > kAbsenceGracePeriod,
+                                1 + (bootstrap_duration / kBootstrapTimeout));
   // The initial voters may all have become standbys of a cluster that exists.
   if (directory_.awaits_membership() && !has_leader) decision = StartDecision::kTooFewLogs;
 
@@ -164,8 +179,6 @@ bool LocalMember::try_start(const std::vector<Report>& peer_reports) {
     }
   }
   if (!status) log_info("the etcd member cannot start yet: {}", status.get_error().message);
-  const bool has_had_leader = std::ranges::any_of(
-      reports, [](const Report& report) { return report.last_term() > kBootstrapTerm; });
   if (!has_leader && has_had_leader) return has_certain_quorum(membership, reports);
   return decision != StartDecision::kTooFewLogs;
 }
@@ -241,6 +254,8 @@ Status LocalMember::start_without_quorum(const std::vector<Report>& reports, boo
     own_report.set_cold_start_id(own_report.cold_start_id() + 1 + (generate_random_id() >> 24));
     own_report.clear_consistent_members();
     for (const Report& report : reports) {
+      // The log of a member that is unfit to start may be longer than the next leader's.
+      if (!report.has_data() && report.last_term() > kBootstrapTerm) continue;
       own_report.add_consistent_members(report.candidate().supervisor_address());
     }
   });

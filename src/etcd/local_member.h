@@ -9,6 +9,7 @@
 #include "etcd/etcd_wal.h"
 #include "etcd/membership_policy.h"
 #include "etcd/peer_directory.h"
+#include "etcd/start_monitor.h"
 
 namespace fidelis {
 
@@ -56,6 +57,9 @@ class LocalMember {
   EtcdAdmin& admin_;
   const MemberStateListener report_state_;
 
+  StartMonitor start_monitor_{config_, directory_};
+  /// Runs while all members answer and none has seen an election.
+  ConditionTimer bootstrap_timer_;
   uint64_t epoch_ = 0;
   WalSummary wal_;
   WalSummary former_wal_;

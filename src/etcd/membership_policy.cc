@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <utility>
 
 #include "etcd/etcd_config.h"
 
@@ -18,12 +19,19 @@ auto get_rank(const Report& report) {
 
 /// A new etcd member asks its peers, in the order of their URLs, whether it has run before, and
 /// waits a second for each that is itself still asking. So the first in that order starts alone.
-StartDecision decide_bootstrap(const Report& own_report, const std::vector<Report>& reports) {
-  const Report& first_report = *std::ranges::min_element(
-      reports, {}, [](const Report& report) { return report.candidate().peer_address(); });
-  const bool is_first =
-      first_report.candidate().peer_address() == own_report.candidate().peer_address();
-  return is_first || first_report.has_data() ? StartDecision::kBootstrap : StartDecision::kWait;
+StartDecision decide_bootstrap(const Report& own_report, const std::vector<Report>& reports,
+                               size_t starter_count) {
+  const auto is_starter = [&](const Report& report) {
+    return std::cmp_less(std::ranges::count_if(reports,
+                                               [&](const Report& other) {
+                                                 return other.candidate().peer_address() <
+                                                        report.candidate().peer_address();
+                                               }),
+                         starter_count);
+  };
+  const bool has_started = std::ranges::any_of(
+      reports, [&](const Report& report) { return report.has_data() && is_starter(report); });
+  return has_started || is_starter(own_report) ? StartDecision::kBootstrap : StartDecision::kWait;
 }
 
 bool is_learner(const proto::Membership& membership, const Report& report) {
@@ -50,14 +58,14 @@ bool has_certain_quorum(const proto::Membership& membership, const std::vector<R
 }
 
 StartDecision decide_start(const Report& own_report, const std::vector<Report>& reports,
-                           bool is_grace_period_over) {
+                           bool is_grace_period_over, size_t bootstrap_starter_count) {
   const proto::Membership& membership = own_report.membership();
   const int member_count = membership.members_size();
   const bool is_complete = std::ssize(reports) == member_count;
   if (is_complete && std::ranges::all_of(reports, [](const Report& report) {
         return report.last_term() <= kBootstrapTerm;
       })) {
-    return decide_bootstrap(own_report, reports);
+    return decide_bootstrap(own_report, reports, bootstrap_starter_count);
   }
   if (std::ranges::count_if(reports, &Report::has_data) < get_min_quorum_count(membership)) {
     return StartDecision::kTooFewLogs;

@@ -34,9 +34,10 @@ bool has_certain_quorum(const proto::Membership& membership,
 
 /// Decides for a stopped member while no leader exists. `reports` are those of the members that
 /// answered, `own_report` among them. `is_grace_period_over` permits a start with absent members.
+/// A new cluster is started by the first `bootstrap_starter_count` members.
 StartDecision decide_start(const proto::SupervisorReport& own_report,
                            const std::vector<proto::SupervisorReport>& reports,
-                           bool is_grace_period_over);
+                           bool is_grace_period_over, size_t bootstrap_starter_count = 1);
 
 /// Whether `offered` replaces `current`.
 bool is_newer_membership(const proto::Membership& offered, const proto::Membership& current);

@@ -14,6 +14,8 @@ namespace {
 using Report = proto::SupervisorReport;
 
 constexpr Duration kProbeTimeout = 1s;
+/// The supervisor refreshes its report in each round, unless it is blocked, as on a hung disk.
+constexpr Duration kMaxOwnReportAge = 20s;
 
 }  // namespace
 
@@ -48,8 +50,7 @@ Result<std::unique_ptr<PeerDirectory>> PeerDirectory::start_directory(const Etcd
       {.listen_address = listen_address.format_address(), .tls = config.tls}));
   directory->server_->add_async_method<Report>(
       Access::kServerOnly, [self = directory.get()](const Report& report, const auto& call) {
-        self->record_report(report);
-        call->send_response(self->get_own_report());
+        self->answer_probe(report, *call);
       });
   return directory;
 }
@@ -145,6 +146,13 @@ void PeerDirectory::offer_membership(const proto::Membership& membership) {
     own_report_.set_last_term(0);
     own_report_.set_last_index(0);
   }
+  // Every supervisor counts, because each learner's start moves the leadership.
+  for (const proto::EtcdMember& member : own_report_.membership().members()) {
+    const std::string& address = member.candidate().supervisor_address();
+    if (member.is_learner() && find_member(membership, address) == nullptr) {
+      ++peers_[address].failed_learner_count;
+    }
+  }
   *own_report_.mutable_membership() = membership;
   membership_hash_ = std::hash<std::string>()(membership.SerializeAsString());
 }
@@ -154,16 +162,35 @@ std::map<std::string, PeerState> PeerDirectory::list_peers() const {
   return peers_;
 }
 
-void PeerDirectory::record_report(const Report& report) {
+bool PeerDirectory::is_inactive(const PeerState& peer) const {
+  return peer.inactivity_start_time && get_time() - *peer.inactivity_start_time > kOneWayDuration;
+}
+
+void PeerDirectory::answer_probe(const Report& report, ServerCall& call) {
+  record_report(report, /*is_request=*/true);
+  const MutexLock lock(mutex_);
+  if (get_time() - peers_[config_.supervisor_address].report_time > kMaxOwnReportAge) {
+    return call.send_error({ErrorCode::kUnavailable, "the etcd supervisor is blocked"});
+  }
+  call.send_response(own_report_);
+}
+
+void PeerDirectory::record_report(const Report& report, bool is_request) {
   offer_membership(report.membership());
   const MutexLock lock(mutex_);
   merge_cold_start(report, own_report_);
   PeerState& peer = peers_[report.candidate().supervisor_address()];
   peer.report = report;
   peer.report_time = get_time();
-  if (report.has_leader()) peer.healthy_time = peer.report_time;
+  if (is_request) {
+    peer.request_time = peer.report_time;
+  } else {
+    peer.inactivity_start_time.reset();
+  }
+  if (report.has_leader() && !is_inactive(peer)) peer.healthy_time = peer.report_time;
   if (!find_member(own_report_.membership(), report.candidate().supervisor_address())) {
     peer.standby_time = peer.report_time;
+    peer.inactivity_start_time.reset();
   }
 }
 
@@ -171,6 +198,7 @@ void PeerDirectory::record_inactivity(const std::string& address) {
   const MutexLock lock(mutex_);
   const auto peer = peers_.find(address);
   if (peer == peers_.end()) return;
+  if (!peer->second.inactivity_start_time) peer->second.inactivity_start_time = get_time();
   peer->second.report.set_has_leader(false);
   peer->second.report.set_is_leader(false);
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -25,12 +26,21 @@ struct PeerState {
   TimePoint healthy_time;
   /// When it last reported without being a member.
   TimePoint standby_time;
+  /// When its latest probe arrived.
+  TimePoint request_time;
+  /// Since when it has answered no probe as a member.
+  std::optional<TimePoint> inactivity_start_time;
+  /// How often it was removed as a learner.
+  unsigned failed_learner_count = 0;
 };
 
 /// Exchanges reports with the other supervisors, and keeps the newest membership among them in
 /// memory and on disk. Thread-safe.
 class PeerDirectory {
  public:
+  /// A link that has carried probes in only one direction for this long counts as failed.
+  static constexpr Duration kOneWayDuration = 5s;
+
   /// `config` must outlive the directory.
   static Result<std::unique_ptr<PeerDirectory>> start_directory(const EtcdConfig& config);
   ~PeerDirectory();
@@ -55,12 +65,15 @@ class PeerDirectory {
 
   /// Every supervisor that has been heard from, this one included, by supervisor address.
   std::map<std::string, PeerState> list_peers() const;
+  /// Whether `peer` has stopped answering, whether or not its own probes arrive.
+  bool is_inactive(const PeerState& peer) const;
   /// Excludes stalls of this process, during which it cannot hear from a peer.
   TimePoint get_time() const { return clock_.get_time(); }
 
  private:
   explicit PeerDirectory(const EtcdConfig& config);
-  void record_report(const proto::SupervisorReport& report);
+  void answer_probe(const proto::SupervisorReport& report, ServerCall& call);
+  void record_report(const proto::SupervisorReport& report, bool is_request = false);
   void record_inactivity(const std::string& address);
   void save_membership();
 

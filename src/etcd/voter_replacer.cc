@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kReportLifetime = 3s;
 /// A learner may have to fetch a snapshot of several gigabytes.
 constexpr Duration kLearnerTimeout = 10min;
+/// By then its etcd must run and answer.
+constexpr Duration kLearnerStartTimeout = 20s;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ Result<bool> VoterReplacer::reconcile_members(EtcdAdmin& admin) {
   }
   FIDELIS_TRY(publish_members(admin));
   const Assessment assessment = assess_candidates();
+  FIDELIS_TRY(resign_unreachable_leadership(admin, assessment));
   const auto change = plan_membership_change(assessment.members, assessment.standbys);
   if (!change) return std::ssize(assessment.members) > kVoterCount;
   // Only the majorities of two consecutive memberships are sure to intersect (RevisionQuorum).
@@ -85,6 +88,24 @@ Status VoterReplacer::check_voters() const {
                     fmt::join(machines, ", "));
 }
 
+/// A leader that nobody can call would never replace itself, and no member could join through it.
+Status VoterReplacer::resign_unreachable_leadership(EtcdAdmin& admin,
+                                                    const Assessment& assessment) {
+  MutexLock lock(mutex_);
+  TimePoint request_time = observation_start_;
+  lock.unlock();
+  for (const auto& [address, peer] : directory_.list_peers()) {
+    request_time = std::max(request_time, peer.request_time);
+  }
+  if (directory_.get_time() - request_time < PeerDirectory::kOneWayDuration) return {};
+  for (const MemberHealth& health : assessment.members) {
+    if (!health.is_healthy || health.is_leader || health.member.is_learner()) continue;
+    FIDELIS_TRY(apply_change(admin, {MembershipChange::Kind::kMoveLeader, health.member}));
+    return make_error(ErrorCode::kUnavailable, "no supervisor's probe reaches this machine");
+  }
+  return {};
+}
+
 int VoterReplacer::count_healthy_voters() const {
   return static_cast<int>(std::ranges::count_if(
       assess_candidates().members,
@@ -109,9 +130,16 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
       assessment.standbys.push_back(peer.report.candidate());
     }
   }
+  std::ranges::sort(assessment.standbys, {}, [&](const proto::Candidate& standby) {
+    return std::pair(peers[standby.supervisor_address()].failed_learner_count,
+                     standby.supervisor_address());
+  });
   for (const auto& member : membership.members()) {
     const PeerState& peer = peers[member.candidate().supervisor_address()];
-    const bool is_reachable = is_recent(peer.report_time);
+    const bool is_reachable = is_recent(peer.report_time) && !directory_.is_inactive(peer);
+    const Duration learner_timeout = peer.report.is_running() && !peer.report.is_unresponsive()
+                                         ? kLearnerTimeout
+                                         : kLearnerStartTimeout;
     const Duration unhealthy_duration =
         directory_.get_time() - std::max(peer.healthy_time, observation_start_);
     const bool is_healthy = is_reachable && peer.report.has_leader();
@@ -119,7 +147,7 @@ VoterReplacer::Assessment VoterReplacer::assess_candidates() const {
         member.is_learner()
             ? !is_reachable ||
                   directory_.get_time() - std::max(peer.standby_time, observation_start_) >
-                      kLearnerTimeout
+                      learner_timeout
             : unhealthy_duration > timeout;
     assessment.members.push_back(
         {.member = member,

@@ -33,6 +33,7 @@ class VoterReplacer {
   bool is_recent(TimePoint time) const;
   Assessment assess_candidates() const;
   Status adopt_unsupervised_leadership(EtcdAdmin& admin);
+  Status resign_unreachable_leadership(EtcdAdmin& admin, const Assessment& assessment);
   Status publish_members(EtcdAdmin& admin);
   Result<proto::Membership> read_membership(EtcdAdmin& admin) const;
   Status apply_change(EtcdAdmin& admin, const MembershipChange& change) const;

@@ -12,6 +12,9 @@
 namespace fidelis {
 namespace {
 
+/// No wait of a CoordinatorCall lasts over 1 s.
+constexpr Duration kMinPauseDuration = 4s;
+
 thread_local std::stop_token scope_stop_token;
 
 /// The calls of one request, at most one per coordinator at a time. Their callbacks share it.
@@ -135,14 +138,18 @@ class CoordinatorCall {
   }
 
  private:
-  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy.
-  Duration get_remaining_time() const FIDELIS_REQUIRES(attempts_->mutex) {
+  /// The timeout of a scan restarts whenever a coordinator reports that it is only busy, and
+  /// that of any read after a pause of this process.
+  Duration get_remaining_time() FIDELIS_REQUIRES(attempts_->mutex) {
+    const TimePoint now = Clock::now();
+    const bool was_paused = now - std::exchange(check_time_, now) > kMinPauseDuration;
+    if (was_paused && request_.method.kind == MethodKind::kRead) start_time_ = now;
     const TimePoint start =
         is_scan_ ? std::max(start_time_, attempts_->last_busy_time) : start_time_;
-    return request_.timeout - (Clock::now() - start);
+    return request_.timeout - (now - start);
   }
 
-  bool has_ended() const FIDELIS_REQUIRES(attempts_->mutex) {
+  bool has_ended() FIDELIS_REQUIRES(attempts_->mutex) {
     return attempts_->final_reply || get_remaining_time() <= Duration::zero();
   }
 
@@ -198,7 +205,7 @@ class CoordinatorCall {
         timeout = tuning::kQueuedPollInterval;
       // The inactivity does not grow while the I/O thread is stalled.
       const TimePoint wait_start_time = Clock::now();
-      attempts_->condition.wait_for(attempts_->mutex, std::max<Duration>(timeout, 2ms));
+      attempts_->condition.wait_for(attempts_->mutex, std::clamp<Duration>(timeout, 2ms, 1s));
       if (is_scan_ && queued_call_index) start_time_ += Clock::now() - wait_start_time;
     }
   }
@@ -256,6 +263,7 @@ class CoordinatorCall {
   const bool is_scan_ = request_.method.priority == MethodPriority::kScan;
   /// Advances while a scan is queued, so that time does not count towards its timeout.
   TimePoint start_time_ = Clock::now();
+  TimePoint check_time_ = start_time_;
   const std::shared_ptr<Attempts> attempts_ = std::make_shared<Attempts>();
   /// A needless hedge costs an overloaded cluster a handshake, which is as much as 8 plans.
   const Duration recent_latency_ = budget_.get_recent_latency();

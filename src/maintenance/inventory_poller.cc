@@ -26,14 +26,17 @@ void InventoryPoller::poll_nodes(std::span<const NodeStatus> nodes, int64_t revi
       apply_inventory(node.record.node_id(),
                       Error{ErrorCode::kUnavailable, "its certificate has expired"}, revision);
     }
-    if (state.has_short_timeout && state.is_polling &&
-        rpc_client_.get_inactivity_duration(node.record.address()) >= kShortInactivityTimeout) {
+    const bool is_poll_unanswered =
+        state.is_polling &&
+        rpc_client_.get_inactivity_duration(node.record.address()) >= kShortInactivityTimeout;
+    if (state.has_short_timeout && is_poll_unanswered) {
       apply_inventory(node.record.node_id(),
                       Error{ErrorCode::kUnavailable, "it answers neither scans nor a poll"},
                       revision);
     }
     const NodeInventory* inventory = table_.get_inventories().find_node(node.record.node_id());
-    if (inventory->unreachable_since && !node.is_live) {
+    // Each poll of a node that only sends heartbeats would outlast the wait for a refresh.
+    if (inventory->unreachable_since && (!node.is_live || is_poll_unanswered)) {
       state.completed_refresh = requested_refresh_;
     } else if (!state.is_polling && is_poll_due(node, state)) {
       start_poll(node, state, revision);

@@ -1,0 +1,93 @@
+#include "etcd/start_monitor.h"
+
+#include <algorithm>
+#include <span>
+
+#include "etcd/https_client.h"
+#include "etcd/membership_policy.h"
+
+namespace fidelis {
+namespace {
+
+using Report = proto::SupervisorReport;
+
+constexpr Duration kOneWayTimeout = 10s;
+constexpr Duration kFirstProbeDelay = 5s;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kProbeTimeout = 2s;
+/// Doubles with each exclusion, so that a member that is only slow starts in the end.
+constexpr Duration kBlockingTimeout = 10s;
+constexpr int kMaxDoublingCount = 6;
+/// Long enough for 3 faulty members to be excluded in turn.
+constexpr Duration kExclusionDuration = 120s;
+
+}  // namespace
+
+bool StartMonitor::assess_round(const std::vector<Report>& reports) {
+  const Report& own_report = reports.back();
+  const TimePoint now = directory_.get_time();
+  const bool has_leader = std::ranges::any_of(reports, &Report::has_leader);
+  if (own_report.has_leader()) exclusion_count_ = 0;
+  if (has_leader || std::ranges::count_if(reports, &Report::has_data) <
+                        get_min_quorum_count(own_report.membership())) {
+    exclusion_end_time_ = {};
+  }
+  is_partitioned_ =
+      one_way_timer_.update_condition(!own_report.is_running() && has_only_incoming_probes(reports),
+                                      now) > kOneWayTimeout;
+
+  if (leaderless_timer_.update_condition(own_report.is_running() && !own_report.has_leader(), now) <
+      kFirstProbeDelay) {
+    is_unresponsive_ = false;
+    blocking_timer_ = {};
+    return false;
+  }
+  if (now < next_probe_time_) return false;
+  is_unresponsive_ = !probe_peer_port(own_report);
+  const Duration blocking_duration =
+      blocking_timer_.update_condition(!has_leader && blocks_election(reports), now);
+  next_probe_time_ = directory_.get_time() + kProbeInterval;
+  if (blocking_duration < kBlockingTimeout * (1 << exclusion_count_)) return false;
+  exclusion_count_ = std::min(exclusion_count_ + 1, kMaxDoublingCount);
+  exclusion_end_time_ = now + kExclusionDuration;
+  return true;
+}
+
+bool StartMonitor::is_excluded() const {
+  return is_partitioned_ || directory_.get_time() < exclusion_end_time_;
+}
+
+/// The others then count on this member, which never sees enough logs to start.
+bool StartMonitor::has_only_incoming_probes(const std::vector<Report>& reports) const {
+  const proto::Membership& membership = reports.back().membership();
+  const auto caller_count = std::ranges::count_if(directory_.list_peers(), [&](const auto& peer) {
+    return find_member(membership, peer.first) != nullptr &&
+           directory_.get_time() - peer.second.request_time < PeerDirectory::kOneWayDuration;
+  });
+  const int quorum_count = get_min_quorum_count(membership);
+  return std::ssize(reports) < quorum_count && caller_count + 1 >= quorum_count;
+}
+
+/// Holds only while a stopped member could start instead, and another running one works.
+bool StartMonitor::blocks_election(const std::vector<Report>& reports) const {
+  const auto peers = std::span(reports).first(reports.size() - 1);
+  const auto is_spare = [](const Report& peer) { return peer.has_data() && !peer.is_running(); };
+  const auto is_working = [](const Report& peer) {
+    return peer.is_running() && !peer.is_unresponsive();
+  };
+  if (std::ranges::none_of(peers, is_spare) || std::ranges::none_of(peers, is_working)) {
+    return false;
+  }
+  return is_unresponsive_ || std::ranges::none_of(peers, [&](const Report& peer) {
+           return is_working(peer) && probe_peer_port(peer);
+         });
+}
+
+/// Unlike the client port, it answers before the first quorum. Any HTTP status will do.
+bool StartMonitor::probe_peer_port(const Report& report) const {
+  return HttpsClient(report.candidate().peer_address(), config_.tls)
+      .post_request("/version", "", kProbeTimeout)
+      .is_ok();
+}
+
+}  // namespace fidelis

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "etcd/peer_directory.h"
+
+namespace fidelis {
+
+/// Measures for how long a condition has held at every update.
+class ConditionTimer {
+ public:
+  Duration update_condition(bool holds, TimePoint now) {
+    start_time_ = holds ? std::optional(start_time_.value_or(now)) : std::nullopt;
+    return now - start_time_.value_or(now);
+  }
+
+ private:
+  std::optional<TimePoint> start_time_;
+};
+
+/// Finds out whether this machine blocks a start without a quorum, in which the other voters wait
+/// for exactly the selected members. Use it on the supervisor's thread.
+class StartMonitor {
+ public:
+  StartMonitor(const EtcdConfig& config, const PeerDirectory& directory)
+      : config_(config), directory_(directory) {}
+
+  /// `reports` are those of the members that answered, with the own one last. Returns whether the
+  /// running member must be stopped. May block for seconds while that has no leader.
+  bool assess_round(const std::vector<proto::SupervisorReport>& reports);
+
+  /// Whether the others are to start as if this member were absent.
+  bool is_excluded() const;
+  /// Whether the member has run for seconds without a leader, and does not answer on its peer port.
+  bool is_unresponsive() const { return is_unresponsive_; }
+
+ private:
+  bool has_only_incoming_probes(const std::vector<proto::SupervisorReport>& reports) const;
+  bool blocks_election(const std::vector<proto::SupervisorReport>& reports) const;
+  bool probe_peer_port(const proto::SupervisorReport& report) const;
+
+  const EtcdConfig& config_;
+  const PeerDirectory& directory_;
+  ConditionTimer one_way_timer_;
+  ConditionTimer leaderless_timer_;
+  ConditionTimer blocking_timer_;
+  TimePoint next_probe_time_;
+  TimePoint exclusion_end_time_;
+  /// Since this member last had a leader.
+  int exclusion_count_ = 0;
+  bool is_partitioned_ = false;
+  bool is_unresponsive_ = false;
+};
+
+}  // namespace fidelis
