@@ -20,23 +20,64 @@ constexpr size_t kLiveMachineCount = 8;
 /// A fenced node sends its heartbeats to the new voters, and so looks dead to the former ones.
 constexpr size_t kUnresponsiveMachineCount = 4;
 
-/// Returns one node's address per machine. The choice is stable, which keeps the connections few.
-std::vector<std::string> select_addresses(std::vector<NodeStatus> nodes) {
+/// Returns every node of some machines. The choice is stable, which keeps the connections few.
+std::vector<proto::NodeRecord> select_nodes(std::vector<NodeStatus> nodes) {
   std::ranges::sort(nodes, {}, [](const auto& node) { return mix_bits(node.record.node_id()); });
-  std::vector<std::string> addresses;
   std::set<std::string> machines;
   for (const bool is_live : {true, false}) {
     const size_t max_count =
-        addresses.size() + (is_live ? kLiveMachineCount : kUnresponsiveMachineCount);
+        machines.size() + (is_live ? kLiveMachineCount : kUnresponsiveMachineCount);
     for (const NodeStatus& node : nodes) {
-      if (node.is_live == is_live && addresses.size() < std::max(max_count, kLiveMachineCount) &&
-          machines.insert(node.record.machine()).second) {
-        addresses.push_back(node.record.address());
+      if (node.is_live == is_live && machines.size() < std::max(max_count, kLiveMachineCount)) {
+        machines.insert(node.record.machine());
       }
     }
   }
-  return addresses;
+  std::vector<proto::NodeRecord> records;
+  for (NodeStatus& node : nodes) {
+    if (machines.contains(node.record.machine())) records.push_back(std::move(node.record));
+  }
+  return records;
 }
+
+using FenceReplies = ReplyCollector<proto::GetFenceResponse>;
+
+FenceReplies request_fences(RpcClient& rpc_client, const std::vector<proto::NodeRecord>& nodes) {
+  std::vector<std::string> addresses;
+  addresses.reserve(nodes.size());
+  for (const proto::NodeRecord& node : nodes) addresses.push_back(node.address());
+  return {rpc_client, addresses, proto::GetFenceRequest(), kProbeTimeout};
+}
+
+/// What some nodes have answered so far.
+struct FenceAnswers {
+  FenceAnswers(const std::vector<proto::NodeRecord>& nodes, const FenceReplies& replies) {
+    std::set<uint32_t> node_ids;
+    for (const proto::GetFenceResponse& fence : replies.get_responses()) {
+      node_ids.insert(fence.node_id());
+      highest_epoch_number = std::max(highest_epoch_number, fence.epoch_number());
+    }
+    std::set<std::string> machines;
+    for (const proto::NodeRecord& node : nodes) {
+      if (node_ids.contains(node.node_id()) && machines.insert(node.machine()).second) {
+        representatives.push_back(node);
+      }
+    }
+    // Only a sibling may have got a machine's fence. A few dead disks must not stop the reads, so
+    // that counts once most nodes are out of reach, as on the smaller side of a partition.
+    if (2 * node_ids.size() < nodes.size()) {
+      for (const proto::NodeRecord& node : nodes) {
+        if (!node_ids.contains(node.node_id())) machines.erase(node.machine());
+      }
+    }
+    machine_count = machines.size();
+  }
+
+  /// One node of each machine that has answered.
+  std::vector<proto::NodeRecord> representatives;
+  size_t machine_count = 0;
+  uint32_t highest_epoch_number = 0;
+};
 
 }  // namespace
 
@@ -47,7 +88,10 @@ EpochLease::EpochLease(const NodeRegistry& registry, RpcClient& rpc_client)
 
 Status EpochLease::check_lease(uint32_t epoch_number) {
   const TimePoint call_time = Clock::now();
-  if (is_lease_valid(get_latest_probe(), epoch_number, call_time)) return {};
+  // The clock may have stood still since the latest probe, as during a suspend.
+  if (is_lease_valid(get_latest_probe(), epoch_number, call_time) && confirm_epoch(epoch_number)) {
+    return {};
+  }
   const FenceProbe probe = FIDELIS_TRY(renewal_.get_result());
   if (is_lease_valid(probe, epoch_number, call_time)) return {};
   if (probe.highest_epoch_number > epoch_number) {
@@ -66,22 +110,30 @@ FenceProbe EpochLease::get_latest_probe() const {
   return latest_probe_;
 }
 
+bool EpochLease::confirm_epoch(uint32_t epoch_number) const {
+  MutexLock lock(mutex_);
+  const std::vector<proto::NodeRecord> nodes = representatives_;
+  lock.unlock();
+  FenceReplies replies = request_fences(rpc_client_, nodes);
+  replies.wait_for_count(kToleratedLossCount + 1, kProbeTimeout);
+  const FenceAnswers answers(nodes, replies);
+  return answers.machine_count > kToleratedLossCount &&
+         answers.highest_epoch_number <= epoch_number;
+}
+
 FenceProbe EpochLease::probe_fences() {
-  FenceProbe probe{.start_time = Clock::now()};
-  const std::vector<NodeStatus> nodes = registry_.list_nodes();
-  ReplyCollector<proto::GetFenceResponse> replies(rpc_client_, select_addresses(nodes),
-                                                  proto::GetFenceRequest(), kProbeTimeout);
+  const TimePoint start_time = Clock::now();
+  const std::vector<proto::NodeRecord> nodes = select_nodes(registry_.list_nodes());
+  FenceReplies replies = request_fences(rpc_client_, nodes);
   replies.wait_for_count(kToleratedLossCount + 1, kProbeTimeout);
   replies.wait_for_all(kExtraReplyTimeout);
-  std::set<std::string> machines;
-  for (const proto::GetFenceResponse& fence : replies.get_responses()) {
-    for (const NodeStatus& node : nodes) {
-      if (node.record.node_id() == fence.node_id()) machines.insert(node.record.machine());
-    }
-    probe.highest_epoch_number = std::max(probe.highest_epoch_number, fence.epoch_number());
+  if (FenceAnswers(nodes, replies).machine_count <= kToleratedLossCount) {
+    replies.wait_for_all(start_time + kProbeTimeout - Clock::now());
   }
-  probe.machine_count = machines.size();
+  FenceAnswers answers(nodes, replies);
+  const FenceProbe probe{start_time, answers.machine_count, answers.highest_epoch_number};
   const MutexLock lock(mutex_);
+  representatives_ = std::move(answers.representatives);
   return latest_probe_ = probe;
 }
 

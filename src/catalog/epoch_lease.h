@@ -15,8 +15,8 @@ class EpochLease {
  public:
   EpochLease(const NodeRegistry& registry, RpcClient& rpc_client);
 
-  /// Succeeds if no epoch after `epoch_number` had acknowledged a change before the call. Asks the
-  /// nodes only when the lease has expired. Errors: kUnavailable.
+  /// Succeeds if no epoch after `epoch_number` had acknowledged a change before the call. Waits for
+  /// new answers of 4 machines. Errors: kUnavailable.
   Status check_lease(uint32_t epoch_number);
 
   /// Whether the latest probe found an epoch after `epoch_number`.
@@ -26,12 +26,16 @@ class EpochLease {
 
  private:
   FenceProbe get_latest_probe() const;
+  /// Asks `representatives_` again, and waits only for the first 4.
+  bool confirm_epoch(uint32_t epoch_number) const;
   FenceProbe probe_fences();
 
   const NodeRegistry& registry_;
   RpcClient& rpc_client_;
   mutable Mutex mutex_;
   FenceProbe latest_probe_ FIDELIS_GUARDED_BY(mutex_);
+  /// One node of each machine that answered that probe.
+  std::vector<proto::NodeRecord> representatives_ FIDELIS_GUARDED_BY(mutex_);
   SharedRequest<FenceProbe> renewal_{[this] { return probe_fences(); }};
   PeriodicTask renewal_task_;
 };

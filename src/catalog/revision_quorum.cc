@@ -60,9 +60,7 @@ RevisionQuorum::RevisionQuorum(Catalog& catalog, VoterCheck& voter_check, RpcSer
 }
 
 Result<SnapshotPointer> RevisionQuorum::read_snapshot(TimePoint arrival_time) {
-  SnapshotPointer snapshot = FIDELIS_TRY(read_.get_result(arrival_time));
-  FIDELIS_TRY(check_lease_(get_epoch_number(snapshot->get_epoch())));
-  return snapshot;
+  return read_.get_result(arrival_time);
 }
 
 Result<SnapshotPointer> RevisionQuorum::read_confirmed_snapshot() {
@@ -82,6 +80,7 @@ Result<SnapshotPointer> RevisionQuorum::read_confirmed_snapshot() {
     snapshot = FIDELIS_TRY(catalog_.wait_for_revision(load->snapshot->get_revision(), timeout_));
   }
   FIDELIS_TRY(confirm_revision(snapshot->get_mod_revision(kHeadKey)));
+  FIDELIS_TRY(check_lease_(get_epoch_number(snapshot->get_epoch())));
   return snapshot;
 }
 

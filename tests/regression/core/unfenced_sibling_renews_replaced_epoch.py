@@ -1,8 +1,8 @@
 """VIS1, VIS4, WDR1: nodes that missed a fence renew the lease of a replaced catalog.
 
-Each of 11 machines has 2 nodes. On 4 voters, the coordinator, etcd and node-1 are paused, and
-node-0 answers for the machine, so `recover-catalog` succeeds without --allow-incomplete. A
-withdrawal is acknowledged. The 4 machines are then partitioned from the other servers, their
+Each of 11 machines has 2 nodes. On 4 voters, node-1 is paused until the machine list lacks it,
+and then the coordinator and etcd are too. So `recover-catalog` succeeds without --allow-incomplete.
+A withdrawal is acknowledged. The 4 machines are then partitioned from the other servers, their
 node-0 ends, and the paused processes resume. They serve the former catalog.
 --control does not pause node-1.
 """
@@ -22,6 +22,7 @@ from common import (
     write_batch,
 )
 
+from harness import wait_until
 from harness.client_config import write_client_config
 from harness.deployment import read_server_config
 
@@ -31,6 +32,12 @@ def check_promise(directory, exit_stack):
     cluster, machines = faults.cluster, faults.machines[:4]
     cluster.ingest_batch("first", write_batch(directory, "first"), "--threads=2", wait=True)
     servers = ["coordinator", "etcd"] + ([] if IS_CONTROL else ["node-1"])
+    if not IS_CONTROL:
+        paths = list(cluster.directory.glob("machines/*/chunks/node-0/records/machines.record"))
+        # Each node ID takes one byte.
+        expected_size = paths[0].stat().st_size - len(machines)
+        signal_servers(cluster, machines, ["node-1"], signal.SIGSTOP)
+        wait_until(lambda: all(path.stat().st_size == expected_size for path in paths))
     # Otherwise the new epoch would wait in the paused coordinators' sockets.
     faults.packet_filter.drop_packets(
         "original",

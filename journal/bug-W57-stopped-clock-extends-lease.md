@@ -1,0 +1,21 @@
+# W57: voters whose clocks stopped during a pause served a replaced catalog
+
+**Found by** a model that tested the core.
+
+**Symptom.** 4 voters were suspended through a recovery and a withdrawal. When they resumed, `samples` listed the withdrawn sample.
+
+**Cause.** A read trusted the nodes' fences for 3 s of the monotonic clock, which stands still in a suspend.
+
+**Fix.** Each round of reads also asks one node of up to 12 machines for its fence, and waits for the first 4. All but 3
+machines have the fence, so that needs no clock. The timed probe stays, because it waits for more machines, and so usually
+notices a recovery that was forced without 4 of them.
+
+**Options.** `CLOCK_BOOTTIME` costs nothing, but a hypervisor's pause can stop it too. The leases of the access list use the
+monotonic clock in the same way, and are unchanged.
+
+**Test.** The regression case W57.
+
+**Cost.** One more round trip per round of reads, which concurrent requests share. With fewer than 4 machines' nodes, reads now
+fail at once and not after 3 s. The median of 200 one-site `view` commands on a local cluster of 7 machines, in alternating
+runs at a load average of about 100 on 32 cores, was 50.4, 62.1 and 57.5 ms before, and 63.7, 57.8 and 55.3 ms after. So the
+noise hid the cost. It was not measured with busy nodes.

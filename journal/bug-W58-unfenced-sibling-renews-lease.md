@@ -1,0 +1,20 @@
+# W58: nodes that had missed a fence renewed the lease of a replaced catalog
+
+**Found by** a model that tested the core.
+
+**Symptom.** On 4 voters only one of two nodes ran during a recovery. Those machines were then cut off, and their other nodes
+ran instead. Their coordinators listed a withdrawn sample for as long as the script asked.
+
+**Cause.** Both the recovery and the lease took any one node for its machine.
+
+**Fix.** Since [L22](bug-L22-siblings-confirm-abort.md) the recovery refuses unless those nodes had already left the machine list.
+For that remaining case, the lease's probe asks every node of its machines. If fewer than half answer, only machines whose
+nodes all answer count. Requiring that always would stop the scans of a small cluster with a few dead disks.
+
+A partition that has half of the probed nodes, none of them fenced, still renews a lease. That needs 4 or more machines
+with a node that missed the recovery, which is beyond invariant 6 of the catalog protocol.
+
+**Test.** The regression case W58. The original script no longer reaches its trigger, because its recovery is refused. It now
+pauses the siblings first, and waits until the machine list lacks them. With only the fix of L22 it then shows the bug.
+
+**Cost.** The probe, once a second, calls each node of up to 12 machines instead of one.
