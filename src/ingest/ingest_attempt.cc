@@ -31,9 +31,10 @@ Result<proto::BeginIngestResponse> IngestAttempt::begin_attempt(
   FIDELIS_TRY(check_active());
   may_hold_reservation_ = true;
   auto response = session_.call_coordinator<proto::BeginIngestResponse>(request);
-  may_hold_reservation_ = response ? response->committed_content_digest().empty() &&
-                                         response->finished_part_digest().empty()
-                                   : response.get_error().is_retryable();
+  may_hold_reservation_ =
+      response
+          ? response->committed_content_digest().empty() && response->finished_part_digest().empty()
+          : response.get_error().is_retryable() || response.has_code(ErrorCode::kCancelled);
   if (response && may_hold_reservation_) {
     attempt_id_ = response->attempt_id();
     renewal_task_.emplace(kRenewalInterval, [this] {
